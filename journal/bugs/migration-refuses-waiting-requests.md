@@ -1,6 +1,6 @@
 # A migration makes waiting requests get a 503
 
-This is fixed, except for a shape in a channel whose changes await a checkpoint. It gave no wrong answer and no refetch, since every client asks again.
+This is fixed. It gave no wrong answer and no refetch, since every client asks again.
 
 ## How it showed
 
@@ -22,8 +22,9 @@ It repeats only once the node has another catalog, for which it waits up to 2 s,
 After the fix, seed 14 had no 503 at all. It still failed, with 52 `Late` where there had been 497, all in its second storm, and the slowest took 10.5 s. That was a debug build on four cores at a load average of 100.
 The three that it printed were scans of `articles`. The delays were not traced, and the round has yet to be run on idle cores.
 
-**What is left.** A shape in a channel that has sent changes which no checkpoint has followed cannot be admitted again: under another handle those changes might have had another order. Only an `ended` frame makes the client discard them, and a 409
-there would be a needless refetch if the shape has not changed. So it still gets a 503. Not tried: judging its handle first, to give the 409 at once where one is due.
+**Channels.** A shape that had sent changes which no checkpoint had followed was still ended with a 503, since under another handle those might have had another order.
+It is now admitted again from the last position that it has completed, which gives a 409 if one is due. If it is inside a transaction, it goes on from its cursor and on the access paths that it had, which decide the order.
+Only if those paths no longer exist must the client discard its changes, which takes a 503. A catch-up that fails for good inside a transaction now gives a 409 too. Its 503 had made the client begin that transaction again for ever.
 
 A first sync that finds its table locked for over 3 s gets a 503 too, as [documented](../../docs/postgres.md).
 
@@ -35,7 +36,7 @@ The refusals have lost their separate texts.
 ## Tests
 
 `a_migration_refuses_no_request_that_is_waiting` in `end_to_end/migrations.rs`, which fails without the fix, and `crates/serve/tests/serve/replanning.rs`.
-What is left has `known_issue_a_migration_refuses_a_shape_whose_changes_await_a_checkpoint` in `crates/serve/tests/serve/channels.rs`.
+The last three tests in `crates/serve/tests/serve/channels.rs` are of channels.
 
 ## Second reading
 

@@ -46,14 +46,11 @@ enum Until {
 
 impl Feed {
     pub(crate) fn new(client: Client, after: Position) -> Feed {
-        Feed {
-            head: client.head(),
-            client,
-            progress: Progress::Through(after),
-            is_current: false,
-            drained_at: None,
-            catching_up: None,
-        }
+        Feed::at(client, Progress::Through(after))
+    }
+
+    pub(crate) fn at(client: Client, progress: Progress) -> Feed {
+        Feed { head: client.head(), client, progress, is_current: false, drained_at: None, catching_up: None }
     }
 
     /// Returns as soon as it has made any progress, until it has returned a chunk that is `current`. After that it

@@ -159,7 +159,7 @@ impl<S: ChannelShape> Channel<S> {
         loop {
             let mut has_advanced = self.wakeup.take(context);
             for index in 0..self.slots.len() {
-                match self.slots[index].poll(context, &self.wakeup) {
+                match self.slots[index].poll(&self.serve, context, &self.wakeup) {
                     Poll::Pending => {}
                     Poll::Ready(Ok(())) => has_advanced = true,
                     Poll::Ready(Err(error)) => return Poll::Ready(self.end(index, error)),
@@ -202,7 +202,7 @@ impl<S: ChannelShape> Channel<S> {
     fn read(&mut self) -> Result<Position, Refusal> {
         let state = self.serve.node().state.read();
         self.check_node(&state)?;
-        self.slots.iter_mut().for_each(|slot| slot.read(&state));
+        self.slots.iter_mut().for_each(|slot| slot.read(&self.serve, &state));
         Ok(state.engine.mark().frontier())
     }
 

@@ -25,7 +25,7 @@ pub type ShapeId = u32;
 
 /// A shape as the protocol knows it, with whatever the protocol needs to keep beside it.
 pub trait ChannelShape {
-    type Error: From<Refusal>;
+    type Error: From<Refusal> + Send + 'static;
 
     /// Passes the client through [`admit`](crate::admission::admit), as for any live request, and answers with [`Admitted::new`].
     /// It is called again if the subscription ends, to find either another or the reason for a refetch.
@@ -55,6 +55,30 @@ impl Admitted {
     /// Keeps the shape from joining before a position. Its client may have subsets that were read there.
     pub fn joining_from(self, position: Position) -> Admitted {
         Admitted { earliest: self.earliest.max(position), ..self }
+    }
+
+    /// Goes on from inside the transaction that follows its offset. The rest of that must come in the same order as
+    /// the start did, and so on the same access paths.
+    async fn inside(
+        mut self,
+        serve: &Serve,
+        former: Handle,
+        progress: Progress,
+    ) -> Result<Admitted, Refusal> {
+        let mut subscription = Subscription::new(self.feed.client().clone());
+        if self.handle.paths != former.paths {
+            let shape = subscription.kept_shape();
+            let is_alike = |it: &Subscription| {
+                (it.identity(), it.incarnation()) == (self.handle.identity, self.handle.incarnation)
+                    && it.has_history_from(progress.complete())
+            };
+            let found = serve.subscribe_on(former.paths, &shape).await?.filter(is_alike);
+            subscription = found.ok_or(Refusal::unavailable("the subscription has ended"))?;
+            subscription.keep_shape(&shape);
+            self.handle = former;
+        }
+        let first = Chunk { events: Arc::default(), through: None, current: false };
+        Ok(Admitted { feed: Feed::at(subscription.0, progress), first, ..self })
     }
 }
 
@@ -115,8 +139,6 @@ pub(super) struct Slot<S: ChannelShape> {
     unsent: Option<Changes>,
     /// Whether the subscription had nothing beyond `progress`, the last time that the channel read its shapes.
     is_drained: bool,
-    /// Whether it has sent events that no checkpoint has followed.
-    awaits_checkpoint: bool,
 }
 
 impl<S: ChannelShape> Slot<S> {
@@ -135,12 +157,16 @@ impl<S: ChannelShape> Slot<S> {
             progress: Progress::Through(offset),
             unsent: None,
             is_drained: false,
-            awaits_checkpoint: false,
         }
     }
 
     /// Is ready when an admission or a catch-up has ended. An error ends the shape.
-    pub fn poll(&mut self, context: &mut Context<'_>, wakeup: &Arc<Wakeup>) -> Poll<Result<(), S::Error>> {
+    pub fn poll(
+        &mut self,
+        serve: &Serve,
+        context: &mut Context<'_>,
+        wakeup: &Arc<Wakeup>,
+    ) -> Poll<Result<(), S::Error>> {
         match &mut self.source {
             Source::Feed(_) => return Poll::Pending,
             Source::Failed(refusal) => return Poll::Ready(Err(refusal.clone().into())),
@@ -160,7 +186,12 @@ impl<S: ChannelShape> Slot<S> {
                 (feed, Err(refusal @ Refusal::Unavailable(_))) if feed.is_open() => {
                     self.source = Source::Failed(refusal);
                 }
-                (_, Err(_)) => self.admit_again(),
+                // Admission reads only the transaction's first page, so it would not meet this failure again. No shape's
+                // history begins at zero, which gets the client a refetch with its next handle.
+                (feed, Err(_)) if feed.is_open() && matches!(self.progress, Progress::Within(_)) => {
+                    self.source = Source::Admission(self.admission_from(Position::default()));
+                }
+                (_, Err(_)) => self.admit_again(serve),
             },
         }
         Poll::Ready(Ok(()))
@@ -182,25 +213,33 @@ impl<S: ChannelShape> Slot<S> {
     }
 
     /// The other members wait meanwhile, since the shape usually needs nothing but a new subscription.
-    fn admit_again(&mut self) {
+    /// It goes on where it was, so the events that the client has kept aside stay good.
+    fn admit_again(&mut self, serve: &Serve) {
         self.path_change = PathChange::default();
-        self.source = match self.progress {
-            Progress::Through(position) if !self.awaits_checkpoint => {
-                let (received, handle, expired_handle) =
-                    (Received::Through(position), self.handle, self.expired_handle);
-                Source::Admission(self.shape.admit(Resumption { received, handle, expired_handle }))
+        let admission = self.admission_from(self.complete());
+        self.source = Source::Admission(match self.progress.clone() {
+            Progress::Through(_) => admission,
+            progress => {
+                let (serve, former) = (serve.clone(), self.handle.expect("it has been admitted"));
+                Box::pin(async move {
+                    let admitted = admission.await?;
+                    Ok(admitted.inside(&serve, former, progress).await?)
+                })
             }
-            // Under another handle, the events that the client has kept aside might have been in another order.
-            _ => Source::Failed(Refusal::unavailable("the subscription has ended")),
-        };
+        });
+    }
+
+    fn admission_from(&self, position: Position) -> BoxFuture<'static, Result<Admitted, S::Error>> {
+        let (handle, expired_handle) = (self.handle, self.expired_handle);
+        self.shape.admit(Resumption { received: Received::Through(position), handle, expired_handle })
     }
 
     /// Reads what live delivery has for it, or begins a catch-up if that does not reach back far enough.
-    pub fn read(&mut self, state: &State) {
+    pub fn read(&mut self, serve: &Serve, state: &State) {
         self.is_drained = false;
         let (Source::Feed(feed), None) = (&mut self.source, &self.unsent) else { return };
         if !feed.is_open() {
-            return self.admit_again();
+            return self.admit_again(serve);
         }
         let Some((events, is_newest)) = feed.take_live(state) else {
             return self.source = Source::CatchUp(Box::pin(feed.next_page()));
@@ -212,7 +251,6 @@ impl<S: ChannelShape> Slot<S> {
     pub fn take_through(&mut self, position: Position) -> Option<Changes> {
         let unsent = self.unsent.as_mut()?;
         let count = unsent.events().partition_point(|event| event.candidate.position <= position);
-        self.awaits_checkpoint |= count > 0;
         match count {
             0 => None,
             all if all == unsent.range.len() => self.unsent.take(),
@@ -226,12 +264,10 @@ impl<S: ChannelShape> Slot<S> {
 
     /// Makes the shape a member at a checkpoint, if it can be one. Returns what the client has yet to be told.
     pub fn pass_checkpoint(&mut self, position: Position) -> Option<(ShapeId, Handle)> {
-        let joined = self.can_join_at(position).then(|| {
+        self.can_join_at(position).then(|| {
             self.standing = Standing::Member;
             (self.id, self.handle.expect("it has been admitted"))
-        });
-        self.awaits_checkpoint &= self.standing == Standing::Joining;
-        joined
+        })
     }
 
     pub fn can_join_at(&self, position: Position) -> bool {

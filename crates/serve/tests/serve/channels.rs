@@ -1,19 +1,21 @@
 //! What a channel does while a shape's admission is pending, and after it has been refused.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use sv_model::{Position, TableId};
+use sv_model::{Position, Row, TableId};
+use sv_ports::Ingest;
 use sv_query::Shape;
 use sv_serve::{
-    Admitted, Channel, ChannelShape, Checkpoint, Config, Received, Refusal, Rejection, Resumption, Serve,
-    Update, admit,
+    Admitted, Changes, Channel, ChannelShape, Checkpoint, Config, Received, Refusal, Rejection, Resumption,
+    Serve, Update, admit,
 };
 use tokio::time::{sleep, timeout};
 
 use crate::stories::{TASKS, kestrel, pass_time, put};
-use crate::world::shape;
+use crate::world::{World, shape};
 
 /// A shape of tasks whose admission takes a second.
 struct Tasks(Serve, Shape);
@@ -107,21 +109,84 @@ async fn clients_that_are_not_polled_keep_no_other_from_planning_a_long_filter()
     serve.subscribe(&long(5)).await.unwrap();
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "a 503 though nothing has failed")]
-async fn known_issue_a_migration_refuses_a_shape_whose_changes_await_a_checkpoint() {
-    let world = kestrel();
+/// A channel whose shape has been sent only a part of a transaction of 1,000 rows, and the rows of that part.
+async fn inside_a_transaction(world: &Arc<World>) -> (Channel<Tasks>, Vec<Row>) {
     let serve = world.serve(Config { page_bytes: 1000, ..Config::default() }).await;
     let mut channel = Channel::open(&serve).unwrap();
     let client = synced(&serve, "project = 1").await;
     world.commit_in_parts((1000..2000).map(|id| put(TASKS, id, 1, 1)), 100);
-    pass_time(&world, 1).await;
+    pass_time(world, 1).await;
     channel.resume(0, tasks(&serve, "project = 1"), client);
-    // It has only a part of the transaction.
-    while !matches!(next(&mut channel).await, Update::Changes(_, None)) {}
-    world.0.lock().set_omitted((TableId(TASKS), 2), true);
-    pass_time(&world, 1).await;
-    if let Update::Ended(_, Rejection { refusal, .. }) = next(&mut channel).await {
-        assert!(matches!(refusal, Refusal::Refetch(_)), "a 503 though nothing has failed");
+    loop {
+        if let Update::Changes(changes, None) = next(&mut channel).await {
+            return (channel, rows_of(&changes));
+        }
+    }
+}
+
+fn rows_of(changes: &[Changes]) -> Vec<Row> {
+    changes.iter().flat_map(Changes::events).map(|event| event.candidate.after.clone().unwrap()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_migration_does_not_end_a_shape_whose_changes_await_a_checkpoint() {
+    let mut streams = Vec::new();
+    for is_migrated in [false, true] {
+        let world = kestrel();
+        let (mut channel, mut rows) = inside_a_transaction(&world).await;
+        if is_migrated {
+            world.0.lock().set_omitted((TableId(TASKS), 2), true);
+        }
+        pass_time(&world, 1).await;
+        loop {
+            match next(&mut channel).await {
+                Update::Ended(_, Rejection { refusal, .. }) => {
+                    return assert!(is_migrated && matches!(refusal, Refusal::Refetch(_)), "{refusal}");
+                }
+                Update::Changes(changes, checkpoint) => {
+                    rows.extend(rows_of(&changes));
+                    if checkpoint.is_some() {
+                        break streams.push(rows);
+                    }
+                }
+            }
+        }
+    }
+    assert!(streams[0].len() == 1000 && streams[0] == streams[1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shape_whose_arrangement_is_dropped_and_begun_again_inside_a_transaction_gets_each_change_once() {
+    let mut streams = Vec::new();
+    for is_dropped in [false, true] {
+        let world = kestrel();
+        let (mut channel, mut rows) = inside_a_transaction(&world).await;
+        if is_dropped {
+            Arc::make_mut(&mut world.0.lock().database.catalog).arrangements.clear();
+            world.arrange(Vec::new()).await.unwrap();
+        }
+        pass_time(&world, 1).await;
+        loop {
+            let Update::Changes(changes, checkpoint) = next(&mut channel).await else {
+                panic!("it has ended")
+            };
+            rows.extend(rows_of(&changes));
+            if checkpoint.is_some() {
+                break streams.push(rows);
+            }
+        }
+    }
+    assert!(streams[0].len() == 1000 && streams[0] == streams[1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shape_whose_history_is_gone_inside_a_transaction_refetches() {
+    let world = kestrel();
+    let (mut channel, _) = inside_a_transaction(&world).await;
+    world.0.lock().later_pages_are_too_old = true;
+    loop {
+        if let Update::Ended(_, Rejection { refusal, next_handle }) = next(&mut channel).await {
+            return assert!(matches!(refusal, Refusal::Refetch(_)) && next_handle.is_some(), "{refusal}");
+        }
     }
 }

@@ -37,6 +37,8 @@ pub struct Inner {
     /// The rows of a group are refused if it has more than this many now.
     pub most_group_rows: Option<usize>,
     pub new_arrangements_lack_history: bool,
+    /// Whether the history is gone for any read that has a cursor.
+    pub later_pages_are_too_old: bool,
     /// The changes up to here are on a store node that is away.
     pub history_is_away_through: Position,
     /// What the store says when it is asked.
@@ -158,6 +160,8 @@ impl Store for World {
             return Err(StoreError::Unavailable(Outage::Peer("away".into())));
         } else if read.want.span().0 < inner.history_is_away_through {
             return Err(StoreError::Awaited);
+        } else if inner.later_pages_are_too_old && read.after.is_some() {
+            return Err(StoreError::TooOld);
         }
         let now = Want::Rows { at: inner.database.position };
         let rows = |group: &[Group]| inner.database.read(group, now.clone(), None, usize::MAX).items.len();
