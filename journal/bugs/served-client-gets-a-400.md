@@ -42,7 +42,6 @@ A third reader read that mend for a hidden error. A failure only adds values or 
 
 A fourth read the search for other paths. A node remembered for good that the best paths were usable, so once their group had grown it moved a window from its other paths to those, and gave it a 400.
 A refused read now ends that memory, and a client whose move fails in that way goes on where it was (`it_stays_there_on_a_node_that_once_found_the_best_paths_usable`).
-By reading only: a subset is read after admission, so it is never tried on the shape's other paths.
 A fifth reader read that mend, and found no wrong answer. A subset that is refused a group of its own also marks the shape's paths, which only keeps clients from being moved to them.
 
 ## A group that grows
@@ -53,8 +52,16 @@ would be put back on the best paths, and refetch without end. The test is `a_win
 
 It costs a refetch, and up to two more arrangements and long reads before a 400. A later page of a first sync is left alone: the search reads no such page, so the client could go from one set of paths to the other for ever.
 
-**Still open:** subsets are not covered (`known_issue_…` in `unreadable.rs`). One is read on the paths of the client's handle, and gets a 400 if their group is too large. Other paths may have no history at the position at which it must be read.
-By reading, a metered request also loads its views on the best paths before admission, and gets their 400. Letting it pass would leave the reads on other paths outside the user's budget. Neither fix was tried.
+## Subsets and metered requests
+
+A subset is read after admission, on the paths of the client's handle, and got a 400 if their group was too large. It is now tried on the paths that a first sync would try, and on the shape's if its own keys were refused.
+Those may have less history. It is then read where they begin, as a subset that needs a new arrangement always was, and the stream makes up the difference.
+A metered live request loaded its views on the best paths before admission, and got their 400. It now makes a new client's search, all of it under the meter.
+
+A refused read is charged when the user's turn ends, and no longer at once, or the next paths could not have been read. So each such subset costs a metered user two minutes of budget, as such a first sync does.
+The tests are `a_subset_is_tried_on_other_paths` in `unreadable.rs`, and `a_group_that_is_too_large_refuses_no_request_that_another_key_can_serve` in `attacks/subsets.rs`.
+
+## Nodes that disagree
 
 A further reading found a loop. A node that has the window in memory never meets the refusal, so it moved the client back to the best paths after each refetch, and the next node gave it another.
 The client now goes on with the other paths, and keeps its rows, if they have history from its position. It refetches only if they do not, which cannot recur (`it_does_not_refetch_again_and_again_between_nodes_that_disagree_about_the_best_paths`).

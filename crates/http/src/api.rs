@@ -205,7 +205,10 @@ impl Api {
         let ShapeRequest { shape, continuation, subset, preferences, grant, .. } = request;
         let (shapes, grant) = (&self.serving()?.0, grant.as_ref());
         if let Some(request) = subset {
-            let answer = || SubsetAnswer { shapes, shape, request, continuation, grant }.reply();
+            let answer = || {
+                SubsetAnswer { shapes, shape, request, continuation, grant, attempts: Default::default() }
+                    .reply()
+            };
             let reply = Box::pin(shapes.serve.replanning(answer)).await?;
             return Ok(reply.into_response(preferences, &self.config));
         }

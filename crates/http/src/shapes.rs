@@ -220,11 +220,12 @@ impl Shapes {
             _ => return Ok(None),
         }
         let meter = Arc::new(user.begin_metered_read(id).await?);
-        let hydrate = async {
-            let subscription = self.serve.subscribe(shape).await?;
-            meter.run(subscription.clone(), async move { subscription.hydrate().await }).await
+        let hydrate = |subscription: Subscription, _| {
+            meter.clone().run(subscription.clone(), async move { subscription.hydrate().await })
         };
-        match hydrate.await {
+        // It is admitted as a new client, so that any other access paths are tried under the meter too.
+        let client = Resumption { received: Received::Nothing, handle: None, expired_handle: None };
+        match admit(&self.serve, shape, &client, hydrate).await.map_err(|rejection| rejection.refusal) {
             // Admission orders a refetch itself, along with the next handle.
             Ok(()) | Err(Refusal::Refetch(_)) => Ok(None),
             Err(refusal) => Err(refusal.into()),

@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 use async_stream::try_stream;
 use hyper::header::HeaderValue;
+use parking_lot::Mutex;
 use sv_model::Position;
 use sv_query::{QueryError, ReplicaMode, Shape};
 use sv_serve::{Handle, Received, Refusal, Resumption, Subscription, SubsetReader, admit};
@@ -45,15 +46,29 @@ pub struct SubsetAnswer<'a> {
     pub request: &'a SubsetRequest,
     pub continuation: &'a Continuation,
     pub grant: Option<&'a Grant>,
+    pub attempts: Mutex<Attempts>,
+}
+
+/// A subset is tried on other access paths if it meets a group that is too large, all in one of its user's turns.
+#[derive(Default)]
+pub struct Attempts {
+    failed: Option<SubsetReader>,
+    diverted: Option<SubsetReader>,
+    meter: Option<Arc<Meter>>,
 }
 
 impl SubsetAnswer<'_> {
     pub async fn reply(self) -> Result<SubsetReply, Problem> {
         let deadline = Instant::now() + self.shapes.page_timeout;
         let outcome = timeout_at(deadline, async {
-            match self.reply_in_place().await {
-                Err(Problem::Refetch(..)) => self.reply_to_stale_client().await,
-                outcome => outcome,
+            loop {
+                let outcome = match self.reply_in_place().await {
+                    Err(Problem::Refetch(..)) => self.reply_to_stale_client().await,
+                    outcome => outcome,
+                };
+                if !matches!(outcome, Err(Problem::Invalid(..))) || !self.divert().await? {
+                    return outcome;
+                }
             }
         });
         let outcome = outcome.await;
@@ -64,6 +79,15 @@ impl SubsetAnswer<'_> {
             Ok(Err(problem)) => Err(problem),
             Err(_) => Err(Problem::Unavailable("the subset took too long to read")),
         }
+    }
+
+    /// Returns whether the next attempt has other access paths to try.
+    async fn divert(&self) -> Result<bool, Problem> {
+        let Some(failed) = self.attempts.lock().failed.take() else { return Ok(false) };
+        let other = failed.divert(&self.shapes.serve, self.shape, &self.request.subset).await;
+        let attempts = &mut *self.attempts.lock();
+        attempts.diverted = other.map_err(blame_subset)?;
+        Ok(attempts.diverted.is_some())
     }
 
     /// Fails with [`Problem::Refetch`] if the client cannot go on from where it says that it is.
@@ -190,6 +214,12 @@ impl SubsetAnswer<'_> {
     }
 
     async fn plan(&self, subscription: &Subscription, at: Option<Position>) -> Result<SubsetReader, Problem> {
+        if let Some(reader) = self.attempts.lock().diverted.clone() {
+            let other = reader.subscription();
+            let is_alike =
+                (other.identity(), other.history()) == (subscription.identity(), subscription.history());
+            return if is_alike { Ok(reader) } else { Err(Refusal::overtaken().into()) };
+        }
         let planned = self.shapes.serve.plan_subset(self.shape, subscription, &self.request.subset, at).await;
         planned.map_err(blame_subset)
     }
@@ -202,30 +232,33 @@ impl SubsetAnswer<'_> {
         [handle, offset]: [HeaderValue; 2],
     ) -> Result<SubsetReply, Problem> {
         let metered = self.grant.filter(|grant| grant.metered.is_some() || reader.chooses_groups());
-        let meter = match metered {
-            Some(grant) => Some(grant.user.begin_metered_read(grant.shape).await?),
-            None => None,
+        let earlier = self.attempts.lock().meter.take();
+        let meter = match (earlier, metered) {
+            (None, Some(grant)) => Some(Arc::new(grant.user.begin_metered_read(grant.shape).await?)),
+            (meter, _) => meter,
         };
         let (plan, subset) = (subscription.plan().clone(), &self.request.subset);
         let wanted = subset.limit.map_or(u64::MAX, |limit| limit.saturating_add(subset.offset));
         let pages = PageReader {
-            subset: Some((reader, wanted)),
-            ..self.shapes.page_reader(&subscription, at, None, self.grant)
+            subset: Some((reader.clone(), wanted)),
+            ..self.shapes.page_reader(&reader.subscription(), at, None, self.grant)
         };
-        let pieces = rows(pages, subset.offset, meter);
-        let body = Body::from_pieces(pieces).await.map_err(blame_subset)?;
+        let body = Body::from_pieces(rows(pages, subset.offset, meter.clone())).await.map_err(|refusal| {
+            let attempts = &mut *self.attempts.lock();
+            (attempts.failed, attempts.meter) = (Some(reader), meter);
+            blame_subset(refusal)
+        })?;
         metrics::counter!("sharedview_subsets_total").increment(1);
         Ok(SubsetReply { plan, handle, offset, body })
     }
 }
 
 /// The reply is one JSON object, however many pages it takes. Only one of them is in memory at a time.
-fn rows(mut pages: PageReader, mut skip: u64, meter: Option<Meter>) -> Pieces {
+fn rows(mut pages: PageReader, mut skip: u64, meter: Option<Arc<Meter>>) -> Pieces {
     let snapshot = pages.subscription.snapshot_at(pages.at);
     let mut framer =
         Framer::of_subset(pages.subscription.plan(), pages.at, snapshot.as_ref(), rand::random());
     Box::pin(try_stream! {
-        let meter = meter.map(Arc::new);
         while pages.wants_rows() {
             if meter.as_ref().is_some_and(|meter| meter.is_spent()) {
                 Err(Refusal::Unavailable("too many rows were read from the database for this user"))?;

@@ -12,7 +12,7 @@ use crate::serve::Serve;
 use crate::subscription::Subscription;
 
 /// Each set of access paths that fails has cost the source a large read.
-const MOST_PATHS_TRIED: usize = 3;
+pub(crate) const MOST_PATHS_TRIED: usize = 3;
 
 /// Says which rows a client holds. Any node can judge a handle, since it refers to no stored state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

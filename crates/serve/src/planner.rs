@@ -168,7 +168,7 @@ impl Planner {
         Ok(SubsetReader::new(client.clone(), on_shape.expect("it has been planned"), Position::default()))
     }
 
-    async fn bind_subset(
+    pub async fn bind_subset(
         &self,
         client: &Client,
         subset: &Subset,

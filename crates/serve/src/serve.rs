@@ -32,7 +32,7 @@ pub struct Status {
 #[derive(Clone)]
 pub struct Serve {
     node: Arc<Node>,
-    planner: Arc<Planner>,
+    pub(crate) planner: Arc<Planner>,
     snapshots: Arc<SourceSnapshots>,
     _tasks: Arc<JoinSet<Infallible>>,
 }

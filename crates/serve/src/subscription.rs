@@ -43,7 +43,7 @@ impl Subscription {
         self.history_start().is_some_and(|start| start <= position)
     }
 
-    fn history_start(&self) -> Option<Position> {
+    pub(crate) fn history_start(&self) -> Option<Position> {
         let catalog = self.0.node.state.read().engine.catalog().clone();
         catalog.start_of_all(&self.plan().arrangements())
     }

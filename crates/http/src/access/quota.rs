@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -219,7 +220,7 @@ impl User {
     /// Waits for one of the user's turns at the source, and then checks their budget.
     pub async fn begin_metered_read(self: &Arc<Self>, shape: ShapeId) -> Result<Meter, Problem> {
         let turn = self.metered_reads.clone().acquire_owned().await.expect("it is never closed");
-        let meter = Some(Meter { user: self.clone(), shape, _turn: turn });
+        let meter = Some(Meter { user: self.clone(), shape, refusals: AtomicU32::new(0), _turn: turn });
         meter
             .filter(|meter| !meter.is_spent())
             .ok_or_else(|| too_many("rows read from the database for this user"))
@@ -230,7 +231,23 @@ impl User {
 pub struct Meter {
     user: Arc<User>,
     shape: ShapeId,
+    /// The reads that were refused. They are charged when the turn ends, so that the request can try other access paths.
+    refusals: AtomicU32,
     _turn: OwnedSemaphorePermit,
+}
+
+impl Recent {
+    fn charge(&mut self, budgets: f64) {
+        let debt = WINDOW.mul_f64(budgets.min(MAX_BUDGETS_PER_READ));
+        self.source_drained_at = self.source_drained_at.max(Instant::now()) + debt;
+    }
+}
+
+impl Drop for Meter {
+    /// The store refuses a group that is too large only after reading much of it, and does not say how much.
+    fn drop(&mut self) {
+        self.user.recent.lock().charge(2.0 * f64::from(*self.refusals.get_mut()));
+    }
 }
 
 impl Meter {
@@ -249,7 +266,7 @@ impl Meter {
         let metered = tokio::spawn(async move {
             let outcome = read.await;
             let budget = self.user.limits.source_bytes_per_user.as_u64().max(1);
-            let mut budgets = subscription.take_source_bytes() as f64 / budget as f64;
+            let budgets = subscription.take_source_bytes() as f64 / budget as f64;
             let mut recent = self.user.recent.lock();
             match &outcome {
                 Ok(_) => recent
@@ -257,12 +274,12 @@ impl Meter {
                     .iter_mut()
                     .filter(|it| it.id == self.shape)
                     .for_each(|it| it.is_hydrated = true),
-                // The store refuses a group that is too large only after reading much of it, and does not say how much.
-                Err(Refusal::Invalid(_) | Refusal::UnprovenOrder(_)) => budgets += 2.0,
+                Err(Refusal::Invalid(_) | Refusal::UnprovenOrder(_)) => {
+                    _ = self.refusals.fetch_add(1, Relaxed)
+                }
                 Err(_) => {}
             }
-            let debt = WINDOW.mul_f64(budgets.min(MAX_BUDGETS_PER_READ));
-            recent.source_drained_at = recent.source_drained_at.max(Instant::now()) + debt;
+            recent.charge(budgets);
             outcome
         });
         metered.await.unwrap_or(Err(Refusal::Unavailable("this node is shutting down")))

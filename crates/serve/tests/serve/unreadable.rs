@@ -7,7 +7,9 @@ use std::time::Duration;
 use sv_model::{ColumnStatistics, Position, TableId};
 use sv_ports::Ingest;
 use sv_query::Subset;
-use sv_serve::{Config, Handle, Received, Refusal, Resumption, ScanPolicy, Serve, Subscription, admit};
+use sv_serve::{
+    Config, Handle, Received, Refusal, Resumption, ScanPolicy, Serve, Subscription, SubsetReader, admit,
+};
 use tokio::time::sleep;
 
 use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, live, put, visible_to};
@@ -230,8 +232,7 @@ async fn a_window_whose_group_grows_too_large_refetches_once_if_other_paths_can_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the group is too large")]
-async fn known_issue_a_subset_is_not_tried_on_other_paths() {
+async fn a_subset_is_tried_on_other_paths() {
     let (world, shape) = (kestrel(), shape("tasks", "project = 7 AND assignee = 0"));
     let serve = world.serve(Config::default()).await;
     world.commit((0..20).map(|id| put(TASKS, id, id, 0)));
@@ -240,7 +241,14 @@ async fn known_issue_a_subset_is_not_tried_on_other_paths() {
     revise(&world, 2, |it| it.distinct = Some(100_000_000)).await;
     let subscription = serve.subscribe(&shape).await.unwrap();
     let reader = serve.plan_subset(&shape, &subscription, &Subset::default(), None).await.unwrap();
-    reader.page(subscription.head().max(reader.since()), None, u64::MAX).await.unwrap();
+    let rows = async |reader: &SubsetReader| {
+        Ok::<_, Refusal>(
+            reader.page(subscription.head().max(reader.since()), None, u64::MAX).await?.rows.len(),
+        )
+    };
+    assert!(matches!(rows(&reader).await, Err(Refusal::Invalid(_))));
+    let other = reader.divert(&serve, &shape, &Subset::default()).await.unwrap().unwrap();
+    assert_eq!(rows(&other).await, Ok(1));
 }
 
 #[tokio::test(start_paused = true)]

@@ -131,3 +131,39 @@ async fn subsets_cannot_take_the_arrangements_that_shapes_need() {
     .await;
     assert_eq!(ids(&world.client.get(&format!("{path}&where=id=7")).await.messages()), [7]);
 }
+
+/// Label 0 has a third of the rows, and each other label has one. On average, a label is so the better key.
+const SKEWED: &str = "
+    CREATE TABLE notes (id int PRIMARY KEY, label int, folder int, body text);
+    CREATE INDEX ON notes (label); CREATE INDEX ON notes (folder);
+    INSERT INTO notes SELECT n, CASE WHEN n <= 10000 THEN 0 ELSE n END, n % 300, repeat('x', 100)
+        FROM generate_series(1, 30000) n;
+    ANALYZE notes";
+
+#[tokio::test]
+async fn a_group_that_is_too_large_refuses_no_request_that_another_key_can_serve() {
+    let shapes = r#"
+        [shapes.notes]
+        table = "notes"
+        where = "label = $1 AND folder = 7"
+        params = [{ request = "label" }]
+
+        [shapes.noted]
+        table = "tasks"
+        where = "id IN (SELECT id FROM notes WHERE label = $1 AND folder = 1)"
+        params = [{ request = "label" }]
+    "#;
+    let (world, _file) = world_with(shapes, SKEWED, &["--jwt-secret", KEY, "--group-bytes", "200KiB"]).await;
+    // A refused read uses up its user's budget, so each request has a user of its own.
+    let named = |name: &str| user(&world, json!({ "sub": name }));
+    let subset = json!({ "where": "id < 700", "order_by": "id" });
+    let page = post(&named("a"), "/v1/shapes/notes?label=0&offset=-1", &subset).await;
+    assert_eq!(page.status, 200, "{}", page.text());
+    assert_eq!(page.column("id"), ["7", "307", "607"]);
+
+    let first = named("b").get("/v1/shapes/noted?label=0&offset=-1").await;
+    assert_eq!(ids(&first.messages()), [1]);
+    world.sql("UPDATE tasks SET title = 'changed' WHERE id = 1").await;
+    let live = named("c").get(&format!("/v1/shapes/noted?label=0&{}&live=true", first.place())).await;
+    assert_eq!(live.status, 200, "{}", live.text());
+}
