@@ -28,6 +28,9 @@ While reads wait, a node asks each peer for its inventory up to ten times a seco
 ## Second reading
 
 Only read. With three nodes that lag by different amounts, a read is sent on only towards a copy that is ahead, and the foremost copy of a shard keeps it. Shards for which no copy says that it is complete are kept and still read.
-A resume or a first sync that is sent on can still wait for the lagging node, if that has claimed the group. Only a move gives up on a claim after 1 s.
-That wait is `fill_timeout`, which is 30 s. Expected to fail: `known_issue_a_resume_waits_for_the_claim_of_a_node_that_does_not_hear_the_log` in `crates/store/tests/store/bystanders.rs`.
-No fix has been tried. A node could report no claims while it knows that it lags.
+
+## Claims
+
+A resume or a first sync that was sent on could still wait for the lagging node, for up to 30 s, if that had claimed the group. Its fill cannot end before the log brings its watermark.
+A node now reports no claims while it knows that it lags, and its peers ask again while they wait. Postgres may then read the group twice, as it may in the moment before a node that has started has compared itself with its peers.
+The test is `a_resume_does_not_wait_for_the_claim_of_a_node_that_does_not_hear_the_log`.

@@ -26,10 +26,21 @@ Those clients refetch. Nodes hold several copies of such a row while they pass i
 
 It survived a reading for a loop of 409s: the rows of a subquery give a 503 and not a refetch.
 
-## Third reading
+## Many first syncs of one huge row
 
-Only read. Requests are still limited to 512 MiB, and only a node that has the peers' secret can send a larger reply. Nothing bounds the sum of the replies that a node is receiving,
-so many first syncs of one huge row each hold copies of it. That was already so, for rows a third of the size.
+A reader found that each held its own copies of the row. A page was charged for at most `--page-bytes` however large its one row was, a socket could keep the row's whole message, and nothing bounded the sum of the replies between nodes.
 
-The serve node's `--first-sync-bytes` does not bound it either, since a page is charged for at most `--page-bytes` however large its one row is. No fix has been tried.
-Expected to fail: `known_issue_first_syncs_of_a_huge_row_outgrow_their_memory` in `crates/sharedview/tests/protocol/attacks/slow_readers.rs`. It shows that half, and the replies between nodes have no test.
+A page's size is known only once it has been read, and to wait for memory then is to wait while holding it. So a page that does not fit is dropped, and read again once its size has been reserved (`Room` in `sv-ports`). Three places do that:
+
+- A store node, for replies with rows of over 4 MiB, until they have been written. That also bounds what its callers are receiving. A bound at the caller could deadlock, since calls that wait would use up their connection's window.
+- A serve node, for such rows of first syncs, until the engine has filtered them.
+- The HTTP layer, for rows that are larger than a page. Their message is sent in small pieces, and is dropped like any slow client's page. It is encoded again when the client wants more.
+
+None of these queues holds up a page of ordinary rows.
+
+**Cost.** Such a row is copied once more, and may be read two or three times. First syncs of it take turns, and get a 503 after 5 s. A store node can take 256 MiB for each priority, and a serve node that much and `--first-sync-bytes` again.
+Each counts a row once, although it has a copy or two while it is encoded or decoded.
+
+**Not covered, by reading.** While one store node is slow, a serve node holds the parts that others have sent for up to 128 reads. A huge row that arrives as a *change* is still copied into each client's response.
+
+**Tests.** `first_syncs_of_a_huge_row_keep_to_their_memory_and_still_get_all_of_it` in `slow_readers.rs`, `a_huge_reply_waits_until_another_has_been_sent_and_a_small_one_does_not` in `network.rs`, and those in `room.rs` and in the serve role's `reads.rs`.

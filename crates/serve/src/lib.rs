@@ -44,6 +44,7 @@ mod stalls;
 mod state;
 mod subscription;
 mod subset;
+mod subset_detour;
 mod subset_paths;
 mod tail;
 mod timeline;

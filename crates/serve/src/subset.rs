@@ -1,16 +1,13 @@
 //! Reads a subset of a subscription's rows. It is a first sync with one more filter, and leaves nothing behind.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use sv_engine::SubsetRead;
 use sv_model::{Cursor, Position};
-use sv_query::{KeyChoice, Shape, Subset, SubsetPlan};
+use sv_query::SubsetPlan;
 
-use crate::admission::MOST_PATHS_TRIED;
 use crate::client::Client;
 use crate::refusal::Refusal;
-use crate::serve::Serve;
 use crate::state::SyncPage;
 use crate::subscription::Subscription;
 
@@ -20,7 +17,7 @@ pub struct SubsetReader {
     plan: Arc<SubsetPlan>,
     since: Position,
     /// The shape's access paths on which the subset has been refused.
-    unreadable: Vec<u64>,
+    pub(crate) unreadable: Vec<u64>,
 }
 
 impl SubsetReader {
@@ -37,32 +34,6 @@ impl SubsetReader {
     /// The subscription that it reads through, which may be on other access paths than the client's.
     pub fn subscription(&self) -> Subscription {
         Subscription::new(self.client.clone())
-    }
-
-    /// After a 400 for a group that is too large, plans the subset on the next access paths on which a first sync would
-    /// be tried, if there are any. Those may have less history, so the subset may have to be read at a later position.
-    pub async fn divert(
-        &self,
-        serve: &Serve,
-        shape: &Shape,
-        subset: &Subset,
-    ) -> Result<Option<SubsetReader>, Refusal> {
-        let (former, mut unreadable) = (self.subscription(), self.unreadable.clone());
-        unreadable.extend((!self.chooses_groups()).then(|| former.paths()));
-        if !self.client.shared.has_unreadable_group.load(Relaxed) || unreadable.len() == MOST_PATHS_TRIED {
-            return Ok(None);
-        }
-        let other = match self.chooses_groups() {
-            true => former,
-            false => match serve.subscribe_except(&unreadable, shape).await {
-                Err(Refusal::Invalid(_)) => return Ok(None),
-                other => other?,
-            },
-        };
-        let start = other.history_start().ok_or_else(Refusal::overtaken)?;
-        let plan = serve.planner.bind_subset(&other.0, subset, KeyChoice::Any);
-        let plan = self.client.node.hearing.unless_let_go(plan).await?;
-        Ok(Some(SubsetReader { unreadable, ..SubsetReader::new(other.0, plan, start) }))
     }
 
     /// The earliest position at which it can be read. That is later than the subscription's if it needed a new
