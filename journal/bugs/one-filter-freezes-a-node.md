@@ -40,4 +40,7 @@ I timed about twenty operators on hostile values against their charges. Arrays, 
 glibc's comparisons took up to 1,400 ns, and those that find a seek's edges were not charged at all. [Both are mended](costly-constants-in-a-collation.md).
 The change to the test of `like` leaves it as strict as it was.
 The bound on a subquery's rows refused an ordinary filter: `settings->>'role' = 'admin'` over 40,000 rows of 5,500 bytes. Listing untested values mended that.
-Still open: the same rows are refused if they are all behind one value and none passes (`known_issue_…` in `cost.rs`). Only a probe that can be interrupted would answer that without stopping the node, and every caller of a probe would have to be able to pause.
+The same rows were still refused if they were all behind one value and none passed. A view now keeps an outline of each object of over 128 bytes, with which `->` and `->>` on a column read only their field (`outline.rs` in `sv-query`).
+That costs a parse when the row is loaded or changed, and the memory of each field's name and 16 bytes. Keeping only the fields that a query names would have saved memory, but would give each user a view of their own if the name is theirs.
+
+Still open: `@>`, `?`, `#>` and a large field are read whole, so about 200 MB of those behind one value are refused (`known_issue_…` in `cost.rs`). Only a probe that can be interrupted would answer that without stopping the node, and every caller of a probe would have to be able to pause.

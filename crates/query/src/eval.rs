@@ -5,6 +5,7 @@ use sv_model::{Cell, Key, KeyForm, Row, Slot};
 
 use crate::expr::{Comparison, Expr, Op};
 use crate::function::Function;
+use crate::outline::Outline;
 use crate::value::array::Array;
 use crate::value::{Allowance, Evaluated, INVALID, MISTYPED, TextOrder, Ty, Value};
 use crate::{Params, RowMemo, SelectId, Subqueries};
@@ -187,6 +188,18 @@ impl<'a> Evaluator<'a> {
             }
             Op::Coalesce => {
                 arguments.find(|value| !matches!(value, Ok(Value::Null))).unwrap_or(Ok(Value::Null))?
+            }
+            Op::Call(get @ Function::JsonGet)
+                if let Op::Column { slot, .. } = expr.arguments[0].op
+                    && let Some(outline) = Outline::of(self.row, slot) =>
+            {
+                match argument(1)? {
+                    Value::Text(name) => {
+                        self.allowance.spend(Allowance::ITEM + name.len())?;
+                        self.read(&Ty::Text, outline.field(&name))?
+                    }
+                    place => get.apply(&mut [argument(0)?, place], self.allowance)?,
+                }
             }
             Op::Call(function) => {
                 function.apply(&mut arguments.collect::<Evaluated<SmallVec<[_; 2]>>>()?, self.allowance)?

@@ -17,6 +17,7 @@ mod expr;
 mod function;
 mod lookups;
 mod order_by;
+mod outline;
 mod params;
 mod parse;
 mod paths;

@@ -182,6 +182,9 @@ pub struct Select {
     /// Those of them that a row still needs once an access path has reached it. An array that only the paths read is
     /// left out.
     pub reads_when_reached: Vec<Slot>,
+    /// Those of them that are jsonb. Digests have the columns' types already.
+    #[serde(skip)]
+    pub(crate) outlined: Vec<Slot>,
     /// The columns that a subquery selects. It is empty for the outer query, and for an uncorrelated
     /// `EXISTS`.
     pub output: KeySpec,
@@ -204,6 +207,11 @@ impl Select {
         Evaluator { row, subscription: None, memo: None, allowance: &Allowance::unlimited() }
             .is(&self.fixed, true)
             == Ok(true)
+    }
+
+    /// What a view keeps of a subquery's row, for [`Select::matches_reached`].
+    pub fn keep(&self, row: &Row) -> Row {
+        crate::outline::add(row.keep(&self.reads_when_reached), &self.outlined)
     }
 
     /// How many operators and operands the filter has, as a measure of what it costs to evaluate.

@@ -193,6 +193,7 @@ impl Planner<'_> {
             varying: Expr::boolean(true),
             unproved: None,
             reads_when_reached: Vec::new(),
+            outlined: Vec::new(),
             constants: self.constants.len()..self.constants.len(),
         });
         self.lift(&mut filter, id, true);
@@ -246,6 +247,8 @@ impl Planner<'_> {
                 || fixed.iter().chain(unproved.iter().copied()).any(|condition| reads(condition, *slot))
         };
         select.reads_when_reached = select.reads.iter().copied().filter(is_needed).collect();
+        let is_jsonb = |slot: &Slot| table.column(*slot).is_some_and(|it| Ty::of(&it.ty) == Ty::Jsonb);
+        select.outlined = select.reads_when_reached.iter().copied().filter(is_jsonb).collect();
         select.unproved = (unproved.len() < varying.len()).then(|| Expr::all(unproved.into_iter().cloned()));
         (select.keyed, select.fixed, select.varying) = (keyed, Expr::all(fixed), Expr::all(varying));
         for (by, keys) in paths {

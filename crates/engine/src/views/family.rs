@@ -80,7 +80,7 @@ impl Family {
         let select = self.select();
         select.admits(row).then(|| Support {
             value: select.output.key(row),
-            rest: (!select.keyed).then(|| row.keep(&select.reads_when_reached)),
+            rest: (!select.keyed).then(|| select.keep(row)),
         })
     }
 

@@ -151,9 +151,15 @@ fn a_subquery_may_read_a_field_of_a_large_team_s_jsonb() {
 }
 
 #[test]
-#[should_panic(expected = "a team's settings are too much work")]
-fn known_issue_it_is_refused_if_all_those_rows_are_behind_one_value_and_none_passes() {
+fn even_if_all_those_rows_are_behind_one_value_and_none_passes() {
     let owned = "project IN (SELECT team FROM members WHERE team = 0 AND settings->>'role' = 'owner')";
+    assert_eq!(tasks_under_large_settings(owned), Ok(0));
+}
+
+#[test]
+#[should_panic(expected = "a team's settings are too much work")]
+fn known_issue_it_is_refused_if_it_must_then_read_the_whole_of_each() {
+    let owned = r#"project IN (SELECT team FROM members WHERE team = 0 AND settings @> '{"role": "owner"}')"#;
     assert_eq!(tasks_under_large_settings(owned), Ok(0), "a team's settings are too much work");
 }
 

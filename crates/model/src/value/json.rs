@@ -83,6 +83,12 @@ pub fn field<'a>(text: &'a str, name: &str) -> Evaluated<Option<&'a str>> {
     Ok(if let Json::Object(fields) = open(text)? { fields.get(name).map(|value| value.get()) } else { None })
 }
 
+/// The names and values of an object, in the order of the names' bytes.
+pub fn fields(text: &str) -> Option<Vec<(String, &str)>> {
+    let fields: BTreeMap<String, &RawValue> = parse(text).ok()?;
+    Some(fields.into_iter().map(|(name, value)| (name, value.get())).collect())
+}
+
 /// `jsonb_typeof`, of a value as Postgres prints it.
 pub fn type_name(text: &str) -> &'static str {
     match text.bytes().next() {
