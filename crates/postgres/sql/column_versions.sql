@@ -18,18 +18,47 @@ BEGIN
   RETURN @name@.count_unseen_where('pg_attribute', format('attrelid = %L AND attnum = %s', root, number));
 END $$;
 
+-- Whether the slot still keeps every catalog row that this transaction, or a later one, has replaced.
+CREATE OR REPLACE FUNCTION @name@.is_kept_since(replacer xid8) RETURNS bool LANGUAGE sql AS $$
+  SELECT EXISTS (SELECT FROM @name@.own_slot() WHERE @name@.full_xid(catalog_xmin, pg_snapshot_xmax(pg_current_snapshot())) <= replacer)
+$$;
+
+-- Adds to a column's new `entry` what can be proved of its older versions, since hidden ones can take the place of any that
+-- Postgres removes. All but `loose` of them were replaced no earlier than the transaction `since`. The places `first` include
+-- the one that the row's index entry leads to. Postgres empties that before any other, and cannot use it again.
+CREATE OR REPLACE FUNCTION @name@.with_proofs(entry jsonb, earlier jsonb, is_new_column bool) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  others tid[] := entry ->> 'others';
+  place tid := entry ->> 'place';
+  is_same_file bool := entry -> 'file' = earlier -> 'file';
+BEGIN
+  IF is_new_column THEN
+    RETURN entry || jsonb_build_object('since', pg_current_xact_id()::text, 'loose', 0, 'first', (others || place)::text);
+  END IF;
+  -- A rewrite of pg_attribute gives an index entry to each version, including those that had not been found.
+  RETURN entry || jsonb_build_object('first', CASE WHEN is_same_file THEN earlier ->> 'first'
+      WHEN entry -> 'made' = earlier -> 'made' THEN ARRAY[place]::text END)
+    || CASE WHEN (is_same_file OR earlier ->> 'first' IS NOT NULL) AND @name@.is_kept_since((earlier ->> 'since')::xid8)
+      THEN jsonb_build_object('since', earlier -> 'since', 'loose', earlier -> 'loose')
+      ELSE jsonb_build_object('loose', greatest(cardinality(others) + (entry ->> 'moves')::int - 1, 0), 'since',
+        least(@name@.full_xid((entry ->> 'made')::xid, pg_current_xact_id()), pg_current_xact_id())::text) END;
+END $$;
+
 -- What a root keeps in `column_versions`. For each such column it has the `place` of the visible version, and those of the
 -- `others` nearby. A column that has not been written is not looked for again.
 CREATE OR REPLACE FUNCTION @name@.current_column_versions(parent oid) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
-  known jsonb := (SELECT column_versions FROM @name@.followed WHERE member = parent);
+  known jsonb;
+  known_columns int;
 BEGIN
-  RETURN (WITH exposed AS MATERIALIZED (SELECT attnum, ctid AS visible, entry, CASE WHEN known -> attnum::text @> entry THEN known -> attnum::text END AS kept
+  SELECT column_versions, cardinality(columns) INTO known, known_columns FROM @name@.followed WHERE member = parent;
+  RETURN (WITH exposed AS MATERIALIZED (SELECT attnum, ctid AS visible, entry, CASE WHEN known -> attnum::text @> entry THEN known -> attnum::text END AS kept,
+          CASE WHEN attnum > known_columns THEN @name@.transaction_status(xmin) = 'in progress' END AS is_new
         FROM pg_attribute, jsonb_build_object('made', xmin::text, 'place', ctid, 'file', pg_relation_filenode('pg_attribute')) entry
         WHERE attrelid = parent AND attnum > 0 AND NOT attisdropped AND (atthasmissing OR attacl IS NOT NULL)
       ), versions AS MATERIALIZED (SELECT * FROM @name@.attribute_versions(ARRAY(SELECT visible FROM exposed WHERE kept IS NULL)) WHERE place <> latest)
-    SELECT jsonb_object_agg(attnum, coalesce(kept, entry || jsonb_build_object('moves', @name@.count_column_moves(parent, attnum),
-      'others', ARRAY(SELECT place FROM versions WHERE latest = visible)::text))) FROM exposed);
+    SELECT jsonb_object_agg(attnum, coalesce(kept, @name@.with_proofs(entry || jsonb_build_object('moves', @name@.count_column_moves(parent, attnum),
+      'others', ARRAY(SELECT place FROM versions WHERE latest = visible)::text), known -> attnum::text, is_new))) FROM exposed);
 END $$;
 
 -- The table's `column_versions` whose rows have been written since, with the place and the writer of the visible version.
@@ -40,23 +69,48 @@ CREATE OR REPLACE FUNCTION @name@.rewritten_columns(parent oid, OUT number int, 
     WHERE member = parent AND premises IS NOT NULL AND attrelid = parent AND attnum = key::int2 AND a.xmin <> made
 $$;
 
--- Whether others have written one of those rows more than once. Places say nothing once pg_attribute has been rewritten.
+-- The row's visible version, once for each of its older ones, for every row of pg_attribute. It is NULL if that catalog is too
+-- large to search.
+CREATE OR REPLACE FUNCTION @name@.all_replaced_attributes() RETURNS tid[] LANGUAGE sql AS $$
+  SELECT ARRAY(SELECT latest FROM @name@.attribute_versions(ARRAY(SELECT format('(%s,1)', page)::tid FROM generate_series(0, pages) page))
+      WHERE place <> latest)
+    FROM (SELECT pg_relation_size('pg_attribute') / current_setting('block_size')::int) size(pages) WHERE pages <= 128
+$$;
+
+-- Whether others may have written one of those rows more than once. A change and its undoing leave two versions more than a
+-- harmless write does, so that is ruled out only if no two of the row's versions could be new.
 CREATE OR REPLACE FUNCTION @name@.has_hidden_column_version(parent oid) RETURNS bool LANGUAGE plpgsql AS $$
 DECLARE
   known record;
   earlier tid[];
+  replaced tid[];
+  moves int;
+  -- How many of the older versions Postgres may have removed.
+  loose int;
 BEGIN
-  FOR known IN SELECT * FROM @name@.rewritten_columns(parent)
-      WHERE file = pg_relation_filenode('pg_attribute') AND @name@.transaction_status(writer) = 'committed' LOOP
-    earlier := ARRAY(SELECT place FROM @name@.attribute_versions(ARRAY[known.visible, known.place] || known.others)
-      WHERE latest = known.visible AND place NOT IN (latest, known.place));
-    -- Places that Postgres has freed may hold the two versions of an undoing by now, and an entry that it has removed would
-    -- hide a new one.
-    IF NOT earlier <@ known.others OR cardinality(earlier) BETWEEN 2 AND cardinality(known.others) - 1
-        OR @name@.count_column_moves(parent, known.number) > 1
-          + (CASE WHEN age(known.made) <= (SELECT age(catalog_xmin) FROM @name@.own_slot()) THEN known.moves ELSE 0 END) THEN
-      RETURN true;
+  FOR known IN SELECT rewritten.*, proofs.* FROM @name@.rewritten_columns(parent) rewritten JOIN @name@.followed ON member = parent,
+        jsonb_to_record(column_versions -> number::text) proofs(since xid8, loose int, first tid[])
+      WHERE @name@.transaction_status(writer) = 'committed' LOOP
+    loose := CASE WHEN @name@.is_kept_since(known.since) THEN known.loose ELSE cardinality(known.others) + known.moves END;
+    moves := @name@.count_column_moves(parent, known.number);
+    IF known.file = pg_relation_filenode('pg_attribute') THEN
+      earlier := ARRAY(SELECT place FROM @name@.attribute_versions(ARRAY[known.visible, known.place] || known.others)
+        WHERE latest = known.visible AND place <> latest);
+      IF NOT earlier <@ (known.others || known.place) OR moves > 1 + greatest(known.moves - loose, 0)
+          OR cardinality(array_remove(earlier, known.place)) - greatest(cardinality(known.others) - loose, 0) >= 2
+            AND (known.moves = 0 AND known.first <@ earlier) IS NOT TRUE THEN
+        RETURN true;
+      END IF;
+    ELSE
+      -- Places say nothing once pg_attribute has been rewritten, so the versions can only be counted.
+      replaced := coalesce(replaced, @name@.all_replaced_attributes());
+      IF replaced IS NULL OR greatest(cardinality(array_positions(replaced, known.visible)), moves)
+          > 2 + greatest(greatest(cardinality(known.others), known.moves) - loose, 0) THEN
+        RETURN true;
+      END IF;
     END IF;
+    -- If the row has been written again meanwhile, its versions have led elsewhere.
+    IF currtid2('pg_catalog.pg_attribute', known.visible) <> known.visible THEN RETURN true; END IF;
   END LOOP;
   RETURN false;
 END $$;

@@ -121,10 +121,12 @@ BEGIN
   IF roots = '{}' THEN RETURN; END IF;
   INSERT INTO @name@.lapses (doubted) SELECT unnest(@name@.tables_in_doubt((SELECT jsonb_agg(changed) FROM (
     SELECT root, object FROM @name@.watched WHERE root = ANY (roots) AND (object, version) NOT IN (SELECT * FROM @name@.object_versions(objects))
-    -- A schema is watched only from the first check after the table began to use it.
-    UNION ALL SELECT root, schema::oid FROM @name@.followed f, jsonb_object_keys(schema_versions) schema
+    -- An object is watched only from the first check after the table began to use it.
+    UNION ALL SELECT root, used FROM @name@.followed f, unnest(ARRAY(SELECT jsonb_object_keys(schema_versions)::oid
+          UNION ALL SELECT oid FROM pg_type WHERE oid = ANY (@name@.custom_types(f.root)) AND typtype = 'e'
+          UNION ALL SELECT part.member FROM @name@.followed part WHERE part.root = f.root)) used
       WHERE member = ANY (roots) AND premises IS NOT NULL
-        AND NOT EXISTS (SELECT FROM @name@.watched w WHERE w.root = f.root AND object = schema::oid)) changed)));
+        AND NOT EXISTS (SELECT FROM @name@.watched w WHERE w.root = f.root AND object = used)) changed)));
 END $$;
 
 -- Accounts for what an announced command has done to these schemas, and for any that the table has begun to use. The command

@@ -207,6 +207,7 @@ BEGIN
     @name@.partial_publications(root),
     (SELECT concat_ws(' ', c.xmin, n.xmin) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = root),
     ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = root ORDER BY attnum),
+    (SELECT pg_relation_filenode('pg_attribute') FROM @name@.followed WHERE member = fingerprint.root AND column_versions IS NOT NULL),
     ARRAY(SELECT oid FROM pg_constraint WHERE conrelid = root AND contype = 'p'),
     ARRAY(SELECT (i.xmin, relfilenode) FROM pg_inherits i JOIN pg_class c ON c.oid = inhrelid
       WHERE (SELECT relhassubclass FROM pg_class WHERE oid = root)

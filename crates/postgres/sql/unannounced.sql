@@ -44,11 +44,12 @@ $$;
 
 CREATE OR REPLACE FUNCTION @name@.remember_storage(joined oid) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
+  -- This comes first, since it tells a new column by the old `columns`.
+  PERFORM @name@.remember_column_versions(joined);
   UPDATE @name@.followed f SET storage = now.storage, columns = now.columns,
       files = @name@.with_file(files, CASE WHEN reltoastrelid = 0 THEN f.storage END, relfilenode)
     FROM @name@.rewrite_signs() now JOIN pg_class c ON c.oid = relation
     WHERE root = joined AND relation = member AND (f.storage, f.columns, files[1]) IS DISTINCT FROM (now.storage, now.columns, relfilenode);
-  PERFORM @name@.remember_column_versions(joined);
 END $$;
 
 -- Whether a member has been rewritten with other values. That changes both signs: VACUUM FULL changes only the

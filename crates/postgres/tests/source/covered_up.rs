@@ -26,7 +26,7 @@ on_each_version!(
     every_leader_makes_a_table_in_doubt_leave_at_the_same_position,
     a_doubt_ends_the_history_if_it_is_not_known_what_was_passed_on,
     nothing_that_comes_later_removes_a_doubt,
-    a_vacuum_or_a_new_owner_does_not_hide_an_undoing,
+    an_announced_command_does_not_hide_renames_of_a_new_enum,
 );
 
 const SWAP: &str = "ALTER TABLE t RENAME a TO x; ALTER TABLE t RENAME z TO a; ALTER TABLE t RENAME x TO z";
@@ -311,6 +311,19 @@ async fn an_announced_command_does_not_hide_renames_of_a_schema(options: Postgre
     Ok(())
 }
 
+/// No check has seen that the table uses the enum, so it is not watched. Its new owner hides the renames from the baseline.
+async fn an_announced_command_does_not_hide_renames_of_a_new_enum(options: PostgresOptions) -> Result<()> {
+    let world = World::start(options).await?;
+    world.postgres.execute(&format!("CREATE ROLE other; {KINDS}")).await?;
+    let catalog = world.follow_and_stop().await?;
+    let away = &world.switched_off("ALTER TYPE kinds.size RENAME TO old");
+    let back = &world.switched_off("ALTER TYPE kinds.old RENAME TO size; ALTER TYPE kinds.size OWNER TO other");
+    for step in [USE_KINDS, away, WITNESS, back, "ALTER TABLE s.t ADD b int"] {
+        world.postgres.execute(step).await?;
+    }
+    world.assert_gives_up(catalog, "s.t").await
+}
+
 fn unlogged(table: &str) -> String {
     format!("ALTER TABLE {table} SET UNLOGGED; UPDATE {table} SET a = 2; ALTER TABLE {table} SET LOGGED")
 }
@@ -407,45 +420,4 @@ async fn nothing_that_comes_later_removes_a_doubt(options: PostgresOptions) -> R
         client.batch_execute("ROLLBACK").await?;
     }
     Ok(())
-}
-
-/// What is passed on if a column's type is changed and changed back, between the steps `before` and `after`.
-async fn retype_and_undo(world: &World, before: &str, after: &[&str]) -> Result<Vec<String>> {
-    let mut follower = world.follow().await?;
-    world.postgres.execute(before).await?;
-    follower.news().await?;
-    follower.acknowledge(&world.postgres, follower.position).await?;
-    let catalog = follower.catalog.clone();
-    follower.stop(&world.postgres).await?;
-    let [away, back] = ["timestamptz", "timestamp"]
-        .map(|to| world.switched_off(&format!("SET timezone = UTC; ALTER TABLE t ALTER b TYPE {to}")));
-    for step in [&away, WITNESS, &back].iter().chain(after) {
-        world.postgres.execute(step).await?;
-    }
-    world.resume(catalog).await?.news().await
-}
-
-const DEFAULTED: &str = "ALTER TABLE s.t ADD b timestamp DEFAULT '2000-01-01'";
-
-async fn a_vacuum_or_a_new_owner_does_not_hide_an_undoing(options: PostgresOptions) -> Result<()> {
-    let world = World::start(options).await?;
-    world.postgres.execute("CREATE ROLE other").await?;
-    let granted = "ALTER TABLE s.t ADD b timestamp, OWNER TO other; GRANT SELECT (b) ON s.t TO PUBLIC";
-    for (before, after) in [
-        (DEFAULTED, &["VACUUM FULL s.t"][..]),
-        (DEFAULTED, &["VACUUM FULL s.t", "ALTER TABLE s.t ADD c int"]),
-        (granted, &["REASSIGN OWNED BY other TO postgres"]),
-    ] {
-        assert_eq!(retype_and_undo(&world, before, after).await?[..2], ["left", "> 1"], "{after:?}");
-    }
-    Ok(())
-}
-
-/// The second vacuum moves the versions of the column's row, so those in between cannot be told from older ones.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a state with another type was passed on")]
-async fn known_issue_a_vacuum_of_the_catalog_hides_a_change_to_a_column_that_was_undone() {
-    let world = World::start(PostgresOptions::default().set("autovacuum", "off")).await.unwrap();
-    let news = retype_and_undo(&world, DEFAULTED, &["VACUUM FULL s.t, pg_attribute"]).await;
-    assert_ne!(news.unwrap()[0], "> 1", "a state with another type was passed on");
 }

@@ -19,6 +19,7 @@ macro_rules! on_each_version {
 
 mod advice;
 mod bystanders;
+mod column_versions;
 mod connections;
 mod covered_up;
 mod deadlocks;
