@@ -44,8 +44,8 @@ BEGIN
         least(@name@.full_xid((entry ->> 'made')::xid, pg_current_xact_id()), pg_current_xact_id())::text) END;
 END $$;
 
--- What a root keeps in `column_versions`. For each such column it has the `place` of the visible version, and those of the
--- `others` nearby. A column that has not been written is not looked for again.
+-- What a root keeps in `column_versions`. For each column that is or was one of those, it has the `place` of the visible
+-- version, and those of the `others` nearby. A column that has not been written is not looked for again.
 CREATE OR REPLACE FUNCTION @name@.current_column_versions(parent oid) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   known jsonb;
@@ -55,7 +55,7 @@ BEGIN
   RETURN (WITH exposed AS MATERIALIZED (SELECT attnum, ctid AS visible, entry, CASE WHEN known -> attnum::text @> entry THEN known -> attnum::text END AS kept,
           CASE WHEN attnum > known_columns THEN @name@.transaction_status(xmin) = 'in progress' END AS is_new
         FROM pg_attribute, jsonb_build_object('made', xmin::text, 'place', ctid, 'file', pg_relation_filenode('pg_attribute')) entry
-        WHERE attrelid = parent AND attnum > 0 AND NOT attisdropped AND (atthasmissing OR attacl IS NOT NULL)
+        WHERE attrelid = parent AND attnum > 0 AND NOT attisdropped AND (atthasmissing OR attacl IS NOT NULL OR known ? attnum::text)
       ), versions AS MATERIALIZED (SELECT * FROM @name@.attribute_versions(ARRAY(SELECT visible FROM exposed WHERE kept IS NULL)) WHERE place <> latest)
     SELECT jsonb_object_agg(attnum, coalesce(kept, @name@.with_proofs(entry || jsonb_build_object('moves', @name@.count_column_moves(parent, attnum),
       'others', ARRAY(SELECT place FROM versions WHERE latest = visible)::text), known -> attnum::text, is_new))) FROM exposed);

@@ -1,6 +1,13 @@
 -- Working out what a migration did where there are no event triggers, by comparing a table's catalog rows with those
 -- at the previous check. This script only lists the differences, and `inference.rs` decides who must refetch.
 
+-- Each column, with each of the composites, enums and the like that it is made of.
+CREATE OR REPLACE FUNCTION @name@.types_of_columns(root oid) RETURNS TABLE (number int, used oid) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN QUERY SELECT unnest(numbers), part FROM (SELECT atttypid, array_agg(attnum::int) AS numbers FROM pg_attribute
+      WHERE attrelid = root AND atttypid >= 16384 GROUP BY 1) types, unnest(@name@.types_within(ARRAY[atttypid])) part;
+END $$;
+
 -- The parts of the catalog that the table's rows depend on. `subject` names the part, and `kind` and `slot` are as in
 -- `inference::Difference`. `version` changes whenever the part is written, and `made` is the transaction that did that,
 -- if it is known. No name is read through a cache, as by a cast to regclass, since that could be newer than the snapshot.
@@ -29,26 +36,36 @@ BEGIN
   UNION ALL SELECT 'column ' || attnum, CASE WHEN attisdropped THEN 'DroppedColumn' ELSE 'Column' END, attnum - 1,
       md5(concat(a, (SELECT oid FROM pg_attrdef WHERE adrelid = root AND adnum = attnum))), a.xmin::text, a.xmin
     FROM pg_attribute a WHERE attrelid = root AND attnum > 0;
-  RETURN QUERY SELECT concat_ws(' ', 'column', a.attnum, part.subject), part.kind, a.attnum - 1, part.content, part.made::text, part.made
-    FROM pg_attribute a, unnest(@name@.types_within(ARRAY[a.atttypid])) used, LATERAL (
-      SELECT 'enum ' || used, 'EnumName', concat_ws(' ', typname, typnamespace, typowner, typacl), xmin
+  IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = root AND atttypid >= 16384) THEN RETURN; END IF;
+  RETURN QUERY WITH types AS MATERIALIZED (SELECT used, array_agg(number) AS numbers FROM @name@.types_of_columns(root) GROUP BY 1)
+  SELECT concat_ws(' ', 'column', number, part.subject), part.kind, number - 1, part.content, part.version, part.made
+    FROM types, LATERAL (
+      SELECT 'enum ' || used, 'EnumName', concat_ws(' ', typname, typnamespace, typowner, typacl), xmin::text, xmin
         FROM pg_type WHERE oid = used AND typtype = 'e'
-      UNION ALL SELECT 'label ' || oid, 'Label', enumlabel::text, xmin FROM pg_enum WHERE enumtypid = used
-      UNION ALL SELECT concat_ws(' ', 'attribute', used, attnum), 'Attribute', '', inside.xmin
+      -- Every GRANT writes a schema's row, so only its name counts.
+      UNION ALL SELECT 'schema ' || used, 'EnumName', nspname::text, nspname::text, n.xmin
+        FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE t.oid = used AND typtype = 'e'
+      UNION ALL SELECT concat_ws(' ', 'attribute', used, attnum), 'Attribute', '', inside.xmin::text, inside.xmin
         FROM pg_type t JOIN pg_attribute inside ON attrelid = typrelid WHERE t.oid = used AND attnum > 0
-      UNION ALL SELECT 'printer ' || object, 'Attribute', printer.content, printer.made FROM @name@.printers(ARRAY[used]) printer
-    ) part(subject, kind, content, made)
-    WHERE a.attrelid = root AND a.atttypid >= 16384
-  -- Every GRANT writes a schema's row, so only its name counts.
-  UNION ALL SELECT concat_ws(' ', 'column', attnum, 'schema', used), 'EnumName', attnum - 1, nspname::text, nspname::text, n.xmin
-    FROM pg_attribute, unnest(@name@.types_within(ARRAY[atttypid])) used, pg_type t, pg_namespace n
-    WHERE attrelid = root AND atttypid >= 16384 AND t.oid = used AND typtype = 'e' AND n.oid = typnamespace;
+      UNION ALL SELECT 'printer ' || object, 'Attribute', printer.content, printer.made::text, printer.made
+        FROM @name@.printers(ARRAY[used]) printer
+    ) part(subject, kind, content, version, made), unnest(numbers) number
+  -- A label is listed once, however many columns have it. Its subject names its enum, by which they are found.
+  UNION ALL SELECT concat_ws(' ', 'label', enumtypid, oid), 'Label', NULL, enumlabel::text, xmin::text, xmin
+    FROM pg_enum WHERE enumtypid = ANY (ARRAY(SELECT used FROM types));
 END $$;
 
 -- The table's `catalog_parts` in the form that `followed` keeps.
 CREATE OR REPLACE FUNCTION @name@.current_row_versions(root oid) RETURNS jsonb LANGUAGE sql STABLE AS $$
   SELECT jsonb_object_agg(subject, jsonb_build_array(kind, slot, content, version)) FROM @name@.catalog_parts(root)
 $$;
+
+-- Earlier versions listed a label once for each column.
+UPDATE @name@.followed SET row_versions = (SELECT jsonb_object_agg(
+      CASE WHEN value ->> 0 = 'Label' THEN concat_ws(' ', 'label', coalesce(enumtypid, 0), split_part(key, ' ', 4)) ELSE key END,
+      CASE WHEN value ->> 0 = 'Label' THEN jsonb_set(value, '{1}', 'null') ELSE value END)
+    FROM jsonb_each(row_versions) LEFT JOIN pg_enum e ON e.oid::text = split_part(key, ' ', 4))
+  WHERE EXISTS (SELECT FROM jsonb_object_keys(row_versions) subject WHERE subject LIKE 'column % label %');
 
 -- Raises an error, on which the engine tries again, if one of the tables has had a migration that the stream has yet to
 -- reach. Acting on the table now would lose the evidence of it, or take it for damage.
@@ -121,8 +138,22 @@ CREATE OR REPLACE FUNCTION @name@.can_stop_logging() RETURNS bool LANGUAGE sql S
     OR EXISTS (SELECT FROM pg_am WHERE amtype = 't' AND amname <> 'heap')
 $$;
 
+-- Whether a transaction that the snapshot does not see has written one of the table's columns, or a part of their types.
+CREATE OR REPLACE FUNCTION @name@.has_newer_columns(parent oid, checked pg_snapshot) RETURNS bool LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  objects oid[] := parent || ARRAY(SELECT object FROM @name@.watched WHERE root = parent
+    EXCEPT SELECT member FROM @name@.followed WHERE root = parent);
+BEGIN
+  RETURN EXISTS (SELECT FROM (SELECT xmin FROM pg_attribute WHERE attrelid = ANY (objects) AND attnum > 0
+      UNION ALL SELECT xmin FROM pg_enum WHERE enumtypid = ANY (objects)) written(made)
+    WHERE age(made) <= age(pg_snapshot_xmin(checked)::xid)
+      AND NOT pg_visible_in_snapshot(@name@.full_xid(made, pg_snapshot_xmax(checked)), checked));
+END $$;
+
 -- Records how those of the tables that joined without event triggers have changed, and returns the records. Each is an
 -- `inference::InferredMigration`. The other arguments are those of `check_catalog`, and its previous snapshot.
+--
+-- Every client waits meanwhile. So once a migration of many tables has used up its time, the rest of them just leave.
 CREATE OR REPLACE FUNCTION @name@.infer_migrations(roots oid[], writer xid[], checked pg_snapshot, after int8, slot text)
 RETURNS json[] LANGUAGE plpgsql AS $$
 DECLARE
@@ -136,10 +167,18 @@ DECLARE
   noted int8;
   migration json;
   migrations json[] := '{}';
+  abandoned oid[] := '{}';
+  deadline timestamptz := now() + '750ms';
   can_stop_logging bool := @name@.can_stop_logging();
 BEGIN
   -- The lock waits for a join that is under way.
   FOR table_root IN SELECT member FROM @name@.followed WHERE member = ANY (roots) AND row_versions IS NOT NULL ORDER BY 1 FOR UPDATE LOOP
+    IF cardinality(migrations) >= 32 AND clock_timestamp() > deadline THEN
+      IF @name@.has_newer_columns(table_root, checked) THEN
+        abandoned := abandoned || table_root;
+        CONTINUE;
+      END IF;
+    END IF;
     -- A partition that is made between the adoption and the comparison would be a difference, so both are then repeated.
     FOR attempt IN 1..20 LOOP
       offered := @name@.members(table_root);
@@ -147,17 +186,21 @@ BEGIN
       PERFORM @name@.find_passing_schema_names(table_root, writer);
       -- This is one statement, so that the definition and the new versions are of the very snapshot that was compared.
       WITH now AS MATERIALIZED (SELECT *, jsonb_build_array(kind, part.slot, content, version) AS entry FROM @name@.catalog_parts(table_root) part),
-        compared AS (
-          SELECT json_agg(json_build_object(
-              'kind', CASE WHEN kind = 'Storage' AND can_stop_logging THEN 'PartitionStorage' ELSE coalesce(kind, old ->> 0) END,
-              'slot', coalesce(now.slot, (old ->> 1)::int),
-              'change', CASE WHEN old IS NULL THEN 'Added' WHEN entry IS NULL THEN 'Removed'
-                WHEN old ->> 2 = content THEN 'Reverted' ELSE 'Changed' END,
+        differing AS (
+          SELECT DISTINCT CASE WHEN kind = 'Storage' AND can_stop_logging THEN 'PartitionStorage' ELSE coalesce(kind, old ->> 0) END AS kind,
+              coalesce(now.slot, (old ->> 1)::int) AS slot,
+              CASE WHEN starts_with(subject, 'label ') THEN split_part(subject, ' ', 2)::oid END AS used,
+              CASE WHEN old IS NULL THEN 'Added' WHEN entry IS NULL THEN 'Removed'
+                WHEN old ->> 2 = content THEN 'Reverted' ELSE 'Changed' END AS change,
               -- A column's new type can be older than the column.
-              'is_by_others', made IS NOT NULL AND made <> ALL (writer) AND (age(made) > age(pg_snapshot_xmin(checked)::xid)) IS NOT TRUE)) AS listed
+              made IS NOT NULL AND made <> ALL (writer) AND (age(made) > age(pg_snapshot_xmin(checked)::xid)) IS NOT TRUE AS is_by_others
             FROM now FULL JOIN jsonb_each((SELECT row_versions FROM @name@.followed WHERE member = table_root)) earlier(subject, old) USING (subject)
             -- A table that gains a TOAST table has not been rewritten.
             WHERE old IS DISTINCT FROM entry AND (kind LIKE '%Storage' AND old ->> 3 = version) IS NOT TRUE
+        ), compared AS (
+          SELECT json_agg(json_build_object('kind', kind, 'slot', coalesce(differing.slot, number - 1), 'change', change,
+              'is_by_others', is_by_others) ORDER BY coalesce(differing.slot, number - 1)) AS listed
+            FROM differing LEFT JOIN @name@.types_of_columns(table_root) USING (used)
         ), current AS (SELECT jsonb_object_agg(subject, entry) AS versions FROM now
         ), retry AS (SELECT attempt < 20 AND EXISTS (SELECT unnest(@name@.members(table_root)) EXCEPT SELECT unnest(offered)) AS is_due
         ), updated AS (UPDATE @name@.followed SET row_versions = versions FROM compared, current, retry
@@ -179,7 +222,8 @@ BEGIN
     -- Only a transaction can carry a change of the engine's catalog, and the stream may have no other.
     PERFORM @name@.write_watermark();
   END IF;
-  RETURN migrations;
+  DELETE FROM @name@.followed WHERE root = ANY (abandoned);
+  RETURN migrations || @name@.place_departures(abandoned, writer, after, true);
 END $$;
 
 -- Whether the engine knew of the partition when the transaction `writer`, which committed at `position`, wrote to it. The

@@ -184,6 +184,8 @@ BEGIN
   IF @name@.event_trigger_versions() IS NULL THEN
     UPDATE @name@.followed SET joined_by = pg_current_xact_id(), row_versions = coalesce(row_versions, @name@.current_row_versions(member))
       WHERE member = announce_join.root;
+    -- A check may have made it leave meanwhile.
+    IF NOT FOUND THEN RETURN false; END IF;
   ELSE
     -- The triggers see every migration of the table only from now on, so this is when it gets a baseline for the
     -- catalog check. The update waits for a migration that is still open.

@@ -270,7 +270,9 @@ DECLARE
     FROM (SELECT DISTINCT attcollation FROM pg_attribute WHERE attrelid = root) used);
   definition json;
 BEGIN
-  definition := (SELECT json_build_object(
+  definition := (WITH types AS MATERIALIZED (SELECT *, @name@.describe_type(atttypid, atttypmod, attndims) AS ty
+      FROM (SELECT DISTINCT atttypid, atttypmod, attndims FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped) used)
+  SELECT json_build_object(
     'id', root::int8, 'name', json_build_object('schema', nspname, 'name', relname),
     'schema_version', 0, 'deleted_shapes', '{}'::json,
     'primary_key', ARRAY(SELECT attnum - 1 FROM pg_constraint, unnest(conkey) WITH ORDINALITY k(attnum, place)
@@ -280,7 +282,7 @@ BEGIN
         -- From Postgres 18 the constraint can be NOT VALID, and the column still hold nulls.
         'not_null', attnotnull AND NOT EXISTS (SELECT FROM pg_constraint
           WHERE conrelid = root AND contype = 'n' AND conkey = ARRAY[attnum] AND NOT convalidated),
-        'ty', @name@.describe_type(atttypid, atttypmod, attndims),
+        'ty', (SELECT ty FROM types t WHERE (t.atttypid, t.atttypmod, t.attndims) = (a.atttypid, a.atttypmod, a.attndims)),
         'collation', collations -> attcollation::text,
         'unavailable', CASE WHEN attgenerated <> '' AND current_setting('server_version_num')::int < 180000
           THEN 'generated columns are not streamed before Postgres 18' END,
