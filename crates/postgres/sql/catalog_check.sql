@@ -168,6 +168,10 @@ DECLARE
   departed oid;
 BEGIN
   IF known = '{}' THEN RETURN; END IF;
+  -- A command that makes all other tables leave may not have looked at them for an unannounced migration.
+  PERFORM @name@.put_in_doubt(root) FROM @name@.followed WHERE premises IS NOT NULL AND CASE
+    WHEN EXISTS (SELECT FROM @name@.lapses WHERE root <> ALL (kept))
+    THEN EXISTS (SELECT FROM @name@.deviations(root, premises)) OR @name@.was_rewritten(root) END;
   FOR departed IN SELECT root FROM @name@.followed WHERE premises IS NOT NULL AND @name@.has_departed(root)
       FOR UPDATE SKIP LOCKED LOOP
     PERFORM @name@.record_last_doubts(departed);

@@ -56,12 +56,13 @@ CREATE OR REPLACE FUNCTION @name@.withdraw_without_identity(root oid) RETURNS vo
 DECLARE
   version text;
 BEGIN
-  IF @name@.event_trigger_versions() IS NOT NULL
-    AND EXISTS (SELECT FROM @name@.followed WHERE member = withdraw_without_identity.root) THEN RETURN; END IF;
+  IF @name@.event_trigger_versions() IS NOT NULL AND NOT @name@.must_avoid_followed() THEN
+    IF EXISTS (SELECT FROM @name@.followed WHERE member = withdraw_without_identity.root) THEN RETURN; END IF;
+  END IF;
   IF NOT @name@.lacks_identity(root) AND @name@.has_printable_names(root) THEN RETURN; END IF;
   IF EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@' AND (puballtables OR NOT pg_has_role(pubowner, 'USAGE'))) THEN RETURN; END IF;
   version := @name@.publication_version(root);
-  PERFORM @name@.require_inferred(ARRAY[root]);
+  IF NOT @name@.must_avoid_followed() THEN PERFORM @name@.require_inferred(ARRAY[root]); END IF;
   PERFORM @name@.stop_following(root);
   IF version = @name@.publication_version(root) THEN RAISE lock_not_available; END IF;
 END $$;

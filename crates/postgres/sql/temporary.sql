@@ -33,6 +33,9 @@ CREATE OR REPLACE FUNCTION @name@.tables_tied_to_a_session() RETURNS oid[] LANGU
 BEGIN
   IF (SELECT CASE WHEN count(*) > 0 THEN @name@.depend_on_a_session(array_agg(classid), array_agg(objid)) END
       FROM pg_event_trigger_ddl_commands() WHERE schema_name <> 'pg_temp' AND command_tag ~ '^ALTER|^CREATE FUNCTION') THEN
+    IF @name@.must_avoid_followed() THEN
+      RETURN ARRAY(SELECT root FROM @name@.watched WHERE CASE WHEN object = root THEN @name@.depends_on_a_session(root, @name@.members(root)) END);
+    END IF;
     RETURN ARRAY(SELECT root FROM @name@.followed WHERE CASE WHEN member = root THEN @name@.depends_on_a_session(root, @name@.members(root)) END);
   END IF;
   RETURN '{}';

@@ -3,18 +3,7 @@
 --
 -- Any role can fire them and can make them fail, so only a command that really changed something has an effect.
 --
--- They must not make SERIALIZABLE transactions conflict either. Postgres cancels one of two that each write what
--- the other has read. So at that level they append to `lapses` and `facts` but do not read them, and of the
--- transactions that overlap only one writes to `followed`.
-
--- Raises an error if this transaction is SERIALIZABLE and overlaps another that has written to `followed`.
-CREATE OR REPLACE FUNCTION @name@.claim_followed() RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  IF NOT @name@.is_serializable() THEN RETURN; END IF;
-  -- This mode conflicts with itself, but not with reading or writing rows.
-  LOCK @name@.followed IN SHARE UPDATE EXCLUSIVE MODE NOWAIT;
-  IF EXISTS (SELECT FROM @name@.followed WHERE @name@.is_replaced(xmax)) THEN RAISE serialization_failure; END IF;
-END $$;
+-- They must not make SERIALIZABLE transactions conflict either. See serializable.sql.
 
 -- Waits until `probe`, which takes a lock with NOWAIT, would succeed, and keeps no lock. To wait in the lock's queue could
 -- close a cycle, and Postgres would then cancel one of the application's commands.
@@ -205,6 +194,10 @@ BEGIN
       || ARRAY(SELECT typrelid FROM pg_type WHERE oid IN (SELECT unnest(@name@.containing_types(
         ARRAY(SELECT oid FROM pg_type WHERE typnamespace = ANY (schemas) AND typtype = 'e')))));
   END IF;
+  IF @name@.must_avoid_followed() THEN
+    PERFORM @name@.depart_unannounced(relations, publication);
+    RETURN;
+  END IF;
   IF publication THEN
     relations := relations || ARRAY(SELECT root FROM @name@.followed WHERE member = root AND stamp <> @name@.continuity_stamp(root));
   END IF;
@@ -277,11 +270,15 @@ BEGIN
       -- These commands report no table, yet can write a column's catalog row. That would look like an unannounced
       -- migration that was undone, so announce the tables in which they have.
       IF TG_TAG IN ('GRANT', 'REVOKE', 'DROP OWNED', 'CREATE SCHEMA') THEN
-        schemas := schemas || @name@.schemas_to_announce();
-        relations := relations || ARRAY(SELECT root FROM @name@.followed WHERE member = root AND CASE WHEN EXISTS (SELECT FROM pg_attribute a
-            WHERE attrelid = root AND attnum > 0 AND CASE WHEN age(a.xmin) <= 0 THEN @name@.transaction_status(a.xmin) = 'in progress' END)
-          THEN premises IS NULL OR EXISTS (SELECT FROM @name@.deviations(root, premises))
-            OR EXISTS (SELECT FROM @name@.rewritten_columns(root)) END);
+        IF @name@.must_avoid_followed() THEN
+          relations := relations || @name@.watched_with_written_columns();
+        ELSE
+          schemas := schemas || @name@.schemas_to_announce();
+          relations := relations || ARRAY(SELECT root FROM @name@.followed WHERE member = root AND CASE WHEN EXISTS (SELECT FROM pg_attribute a
+              WHERE attrelid = root AND attnum > 0 AND CASE WHEN age(a.xmin) <= 0 THEN @name@.transaction_status(a.xmin) = 'in progress' END)
+            THEN premises IS NULL OR EXISTS (SELECT FROM @name@.deviations(root, premises))
+              OR EXISTS (SELECT FROM @name@.rewritten_columns(root)) END);
+        END IF;
       END IF;
       -- A temporary table is not followed, but it can be the child of one that is.
       relations := relations || ARRAY(SELECT inhparent FROM pg_event_trigger_ddl_commands() JOIN pg_inherits ON inhrelid = objid
@@ -291,10 +288,12 @@ BEGIN
     relations := (SELECT array_agg(relation) FROM unnest(relations) relation WHERE relation IS NOT NULL
       AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND relpersistence = 't'));
     IF coalesce(relations, types, schemas) IS NULL AND publication IS NOT TRUE THEN RETURN; END IF;
-    -- This must stay a plain assignment.
-    replaced := @name@.rows_replaced_meanwhile(relations || types || schemas);
-    PERFORM @name@.doubt_overwritten_rows(replaced);
-    PERFORM @name@.depart_tables_hidden_by_snapshot();
+    IF NOT @name@.must_avoid_followed() THEN
+      -- This must stay a plain assignment.
+      replaced := @name@.rows_replaced_meanwhile(relations || types || schemas);
+      PERFORM @name@.doubt_overwritten_rows(replaced);
+      PERFORM @name@.depart_tables_hidden_by_snapshot();
+    END IF;
     PERFORM @name@.keep_all_writable(CASE WHEN publication THEN NULL ELSE coalesce(relations, '{}') END);
     PERFORM @name@.announce_affected_tables(coalesce(relations, '{}'), coalesce(types, '{}'), coalesce(schemas, '{}'), publication);
   EXCEPTION WHEN OTHERS THEN
@@ -323,8 +322,10 @@ DECLARE
   context text;
 BEGIN
   GET DIAGNOSTICS context = PG_CONTEXT;
-  IF is_current AND NOT EXISTS (SELECT FROM @name@.followed WHERE member = top) THEN RETURN; END IF;
-  PERFORM @name@.record_unannounced_rewrite(top);
+  IF NOT @name@.must_avoid_followed() THEN
+    IF is_current AND NOT EXISTS (SELECT FROM @name@.followed WHERE member = top) THEN RETURN; END IF;
+    PERFORM @name@.record_unannounced_rewrite(top);
+  END IF;
   PERFORM set_config('@name@.excused', concat_ws(' ', current_setting('@name@.excused', true), rewritten), true);
   PERFORM @name@.emit(json_build_object('Rewriting', json_build_array(top::int8, ARRAY(
     SELECT whole.attnum - 1 FROM pg_attribute part JOIN pg_attribute whole USING (attname),
@@ -351,7 +352,7 @@ BEGIN
     -- This command fails if its transaction has written anything, and it changes no table's values.
     IF TG_TAG = 'DROP INDEX' AND current_query() COLLATE "C" ~* '\mconcurrently\M' THEN RETURN; END IF;
     IF @name@.are_triggers_suppressed() THEN RETURN; END IF;
-    IF depth = '' THEN
+    IF depth = '' AND NOT @name@.must_avoid_followed() THEN
       PERFORM @name@.record_unannounced_migration(@name@.changed_tables());
       PERFORM set_config('@name@.excused', array_to_string(ARRAY(SELECT member FROM @name@.replaced_storage()), ' '), true);
     END IF;

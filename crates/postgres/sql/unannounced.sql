@@ -128,9 +128,14 @@ LANGUAGE sql STABLE AS $$
 $$;
 
 -- Whether a trigger has made the table leave. This transaction's own departures are known without reading `lapses`.
+-- A SERIALIZABLE transaction must not read that. It puts the table in doubt instead, which accounts for whatever it has found.
 CREATE OR REPLACE FUNCTION @name@.has_departed(root oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF root::text = ANY (string_to_array(current_setting('@name@.departed', true), ' ')) THEN RETURN true; END IF;
+  IF @name@.is_serializable() THEN
+    PERFORM @name@.put_in_doubt(root);
+    RETURN true;
+  END IF;
   RETURN EXISTS (SELECT FROM @name@.lapses WHERE root = leaving OR root <> ALL (kept));
 END $$;
 

@@ -21,6 +21,7 @@ const SCRIPTS: &[&str] = &[
     include_str!("../sql/joining.sql"),
     include_str!("../sql/unannounced.sql"),
     include_str!("../sql/identity.sql"),
+    include_str!("../sql/serializable.sql"),
     include_str!("../sql/triggers.sql"),
     include_str!("../sql/inference.sql"),
     include_str!("../sql/dead_rows.sql"),

@@ -46,6 +46,7 @@ mod restarts;
 mod restores;
 mod row_security;
 mod rows;
+mod serializable;
 mod sessions;
 mod setup;
 mod silences;

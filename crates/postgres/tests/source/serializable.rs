@@ -1,0 +1,105 @@
+//! `SERIALIZABLE` transactions that overlap. One reads what the other writes, so any dependency that the triggers added in
+//! the other direction would make Postgres cancel one.
+
+use anyhow::{Context, Result};
+use sv_testbed::{Postgres, PostgresOptions};
+
+use crate::follower::start;
+use crate::switched_off::{WITNESS, World};
+
+on_each_version!(
+    overlapping_migrations_both_commit,
+    so_do_those_that_begin_before_the_engine_has_seen_a_table_leave,
+    a_migration_that_may_not_look_does_not_hide_an_unannounced_one,
+);
+
+const BEGIN: &str = "BEGIN ISOLATION LEVEL SERIALIZABLE";
+const SCHEMA: &str = "CREATE TABLE unsynced (n int); INSERT INTO unsynced VALUES (0);
+    CREATE TYPE kind_0 AS ENUM ('a'); CREATE TABLE t0 (id int PRIMARY KEY, a int, k kind_0);
+    CREATE TYPE kind_1 AS ENUM ('a'); CREATE TABLE t1 (id int PRIMARY KEY, a int, k kind_1);
+    CREATE TABLE bystander (id serial PRIMARY KEY)";
+
+/// Runs the two commands in turn, once for each direction of the dependency and each order of the steps. A command has its
+/// transaction's number for `#`, and a number that is new each time for `@`.
+async fn overlap(
+    postgres: &Postgres,
+    commands: [&str; 2],
+    round: &mut u32,
+    mut prepare: impl AsyncFnMut() -> Result<()>,
+) -> Result<()> {
+    let clients = [postgres.connect().await?, postgres.connect().await?];
+    for reader in 0..2 {
+        for order in [[0, 1, 0, 1], [0, 1, 1, 0], [0, 0, 1, 1]] {
+            prepare().await?;
+            *round += 1;
+            clients[reader].batch_execute(&format!("{BEGIN}; TABLE unsynced")).await?;
+            clients[1 - reader].batch_execute(&format!("{BEGIN}; UPDATE unsynced SET n = n + 1")).await?;
+            let mut steps = commands.map(|command| [command, "COMMIT"].into_iter());
+            for turn in order {
+                let sql = steps[turn].next().unwrap().replace('#', &turn.to_string());
+                let outcome = clients[turn].batch_execute(&sql.replace('@', &round.to_string())).await;
+                outcome.with_context(|| format!("{commands:?}, {reader}, {order:?}"))?;
+            }
+        }
+    }
+    Ok(())
+}
+
+async fn overlapping_migrations_both_commit(options: PostgresOptions) -> Result<()> {
+    let (postgres, mut follower) = start(options, SCHEMA).await?;
+    follower.join("bystander").await?;
+    let (add, mut round) = ("ALTER TABLE t# ADD c@ int DEFAULT 1", 0);
+    for commands in [
+        [add, add],
+        [add, "ALTER TABLE t# ALTER a TYPE int USING @"],
+        [add, "ALTER TYPE kind_# ADD VALUE 'v@'"],
+        [add, "GRANT SELECT (a) ON t# TO PUBLIC"],
+        [add, "ALTER TABLE t# REPLICA IDENTITY NOTHING"],
+        [add, "CREATE TEMP TABLE scratch_@ ()"],
+        ["CREATE TABLE new_@ (); ALTER TABLE new_@ ADD a int", add],
+    ] {
+        overlap(&postgres, commands, &mut round, async || {
+            follower.news().await?;
+            follower.join("t0").await?;
+            follower.join("t1").await?;
+            // The monitor's next round then writes nothing that a snapshot could miss.
+            follower.rechecked(&postgres).await?;
+            follower.news().await.map(drop)
+        })
+        .await?;
+    }
+    postgres.execute("INSERT INTO bystander DEFAULT VALUES").await?;
+    assert_eq!(follower.news().await?.last().unwrap(), "> 1");
+    follower.table("bystander");
+    Ok(())
+}
+
+async fn so_do_those_that_begin_before_the_engine_has_seen_a_table_leave(
+    options: PostgresOptions,
+) -> Result<()> {
+    let (postgres, mut follower) = start(options, SCHEMA).await?;
+    for table in ["t0", "t1", "bystander"] {
+        follower.join(table).await?;
+    }
+    follower.stop(&postgres).await?;
+    let add = "ALTER TABLE t# ADD c@ int";
+    overlap(&postgres, [add, add], &mut 0, async || Ok(())).await
+}
+
+async fn a_migration_that_may_not_look_does_not_hide_an_unannounced_one(
+    options: PostgresOptions,
+) -> Result<()> {
+    let world = World::start(options).await?;
+    let writer = world.postgres.connect().await?;
+    for command in ["ALTER TABLE s.t ADD b int", "ALTER TABLE s.t REPLICA IDENTITY NOTHING", "DROP TABLE s.t"] {
+        let catalog = world.follow_and_stop().await?;
+        writer.batch_execute(&format!("{BEGIN}; ALTER TABLE s.narrow ADD b int")).await?;
+        let hidden = &world.switched_off("ALTER TABLE t ALTER a TYPE int USING 5");
+        for step in [hidden, WITNESS, &format!("{BEGIN}; {command}; COMMIT")] {
+            world.postgres.execute(step).await?;
+        }
+        writer.batch_execute("ROLLBACK").await?;
+        world.assert_gives_up(catalog, "s.t").await?;
+    }
+    Ok(())
+}
