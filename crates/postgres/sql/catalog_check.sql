@@ -168,13 +168,11 @@ DECLARE
   departed oid;
 BEGIN
   IF known = '{}' THEN RETURN; END IF;
-  -- A command that makes all other tables leave may not have looked at them for an unannounced migration.
-  PERFORM @name@.put_in_doubt(root) FROM @name@.followed WHERE premises IS NOT NULL AND CASE
-    WHEN EXISTS (SELECT FROM @name@.lapses WHERE root <> ALL (kept))
-    THEN EXISTS (SELECT FROM @name@.deviations(root, premises)) OR @name@.was_rewritten(root) END;
   FOR departed IN SELECT root FROM @name@.followed WHERE premises IS NOT NULL AND @name@.has_departed(root)
       FOR UPDATE SKIP LOCKED LOOP
     PERFORM @name@.record_last_doubts(departed);
+    PERFORM @name@.excuse(root) FROM @name@.followed
+      WHERE member = departed AND (EXISTS (SELECT FROM @name@.deviations(departed, premises)) OR @name@.was_rewritten(departed));
     UPDATE @name@.followed SET premises = NULL WHERE member = departed;
     -- The event is written again, since a join may have committed after the departure.
     PERFORM @name@.emit_event('Left', to_json(departed::int8));
@@ -260,8 +258,7 @@ BEGIN
     PERFORM @name@.forget_departed();
     changed := @name@.changed_tables(@name@.changed_buckets());
     inferred := @name@.examine_tables(changed, writer, checked, after, slot, has_position);
-    inferred := inferred || @name@.infer_passing_children(
-      writer_id < nullif(current_setting('@name@.probe', true), '')::xid8, writer, after, has_position);
+    inferred := inferred || @name@.infer_passing_children(writer, after, has_position);
     checked := checking;
   END IF;
   RETURN json_build_object('secret', (SELECT secret FROM @name@.settings), 'snapshot', checked::text, 'inferred', inferred,
@@ -323,8 +320,7 @@ BEGIN
   IF (@name@.use_of_notices() ->> 0)::bool THEN PERFORM lo_unlink(lo_create(0)); END IF;
 END $$;
 
--- Returns `catalog_check::Beginning`. A leader calls it before it decodes anything. Whether dead links still count as
--- accounted for depends on the transaction at which the stream first stops, so with any of those no check is due sooner.
+-- Returns `catalog_check::Beginning`. A leader calls it before it decodes anything.
 CREATE OR REPLACE FUNCTION @name@.begin_checks(is_earlier_build bool DEFAULT true) RETURNS json LANGUAGE plpgsql AS $$
 DECLARE
   passed int8;
@@ -335,11 +331,9 @@ BEGIN
   LOCK @name@.lives IN SHARE ROW EXCLUSIVE MODE;
   -- A value beyond the WAL's end was set by restoring another server's dump.
   passed := (SELECT last_value FROM @name@.cleared WHERE is_called AND last_value <= @name@.head());
-  PERFORM set_config('@name@.probe', pg_current_xact_id()::text, false);
   PERFORM @name@.request_check(), @name@.write_watermark();
   PERFORM setval('@name@.cleared', 1, false);
   RETURN json_build_object('probe', pg_current_xact_id()::xid::text::int8, 'cleared', passed, 'head', @name@.head(),
     'inferred', ARRAY(SELECT migration FROM @name@.inferred ORDER BY noted),
-    'is_check_due', EXISTS (SELECT FROM @name@.judged WHERE timeline <> @name@.current_timeline())
-      AND NOT EXISTS (SELECT FROM @name@.followed WHERE row_versions IS NOT NULL AND dead_links > 0));
+    'is_check_due', EXISTS (SELECT FROM @name@.judged WHERE timeline <> @name@.current_timeline()));
 END $$;

@@ -196,13 +196,12 @@ BEGIN
   UPDATE @name@.followed SET row_versions = row_versions || '{"passing": ["Structure", null, "", ""]}'
     WHERE member = parent AND row_versions IS NOT NULL;
   INSERT INTO @name@.lapses (misled) SELECT secret FROM @name@.settings, @name@.followed
-    WHERE member = parent AND premises IS NOT NULL AND NOT @name@.has_departed(parent);
+    WHERE CASE WHEN member = parent AND premises IS NOT NULL THEN NOT @name@.excuse(parent) END;
 END $$;
 
--- Each table that has more dead links than were accounted for, or in whose count a new one may hide. `was_unattended` says
--- that the check covers a time with no leader. Without event triggers no link is then taken to be accounted for.
+-- Each table that has more dead links than were accounted for, or in whose count a new one may hide.
 DROP FUNCTION IF EXISTS @name@.find_passing_children;
-CREATE FUNCTION @name@.find_passing_children(was_unattended bool) RETURNS SETOF oid LANGUAGE plpgsql AS $$
+CREATE FUNCTION @name@.find_passing_children() RETURNS SETOF oid LANGUAGE plpgsql AS $$
 DECLARE
   suspect oid;
   links int;
@@ -222,8 +221,7 @@ BEGIN
         FROM @name@.followed WHERE member = suspect;
       CONTINUE suspects WHEN account.dead_links IS NULL;
       compared := @name@.compare_links(account.links_listing);
-      known := CASE WHEN account.is_inferred AND was_unattended THEN 0
-        WHEN compared.has_no_new OR compared.has_all_old
+      known := CASE WHEN compared.has_no_new OR compared.has_all_old
           OR age(account.links_since::xid) <= (SELECT age(catalog_xmin) FROM @name@.own_slot()) THEN account.dead_links ELSE 0 END;
       -- The listing is made again once a link has been removed, or the triggers have accounted for one that it lacks.
       CONTINUE suspects WHEN links <= known
@@ -258,10 +256,10 @@ END $$;
 
 -- Makes the tables that may have had a passing child leave. It must come after the tables have been compared, since a child
 -- can go at any moment.
-CREATE OR REPLACE FUNCTION @name@.infer_passing_children(was_unattended bool, writer xid[], after int8, has_position bool)
+CREATE OR REPLACE FUNCTION @name@.infer_passing_children(writer xid[], after int8, has_position bool)
 RETURNS json[] LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN @name@.place_departures(ARRAY(SELECT @name@.find_passing_children(was_unattended)), writer, after, has_position);
+  RETURN @name@.place_departures(ARRAY(SELECT @name@.find_passing_children()), writer, after, has_position);
 END $$;
 
 -- Accounts for the links of an announced command, which has given the table these members and removed those. Any more

@@ -128,15 +128,23 @@ LANGUAGE sql STABLE AS $$
 $$;
 
 -- Whether a trigger has made the table leave. This transaction's own departures are known without reading `lapses`.
--- A SERIALIZABLE transaction must not read that. It puts the table in doubt instead, which accounts for whatever it has found.
 CREATE OR REPLACE FUNCTION @name@.has_departed(root oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF root::text = ANY (string_to_array(current_setting('@name@.departed', true), ' ')) THEN RETURN true; END IF;
-  IF @name@.is_serializable() THEN
-    PERFORM @name@.put_in_doubt(root);
-    RETURN true;
-  END IF;
   RETURN EXISTS (SELECT FROM @name@.lapses WHERE root = leaving OR root <> ALL (kept));
+END $$;
+
+-- Whether the signs of an unannounced migration of the table are accounted for by its departure. If that is not certain, this
+-- accounts for them by putting the table in doubt. A SERIALIZABLE transaction must not read `lapses`, and one that has made
+-- all other tables leave may not have looked at this one first.
+CREATE OR REPLACE FUNCTION @name@.excuse(root oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF root::text = ANY (string_to_array(current_setting('@name@.departed', true), ' ')) THEN RETURN true; END IF;
+  IF NOT @name@.is_serializable() THEN
+    IF NOT EXISTS (SELECT FROM @name@.lapses WHERE root <> ALL (kept)) THEN RETURN @name@.has_departed(root); END IF;
+  END IF;
+  PERFORM @name@.put_in_doubt(root);
+  RETURN true;
 END $$;
 
 -- Whether a trigger has already recorded an unannounced migration in this history. A SERIALIZABLE transaction must
@@ -155,7 +163,7 @@ BEGIN
     OR @name@.is_unannounced_migration_recorded()
     OR EXISTS (SELECT FROM @name@.followed WHERE member = ANY (roots) AND CASE WHEN premises IS NULL THEN false
       WHEN EXISTS (SELECT FROM @name@.deviations(root, premises)) OR @name@.was_rewritten(root)
-        THEN NOT @name@.has_departed(root) END);
+        THEN NOT @name@.excuse(root) END);
 END $$;
 
 -- Ends the history after a migration that got past the event triggers. A new secret gives the source a new identity,
@@ -195,7 +203,7 @@ BEGIN
     ), evidence AS (
       INSERT INTO @name@.lapses (misled) SELECT secret FROM @name@.settings WHERE CASE
         WHEN EXISTS (SELECT FROM news WHERE NOT announces OR @name@.transaction_status(made) = 'committed')
-        THEN NOT @name@.has_departed(joined) END
+        THEN NOT @name@.excuse(joined) END
     )
   UPDATE @name@.followed SET premises = @name@.current_baseline(member) WHERE member = joined AND premises IS NOT NULL
     RETURNING ARRAY(SELECT subject FROM news) INTO subjects;
@@ -216,7 +224,7 @@ BEGIN
   INSERT INTO @name@.lapses (misled) SELECT secret FROM @name@.settings WHERE CASE
     WHEN EXISTS (SELECT FROM @name@.replaced_storage() WHERE root = joined AND columns <> (SELECT now.columns FROM @name@.rewrite_signs() now WHERE relation = member)
       AND member::text <> ALL (string_to_array(current_setting('@name@.excused', true), ' ')))
-    THEN NOT @name@.has_departed(joined) END;
+    THEN NOT @name@.excuse(joined) END;
 END $$;
 
 -- The same for a table that was dropped from the publication meanwhile, which leaves no row to say by whom. The caller's
@@ -226,7 +234,7 @@ BEGIN
   INSERT INTO @name@.lapses (misled) SELECT secret FROM @name@.settings, @name@.followed WHERE member = joined AND CASE
     WHEN premises IS NOT NULL AND EXISTS (SELECT FROM pg_class WHERE oid = joined)
       AND regexp_replace(stamp, ' [^ ]*$', '') <> @name@.publication_version(joined)
-    THEN NOT @name@.has_departed(joined) END;
+    THEN NOT @name@.excuse(joined) END;
 END $$;
 
 -- At REPEATABLE READ or above, the snapshot hides the joins and migrations that have committed since it was taken. So

@@ -317,7 +317,8 @@ async fn an_announced_command_does_not_hide_renames_of_a_new_enum(options: Postg
     world.postgres.execute(&format!("CREATE ROLE other; {KINDS}")).await?;
     let catalog = world.follow_and_stop().await?;
     let away = &world.switched_off("ALTER TYPE kinds.size RENAME TO old");
-    let back = &world.switched_off("ALTER TYPE kinds.old RENAME TO size; ALTER TYPE kinds.size OWNER TO other");
+    let back =
+        &world.switched_off("ALTER TYPE kinds.old RENAME TO size; ALTER TYPE kinds.size OWNER TO other");
     for step in [USE_KINDS, away, WITNESS, back, "ALTER TABLE s.t ADD b int"] {
         world.postgres.execute(step).await?;
     }

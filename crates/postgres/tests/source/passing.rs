@@ -27,6 +27,8 @@ on_each_version!(
     a_dead_row_that_has_just_been_removed_does_not_hide_a_partition,
     a_dead_row_that_has_been_removed_does_not_hide_one_from_the_triggers,
     migrations_beside_dead_rows_cost_nothing_more,
+    a_change_of_leader_beside_a_dead_row_costs_nothing,
+    a_partition_whose_maker_is_slow_to_release_it_costs_nothing,
 );
 
 const ATTACH: &str = "ALTER TABLE parted ATTACH PARTITION loose DEFAULT";
@@ -82,10 +84,10 @@ async fn a_partition_that_went_earlier_does_not_hide_one_that_comes_and_goes(
     owner.run("DROP TABLE leaf").await?;
     assert_eq!(follower.news().await?, ["left"]);
     follower.join("s.parted").await?;
-    follower.acknowledge(&owner.postgres, follower.position).await?;
-    // This is as if a vacuum had removed as many dead rows as the next steps leave.
-    let vacuumed = "UPDATE sharedview.followed SET dead_links = 2 WHERE dead_links = 1";
-    follower = owner.unattended(follower, &[vacuumed, ATTACH, WITNESS, DETACH]).await?;
+    remove_dead_links(&owner.postgres, &mut follower).await?;
+    // This is as if the monitor had not run since Postgres removed as many dead rows as the next steps leave.
+    let recount = "UPDATE sharedview.followed SET dead_links = 1 WHERE member = 'parted'::regclass";
+    follower = owner.unattended(follower, &[recount, ATTACH, WITNESS, DETACH]).await?;
     assert_eq!(follower.news().await?, ["left", "> 7"]);
     Ok(())
 }
@@ -370,22 +372,23 @@ async fn migrations_beside_dead_rows_cost_nothing_more(options: PostgresOptions)
     Ok(())
 }
 
-/// The dead row could stand for one that came and went while nobody led, so it is counted again.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the table left again")]
-async fn known_issue_a_change_of_leader_soon_after_a_partition_has_gone_costs_its_table_again() {
-    let run = async {
-        let owner = Owner::start(PostgresOptions::default()).await?;
-        let mut follower = owner.follow().await?;
-        // This snapshot keeps the dead row.
-        let reader = owner.postgres.connect().await?;
-        reader.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await?;
-        owner.run("DROP TABLE leaf").await?;
-        assert_eq!(follower.news().await?, ["left"]);
-        follower.join("s.parted").await?;
-        owner.unattended(follower, &["CREATE TABLE unrelated (id int)"]).await?.news().await
-    };
-    assert!(run.await.unwrap().is_empty(), "the table left again");
+async fn a_change_of_leader_beside_a_dead_row_costs_nothing(options: PostgresOptions) -> Result<()> {
+    let owner = Owner::start(options).await?;
+    let mut follower = owner.follow().await?;
+    // This snapshot keeps the dead rows.
+    let reader = owner.postgres.connect().await?;
+    reader.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await?;
+    owner.run("DROP TABLE leaf").await?;
+    assert_eq!(follower.news().await?, ["left"]);
+    follower.join("s.parted").await?;
+    for sql in [SIBLING, "CREATE TABLE rest PARTITION OF sibling DEFAULT", "DROP TABLE rest"] {
+        follower.acknowledge(&owner.postgres, follower.position).await?;
+        follower = owner.unattended(follower, &[sql]).await?;
+        assert_eq!(follower.news().await?, [""; 0], "{sql}");
+    }
+    follower = owner.unattended(follower, &[ATTACH, WITNESS, DETACH]).await?;
+    assert_eq!(follower.news().await?, ["left", "> 7"]);
+    Ok(())
 }
 
 async fn a_partition_that_goes_during_the_check_is_noticed(options: PostgresOptions) -> Result<()> {
@@ -423,6 +426,25 @@ async fn a_partition_that_is_made_during_the_check_costs_nothing(options: Postgr
     assert_eq!(follower.news().await?, [""; 0]);
     owner.run("INSERT INTO parted VALUES (20)").await?;
     assert_eq!(follower.news().await?, ["> 20|~"]);
+    Ok(())
+}
+
+/// A transaction keeps its locks for a moment after it has ended. No SQL can hold it there, so an open one is said to have
+/// ended, until the check has asked so often that a plain wait for the lock would have timed out.
+async fn a_partition_whose_maker_is_slow_to_release_it_costs_nothing(options: PostgresOptions) -> Result<()> {
+    let owner = Owner::start(options).await?;
+    let mut follower = owner.follow().await?;
+    let (holder, maker) = (owner.postgres.connect().await?, owner.postgres.connect().await?);
+    let ended = "CREATE SEQUENCE asked; CREATE OR REPLACE FUNCTION sharedview.transaction_status(writer xid)
+        RETURNS text LANGUAGE sql STRICT SET lock_timeout = 0
+        AS $$ SELECT pg_advisory_xact_lock(1) WHERE nextval('s.asked') > 100; SELECT 'committed' $$";
+    holder.batch_execute("BEGIN; SELECT FROM sharedview.judged FOR UPDATE").await?;
+    owner.run(&format!("{ended}; CREATE TABLE high PARTITION OF parted DEFAULT")).await?;
+    maker.batch_execute("BEGIN; LOCK s.high; SELECT pg_advisory_xact_lock(1)").await?;
+    holder.batch_execute("COMMIT").await?;
+    until(&owner.postgres, "SELECT bool_or(wait_event = 'advisory') IS TRUE FROM pg_stat_activity").await?;
+    maker.batch_execute("COMMIT").await?;
+    assert_eq!(follower.news().await?, [""; 0]);
     Ok(())
 }
 

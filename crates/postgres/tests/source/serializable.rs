@@ -91,14 +91,21 @@ async fn a_migration_that_may_not_look_does_not_hide_an_unannounced_one(
 ) -> Result<()> {
     let world = World::start(options).await?;
     let writer = world.postgres.connect().await?;
-    for command in ["ALTER TABLE s.t ADD b int", "ALTER TABLE s.t REPLICA IDENTITY NOTHING", "DROP TABLE s.t"] {
+    let add = "ALTER TABLE s.t ADD b int";
+    for (command, later) in [
+        (add, ""),
+        (add, "SELECT sharedview.recheck('s.t'::regclass)"),
+        (add, "ALTER TABLE s.t ADD c int"),
+        ("ALTER TABLE s.t REPLICA IDENTITY NOTHING", ""),
+        ("DROP TABLE s.t", ""),
+    ] {
         let catalog = world.follow_and_stop().await?;
         writer.batch_execute(&format!("{BEGIN}; ALTER TABLE s.narrow ADD b int")).await?;
         let hidden = &world.switched_off("ALTER TABLE t ALTER a TYPE int USING 5");
         for step in [hidden, WITNESS, &format!("{BEGIN}; {command}; COMMIT")] {
             world.postgres.execute(step).await?;
         }
-        writer.batch_execute("ROLLBACK").await?;
+        writer.batch_execute(&format!("ROLLBACK; {later}")).await?;
         world.assert_gives_up(catalog, "s.t").await?;
     }
     Ok(())
