@@ -1,4 +1,4 @@
-# A migration with the triggers off could be covered up (partly open)
+# A migration with the triggers off could be covered up
 
 ## How it showed
 
@@ -28,16 +28,21 @@ A `VACUUM FULL` writes the row of a column that was added with a default, and `R
 the harmless command alone, and the versions in between are usually heap-only. But `currtid2` follows any version of a row to the visible one, so asking it of each place in a page lists the row's versions there (`column_versions.sql`).
 Those of such columns are remembered. A table is in doubt if one has gained more than one version, or has moved to another page more than once.
 
-**One case is still open.** If `pg_attribute` itself is rewritten too, as by a `VACUUM FULL` of the whole database, the remembered places say nothing, and the versions in between cannot be told from those that adding the column left.
-Taking that for a doubt would end it, but every table with such a column would then refetch at that vacuum, which we promise not to do. Old versions that Postgres has just removed can also still make up for the hidden ones, if those take
-exactly their places, or an old index entry's.
+Hidden versions can take the very places of old ones that Postgres has just removed, and a rewrite of `pg_attribute` moves them all. So old versions count as known only with a proof. A change and its undoing leave two
+versions, and the table is in doubt if two could be new. There are two proofs:
+
+1. The slot has not passed the transaction that replaced them, so Postgres cannot have removed them.
+2. The first version in the page is still there. Postgres removes that before the others, and keeps its place for the index. Which one it is is known only if the triggers saw the column added, or since `pg_attribute` was rewritten.
+
+After a rewrite of `pg_attribute` the monitor remembers the new places. If the column's row is written before that, all of the catalog's pages are searched and the versions are counted. Over 128 pages, the table is in doubt instead.
 
 ## Cost
 
 With the triggers off, a new default, `SET NOT NULL` or a `GRANT` on a column now makes every client refetch. So does a `GRANT` on a column from a snapshot that is older than the table's join. A join waits for an open `GRANT` on a column.
 
 A table's clients refetch needlessly if two announced commands overlap on one column, or if `ADD COLUMN` waits behind a command that writes the table's `pg_class` row, such as a `VACUUM FULL`, a `TRUNCATE` or another `ADD COLUMN`. All of a schema's tables can if the engine looks at a grant on it, or at a new owner from `REASSIGN OWNED`,
-only after other commands have left the signs of two renames. A grant that meets such signs itself announces those tables. A table also refetches if two of those harmless commands write one column's row before the engine looks, or if one does just as Postgres has removed only some of the row's old versions. A migration of such a column makes some 300 calls of
+only after other commands have left the signs of two renames. A grant that meets such signs itself announces those tables. A table also refetches if two of those harmless commands write one column's row before the engine looks, or if one does while two older versions remain with neither proof, as when the column was added shortly before the table joined, or within about a second of a rewrite of a large `pg_attribute`.
+Searching a small one takes up to 38,000 calls of `currtid2` for each such table. A migration of such a column makes some 300 calls of
 `currtid2`. A batch with a commit that is not visible yet takes a second call in a session that polls. None of this was timed.
 
 ## Tests
@@ -45,8 +50,7 @@ only after other commands have left the signs of two renames. A grant that meets
 In `crates/postgres/tests/source/covered_up.rs`: `a_harmless_change_or_a_privilege_does_not_hide_an_undoing` and `a_command_that_it_overlaps_does_not_hide_a_removal`.
 For doubts: `a_command_that_writes_the_same_rows_does_not_hide_it`, `an_announced_command_before_it_does_not_hide_a_new_column`, `a_schema_that_is_renamed_and_renamed_back_costs_its_tables`, `nothing_that_comes_later_removes_a_doubt`,
 `every_leader_makes_a_table_in_doubt_leave_at_the_same_position` and `a_doubt_ends_the_history_if_it_is_not_known_what_was_passed_on`. For a schema's versions: `announced_renames_of_a_schema_raise_no_doubt` and `an_announced_command_does_not_hide_renames_of_a_schema`.
-For a column's versions: `a_vacuum_or_a_new_owner_does_not_hide_an_undoing`.
-`known_issue_a_vacuum_of_the_catalog_hides_a_change_to_a_column_that_was_undone` is expected to fail.
+For a column's versions, all of `column_versions.rs`. Its `versions_that_have_just_been_removed_do_not_hide_it` has Postgres really use the same places again.
 
 ## Second reading
 
@@ -72,7 +76,7 @@ That failure was no race: it came in every run, since a schema's version was rem
 command hid two unannounced renames of a schema that the table had begun to use since the last check, because the triggers looked only at what is watched. Now they look at such a schema too, and `remember_schemas` accounts for the schemas that the
 command itself has altered or that the table begins to use.
 
-`column_versions.sql` was read for a doubt that an announced command could raise, and for a check that overlaps one. Nothing was found, and no new case was run. An enum that is not watched yet is still not looked at by the triggers. That matters only if
-privileges or a new owner also hide its renames from the baseline, and it was not tried.
+`column_versions.sql` was read for a doubt that an announced command could raise, and for a check that overlaps one. Nothing was found, and no new case was run. The triggers did not look at an enum that was not watched yet.
+That was later shown to be a miss, if a new owner hid its renames from the baseline. They now look at every enum and member that is not watched: `an_announced_command_does_not_hide_renames_of_a_new_enum`.
 
 Another reader read `remember_schemas` and `schemas_to_announce` briefly, ran nothing, and found nothing. A known schema's version is replaced only if the announced command's transaction has written that schema.

@@ -12,13 +12,24 @@ The engine gave up on any call after 10 s. Postgres then failed to send the long
 
 The engine asks every 3 s whether the check's backend is still working, and gives up only after 10 s without such a sign. Health says why the stream is held up. A long answer is fetched by a second call, so the check commits even if its leader has gone.
 
+Every client still waited for the whole check: 40 s for the script's 200 tables. Most of that was waste. Each of an enum's 600 labels was listed, compared and described once for each of a table's 20 columns. A label is now listed once for a
+table, and a type described once. On busy cores that took such a table from about 150 ms to about 25 ms. A plain table of 20 columns takes 4 to 6 ms, most of it to describe.
+
+That is still linear, and the stream cannot pass a migration before every table that it touched has been dealt with. So once a check has found 32 migrations and has run for 0.75 s, each remaining table whose columns or types have been written
+just leaves, which takes about 0.4 ms. The others are still compared, since a grant on a schema, such as the engine's own at a join, has all of its tables examined.
+
 ## Cost
 
-Every client still waits for the whole check, as `known_issue_every_table_waits_for_a_long_check` shows.
+The clients of the tables that a check has no time for refetch, even if the migration only added a label.
+
+## What is open
+
+A table that turns out not to have changed still takes about 1 ms (580 ms for 497 tables, on busy cores). Letting those leave too would make every grant on a large schema cost a refetch, and their joins would then cause the next such check.
 
 ## Tests
 
-In `crates/postgres/tests/source/long_checks.rs`: `a_check_may_take_as_long_as_postgres_works_on_it` and `a_check_is_kept_although_its_leader_has_gone`.
+In `crates/postgres/tests/source/long_checks.rs`: `a_check_may_take_as_long_as_postgres_works_on_it`, `a_check_is_kept_although_its_leader_has_gone`, `a_label_is_compared_once_for_all_columns` and `tables_that_a_check_has_no_time_for_leave`.
+`known_issue_every_table_waits_for_the_check_of_a_harmless_command` is expected to fail.
 
 ## Second reading
 
@@ -32,7 +43,6 @@ each of the monitor's `recheck`s took as long as a whole check, ran into the lim
 The script's migration of one table also held the stream up for 16 s, which older builds did not. A join left `files` unset, the monitor's first `recheck` set it, and that write made the next check examine every table. The join now
 sets it. The test is `the_monitor_gives_the_next_check_no_work`.
 
-The check of all 200 tables takes about 40 s on a busy machine, as it did before, so the script's 45 s can still run out. Meanwhile the monitor waits for each table's row in turn, so health may say that Postgres is not answering. Having it stop
-during a long check was tried and left out, since its test hung in one run of four for a reason that was not found.
+The monitor waits for each table's row in turn during a check, so in a long one health may say that Postgres is not answering. Having it stop was tried and left out, since its test hung in one run of four for a reason that was not found.
 
 Another reader read the change to `require_inferred`, and ran nothing. It compares the same tables as before, though it now finds their roots in an earlier statement. The join now notes the file that the first `recheck` would have noted, and no way to a hidden rewrite was found.

@@ -40,8 +40,8 @@ A trigger that makes the table leave looks at the count first, and an open comma
 
 ## Cost
 
-Each check scans the followed tables' entries in `pg_inherits` twice, and so does each poll while a followed table has children. That was not timed. Without event triggers, a table's clients refetch needlessly if a catalog is
-written to while no ingester leads and the dead row of an earlier partition remains. They also refetch a second time, while that row remains, if the detached table is altered or dropped, or if some link dies and another is removed between two
+Each check scans the followed tables' entries in `pg_inherits` twice, and so does each poll while a followed table has children. That was not timed. A table's clients refetch a second time, while the dead row of an
+earlier partition remains, if the detached table is altered or dropped, or if some link dies and another is removed between two
 checks. A listing takes some 130 index scans, and while a table has dead links each poll makes ten more and reads `pg_locks`.
 
 A partition that was rolled back can look like one that came and went: if an index page filled up meanwhile and `pg_inherits` has some other dead row, or while its transaction is still open and has over 64 savepoints. Its table's clients
@@ -74,11 +74,14 @@ A third reader read the new order of the check and the count of open links, foun
 
 - A partition that committed between a check's adoption of partitions and its comparison was a difference. So making several in a row, as maintenance does, could cost a refetch. The check now repeats both steps, up to 20 times.
   `a_partition_that_is_made_during_the_check_costs_nothing` forces it.
-- Adoption waited only 50 ms for the lock, which the partition's maker keeps for a moment after its commit is visible. It now waits up to 5 s or so for a transaction that has ended. No SQL can hold a backend there, so this has no test.
+- Adoption waited only 50 ms for the lock, which the partition's maker keeps for a moment after its commit is visible. It now waits up to 5 s or so for a transaction that has ended. No SQL can hold a backend there, so
+  `a_partition_whose_maker_is_slow_to_release_it_costs_nothing` has an open transaction pass for one that has ended.
 
 The failure itself did not come back in 1,700 random rounds, so it is not known which of the two it was.
 
-## A needless refetch that is left
+## A needless refetch after a change of leader
 
-In the campaign's seed 620107, as an owner, a table's clients refetched after a concurrent detach, and again after each of two losses of the ingesters: 66 `NeedlessRefetch`. That fits the rule that no dead link counts as known after a time with
-no leader, but the run was not traced. `known_issue_a_change_of_leader_soon_after_a_partition_has_gone_costs_its_table_again` shows that rule's cost. No fix has been tried.
+In the campaign's seed 620107, as an owner, a table's clients refetched after a concurrent detach, and again after each of two losses of the ingesters: 66 `NeedlessRefetch`. Without event triggers, no dead link counted as known after a time with
+no leader, since the monitor had not lowered the counts meanwhile. That rule was older than the three proofs, none of which needs a leader, and it is gone. The test is `a_change_of_leader_beside_a_dead_row_costs_nothing`.
+
+`a_partition_that_went_earlier_does_not_hide_one_that_comes_and_goes` raised the count by hand while the old row was still there, a state that Postgres cannot bring about and that only the old rule caught. It now has Postgres remove the row.

@@ -1,4 +1,4 @@
-# The triggers made the application's commands fail (two cases are open)
+# The triggers made the application's commands fail (one case is open)
 
 ## How it showed
 
@@ -20,20 +20,24 @@ A trigger still queues behind the engine's own transactions, which last millisec
 A table that is harmless in the publication now stays there, after `DISABLE TRIGGER`, `REPLICA IDENTITY` or `SET UNLOGGED` on a partition. A column list for a partition changes the identity of that partition alone.
 A reader left a table in the publication in this way, and then took away its key or a partition's identity, attached a partition with none, or added a generated column. An update in the same transaction succeeded each time.
 
+**The 40001.** Postgres tracks every read of an ordinary table, so of two transactions that overlap, one must not read `followed` if the other writes it (`serializable.sql`). They find each other by predicate locks on two other tables, which
+`pg_locks` shows for as long as they matter, even after a commit. A transaction that finds a reader does not write, and its table leaves. One that finds a writer does not even read. It makes the tables that it changes leave, going by the
+catalog and `watched`. It has then not looked for an unannounced migration, which a departure would hide, so whoever next finds signs of one puts the table in doubt. That also closes the same gap at `REPEATABLE READ`. At `SERIALIZABLE` a trigger that
+finds such signs never reads `lapses` to learn whether the table has left, and puts it in doubt too.
+
+An earlier attempt had those triggers never write to `followed`. Every such migration then cost a refetch, and reading `lapses` still gave a 40001.
+
 ## What is open
 
 **A column list locks the relation that it names** until the commit, which can close a cycle. No command that Postgres supports avoids that. Postgres refuses the transaction's next update of that relation unless its identity is no longer `FULL`,
 and changing the identity takes an `ACCESS EXCLUSIVE` lock that lasts until the commit. Putting the change off until the commit would fail that update instead.
 A superuser's trigger could write `pg_class.relreplident` by hand: in psql on Postgres 15 that took no further lock, and the update then succeeded. It has not been tried in the trigger, since Postgres does not support it and providers refuse it.
 
-**The 40001,** and so the script still fails. Postgres tracks every read and write of an ordinary table, so the only cure is that `SERIALIZABLE` triggers never write to `followed`. We tried that, and the script's case then passed. But it was worse in two ways.
-Every such migration, however harmless, made its table's clients refetch. And until the engine had noticed, the next triggers had to read `lapses` to learn that the table had left, so two migrations with no conflict of their own got a 40001.
-Not reading `lapses` would let a departure hide a migration that got past the triggers, which is a wrong answer. What is left to try is a note that the engine, and not the trigger, compares with `lapses`.
-
 ## Cost
 
-A table that has left may stay in the publication, so Postgres goes on sending its changes.
+A table that has left may stay in the publication, so Postgres goes on sending its changes. A `SERIALIZABLE` migration's table leaves if any other transaction at that level has run DDL and overlaps it, or has committed and is still overlapped by a third.
+Such a transaction's first command reads `pg_locks` up to three times.
 
 ## Tests
 
-`crates/postgres/tests/source/deadlocks.rs`. Expected to fail: one test there, and [the script](../../tests/known-issues/source/triggers-make-commands-fail.mjs).
+`deadlocks.rs` and `serializable.rs` in `crates/postgres/tests/source`. One test in the first is expected to fail. The script passes.

@@ -1,5 +1,7 @@
 //! Checks of the catalog that take long, or that could wait for something which does not concern them.
 
+use std::time::{Duration, Instant};
+
 use anyhow::Result;
 use sv_testbed::PostgresOptions;
 
@@ -68,6 +70,20 @@ async fn a_label_is_compared_once_for_all_columns(options: PostgresOptions) -> R
     owner.run("ALTER TYPE mood RENAME VALUE 'ok' TO 'fine'").await?;
     assert_eq!(follower.news().await?, ["Columns([2, 6, 7])"]);
     Ok(())
+}
+
+/// The pause stands for the work on thousands of tables. A slower machine only makes the change later.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "another table's change waited")]
+async fn known_issue_every_table_waits_for_the_check_of_a_harmless_command() {
+    let owner = Owner::start(PostgresOptions::default()).await.unwrap();
+    let mut follower = owner.follow().await.unwrap();
+    let slow = "CREATE OR REPLACE FUNCTION sharedview.adopt_partitions(parent oid) RETURNS void
+        LANGUAGE sql AS 'SELECT pg_sleep(3)'";
+    let began = Instant::now();
+    owner.run(&format!("{slow}; GRANT SELECT ON t TO PUBLIC; {WITNESS}")).await.unwrap();
+    follower.news().await.unwrap();
+    assert!(began.elapsed() < Duration::from_secs(2), "another table's change waited {:?}", began.elapsed());
 }
 
 /// A vacuum that waits to truncate a table has a transaction id, but no snapshot lists that as running.
