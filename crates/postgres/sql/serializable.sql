@@ -28,12 +28,12 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.claim_followed() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   IF NOT @name@.is_serializable() THEN RETURN; END IF;
-  IF @name@.must_avoid_followed() THEN RAISE serialization_failure; END IF;
+  IF @name@.must_avoid_followed() THEN RAISE lock_not_available; END IF;
   IF current_setting('@name@.access') <> 'write' THEN
-    IF @name@.is_read_by_others('@name@.judged') THEN RAISE serialization_failure; END IF;
+    IF @name@.is_read_by_others('@name@.judged') THEN RAISE lock_not_available; END IF;
     PERFORM FROM @name@.inferred LIMIT 1;
     -- A reader that has come in between has not seen that lock.
-    IF @name@.is_read_by_others('@name@.judged') THEN RAISE serialization_failure; END IF;
+    IF @name@.is_read_by_others('@name@.judged') THEN RAISE lock_not_available; END IF;
     PERFORM set_config('@name@.access', 'write', true);
   END IF;
   IF EXISTS (SELECT FROM @name@.followed WHERE @name@.is_replaced(xmax)) THEN RAISE serialization_failure; END IF;
