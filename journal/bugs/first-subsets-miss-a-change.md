@@ -63,3 +63,9 @@ The replaced tests are as strict: every old race still runs against the engine, 
 The proof holds, also now that a reply can set only the handle or only the offset: both replies have the same form, so the last replaces all that the other left. The first request of B has no time in it, so no node can refuse it for its age.
 The client also drops the parameter when 250 other shapes have had a 409 since. That is the same case as clearing it.
 The known issue's test is narrower because the fix is wider, and every case that it left is now required to pass. The model has no replies, so the order of a late reply and a confirmed one was only read.
+
+## With the package
+
+The proof rests on the parameter being shared, and was read once more against the client's source. It holds, and nothing is left for a node to try but a longer `--subset-rewind`, which does not help if the parameter is cleared.
+The package knows each stream, so it sends a first subset with the `expired_handle` that a lone stream would have, and with the same one if that request is tried again. No other stream can then put it back, or make an offer late.
+The story is "another stream of the shape does not change the expired handle…", in `package-subsets.mjs`.

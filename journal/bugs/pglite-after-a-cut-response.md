@@ -1,6 +1,6 @@
 # PGlite loses changes if it is told to retry a response that was cut short
 
-This is open. A fix was built, and was undone because it made a PGlite that is set up rightly lose rows. The package prevents it.
+This is open. A fix was built, and was undone because it made a PGlite that is set up rightly lose rows. The package prevents it. [One fix on the server is left](#what-is-left-to-try), at a price that every client would pay.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ None on the server.
 
 1. The retry is `log=full&offset=-1` with no handle, cursor or new `expired_handle`. A new PGlite makes the same request, and goes on in the same way after every answer.
 2. PGlite holds rows that the answer must remove, and the node does not know their keys. The only message that removes unknown rows is `must-refetch`.
-3. So any fix sends `must-refetch` to every new PGlite, at least once. Newer clients must be spared it, since TanStack DB's progressive mode ends at the first refetch.
+3. So a fix sends `must-refetch` to every new PGlite, at least once, unless it has [first marked the client](#what-is-left-to-try). Newer clients must be spared it, since TanStack DB's progressive mode ends at the first refetch.
 
 **Tried: tell the old client from the new, and have it refetch first.** A first request with `log=full` got no rows, a marked handle and an empty `electric-offset`. Version 1.5 sends that back, and was given its first page.
 Version 1.0.14 ignores an empty header and asks for `-1` again, so it was given a 409. The script passed.
@@ -24,20 +24,20 @@ Version 1.0.14 ignores an empty header and asks for `-1` again, so it was given 
 **Why it was undone.** At a `must-refetch`, `pglite-sync` queues a transaction that empties its table and saves *whatever offset the stream has when that runs*. The rows are written only at `up-to-date`.
 If a page arrives first, the saved offset is past rows that it does not have. A PGlite with the recommended `fetchClient`, whose database was busy for 300 ms as it started, was closed during its first sync and opened again.
 It said that it was up to date with 1,331 of 2,000 rows, and without the fix it had them all. A node cannot see when that transaction has run, and a sync in one response has the same gap until its rows are written.
-By step 3 every fix has this fault, and would bring it to each first sync of each application, to save one that uses an `onError` that we warn against. It also cost every client a round trip, and relied on proxies passing an empty header.
+That fix would bring this fault to each first sync of each application, to save one that uses an `onError` that we warn against. It also cost every client a round trip, and relied on proxies passing an empty header.
 
 A refetch that is really needed has that fault too, with any server. [The documentation](../../docs/compatibility.md#responses-that-are-cut-short) says so.
 
 The cure is to keep the error from the library. A channel's `fetchClient` does that, and so do the four lines in the documentation, which are the script's control.
-The same `onError` loses changes after a refusal, such as a 401. The package has seen that refusal, so it answers the next first request for that table with a 409, since `onError` may have changed the other parameters. It first asks a node from where the refused stream was, so that the new handle has any [lift](pglite-ignores-a-restore.md) that it needs.
+The same `onError` loses changes after a refusal, such as a 401. The package answers that stream's next request with a 409. It first asks a node from where the refused stream was, so that the new handle has any [lift](pglite-ignores-a-restore.md) that it needs.
 
 ## Cost
 
-With the package, a new stream makes one more request and refetches once if one of the same table has been refused since it had rows. The refused one stays absent from checkpoints until the app calls `forget`.
+With the package, a stream that starts again makes one more request and refetches. One that is not attached begins a sync again if it is paused between its pages.
 
 ## Tests
 
-`ecosystem.mjs` cuts a response of PGlite with that `fetchClient`. `package.mjs` has "a stream that starts again in silence after a refusal is told to refetch".
+`ecosystem.mjs` cuts a response of PGlite with that `fetchClient`. `package-restarts.mjs` has "a stream that starts again in silence after a refusal is told to refetch".
 `operations/pglite-loses-rows-if-closed-during-a-refetch` is the expected failure for the other fault: PGlite is up to date with 8,959 of 10,000 rows.
 
 ## Second reading
@@ -47,7 +47,7 @@ It fails with `syncShapesToTables`, whose requests are the same. While another s
 For a refetch that is really needed the same response would close the gap, since the other shapes have positions by then. It was not built: a live request does not show which client sent it, the rows could not be paged, and the client would keep its old schema.
 
 **The package's 409 lost the lift, which is mended.** A PGlite that had been lifted after a restore, and then retried a 401, ignored every later change. It now keeps up, also if the 401 comes at its first request after the restore.
-Each retry that was refused again also left one more absent stream, for good. Both have stories in `package.mjs`.
+Each retry that was refused again also left one more absent stream, for good. Both have stories in `package-restarts.mjs`.
 
 ## Closed between two transactions
 
@@ -61,27 +61,28 @@ But with `syncShapesToTables`, the early `must-refetch` is what stops the commit
 That is so for two ordinary changes (`operations/pglite-loses-a-change-if-closed-while-busy`), and for a `must-refetch` and the last page. The library asks for more without waiting for its transaction, so its requests are those of one that has written everything.
 Only a refetch at every opening would be safe, and the request at an opening is that of any client which resumes.
 
-## Third reading
+**An app can tell, since the position that was written is saved beside the offset.** The package's `refetchUnfinished` gives each shape whose two differ a handle that a node refuses. That covers a PGlite that was closed between pages too, and needs no channel.
+It misses one order of events: a transaction waits, a whole refetch is read at that transaction's own position, and the PGlite is closed just after it. Nothing that is saved shows that.
+`syncShapesToTables` commits up to its slowest shape and saves the latest offset of each, so off a channel its shapes often refetch at an opening.
 
-The package's 409 was read against a failed first try, two refused streams and a lifted handle, and held. It missed a retry whose `onError` returns new parameters, such as a token. That is mended, with a story.
+## Which stream a request is
 
-## Fourth reading
+Three readings mended and broke a guess at whether a request between two pages was a new stream's, a paused one's or a second loop's. The last spared a request if any stream of its shape had been paused and one was at that offset.
+A second reader broke it as the journal had foreseen: a pause was never forgotten, so one early pause let any later stream in beside another at its page. One that came while another's listener had the page before was taken for that one with no pause at all.
 
-**The 409 between pages brought needless refetches, which is mended.** A stream that is paused and resumed during a page's listener runs a second loop, which was taken for a new stream. Its 409 could lead to another, and one pause cost up to five refetches.
-With four pauses, 36 of 60 first syncs were begun again. A request now passes if a stream of that shape which has had all earlier pages is at that very offset, and none of 180 was begun again.
-**The 409 after a refusal also reached a stream that began at `now`,** on any shape of the table, which was then sent every row. The old client tries again from `-1`, so only that is now answered so. Both have stories in `package-restarts.mjs`.
+The package [now knows each stream](package-announces-torn-checkpoints.md#fix). A stream whose first request is between pages gets a 409. So does one that is not attached and comes back there after a pause or a refusal, since a PGlite may be opened again with the function that it had.
+The 409 for a retry from `-1` now goes to that stream alone, unless it shares its function. It also follows an error that was no refusal, which had been missed. The stories are in `package-restarts.mjs`.
 
-Both claims that nothing can be done were read against the libraries' sources, and hold. The old client's retry keeps no handle, offset, cursor or signal of a request. A refetch at every opening is the only cure for a closed PGlite, and an app can have it with a `shapeKey` of `null` and an emptied table.
-By reading, `syncShapesToTables` can save an offset too early with no busy database: it commits up to its slowest shape's position, and saves the latest offset of each.
+## What is left to try
 
-## Fifth reading
+One thing outlasts the old client's retry: `expired_handle`. And that client gives its listeners only the body of a 409, so one with an empty body sets the parameter with no `must-refetch`. A node could use that as a mark:
 
-**The exception for a second loop was too wide, which is mended.** It spared a new stream whenever any other of its shape waited for the same page, so a PGlite that was opened beside one could lose rows again.
-A stream of the shape must now have been paused, since only that begins a second loop. The story is "…even if another waits for that page". Nobody else has read this.
-Against a rough stand-in, of 360 syncs of nine pages with one or four random pauses, 48 and 85 were begun again. The wide exception gave 60 and 69, and no exception 266 and 309. Why any remain was not found, and it may be the stand-in.
+1. A first request with `log=full` gets no rows and an empty offset, which tells the old client from the new, as in the first attempt.
+2. The old client then gets a 409. Its body is empty unless the request has an `expired_handle`, which means a retry. All its later handles say that it is the old client.
+3. Such a handle with no `expired_handle` is a PGlite that was opened again. It gets an empty 409 too, whose handle has its offset, and goes on from there.
 
-**Open, and older than that exception:** a new stream at a page's offset is taken for one of its shape and handle that is away, as after a pause or a refusal, and gets no 409. By reading, so is one beside a stream that has been paused before, and waits for that page.
-Its request is the one that the other would make on coming back. Expected to fail: `known_issue_a_stream_that_begins_where_another_was_paused_lacks_the_earlier_pages`, which uses Electric's client and no PGlite.
-Not tried: a 409 for every stream that comes back between pages. It would be safe, but a long first sync would begin again at each pause, and might never end.
+**It works.** A proxy of fifteen lines did this before a real node. A real PGlite had the right rows after a cut, after being opened again and after another cut, and refetched only at the two cuts. The new client had no refetch.
 
-The 409 after a refusal was only read. The old client tries again from `-1`, so no retry of it is missed.
+**It is not built, because of what it costs the clients that have no such fault.** Step 1 cannot be kept from them, and an empty offset is the only difference that we found between the two clients that shows before any rows are sent.
+So every first sync would take another round trip, and would fail for good behind a proxy that drops an empty header. During an upgrade, an older node would answer the empty offset with a 400.
+It would also miss a retry whose `onError` changes the parameters, since `expired_handle` is kept for each URL.

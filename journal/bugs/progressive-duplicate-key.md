@@ -37,3 +37,9 @@ The same holds while the stream catches up after its last page, if that takes se
 
 The proof had left out `expired_handle`, in which [two 409s](first-subsets-miss-a-change.md) can leave a position for a late request to read at. That is enough for a start that is no later than any rows, but not for one position, as step 2 now says.
 This was by reading. The test that became an ordinary one is unchanged.
+
+## With the package
+
+The subsets need agree only with each other, since TanStack DB discards their rows when the first sync ends. The package knows which are one stream's, so until that is up to date it sends each with the handle and offset of the first one's reply.
+That covers both cases. A subset waits for the first, but none waits for a page. A stream that has not begun is not affected. The stories are in `package-subsets.mjs`.
+Without the package the proof holds, and nothing is left to try.

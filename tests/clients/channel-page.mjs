@@ -36,7 +36,9 @@ window.start = ({ url, secret, count, transport }) => {
   const elements = Array.from({ length: count }, (_, shape) => {
     const params = paramsOf(shape, secret)
     const element = document.body.appendChild(document.createElement("div"))
-    Object.values(LIBRARIES)[(shape >> 1) % 4]({ url: `${url}/v1/shape`, params, fetchClient: channel?.fetchClient }, element)
+    const options = { url: `${url}/v1/shape`, params }
+    const onChannel = channel && shape & 8 ? channel.attach(options) : { ...options, fetchClient: channel?.fetchClient }
+    Object.values(LIBRARIES)[(shape >> 1) % 4](onChannel, element)
     return element
   })
   const report = (window.report = { looks: 0, torn: 0, checkpoints: 0, example: "", version: undefined })
@@ -63,7 +65,7 @@ window.startLocally = async ({ url, secret, count }) => {
   channel.onCheckpoint(() => report.checkpoints++)
   const shapes = {}
   for (let number = 0; number < count; number++) {
-    const [table, shape] = [`shape${number}`, { url: `${url}/v1/shape`, params: paramsOf(number, secret), fetchClient: channel.fetchClient }]
+    const [table, shape] = [`shape${number}`, channel.attach({ url: `${url}/v1/shape`, params: paramsOf(number, secret) })]
     await local.exec(`CREATE TABLE ${table} (shape int, version int PRIMARY KEY, note text)`)
     shapes[table] = { shape, table, primaryKey: ["version"] }
   }

@@ -21,7 +21,7 @@ import * as libraries from "./libraries.mjs"
 import { until } from "./until.mjs"
 
 const { url, databaseUrl, secret, key, serves, stores, ...setting } = JSON.parse(process.argv[2])
-const { createChannel } = await import(setting.package)
+const { createChannel, refetchUnfinished } = await import(setting.package)
 const FILTERS = { boards: "owner = 1", cards: "board IN (SELECT id FROM boards WHERE owner = 1)" }
 /** The promise is 10 s. A plain client that is left to itself takes 45 s or for ever, so this still tells them apart. */
 const SILENT_DEATH_LIMIT = 25_000
@@ -88,6 +88,7 @@ class App {
   looks = []
   requests = []
   toCut = 0
+  streams = App.all.length
 
   constructor(name, define, { route = (address) => address, ...options } = {}) {
     Object.assign(this, { name, define })
@@ -110,7 +111,9 @@ class App {
     const options = this.define(table)
     // The name keeps the streams from sharing the client library's memory of expired handles.
     const params = { ...options.params, name: `${random(0, 1e9)}`, ...more?.params }
-    return { ...options, ...more, params, fetchClient: this.channel.fetchClient }
+    const all = { ...options, ...more, params }
+    // Half of the streams are attached.
+    return this.streams++ % 2 ? this.channel.attach(all) : { ...all, fetchClient: this.channel.fetchClient }
   }
 
   follow(table, library, more) {
@@ -200,6 +203,10 @@ async function localCatchesUp() {
 }
 await syncLocally().then((session) => session.unsubscribe())
 await write(10)
+await syncLocally().then((session) => session.unsubscribe())
+// It was closed with an offset that is past its rows.
+await local.exec("DELETE FROM cards WHERE id = 1; UPDATE electric.subscriptions_metadata SET last_lsn = last_lsn::int8 - 1")
+await refetchUnfinished(local)
 await syncLocally()
 
 // A user whom the proxy begins to refuse loses that shape when its ticket expires, and keeps the other.

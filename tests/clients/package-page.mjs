@@ -2,6 +2,7 @@
 
 import { setTimeout as sleep } from "node:timers/promises"
 import { Shape, ShapeStream } from "@electric-sql/client"
+import { ShapeStream as OldShapeStream } from "./node_modules/@electric-sql/pglite-sync/node_modules/@electric-sql/client/dist/index.mjs"
 import { until } from "./until.mjs"
 
 let [passed, pages] = [0, 0]
@@ -114,7 +115,7 @@ class Node {
     const [query, table, user] = [new URL(url).searchParams, tableOf(url), userOf(sent.get("authorization"))]
     this.requests.push(url)
     await (table === "hanging" ? new Promise(() => {}) : sleep(0))
-    const [handle, position] = [`${table}${user}${query.has("expired_handle") ? "'" : ""}`, `${this.version}`]
+    const [handle, position] = [table.replace(/(\.lift\d+)?$/, `${user}${query.has("expired_handle") ? "'" : ""}$1`), `${this.version}`]
     const headers = { "electric-handle": handle, "electric-offset": `${position}_0`, "electric-schema": "{}" }
     if (this.refusals[table]) return Response.json({}, { status: this.refusals[table] })
     if (sent.get("authorization") === this.expiredToken) return Response.json({}, { status: 401 })
@@ -170,10 +171,18 @@ export class Page {
   #aborts = []
   #name = `${++pages}`
 
-  constructor(createChannel, options) {
+  /** The URLs that the streams have asked the package for. */
+  asked = []
+  /** Whether subsets go straight to the node. */
+  hidesSubsets = false
+
+  /** `way` is how its streams are put on the channel. */
+  constructor(createChannel, way, options) {
+    this.way = way
     const { WebSocket } = this.node
     const fetch = (...request) => this.node.fetch(...request)
     this.channel = createChannel({ url: "http://node", fetch, WebSocket, transport: "websocket", patience: 100, ...options })
+    this.sharedFetchClient = this.channel.fetchClient
     this.channel.onCheckpoint((checkpoint) => (this.last = checkpoint), { partial: true })
     this.channel.onCheckpoint(({ position }) => {
       const versions = [...this.streams].map(({ version }) => version)
@@ -182,11 +191,23 @@ export class Page {
     })
   }
 
-  follow(table, more) {
+  /** The options of a stream. Each copy of them is a stream's own, if they are attached. */
+  options(table, more) {
     // The name keeps the pages from sharing the client library's memory of expired handles.
-    const [stop, params] = [new AbortController(), { table, page: this.#name, ...more?.params }]
-    const { fetchClient } = this.channel
-    const stream = new ShapeStream({ url: "http://node/v1/shape", onError() {}, ...more, params, signal: stop.signal, fetchClient })
+    const options = { url: "http://node/v1/shape", onError() {}, ...more, params: { table, page: this.#name, ...more?.params } }
+    if (this.way === "attached") return this.channel.attach(options)
+    return { ...options, fetchClient: this.way === "shared" ? this.sharedFetchClient : this.channel.fetchClient }
+  }
+
+  /** With `isOld` it uses the client that is in `pglite-sync`. */
+  follow(table, { isOld, ...more } = {}) {
+    const stop = new AbortController()
+    const options = { ...this.options(table, { ...more, signal: stop.signal }) }
+    const fetchClient = (url, init) => {
+      this.asked.push(url)
+      return this.hidesSubsets && url.includes("subset__") ? this.node.fetch(url, init) : (0, options.fetchClient)(url, init)
+    }
+    const stream = new (isOld ? OldShapeStream : ShapeStream)({ ...options, fetchClient })
     const shape = new Shape(stream)
     const followed = {
       stream,

@@ -1,8 +1,12 @@
 // The stories of package.mjs in which a stream begins another loop of requests, or starts again.
 
 import assert from "node:assert/strict"
-import { Gate, passTime } from "./package-page.mjs"
-import { HOUR, assertPresent, story } from "./package-story.mjs"
+import { setImmediate as nextTask } from "node:timers/promises"
+import { ShapeStream } from "@electric-sql/client"
+import { PGlite } from "@electric-sql/pglite"
+import { electricSync } from "@electric-sql/pglite-sync"
+import { Gate } from "./package-page.mjs"
+import { HOUR, assertPresent, refetchUnfinished, story } from "./package-story.mjs"
 import { until } from "./until.mjs"
 
 /** Has a stream run two loops, and then pauses it, which ends one of them. */
@@ -22,8 +26,9 @@ async function loseLoop(page, others) {
   setVisibility("visible")
   await page.settle()
   gate.open()
-  // Electric's client now runs two loops. The next pause ends both, and only one is begun again.
-  await until("two loops", () => (page.node.commit(), page.last.shapes.length === 3 + others.length))
+  // Electric's client now runs two loops, and the next pause reaches only one.
+  await page.settle()
+  await until("it counts once", () => (page.node.commit(), page.last.shapes.length === 2 + others.length && page.last.absent.length === 0))
   setVisibility("hidden")
   const { version } = page.node
   await until("both end", () => (page.node.commit(), page.last.position >= version + 3))
@@ -61,6 +66,18 @@ async function splitLoop(page, followed, { refetch = false, beforePause } = {}) 
   followed.setVisibility("visible")
   return gate
 }
+
+story("a stream that runs two loops is given each change once", async (page) => {
+  const [b, versions] = [followVisibly(page, "b"), []]
+  await page.agrees()
+  const gate = await splitLoop(page, b)
+  await page.settle()
+  gate.open()
+  await page.agrees()
+  b.stream.subscribe((messages) => messages.forEach(({ value }) => value && versions.push(value.version)))
+  for (let commits = 0; commits < 3; commits++) await page.agrees()
+  assert.deepEqual(versions, [...new Set(versions)])
+}, { patience: HOUR })
 
 story("a second loop is not taken for another stream whose listener runs", async (page) => {
   page.follow("a")
@@ -100,35 +117,103 @@ story("a loop that outlasts a pause does not answer for the new one, whose chang
   await page.agrees()
 }, { patience: HOUR })
 
-// Each is answered as if it were the loop whose listener runs, and one empty response covers only the first.
-story("known issue: two loops that outlast pauses answer for a third, whose listener runs", async (page) => {
-  const { fetchClient } = page.channel
-  let [nextHeaders, requests] = [undefined, 0]
-  page.channel.fetchClient = (...request) => (requests++, fetchClient(...request))
-  const b = followVisibly(page, "b", { headers: { slow: async () => (await nextHeaders?.pass(), "true") } })
-  await page.agrees()
-  const headers = [new Gate(), new Gate()]
-  for (const gate of headers) {
-    nextHeaders = gate
-    page.node.commit()
-    await gate.reached
-    nextHeaders = undefined
-    b.setVisibility("hidden")
-    b.setVisibility("visible")
-    await page.agrees()
+/** Gives a stream a function for headers, whose next call can be held up. */
+function slowHeaders() {
+  let next
+  async function slow() {
+    const gate = next
+    next = undefined
+    await gate?.pass()
+    return "true"
   }
+  return { headers: { slow }, hold: () => (next = new Gate()) }
+}
+
+/** Lets loops finish their headers one by one, while a listener has a change. */
+async function askDuringListener(page, followed, gates) {
   const listener = new Gate()
-  b.stream.subscribe((messages) => messages.some(({ headers }) => headers.operation) && listener.pass())
+  followed.stream.subscribe((messages) => messages.some(({ headers }) => headers.operation) && listener.pass())
   page.node.commit()
   await listener.reached
-  for (const gate of headers) {
-    const earlier = requests
+  for (const gate of gates) {
+    const earlier = page.asked.length
     gate.open()
-    await until("its request", () => requests > earlier)
+    await until("its request", () => page.asked.length > earlier)
+    await page.settle()
   }
-  await page.settle()
   assert(page.agreed < page.node.version, "a checkpoint was announced while a listener ran")
-}, { patience: HOUR })
+  listener.open()
+  await page.agrees()
+}
+
+for (const count of [1, 2, 5]) {
+  story(`${count} loops that outlast pauses do not answer for another, whose listener runs`, async (page) => {
+    const [{ headers, hold }, gates] = [slowHeaders(), []]
+    const b = followVisibly(page, "b", { headers })
+    await page.agrees()
+    while (gates.length < count) {
+      gates.push(hold())
+      page.node.commit()
+      await gates.at(-1).reached
+      b.setVisibility("hidden")
+      b.setVisibility("visible")
+      await page.agrees()
+    }
+    await askDuringListener(page, b, gates)
+  }, { patience: HOUR })
+}
+
+/** Has the node answer a first sync with three pages. `beforePage` is given the offset that is asked for. */
+function servePages({ node }, beforePage) {
+  const fetch = node.fetch.bind(node)
+  node.fetch = async (url, init) => {
+    const [response, offset] = [await fetch(url, init), new URL(url).searchParams.get("offset")]
+    const next = { "-1": "1_pA", "1_pA": "1_pB" }[offset]
+    if (!next || !response.ok) return response
+    await beforePage?.(offset)
+    response.headers.set("electric-offset", next)
+    return Response.json([node.row("")], { headers: response.headers })
+  }
+}
+
+/** No request is under way at the pause, and none has a cursor, so only a stamp shows that there are two loops. */
+async function outlastFirstSync(page) {
+  const { headers, hold } = slowHeaders()
+  let gate
+  servePages(page, () => void (gate ??= hold()))
+  const b = followVisibly(page, "b", { headers })
+  await until("its second request", () => gate)
+  await gate.reached
+  b.setVisibility("hidden")
+  b.setVisibility("visible")
+  await page.agrees()
+  await askDuringListener(page, b, [gate])
+}
+
+story("a loop that outlasts a first sync does not answer for another", outlastFirstSync, { patience: HOUR, ways: ["attached"] })
+
+story("known issue: a loop that outlasts a first sync answers for another", outlastFirstSync, { patience: HOUR, ways: ["own"] })
+
+for (const [isSlow, ways] of [[false, undefined], [true, ["attached"]]]) {
+  story(`many pauses cost a change no more than one check, if its headers are ${isSlow ? "slow" : "quick"}`, async (page) => {
+    const b = followVisibly(page, "b", { headers: { slow: () => (isSlow ? nextTask("true") : "true") } })
+    await page.agrees()
+    for (let pauses = 0; pauses < 10; pauses++) {
+      // The loop finds the stream paused, and ends with no sign.
+      const unsubscribe = b.stream.subscribe(() => b.setVisibility("hidden"))
+      page.node.commit()
+      await until("a pause", () => b.stream.isPaused())
+      unsubscribe()
+      b.setVisibility("visible")
+      await page.agrees()
+    }
+    const earlier = page.asked.length
+    const announced = new Promise(page.channel.onCheckpoint.bind(page.channel))
+    page.node.commit()
+    await announced
+    assert(page.asked.length - earlier <= 4, `it took ${page.asked.length - earlier} requests`)
+  }, { patience: HOUR, ways })
+}
 
 story("a second loop that began during a refetch ends at the next pause", async (page) => {
   page.follow("a")
@@ -141,7 +226,7 @@ story("a second loop that began during a refetch ends at the next pause", async 
   gate.open()
   await until("the old loop's", () => firstSyncs() === 2)
   while (page.node.releaseCheckpoint());
-  await until("two loops", () => (page.node.commit(), page.last.shapes.length === 3))
+  await page.agrees()
   b.setVisibility("hidden")
   const { version } = page.node
   await until("both end", () => (page.node.commit(), page.last.position >= version + 3))
@@ -149,8 +234,7 @@ story("a second loop that began during a refetch ends at the next pause", async 
   await assertPresent(page, b, "a stream that was paused is still absent")
 })
 
-// Only the old loop has a `cache-buster`. If that one asks first, the other makes the same calls as a new stream.
-story("known issue: a second loop of a refetch that asks after the first stays absent", async (page) => {
+story("a second loop of a refetch that asks after the first is not taken for another stream", async (page) => {
   let nextHeaders
   const b = followVisibly(page, "b", { headers: { slow: async () => (await nextHeaders?.pass(), "true") } })
   await page.agrees()
@@ -206,35 +290,64 @@ async function beginBesideAnother(page, { isPaused }) {
   return control
 }
 
-story("a stream that begins between two pages is told to refetch, even if another waits for that page", async (page) => {
-  assert.equal(await beginBesideAnother(page, { isPaused: false }), "must-refetch")
+for (const isPaused of [false, true]) {
+  story(`a stream that begins between two pages is told to refetch, even if another ${isPaused ? "was paused at" : "waits for"} that page`, async (page) => {
+    assert.equal(await beginBesideAnother(page, { isPaused }), "must-refetch")
+  })
+}
+
+for (const wasPaused of [false, true]) {
+  story(`so is one that begins beside another ${wasPaused ? "that was paused at an earlier page" : "whose listener has a page"}`, async (page) => {
+    const gates = { "1_pA": new Gate(), "1_pB": new Gate() }
+    const fetch = page.node.fetch.bind(page.node)
+    servePages(page)
+    const paged = page.node.fetch
+    page.node.fetch = async (url, init) => {
+      await gates[new URL(url).searchParams.get("offset")]?.pass()
+      init.signal.throwIfAborted()
+      return paged(url, init)
+    }
+    const other = followVisibly(page, "b")
+    if (wasPaused) {
+      await gates["1_pA"].reached
+      other.setVisibility("hidden")
+      await nextTask()
+      other.setVisibility("visible")
+      gates["1_pA"].open()
+    }
+    await (wasPaused ? gates["1_pB"] : other.stall()).reached
+    page.node.fetch = fetch
+    const { shapeHandle: handle, lastOffset: offset } = other.stream
+    assert.equal((await controlsOf(page.follow("b", { handle, offset })))[0], "must-refetch")
+  }, { ways: ["attached", "own"] })
+}
+
+story("a stream that is made again from the same options between two pages is told to refetch", async (page) => {
+  const [secondPage, stop] = [new Gate(), new AbortController()]
+  servePages(page, (offset) => offset === "1_pA" && !stop.signal.aborted && secondPage.pass())
+  let setVisibility
+  const options = page.options("b", { runtimeVisibility: { subscribe: (listener) => ((setVisibility = listener), () => {}) } })
+  // This is how `pglite-sync` makes a stream, so no sign of its end reaches the options.
+  const open = (place) => new ShapeStream({ ...options, ...place })
+  open({ signal: stop.signal }).subscribe(() => {})
+  await secondPage.reached
+  setVisibility("hidden")
+  stop.abort()
+  assert.equal((await controlsOf({ stream: open({ handle: "b", offset: "1_pA" }) }))[0], "must-refetch")
 })
 
-// It makes the same request as the other would if it were resumed.
-story("known issue: a stream that begins where another was paused is taken for that one", async (page) => {
-  assert(await beginBesideAnother(page, { isPaused: true }) === "must-refetch", "it was not given the earlier pages")
-})
-
-/** Pauses and resumes a stream during the first of three pages. Both of its loops then wait for the second. */
+/** Pauses and resumes a stream during the first of three pages. Both of its loops then ask for the second. */
 async function splitLoopBetweenPages(page) {
-  const [secondPage, fetch] = [new Gate(), page.node.fetch.bind(page.node)]
-  let waiting = 0
-  page.node.fetch = async (url, init) => {
-    const response = await fetch(url, init)
-    const next = { "-1": "1_pA", "1_pA": "1_pB" }[new URL(url).searchParams.get("offset")]
-    if (!next) return response
-    if (next === "1_pB") await (waiting++, secondPage.pass())
-    response.headers.set("electric-offset", next)
-    return Response.json([page.node.row("")], { headers: response.headers })
-  }
+  const secondPage = new Gate()
+  servePages(page, (offset) => offset === "1_pA" && secondPage.pass())
   const b = followVisibly(page, "b")
   const [listener, controls] = [b.stall(), controlsOf(b)]
   await listener.reached
   b.setVisibility("hidden")
   b.setVisibility("visible")
-  await until("the new loop's request", () => waiting === 1)
+  await until("the new loop's request", () => page.asked.length === 2)
   listener.open()
-  await until("the old loop's", () => waiting === 2)
+  await until("the old loop's", () => page.asked.length === 3)
   return { b, secondPage, controls }
 }
 
@@ -242,69 +355,129 @@ story("a second loop that begins between two pages is not told to refetch", asyn
   const { secondPage, controls } = await splitLoopBetweenPages(page)
   secondPage.open()
   assert(!(await controls).includes("must-refetch"))
-})
+}, { ways: ["attached"] })
 
-// Neither has a cursor yet, so they make the same calls as two streams, of which one is still paused.
-story("known issue: a second loop that begins between two pages stays absent after the next pause", async (page) => {
+story("a second loop that begins between two pages is not taken for another stream", async (page) => {
   const { b, secondPage } = await splitLoopBetweenPages(page)
   b.setVisibility("hidden")
-  const listener = b.stall()
   secondPage.open()
-  await listener.reached
-  listener.open()
   await page.settle()
   b.setVisibility("visible")
-  await assertPresent(page, b, "a stream that was paused is still absent")
+  await page.agrees()
 })
 
-/** The client in `pglite-sync` retries a refusal with the request of a new stream. */
-async function refuseAndRestart(page, more) {
+story("a PGlite that was closed between two transactions refetches, and one that had written everything does not", async (page) => {
+  const local = await PGlite.create({ extensions: { electric: electricSync() } })
+  await local.exec("CREATE TABLE b (version text PRIMARY KEY, owner text)")
+  const has = async (version) => (await local.query(`SELECT FROM b WHERE version = '${version}'`)).rows.length > 0
+  const shape = page.options("b")
+  let refetches = 0
+  async function open() {
+    await refetchUnfinished(local)
+    const onMustRefetch = (transaction) => (refetches++, transaction.exec("DELETE FROM b"))
+    return local.electric.syncShapeToTable({ shape, table: "b", primaryKey: ["version"], shapeKey: "b", onMustRefetch })
+  }
+  const first = await open()
+  await until("its rows", () => has(1))
+  const release = await new Promise((begun) => local.transaction(() => new Promise(begun)))
+  const deliver = () => (page.node.commit(), until("a change", () => first.stream.lastOffset === `${page.node.version}_0`))
+  await deliver().then(() => until("its listener", () => page.last.position >= 2))
+  const closed = local.transaction(async () => first.unsubscribe())
+  await deliver().then(() => until("its listener", () => page.last.position >= 3))
+  release()
+  await closed
+  assert(!(await has(3)))
+
+  page.node.version++
+  const second = await open()
+  await until("its rows", () => has(4))
+  assert.equal(refetches, 1, "it went on without a change")
+  second.unsubscribe()
+  page.node.version++
+  await open()
+  await until("its rows", () => has(5))
+  assert.equal(refetches, 1)
+  await local.close()
+}, { patience: HOUR, ways: ["attached"] })
+
+/** The client in `pglite-sync` retries a refusal with the request of a new stream. Returns its control messages from then on. */
+async function refuseAndRestart(page, { table = "b", refusals = 1, retry = () => ({}), ...more } = {}) {
+  const onError = () => (--refusals === 0 && delete page.node.refusals[table], retry())
+  const [b, controls] = [page.follow(table, { isOld: true, onError, ...more }), []]
+  await page.agrees()
+  b.stream.subscribe((messages) => messages.forEach(({ headers }) => controls.push(headers.control)))
+  page.node.refuse(table, 401)
+  await until("its rows", () => refusals === 0 && controls.includes("must-refetch") && controls.at(-1) === "up-to-date")
+  return b
+}
+
+story("a stream that starts again in silence after a refusal is told to refetch", refuseAndRestart)
+
+story("so is one that starts again with other parameters and headers", (page) =>
+  refuseAndRestart(page, { retry: () => ({ params: { table: "b", key: "fresh" }, headers: { key: "fresh" } }) }))
+
+story("such a stream keeps the lift of its handle", async (page) => {
+  await refuseAndRestart(page, { table: "b.lift7000", handle: "b.lift7000", offset: "7000_0" })
+  const query = new URL(page.node.requests.find((url) => url.includes("offset=-1"))).searchParams
+  assert.deepEqual([query.get("handle"), query.has("expired_handle")], ["b.lift7000", true])
+})
+
+story("a stream that starts again after many refusals leaves none absent", async (page) => {
+  page.follow("a")
+  await assertPresent(page, await refuseAndRestart(page, { refusals: 4 }), "a stream that has started again is still absent")
+}, { ways: ["attached", "own"] })
+
+story("a new stream is not taken for one that is waiting out a refusal", async (page) => {
+  const gate = new Gate()
+  page.follow("a")
+  page.follow("b", { onError: () => gate.pass().then(() => ({})) })
+  await page.agrees()
+  page.node.refuse("b", 401)
+  await gate.reached
+  page.node.refuse("b", undefined)
+  await controlsOf(page.follow("b"))
+  await page.misses("b")
+  gate.open()
+  await page.agrees()
+})
+
+story("a stream that begins at `now` after a refusal is not told to refetch", async (page) => {
   const refused = page.follow("b")
   await page.agrees()
   page.node.refuse("b", 401)
   await until("a refusal", () => refused.stream.error)
   page.streams.delete(refused)
   page.node.refuse("b", undefined)
-  return page.follow("b", more)
-}
-
-story("a stream that starts again with other parameters after a refusal is told to refetch", async (page) => {
-  const b = await refuseAndRestart(page, { params: { key: "fresh" } })
-  assert.equal((await controlsOf(b))[0], "must-refetch")
+  assert(!(await controlsOf(page.follow("b", { offset: "now" }))).includes("must-refetch"))
 })
 
-story("a stream that begins at `now` after a refusal is not told to refetch", async (page) => {
-  const b = await refuseAndRestart(page, { offset: "now" })
-  assert(!(await controlsOf(b)).includes("must-refetch"))
-})
-
-// It makes the same calls as a new stream, beside one whose `onError` is still running.
-story("known issue: a stream that starts again after a refusal leaves one absent", async (page) => {
-  const b = await refuseAndRestart(page)
-  passTime(HOUR)
-  await assertPresent(page, b, "a stream that has started again is still absent")
-})
-
-/** A subset pauses one of two loops, and the other is told to refetch before the reply comes. */
+/** A loop that ends hides the other's request from a subset's pause, and that is told to refetch before the reply comes. */
 async function overtakeSubset(page) {
-  const b = followVisibly(page, "b", { log: "changes_only" })
+  const { headers, hold } = slowHeaders()
+  page.follow("a")
+  const b = followVisibly(page, "b", { log: "changes_only", headers })
   await page.agrees()
-  const listener = await splitLoop(page, b)
-  await page.settle()
-  listener.open()
-  await until("two loops", () => (page.node.commit(), page.last.shapes.length === 2))
-  await until("both are asking", () => page.last.shapes.length === 2 && page.last.position >= page.node.version)
+  const listener = b.stall()
+  await page.misses("b")
 
-  const [reply, fetch, controls] = [new Gate(), page.node.fetch.bind(page.node), []]
+  const [refetch, reply, fetch, controls] = [new Gate(), new Gate(), page.node.fetch.bind(page.node), []]
   page.node.fetch = async (url, init) => {
     const response = await fetch(url, init)
     if (url.includes("subset__")) await reply.pass()
-    return response
+    if (!url.includes("cursor=")) return response
+    await refetch.pass()
+    return Response.json([], { status: 409, headers: { "electric-handle": "b'" } })
   }
+  b.setVisibility("hidden")
+  b.setVisibility("visible")
+  await refetch.reached
+  const oldLoop = hold()
+  listener.open()
+  await oldLoop.reached
   b.stream.subscribe((messages) => messages.forEach(({ headers }) => controls.push(headers.control)))
   const subset = b.stream.requestSnapshot({ where: "true" }).catch(() => {})
   await reply.reached
-  orderRefetch(page, "b")
+  refetch.open()
   await until("a refetch", () => controls.includes("must-refetch"))
   await until("it is live again", () => b.stream.isUpToDate)
   await page.settle()
@@ -320,7 +493,6 @@ story("a subset that a refetch overtakes is refused", overtakeSubset)
 
 // The reply's offset would be refused, but the response that the stream is waiting for replaces it.
 story("known issue: a subset that a refetch overtakes is kept if the package does not see it", (page) => {
-  const { fetchClient } = page.channel
-  page.channel.fetchClient = (url, init) => (url.includes("subset__") ? page.node.fetch(url, init) : fetchClient(url, init))
+  page.hidesSubsets = true
   return overtakeSubset(page)
-})
+}, { ways: ["own"] })

@@ -6,25 +6,30 @@ import { Page } from "./package-page.mjs"
 import { until } from "./until.mjs"
 
 const setting = JSON.parse(process.argv[2])
-const { createChannel } = await import(setting.package)
+export const { createChannel, refetchUnfinished } = await import(setting.package)
 export const HOUR = 3_600_000
 let failures = 0
 
+/** A stream is attached, or has a `fetchClient` of its own, or shares one with all the page's streams. */
+const WAYS = ["attached", "own", "shared"]
+
 /** Whatever else a test shows, the default listener must never see two streams at different versions. */
-export function story(name, tell, options) {
+export function story(name, tell, { ways = WAYS, ...options } = {}) {
   if (setting.knownIssue ? !name.startsWith(`known issue: ${setting.knownIssue}`) : name.startsWith("known issue")) return
-  test(name, async () => {
-    const page = new Page(createChannel, options)
-    try {
-      await tell(page)
-      assert.deepEqual(page.torn, [], "a checkpoint was torn")
-    } catch (error) {
-      failures++
-      throw error
-    } finally {
-      page.close()
-    }
-  })
+  for (const way of ways.filter((way) => way === (setting.way ?? way))) {
+    test(`${name} (${way})`, async () => {
+      const page = new Page(createChannel, way, options)
+      try {
+        await tell(page)
+        assert.deepEqual(page.torn, [], "a checkpoint was torn")
+      } catch (error) {
+        failures++
+        throw error
+      } finally {
+        page.close()
+      }
+    })
+  }
 }
 
 /** Fails if the default listener hears of none of many checkpoints, although the stream has their rows and asks for more. */

@@ -10,6 +10,7 @@ import { setFlagsFromString } from "node:v8"
 import { runInNewContext } from "node:vm"
 import { Gate, passTime, token } from "./package-page.mjs"
 import "./package-restarts.mjs"
+import "./package-subsets.mjs"
 import { HOUR, assertPresent, exitAtEnd, story } from "./package-story.mjs"
 import { until } from "./until.mjs"
 
@@ -211,7 +212,31 @@ story("streams that have ended without a sign are absent, with a warning, until 
   assert(warn.mock.calls.some((call) => call.arguments[0].includes("refused holds up")))
   warn.mock.restore()
   await page.agrees(() => page.last.absent.forEach((shape) => page.channel.forget(shape)))
-})
+}, { ways: ["own", "shared"] })
+
+story("attached streams that have ended are not absent", async (page) => {
+  let isSignedIn = true
+  const headers = { Authorization: () => (isSignedIn ? token("ada") : assert.fail("signed out")) }
+  const a = page.follow("a")
+  const ending = [page.follow("refused"), page.follow("once", { subscribe: false }), page.follow("failing", { headers })]
+  ending.push(page.follow("old", { isOld: true }))
+  ending.forEach((it) => page.streams.delete(it))
+  await until("their first syncs", () => ending.every((it) => it.version !== undefined))
+  for (const table of ["refused", "old"]) page.node.refuse(table, 403)
+  isSignedIn = false
+  await until("they end", () => (page.node.commit(), [0, 2, 3].every((index) => ending[index].stream.error)))
+  await assertPresent(page, a, "a stream that has ended is still absent")
+}, { ways: ["attached"] })
+
+story("a stream that starts again in silence after an error in its own code is told to refetch", async (page) => {
+  let failures = 0
+  const headers = { Authorization: () => (failures-- > 0 ? assert.fail("no token") : token("ada")) }
+  const [b, controls] = [page.follow("b", { isOld: true, headers, onError: () => ({}) }), []]
+  await page.agrees()
+  b.stream.subscribe((messages) => messages.forEach(({ headers }) => controls.push(headers.control)))
+  failures = 1
+  await until("a refetch", () => (page.node.commit(), controls.includes("must-refetch")))
+}, { ways: ["attached", "own"] })
 
 story("a stream that was refused before it had rows is forgotten", async (page) => {
   page.follow("a")
@@ -222,56 +247,13 @@ story("a stream that was refused before it had rows is forgotten", async (page) 
   await page.agrees(() => passTime(HOUR))
 })
 
-story("a stream that starts again in silence after a refusal is told to refetch", async (page) => {
-  const b = page.follow("b")
-  await page.agrees()
-  page.node.refuse("b", 403)
-  await until("a refusal", () => b.stream.error)
-  page.node.refuse("b", undefined)
-  // The client in `pglite-sync` makes the request of a new stream.
-  const controls = []
-  page.follow("b").stream.subscribe((messages) => messages.forEach(({ headers }) => controls.push(headers.control)))
-  await until("its rows", () => controls.includes("up-to-date"))
-  assert.equal(controls[0], "must-refetch")
-})
-
-story("such a stream keeps the lift of its handle", async (page) => {
-  const b = page.follow("b.lift7000", { handle: "b.lift7000", offset: "7000_0" })
-  await page.agrees()
-  page.node.refuse("b.lift7000", 401)
-  await until("a refusal", () => b.stream.error)
-  page.node.refuse("b.lift7000", undefined)
-  page.follow("b.lift7000")
-  const firstSync = () => page.node.requests.find((url) => url.includes("offset=-1"))
-  await until("its first sync", firstSync)
-  const query = new URL(firstSync()).searchParams
-  assert.deepEqual([query.get("handle"), query.has("expired_handle")], ["b.lift7000", true])
-})
-
-story("a stream that starts again and is refused again has no rows, and is forgotten", async (page) => {
-  const warn = mock.method(console, "warn", () => {})
-  page.follow("a")
-  const b = page.follow("b")
-  await page.agrees()
-  page.node.refuse("b", 403)
-  await until("a refusal", () => b.stream.error)
-  for (let tries = 0; tries < 3; tries++) {
-    const { stream } = page.follow("b")
-    await until("another refusal", () => stream.error)
-  }
-  await page.misses("b")
-  passTime(HOUR)
-  await page.misses("b")
-  warn.mock.restore()
-  assert.equal(warn.mock.calls.filter((call) => call.arguments[0].includes("b holds up")).length, 1)
-})
-
 story("a stream that asks for events with a marked handle is still one stream", async (page) => {
   const stop = new AbortController()
   const url = "http://node/v1/shape?table=hanging&handle=b.ahead&offset=1_0&cursor=1&live=true"
   page.follow("a")
-  await page.channel.fetchClient(`${url}&live_sse=true`)
-  page.channel.fetchClient(url, { signal: stop.signal })
+  const { fetchClient } = page.options("hanging")
+  await fetchClient(`${url}&live_sse=true`)
+  fetchClient(url, { signal: stop.signal }).catch(() => {})
   await page.misses("hanging")
   stop.abort()
   await page.agrees()
@@ -408,8 +390,7 @@ story("a lifted stream is at every checkpoint, and is shown positions of its own
   assert.equal(page.node.requests.length, 2)
 }, { patience: HOUR })
 
-// It makes the same calls as a stream that is still paused, and will come back.
-story("known issue: a stream that is aborted while it is paused stays absent", async (page) => {
+async function abortWhilePaused(page) {
   let setVisibility
   const runtimeVisibility = { subscribe: (listener) => ((setVisibility = listener), () => {}) }
   const [a, b] = [page.follow("a"), page.follow("b", { runtimeVisibility })]
@@ -419,6 +400,11 @@ story("known issue: a stream that is aborted while it is paused stays absent", a
   b.abort()
   passTime(HOUR)
   await assertPresent(page, a, "an aborted stream is still absent")
-})
+}
+
+story("a stream that is aborted while it is paused is not absent", abortWhilePaused, { ways: ["attached"] })
+
+// It makes the same calls as a stream that is still paused, and will come back.
+story("known issue: a stream that is aborted while it is paused stays absent", abortWhilePaused, { ways: ["own"] })
 
 exitAtEnd()

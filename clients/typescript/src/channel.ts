@@ -3,6 +3,8 @@
 // A stream catches up over HTTP. Its last response is withheld while it is added to the channel, and is completed at
 // the checkpoint at which it joins. From then on its requests never leave the process.
 
+import { attach } from "./attach.js"
+import type { Attached, StreamOptions } from "./attach.js"
 import { Connection } from "./connection.js"
 import type { Transport } from "./connection.js"
 import { openFrames } from "./frames.js"
@@ -10,8 +12,8 @@ import type { Cursor, EndedFrame, Message, NodeFrame } from "./frames.js"
 import { Member } from "./member.js"
 import type { Start } from "./member.js"
 import { ShapeRequest, emptyEvents, refetchResponse } from "./request.js"
+import type { Caller, Stream } from "./stream.js"
 import { Streams } from "./streams.js"
-import type { Stream } from "./streams.js"
 
 export interface ChannelOptions {
   /** The engine's address, without `/v1/…`. */
@@ -51,6 +53,7 @@ export class Channel {
   readonly #connection: Connection
   readonly #members = new Map<number, Member>()
   readonly #streams: Streams
+  readonly #callerOfMethod: Caller = { isShared: true }
   readonly #listeners = new Set<{ listener: (checkpoint: Checkpoint) => void; partial: boolean }>()
   #lastId = 0
   /** The position of the last checkpoint, and the handle of one of its members. */
@@ -73,7 +76,7 @@ export class Channel {
     // A browser's `fetch` refuses to be called as a method of anything else.
     this.#fetch = (...request) => fetch(...request)
     this.#patience = options.patience ?? 2000
-    this.#streams = new Streams(this.#patience, (stream, hasEnded) => this.#noteAbort(stream, hasEnded))
+    this.#streams = new Streams(this.#patience, (stream, hasEnded) => this.#noteLeave(stream, hasEnded))
     this.#connection = new Connection(
       { url: `${this.#url}/v1/channel`, fetch: this.#fetch, WebSocket, transports },
       {
@@ -84,19 +87,17 @@ export class Channel {
     )
   }
 
-  /** Give this to each `ShapeStream`, `useShape` or collection that is to be on the channel. */
-  readonly fetchClient: typeof fetch = async (input, init = {}) => {
-    if (input instanceof Request) return this.#fetch(input, init)
-    const request = new ShapeRequest(new URL(input, globalThis.location?.href), init)
-    if (this.#isClosed) return failure("the channel has been closed")
-    if (!request.isForStream) return this.#readSubset(request)
-    const stream = this.#streams.noteRequest(request)
-    let response
-    try {
-      init.signal?.throwIfAborted()
-      return (response = await this.#answer(stream, request))
-    } finally {
-      this.#streams.noteAnswer(stream, request, response)
+  /** Returns the options with which a `ShapeStream`, `useShape`, collection or PGlite is on the channel. */
+  attach<Options extends StreamOptions>(options: Options): Attached<Options> {
+    return attach(options, this.#streams, (caller) => (input, init) => this.#handle(caller, input, init))
+  }
+
+  /** For a stream that cannot be attached. Read it anew for each stream, since that is how they are told apart. */
+  get fetchClient(): typeof fetch {
+    const [channel, caller] = [this, {}]
+    // Whoever calls it as a method reads it for each request.
+    return function (this: unknown, input, init) {
+      return channel.#handle(this === channel ? channel.#callerOfMethod : caller, input, init)
     }
   }
 
@@ -132,7 +133,25 @@ export class Channel {
     return { cursor: this.#cursor, cursor_handle: this.#cursorHandle }
   }
 
+  async #handle(caller: Caller, input: RequestInfo | URL, init: RequestInit = {}): Promise<Response> {
+    if (input instanceof Request) return this.#fetch(input, init)
+    const request = new ShapeRequest(new URL(input, globalThis.location?.href), init)
+    if (this.#isClosed) return failure("the channel has been closed")
+    if (!request.isForStream) return this.#readSubset(caller, request)
+    const stream = this.#streams.noteRequest(caller, request)
+    let response
+    try {
+      init.signal?.throwIfAborted()
+      return (response = await this.#answer(stream, request))
+    } finally {
+      // Another loop has asked since, or the stream has left. To answer both would give it the same changes twice.
+      if (stream.request === request) this.#streams.noteAnswer(stream, response)
+      else await untilAborted(init.signal)
+    }
+  }
+
   async #answer(stream: Stream, request: ShapeRequest): Promise<Response> {
+    if (stream.awaitsOtherLoop) return untilAborted(request.init.signal)
     // A stream does not wait for its listeners between events, so only long polls can show where its rows are.
     stream.eventStreams = request.wantsEvents ? stream.eventStreams + 1 : 0
     if (stream.eventStreams > MAX_EVENT_STREAMS) {
@@ -141,9 +160,11 @@ export class Channel {
     }
     if (request.wantsEvents) return emptyEvents(request)
     const { member } = stream
-    if (member?.isContinuedBy(request)) {
+    if (member?.isContinuedBy(request) && !stream.refetchFrom) {
       const isSameShape = request.credentials === member.request.credentials || (await this.#probe(member, request))
-      request.init.signal?.throwIfAborted()
+      // The first check has a task of its own.
+      if (request.isLive && stream.checks > 0 && stream.checks >= stream.strays) await new Promise((next) => setTimeout(next))
+      throwUnlessLatest(stream, request)
       if (isSameShape && stream.member === member) return this.#continue(member, request)
     }
     this.#takeOff(stream)
@@ -168,29 +189,24 @@ export class Channel {
     return true
   }
 
-  async #readSubset(request: ShapeRequest): Promise<Response> {
-    const read = request.fetchWhole(this.#fetch)
-    const streams = await this.#streams.duringSubset(request, read)
-    const { response, readAt } = await read
+  async #readSubset(caller: Caller, request: ShapeRequest): Promise<Response> {
+    const [{ response, readAt }, streams] = await this.#streams.readSubset(caller, request, this.#fetch)
     // Its rows would be kept, since the stream's next response replaces the offset by which a node would know them.
     if (this.#streams.overtaken.has(request)) return failure("the shape was refetched while this subset was read: ask again")
     for (const stream of readAt === undefined ? [] : streams) {
       if (BigInt(readAt!) > stream.readThrough) stream.readThrough = BigInt(readAt!)
       // It has rows from another position than its own. Over HTTP it learns when that has been reached, or undone.
-      if (readAt !== stream.place.position) this.#takeOff(stream)
+      if (readAt !== stream.place.position && !stream.request) this.#takeOff(stream)
     }
     return response
   }
 
   /** Answers a stream that is not a member. */
   async #sync(stream: Stream, request: ShapeRequest): Promise<Response> {
-    // During a refetch, `pglite-sync` can save a page's offset without the rows before it.
-    if (stream.mayLackPages) return this.#orderRefetch(request)
-    const former = this.#streams.placeBeforeRestart(request)
-    if (former) return this.#orderRefetch(request.from(former.handle!, former.position ? `${former.position}_0` : "-1"))
+    if (stream.refetchFrom) return this.#orderRefetch(request.from(stream.refetchFrom.handle, stream.refetchFrom.offset))
     const outcome = await this.#catchUp(request)
     if (outcome instanceof Response) return outcome
-    request.init.signal?.throwIfAborted()
+    throwUnlessLatest(stream, request)
     if (this.#isClosed) return failure("the channel has been closed")
     // The members that went away together must not hold up a new stream.
     if (this.#isAsleep) this.#all.forEach((member) => this.#remove(member))
@@ -248,8 +264,9 @@ export class Channel {
       this.#connection.start()
     }
     if (member.wantsToken) this.#sendToken(member)
-    if (request.isLive && member.stream.checks > 0) {
-      member.stream.checks--
+    const { stream } = member
+    if (request.isLive && stream.checks > 0) {
+      if (stream.checks-- >= stream.strays) stream.watchForQuickReturn()
       member.prompt()
     }
     // A request that is not live asks where the shape is now.
@@ -258,7 +275,7 @@ export class Channel {
     return response
   }
 
-  #noteAbort({ member }: Stream, hasEnded: boolean) {
+  #noteLeave({ member }: Stream, hasEnded: boolean) {
     if (!member) return
     member.fail(member.request.init.signal?.reason)
     if (hasEnded || !member.isShown) this.#remove(member)
@@ -404,6 +421,15 @@ export class Channel {
     if (token !== undefined && token !== sentToken) this.#connection.send({ type: "token", token, ids: [id] })
     this.#scheduleRenewal(member)
   }
+}
+
+function throwUnlessLatest(stream: Stream, request: ShapeRequest) {
+  if (stream.request !== request) throw new Error("the stream no longer waits for this request")
+}
+
+function untilAborted(signal?: AbortSignal | null): Promise<never> {
+  signal?.throwIfAborted()
+  return new Promise((_, reject) => signal?.addEventListener("abort", () => reject(signal.reason)))
 }
 
 /** A response that Electric's client does not retry. */

@@ -4,7 +4,7 @@
 import type { Message, ShapeEntry } from "./frames.js"
 import { claimsOf, liftOf, messagesResponse, shownTo, upToDate } from "./request.js"
 import type { ShapeRequest } from "./request.js"
-import type { Stream } from "./streams.js"
+import type { Stream } from "./stream.js"
 
 /** What the stream's catch-up over HTTP has brought. */
 export interface Start {
@@ -129,7 +129,7 @@ export class Member {
     const given = { handle: this.handle, position: shownTo(this.handle, position) }
     const changes = this.#confirmed.flat()
     const response = this.#responseAt(given, changes)
-    if (changes.length > 0 && this.stream.mayHaveStrayLoop) this.stream.checks ||= 1
+    if (changes.length > 0 || !this.isShown) this.stream.checks = this.stream.strays
     ;[this.#given, this.#confirmed] = [given, []]
     this.#respond(response)
   }
@@ -141,7 +141,7 @@ export class Member {
 
   #responseAt({ handle, position }: { handle: string; position: string }, changes: Message[]) {
     const headers: Record<string, string> = { "electric-handle": handle, "electric-offset": `${position}_0` }
-    headers["electric-cursor"] = `${position}.${this.stream.owner}`
+    headers["electric-cursor"] = `${position}.${this.stream.name}`
     if (!this.request.isLive) headers["electric-schema"] = this.#start.schema
     return messagesResponse([...changes, upToDate(position)], headers)
   }

@@ -7,6 +7,8 @@ const LIVE_PARAMETERS = ["live", "live_sse", "experimental_live_sse", "cursor"]
 const PLACE_PARAMETERS = ["offset", "handle", "expired_handle", "cache-buster"]
 /** A response that is cut short is asked for this often. After that the client's own back-off takes over. */
 const ATTEMPTS = 3
+/** An attached stream puts its stamp in this. It is not sent on. */
+export const STAMP_HEADER = "sharedview-stamp"
 
 /** A response that has arrived in full. */
 export interface Page {
@@ -26,14 +28,21 @@ export interface Place {
 
 export class ShapeRequest {
   readonly url: URL
+  /** What Electric's client gave, and what is sent on. */
+  readonly given: RequestInit
   readonly init: RequestInit
   readonly place: Place
   /** Its headers, as a text that is the same for two requests that are sure to be given the same shape. */
   readonly credentials: string
+  /** How many responses its stream had been given when it began to make the headers. */
+  readonly stamp?: number
 
   constructor(url: URL, init: RequestInit) {
     this.url = url
-    this.init = init
+    this.given = init
+    const { [STAMP_HEADER]: stamp, ...others } = (init.headers ?? {}) as Record<string, string>
+    this.init = stamp === undefined ? init : { ...init, headers: others }
+    if (stamp !== undefined) this.stamp = Number(stamp)
     const shape = new URL(url)
     for (const name of url.searchParams.keys()) {
       const isOther = LIVE_PARAMETERS.includes(name) || PLACE_PARAMETERS.includes(name) || name.startsWith("subset__")
@@ -43,7 +52,7 @@ export class ShapeRequest {
     this.place = placeOf(shape.href, handle, offset)
     // A node lifts a first sync only if it names an expired handle. A stream that had forgotten its own has none.
     if (offset === "-1" && liftOf(handle) && !this.parameter("expired_handle")) url.searchParams.set("expired_handle", "none")
-    const [headers, claims] = [new Headers(init.headers), claimsOf(this.bearerToken)]
+    const [headers, claims] = [new Headers(this.init.headers), claimsOf(this.bearerToken)]
     headers.delete("accept")
     if (claims) headers.delete("authorization")
     // Parsing rounds a long number, and could make two users' the same.
@@ -67,7 +76,7 @@ export class ShapeRequest {
   }
 
   /** The stream's name in the `cursor` that a member was given. */
-  get owner() {
+  get name() {
     return this.parameter("cursor")?.split(".")[1]
   }
 
@@ -91,10 +100,15 @@ export class ShapeRequest {
 
   /** The request that is not live, and goes on from a place. */
   from(handle: string, offset: string) {
+    return this.with({ ...Object.fromEntries(LIVE_PARAMETERS.map((name) => [name, undefined])), handle, offset })
+  }
+
+  with(parameters: Record<string, string | undefined>) {
     const url = new URL(this.url)
-    LIVE_PARAMETERS.forEach((name) => url.searchParams.delete(name))
-    url.searchParams.set("handle", handle)
-    url.searchParams.set("offset", offset)
+    for (const [name, value] of Object.entries(parameters)) {
+      if (value === undefined) url.searchParams.delete(name)
+      else url.searchParams.set(name, value)
+    }
     return new ShapeRequest(url, this.init)
   }
 
@@ -157,9 +171,8 @@ export function upToDate(position: string): Message {
 export function messagesResponse(messages: Message[], headers: Record<string, string>): Response {
   const text = JSON.stringify(messages)
   const init = { headers: { ...headers, "content-type": "application/json", "electric-up-to-date": "true" } }
-  if (typeof document === "undefined") return new Response(text, init)
   // A browser reads each body in a task of its own, and may paint between two shapes. Electric's client copies the
-  // body of a 200 to a new response, but takes a 201 as it is. So all shapes change within the present task.
+  // body of a 200 to a new response, but takes a 201 as it is. So all shapes change within the present task, and so does a check end.
   return Object.assign(new Response(text, { ...init, status: 201 }), { text: async () => text })
 }
 

@@ -1,16 +1,13 @@
-// Every stream that uses the channel, whether or not it is a member. One rule makes a checkpoint true:
-//
-//   A stream is at a position only while it is asking the channel for what follows that position. Electric's client
-//   asks only when its listeners have finished with the last response. At any other time the stream is absent, from
-//   its first request until it has ended.
+// Every stream that uses the channel. Each calls a `fetchClient` of its own, and is known by that.
 //
 // A stream does not say that it has ended. While it waits for a response, runs its listeners or backs off, an abort
-// reaches the signal of its last request. At other times it can end with no sign, or come back after any time. So one
-// that may have rows has ended only when it is aborted or the app says so. No clock decides that.
+// reaches the signal of its last request. At other times it can end with no such sign, or come back after any time. So one
+// that may have rows has ended only when it is aborted, or its options or the app say so. No clock decides that.
 
-import type { Member } from "./member.js"
-import { shownTo } from "./request.js"
-import type { Place, ShapeRequest } from "./request.js"
+import type { Page, Place, ShapeRequest } from "./request.js"
+import { Stream, newName } from "./stream.js"
+import type { Caller } from "./stream.js"
+import { readBeforeStart, readDuringSync } from "./subsets.js"
 
 /** Electric's client waits for at most this many milliseconds before it tries again. The time doubles up to the second. */
 const FIRST_BACKOFF = 1000
@@ -18,279 +15,179 @@ const MAX_BACKOFF = 32_000
 /** The reasons for which Electric's client aborts a request when it means to come back. */
 const PAUSES = ["pause-stream", "force-disconnect-and-refresh", "system-wake", "live-request-timeout"]
 
-export class Stream {
-  place: Place
-  /** The place of its latest request, to which it goes back if it takes no notice of the response. */
-  askedFrom: Place
-  member?: Member
-  /** The request that it is waiting to have answered. */
-  request?: ShapeRequest
-  /** The credentials of its latest request. */
-  credentials?: string
-  /** Whether it has made a live request. One that has not may be made to stop at its first `up-to-date`. */
-  isLive = false
-  /** Whether its next request will have a `cursor`, as all do once it has been up to date. A new stream's has none. */
-  hasCursor = false
-  /** Whether it has asked for a subset since its last request, whose reply can give it any other place. */
-  mayHaveMoved = false
-  /** The latest position at which one of its subsets was read. It is at no checkpoint before that. */
-  readThrough = 0n
-  /** How many of its requests in a row were for server-sent events. */
-  eventStreams = 0
-  /** How many of its requests in a row were refused before it had any rows. */
-  refusals = 0
-  /**
-   * The signals that it is sure to abort if it ends. Streams that are away at one place cannot be told apart when they
-   * come back, so they share the list. A stream that fails in some other way lets go of its signal.
-   */
-  signals: WeakRef<AbortSignal>[] = []
-  /** After this it is forgotten if it has no rows. Otherwise the app is warned. */
-  expectedUntil = 0
-  mayHaveRows = false
-  /** Whether its last request had a handle and was refused. */
-  mayStartAgain = false
-  isPaused = false
-  /** Only a pause can begin a second loop. */
-  hasBeenPaused = false
-  /** A stream that is paused and resumed while its listeners run has two loops of requests, which each count as one. */
-  isExtraLoop = false
-  /** Whether its last abort is sure to have left no loop behind, since it ended a request or was no pause. */
-  leftNoLoop = false
-  /**
-   * A loop that was not asking at a pause may go on, and ask in this one's name while the listeners have yet to finish. So
-   * this many live requests are first given an empty response, which Electric's client handles after all earlier ones.
-   */
-  checks = 0
-  /** Such a loop can take any time to make its headers, so from then on every delivery of changes is checked once. */
-  mayHaveStrayLoop = false
-  /** It is put in each `cursor`, which Electric's client sends back. So loops with one owner are sure to be of one stream. */
-  owner = ""
-  /** Whether it began between two pages of a sync, and has yet to be told to refetch. */
-  mayLackPages = false
-  /** The offsets of its latest request and response. Another of its loops would go on from one of them. */
-  offsets: (string | null | undefined)[] = []
-
-  constructor(place: Place) {
-    this.place = this.askedFrom = place
-  }
-
-  isAt(position: string) {
-    const { place } = this.request ?? {}
-    const isAsking = place?.position === shownTo(place?.handle, position) && this.member?.isWaiting && this.member.isShown
-    // After a pause it asks at once, even if its listeners are still running, but that request is not live.
-    return isAsking === true && this.request!.isLive && this.readThrough <= BigInt(position)
-  }
-
-  isExpectedAt(now: number) {
-    return this.request !== undefined || this.member !== undefined || now < this.expectedUntil || this.isWatched
-  }
-
-  /** Whether it would give a sign if it ended. */
-  get isWatched() {
-    return this.signals.some((signal) => signal.deref()?.aborted === false)
-  }
-
-  /** Whether the request may be its last one again: it was paused before it read the response, or took that for stale. */
-  mayRepeat(request: ShapeRequest) {
-    const wasPaused = this.isPaused || this.signals.some((signal) => signal.deref()?.aborted)
-    return isSamePlace(this.askedFrom, request.place) && (wasPaused || request.parameter("cache-buster") !== undefined)
-  }
-
-  expectStrayLoops(count: number) {
-    this.checks += count
-    this.mayHaveStrayLoop = true
-  }
-
-  has(signal: AbortSignal) {
-    return this.signals.some((it) => it.deref() === signal)
-  }
-}
-
 export class Streams {
   readonly #patience: number
-  readonly #onAbort: (stream: Stream, hasEnded: boolean) => void
-  readonly #all = new Set<Stream>()
-  readonly #subsets = new Set<ShapeRequest>()
-  /** The subsets during which their stream may have refetched, by a loop that they did not pause. */
+  readonly #onLeave: (stream: Stream, hasEnded: boolean) => void
+  /** Each with a function that stops watching the app's signal. */
+  readonly #all = new Map<Stream, () => void>()
+  /** The subsets that are being read, each with the streams that may be given its rows. */
+  readonly #subsets = new Map<ShapeRequest, Stream[]>()
+  /** The subsets during which their stream has refetched, by a loop that they did not pause. */
   readonly overtaken = new WeakSet<ShapeRequest>()
-  /** A request that is tried again has the same signal, and must not count as two streams when that is aborted. */
-  readonly #watched = new WeakMap<AbortSignal, Place>()
+  /** A request that is tried again has the same signal. */
+  readonly #watched = new WeakMap<AbortSignal, Stream>()
 
-  constructor(patience: number, onAbort: (stream: Stream, hasEnded: boolean) => void) {
+  /** `onLeave` is told when a stream no longer waits for the request that it was waiting for. */
+  constructor(patience: number, onLeave: (stream: Stream, hasEnded: boolean) => void) {
     this.#patience = patience
-    this.#onAbort = onAbort
+    this.#onLeave = onLeave
   }
 
-  /** Finds the stream that has made the request, or takes it for a new one. */
-  noteRequest(request: ShapeRequest): Stream {
-    const known = this.#identify(request)
-    const stream = known ?? new Stream(request.place)
-    const hasCursor = request.parameter("cursor") !== undefined
-    // A stream's first request has neither.
-    stream.isExtraLoop ||= !known && (hasCursor || request.parameter("cache-buster") !== undefined)
-    stream.mayLackPages ||= !known && request.isBetweenPages && !this.#mayBeLoopOfSync(request)
-    stream.offsets = [request.parameter("offset")]
-    stream.owner = request.owner ?? Math.random().toString(36).slice(2)
+  /** Returns the stream that has made the request. */
+  noteRequest(caller: Caller, request: ShapeRequest): Stream {
+    const stream = this.#find(caller, request) ?? this.#add(caller, request.place)
+    const [earlier, hasCursor] = [stream.request, request.parameter("cursor") !== undefined]
+    stream.refetchFrom ??= placeToRefetchFrom(stream, request)
+    stream.countLoops(request)
+    stream.name = request.name ?? newName()
     stream.mayHaveRows ||= request.place.handle !== undefined
-    if (!request.isLive && (hasCursor || stream.isPaused) && !stream.leftNoLoop) stream.expectStrayLoops(1)
-    this.#all.add(stream)
-    Object.assign(stream, { request, place: request.place, signals: [], mayHaveMoved: false, isPaused: false })
-    stream.mayStartAgain = stream.leftNoLoop = false
-    ;[stream.askedFrom, stream.credentials] = [request.place, request.credentials]
     stream.isLive ||= request.isLive
-    stream.hasCursor = hasCursor
-    if (hasCursor && !request.isLive) this.#dropOtherLoops(stream)
-    const { signal } = request.init
+    stream.mayHaveSplit &&= !hasCursor
+    Object.assign(stream, { request, hasCursor, place: request.place, isRefused: false, isPaused: false, leftNoLoop: false })
+    if (earlier) this.#onLeave(stream, false)
     // Electric's client aborts an event stream by itself, once that has ended.
-    if (!signal || request.wantsEvents) return stream
+    const signal = request.wantsEvents ? undefined : request.init.signal
+    stream.signal = signal ? new WeakRef(signal) : undefined
+    if (!signal) return stream
     if (!this.#watched.has(signal)) signal.addEventListener("abort", () => this.#noteAbort(signal), { once: true })
-    this.#watched.set(signal, request.place)
+    this.#watched.set(signal, stream)
     if (signal.aborted) this.#noteAbort(signal)
     return stream
   }
 
-  /** Whether the shape may have a second loop, and a stream that has had all earlier pages is at the request's offset. */
-  #mayBeLoopOfSync(request: ShapeRequest) {
-    const offset = request.parameter("offset")
-    const loops = this.#loopsOf(request.place.shape)
-    return loops.some((it) => it.hasBeenPaused) && loops.some((it) => !it.mayLackPages && it.offsets.includes(offset))
+  #find(caller: Caller, request: ShapeRequest) {
+    const own = this.#streamsOf(caller)
+    if (caller.attached) return own[0]
+    // An app can give one function to several streams. Each names itself once it is up to date, and until then they are
+    // counted by where they are. One that fits none is taken for a new one.
+    const { place, name } = request
+    const named = [...this.#all.keys()].find((it) => it.name === name)
+    if (named) return named
+    const isOfShape = (it: Stream) => it.place.shape === place.shape
+    const unnamed = own.filter((it) => request.parameter("cursor") !== undefined || !it.hasCursor)
+    // One that has a handle may have changed its parameters.
+    const away = unnamed.filter((it) => !it.request && (isOfShape(it) || place.handle !== undefined))
+    const mayHaveMoved = (it: Stream) => it.isPaused || request.parameter("cache-buster") !== undefined
+    const known =
+      away.find((it) => it.place.handle === place.handle && it.place.position === place.position) ??
+      away.find((it) => isOfShape(it) && place.handle !== undefined && mayHaveMoved(it)) ??
+      unnamed.find((it) => isOfShape(it) && (it.mayHaveSplit || (it.strays > 0 && it.place.handle === (place.handle ?? ""))))
+    if (known || place.handle !== undefined) return known
+    // It may be one that starts again after an error. Unless that is sure, the one that failed may be yet to come back.
+    const isAlone = own.length === 1 && !caller.isShared
+    const mayHaveFailed = (it: Stream) => it.isRefused || (isAlone && !it.request && !it.isPaused)
+    const failed = own.filter((it) => mayHaveFailed(it) && tableOf(it.place.shape) === tableOf(place.shape)).at(-1)
+    return failed && (isAlone && failed.isRefused ? failed : this.#add(caller, failed.place))
   }
 
-  /** A pause ends those of a stream's loops that notice it, and one is begun again. That one answers for them all. */
-  #dropOtherLoops(stream: Stream) {
-    const loops = this.#loopsOf(stream.place.shape)
-    const isAlone = countStreams(loops) <= 1
-    for (const loop of loops.filter((it) => !it.request && (isAlone || it.owner === stream.owner))) {
-      stream.expectStrayLoops(loop.checks + 1)
-      this.#end(loop)
-    }
+  #add(caller: Caller, place: Place) {
+    const [stream, signal] = [new Stream(caller, place), caller.attached?.signal]
+    const end = () => this.end(stream)
+    signal?.addEventListener("abort", end)
+    this.#all.set(stream, () => signal?.removeEventListener("abort", end))
+    if (signal?.aborted) queueMicrotask(end)
+    return (caller.stream = stream)
   }
 
-  #end(stream: Stream) {
+  end(stream: Stream) {
+    this.#all.get(stream)?.()
     this.#all.delete(stream)
-    // Which loops of a shape are the extra ones is not known, so its streams are never counted as too few.
-    const heir = this.#loopsOf(stream.place.shape).find((it) => it.isExtraLoop)
-    if (heir && !stream.isExtraLoop) heir.isExtraLoop = false
-    this.#onAbort(stream, true)
+    stream.request = undefined
+    this.#onLeave(stream, true)
   }
 
   forget(shape: string) {
-    for (const stream of this.#away) if (stream.place.shape === shape) this.#end(stream)
+    for (const stream of [...this.#all.keys()]) if (stream.place.shape === shape && !stream.request) this.end(stream)
   }
 
-  #identify(request: ShapeRequest) {
-    const { owner } = request
-    if (owner === undefined) return this.#findAmong(this.#away, request)
-    const own = this.#away.filter((it) => it.owner === owner)
-    if (own.length > 0) return this.#findAmong(own, request) ?? own[0]
-    // A refetch gives each of a stream's loops an owner, and the stream keeps one of them. Any other is another stream's.
-    const loops = this.#loopsOf(request.place.shape)
-    const owners = new Set([owner, ...loops.map((it) => it.owner)])
-    return owners.size > countStreams(loops) ? this.#findAmong(loops.filter((it) => !it.request), request) : undefined
+  /** The streams that have been made from the app's options. */
+  madeFrom(options: Caller["attached"]) {
+    return [...this.#all.keys()].filter((it) => it.caller.attached === options)
   }
 
-  #findAmong(away: Stream[], request: ShapeRequest) {
-    const [{ place, credentials }, { signal }] = [request, request.init]
-    const hasHandle = place.handle !== undefined
-    const ofShape = away.filter((it) => it.place.shape === place.shape)
-    const fits = (it: Stream) => !it.hasCursor || request.isLive || request.parameter("cursor") !== undefined
-    const here = ofShape.filter((it) => fits(it) && isSamePlace(it.place, place))
-    return (
-      (signal && ofShape.find((it) => it.has(signal))) ??
-      here.find((it) => it.credentials === credentials) ??
-      here[0] ??
-      ofShape.find((it) => hasHandle && (it.mayHaveMoved || it.mayRepeat(request))) ??
-      // Its parameters have changed.
-      away.find((it) => hasHandle && fits(it) && it.place.handle === place.handle && it.place.position === place.position)
-    )
+  #streamsOf(caller: Caller) {
+    return [...this.#all.keys()].filter((it) => it.caller === caller)
   }
 
-  /**
-   * The place of a refused stream whose first request this may be. The old client in `pglite-sync` tries again like that,
-   * and tells its listeners nothing, so they would keep its old rows. Its `onError` may have changed its parameters.
-   */
-  placeBeforeRestart(request: ShapeRequest) {
-    const { shape, handle } = request.place
-    const isFirst = handle === undefined && request.parameter("offset") === "-1" && request.parameter("log") === "full"
-    const places = this.#away.filter((it) => isFirst && it.mayStartAgain).map((it) => it.place)
-    const ofTable = places.filter((it) => tableOf(it.shape) === tableOf(shape))
-    return ofTable.filter((it) => it.shape === shape).at(-1) ?? ofTable.at(-1)
-  }
-
-  /** Notes what a request has come to. It has no response if it failed. */
-  noteAnswer(stream: Stream, request: ShapeRequest, response?: Response) {
-    if (stream.request !== request) return
-    const [status, { signal }] = [response?.status ?? 500, request.init]
-    const isRefused = status >= 400 && status < 500 && status !== 409 && status !== 429
+  /** Notes what the stream's latest request has come to. It has no response if it failed. */
+  noteAnswer(stream: Stream, response?: Response) {
+    const [request, status] = [stream.request!, response?.status ?? 500]
     stream.request = undefined
-    if (response && (response.ok || status === 409)) stream.place = request.placeAfter(response)
-    if (response?.ok) stream.offsets.push(response.headers.get("electric-offset"))
-    stream.mayHaveRows ||= response?.ok === true
-    stream.mayStartAgain = isRefused && request.place.handle !== undefined
-    if (status === 409 && stream.hasCursor) this.#overtakeSubsets(request.place)
-    if (status === 409) [stream.readThrough, stream.hasCursor, stream.mayLackPages] = [0n, false, false]
-    else if (response?.ok && stream.member) stream.hasCursor = true
-    // A shape that the user may not have is soon forgotten, unless `onError` goes on asking for it.
-    stream.refusals = isRefused && status !== 401 && !request.place.handle ? stream.refusals + 1 : 0
-    this.expect(stream, stream.refusals > 0 ? FIRST_BACKOFF * 2 ** (stream.refusals - 1) : MAX_BACKOFF)
-    if (!signal || request.wantsEvents) return
-    this.#watched.set(signal, stream.place)
-    // Only `onError` knows whether a stream goes on after a refusal, and only the stream whether it is to go live.
-    if (isRefused || (stream.member && !stream.isLive)) return
-    const twin = this.#away.find((it) => it !== stream && isSamePlace(it.place, stream.place))
-    stream.signals = twin?.signals ?? []
-    stream.signals.push(new WeakRef(signal))
-  }
-
-  #overtakeSubsets({ shape, handle }: Place) {
-    if (!this.#loopsOf(shape).some((it) => it.isExtraLoop)) return
-    for (const subset of this.#subsets) {
-      const isOfStream = subset.place.shape === shape && subset.place.handle === handle
-      if (isOfStream && subset.parameter("log") === "changes_only") this.overtaken.add(subset)
+    stream.isRefused = status >= 400 && status < 500 && status !== 409 && status !== 429
+    if (response && (response.ok || status === 409)) {
+      ;[stream.place, stream.offset] = [request.placeAfter(response), response.headers.get("electric-offset") ?? undefined]
+      stream.responses++
     }
+    stream.mayHaveRows ||= response?.ok === true
+    if (status === 409) {
+      for (const [subset, streams] of this.#subsets) {
+        if (streams.includes(stream) && (streams.length === 1 || stream.strays > 0)) this.overtaken.add(subset)
+      }
+      stream.noteRefetch(request)
+      Object.assign(stream, { readThrough: 0n, hasCursor: false, refetchFrom: undefined, firstSubset: undefined })
+    } else if (response?.ok && stream.member) {
+      stream.hasCursor = true
+      if (stream.caller.attached?.subscribe === false) return this.end(stream)
+    }
+    // A shape that the user may not have is soon forgotten, unless `onError` goes on asking for it.
+    stream.refusals = stream.isRefused && status !== 401 && !request.place.handle ? stream.refusals + 1 : 0
+    this.#expect(stream, stream.refusals > 0 ? FIRST_BACKOFF * 2 ** (stream.refusals - 1) : MAX_BACKOFF)
+    // Only `onError` knows whether a stream goes on after a refusal, and only the stream whether it is to go live.
+    if (stream.isRefused || (stream.member && !stream.isLive)) stream.signal = undefined
   }
 
   #noteAbort(signal: AbortSignal) {
-    const [asking, place] = [[...this.#all].find((it) => it.request?.init.signal === signal), this.#watched.get(signal)!]
-    const here = this.#away.filter((it) => isSamePlace(it.place, place))
-    const stream = asking ?? here.find((it) => it.has(signal)) ?? here[0]
+    const watched = this.#watched.get(signal)!
+    // Electric's client gives up on a request that was never answered, and that loop asks again.
+    if (watched.request?.init.signal !== signal && signal.reason === "live-request-timeout") return watched.addStray()
+    const isOwn = !watched.request || watched.request.init.signal === signal || watched.caller.attached
+    // Streams that share a function may have been taken for each other.
+    const twins = isOwn ? [watched] : this.#streamsOf(watched.caller).filter((it) => !it.request && !it.hasCursor)
+    const stream = twins.find((it) => it.place.shape === watched.place.shape)
     if (!stream) return
-    ;[stream.request, stream.isPaused, stream.hasBeenPaused] = [undefined, true, true]
-    stream.leftNoLoop = asking !== undefined || signal.reason !== "pause-stream"
-    if (!PAUSES.includes(signal.reason)) return this.#end(stream)
-    this.expect(stream)
-    this.#onAbort(stream, false)
+    if (!PAUSES.includes(signal.reason)) return this.end(stream)
+    if (stream.request && stream.request.init.signal !== signal) return stream.addStray()
+    stream.leftNoLoop = stream.request !== undefined || signal.reason !== "pause-stream"
+    stream.mayHaveSplit ||= !stream.leftNoLoop
+    ;[stream.request, stream.isPaused] = [undefined, true]
+    this.#expect(stream)
+    this.#onLeave(stream, false)
   }
 
-  /** Counts the shape as absent until the subset has been read. Returns the streams that may be given its rows. */
-  async duringSubset(request: ShapeRequest, read: Promise<unknown>): Promise<Stream[]> {
-    const { shape, handle } = request.place
-    const isKnown = [...this.#all].some((it) => it.place.shape === shape && (!it.request || it.place.handle === handle))
+  /** Counts the shape as absent until the subset has been read. Returns it, and the streams that may be given its rows. */
+  async readSubset(caller: Caller, request: ShapeRequest, fetch: typeof globalThis.fetch): Promise<[Page, Stream[]]> {
+    const own = () => this.#streamsOf(caller).filter((it) => caller.attached || it.place.shape === request.place.shape)
+    const sole = () => (own().length === 1 ? own()[0] : undefined)
     // Any other stream goes on meanwhile, and takes no notice of the reply.
     const pausesStream = request.parameter("log") === "changes_only"
-    if (pausesStream && !isKnown) this.#all.add(new Stream(request.place))
-    this.#subsets.add(request)
-    await read.catch(() => {})
-    this.#subsets.delete(request)
-    const paused = this.#away.filter((it) => pausesStream && it.place.shape === shape)
-    for (const stream of paused) {
-      stream.mayHaveMoved = stream.mayHaveRows = true
-      this.expect(stream)
+    if (pausesStream && own().length === 0) this.#add(caller, request.place)
+    const streams = pausesStream ? own() : []
+    this.#subsets.set(request, streams)
+    try {
+      const [stream, syncing] = [sole(), () => (sole()?.hasCursor ? undefined : sole())]
+      if (!pausesStream && !stream?.hasCursor) return [await readDuringSync(caller, syncing, request, fetch), []]
+      const hasNoStart = pausesStream && stream && request.parameter("offset") === "now"
+      return [await (hasNoStart ? readBeforeStart(stream, request, fetch) : request.fetchWhole(fetch)), streams]
+    } finally {
+      this.#subsets.delete(request)
+      for (const stream of streams.filter((it) => !it.request)) {
+        stream.isPaused = stream.mayHaveRows = true
+        this.#expect(stream)
+      }
     }
-    return paused
   }
 
   /** Expects the stream back after a back-off, and the time that its own code takes. */
-  expect(stream: Stream, backoff = MAX_BACKOFF) {
+  #expect(stream: Stream, backoff = MAX_BACKOFF) {
     stream.expectedUntil = performance.now() + Math.min(backoff, MAX_BACKOFF) + this.#patience
   }
 
   /** The URLs of the shapes that are at the position, and of those that are not. */
   divide(position: string) {
     const [now, shapes] = [performance.now(), [] as string[]]
-    const reading = new Set([...this.#subsets].map(({ place }) => place.shape))
+    const reading = new Set([...this.#subsets.keys()].map(({ place }) => place.shape))
     const absent = new Set(reading)
-    for (const stream of this.#all) {
+    for (const stream of [...this.#all.keys()]) {
       const { shape } = stream.place
       if (reading.has(shape)) continue
       if (stream.isAt(position)) {
@@ -304,30 +201,29 @@ export class Streams {
         // The rest of the URL may have a secret.
         console.warn(`A stream of ${tableOf(shape)} holds up \`onCheckpoint\`. ${advice}`)
       } else {
-        this.#all.delete(stream)
+        this.end(stream)
       }
     }
     return { shapes, absent: [...absent] }
   }
-
-  #loopsOf(shape: string) {
-    return [...this.#all].filter((it) => it.place.shape === shape)
-  }
-
-  get #away() {
-    return [...this.#all].filter((stream) => !stream.request)
-  }
 }
 
-function countStreams(loops: Stream[]) {
-  return loops.filter((it) => !it.isExtraLoop).length
+/** Where a stream was, if it would end up with the wrong rows unless it is told to refetch. Both cases are `pglite-sync`'s. */
+function placeToRefetchFrom(stream: Stream, request: ShapeRequest) {
+  const [handle, offset] = [request.parameter("handle"), request.parameter("offset")!]
+  // Its old client starts again after an error and tells its listeners nothing, so they would keep its old rows.
+  if (handle === undefined) {
+    const { handle, position } = stream.place
+    const hasForgotten = handle !== undefined && offset === "-1" && request.parameter("log") === "full"
+    return hasForgotten ? { handle, offset: position ? `${position}_0` : "-1" } : undefined
+  }
+  if (!request.isBetweenPages) return undefined
+  // It can save a page's offset without the rows before it, and may be opened again with the function that it had.
+  const isSameStream = stream.caller.attached || (stream.offset === offset && !stream.isPaused && !stream.isRefused)
+  return stream.responses > 0 && isSameStream ? undefined : { handle, offset }
 }
 
 function tableOf(shape: string) {
   const { pathname, searchParams } = new URL(shape)
   return searchParams.get("table") ?? pathname
-}
-
-function isSamePlace(one: Place, other: Place) {
-  return one.shape === other.shape && one.handle === other.handle && one.position === other.position
 }

@@ -36,14 +36,14 @@ export class Sync {
 
   #connect(shape) {
     shape.connection = new AbortController()
-    const stream = new ShapeStream({
+    const options = this.channel.attach({
       url: `${this.#session.syncUrl}/v1/shapes/${shape.name}`,
       params: shape.params,
       headers: { Authorization: `Bearer ${this.#session.token}` },
-      fetchClient: this.channel.fetchClient,
       signal: shape.connection.signal,
       ...shape.place,
     })
+    const stream = new ShapeStream(options)
     let changes = []
     let fresh = !shape.place
     stream.subscribe((messages) => {

@@ -25,13 +25,12 @@ export async function post(name, body) {
 const channel = createChannel({ url })
 
 function collection(shape, handlers) {
-  const shapeOptions = {
+  const shapeOptions = channel.attach({
     url: `${url}/v1/shapes/${shape}`,
     headers,
-    fetchClient: channel.fetchClient,
     parser: { timestamptz: (text) => new Date(text) },
     onError: (error) => (error.status === 401 ? setSession(null) : console.error(error)),
-  }
+  })
   return createCollection(electricCollectionOptions({ shapeOptions, getKey: (row) => row.id, ...handlers }))
 }
 

@@ -12,7 +12,7 @@ use sv_testbed::{Process, Scratch, eventually, install};
 
 use crate::scene::{PATIENCE, Processes, Scene, TEAMS, tiny_pages, visible_to};
 
-const FILES: [(&str, &str); 16] = [
+const FILES: [(&str, &str); 17] = [
     ("package.json", include_str!("../../../../tests/clients/package.json")),
     ("package-lock.json", include_str!("../../../../tests/clients/package-lock.json")),
     ("follow.mjs", include_str!("../../../../tests/clients/follow.mjs")),
@@ -27,6 +27,7 @@ const FILES: [(&str, &str); 16] = [
     ("package-page.mjs", include_str!("../../../../tests/clients/package-page.mjs")),
     ("package-restarts.mjs", include_str!("../../../../tests/clients/package-restarts.mjs")),
     ("package-story.mjs", include_str!("../../../../tests/clients/package-story.mjs")),
+    ("package-subsets.mjs", include_str!("../../../../tests/clients/package-subsets.mjs")),
     ("tutorial.mjs", include_str!("../../../../tests/clients/tutorial.mjs")),
     ("until.mjs", include_str!("../../../../tests/clients/until.mjs")),
 ];

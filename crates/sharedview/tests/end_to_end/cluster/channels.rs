@@ -67,7 +67,17 @@ async fn run(name: &str, browser: Option<Command>) -> Result<()> {
 /// The script plays the node, so it needs no cluster.
 #[tokio::test]
 async fn a_checkpoint_is_announced_only_when_every_stream_is_at_it() -> Result<()> {
-    run_script("package.mjs", json!({ "package": package()? }), None).await
+    run_script("package.mjs", json!({ "package": package()?, "way": "attached" }), None).await
+}
+
+#[tokio::test]
+async fn so_it_is_if_each_stream_only_has_a_fetch_client() -> Result<()> {
+    run_script("package.mjs", json!({ "package": package()?, "way": "own" }), None).await
+}
+
+#[tokio::test]
+async fn so_it_is_if_the_streams_share_one() -> Result<()> {
+    run_script("package.mjs", json!({ "package": package()?, "way": "shared" }), None).await
 }
 
 /// Runs the story of the known issue whose name begins like this.
@@ -80,38 +90,15 @@ fn tell_known_issue(name: &str) {
 
 #[test]
 #[should_panic(expected = "an aborted stream is still absent")]
-fn known_issue_a_stream_that_is_aborted_while_it_is_paused_silences_the_default_listener() {
+fn known_issue_a_stream_that_is_aborted_while_it_is_paused_silences_the_default_listener_unless_it_is_attached()
+ {
     tell_known_issue("a stream that is aborted");
 }
 
 #[test]
-#[should_panic(expected = "a stream that has started again is still absent")]
-fn known_issue_a_stream_that_starts_again_after_a_refusal_silences_the_default_listener() {
-    tell_known_issue("a stream that starts again");
-}
-
-#[test]
-#[should_panic(expected = "a stream that was paused is still absent")]
-fn known_issue_a_second_loop_between_two_pages_silences_the_default_listener() {
-    tell_known_issue("a second loop that begins between two pages");
-}
-
-#[test]
-#[should_panic(expected = "a stream that was paused is still absent")]
-fn known_issue_a_second_loop_in_a_refetch_silences_the_default_listener() {
-    tell_known_issue("a second loop of a refetch");
-}
-
-#[test]
-#[should_panic(expected = "it was not given the earlier pages")]
-fn known_issue_a_stream_that_begins_where_another_was_paused_lacks_the_earlier_pages() {
-    tell_known_issue("a stream that begins where another was paused");
-}
-
-#[test]
 #[should_panic(expected = "a checkpoint was announced while a listener ran")]
-fn known_issue_two_loops_that_outlast_pauses_tear_a_checkpoint() {
-    tell_known_issue("two loops that outlast pauses");
+fn known_issue_a_loop_that_outlasts_a_first_sync_tears_a_checkpoint_unless_the_stream_is_attached() {
+    tell_known_issue("a loop that outlasts a first sync");
 }
 
 #[test]

@@ -1,0 +1,90 @@
+// Makes a stream's options tell the channel what its requests cannot: which stream it is, and when it has stopped.
+
+import { STAMP_HEADER } from "./request.js"
+import type { Caller } from "./stream.js"
+import type { Streams } from "./streams.js"
+
+/** Those of Electric's options that matter here. */
+export interface StreamOptions {
+  url: string
+  headers?: object
+  onError?: (error: any) => unknown
+  signal?: AbortSignal
+  subscribe?: boolean
+}
+
+export type Attached<Options> = Options & { fetchClient: typeof fetch }
+
+export function attach<Options extends StreamOptions>(
+  options: Options,
+  streams: Streams,
+  fetchClientOf: (caller: Caller) => typeof fetch,
+): Attached<Options> {
+  const { headers, signal, onError = console.error, fetchClient, ...others } = options as Options & { fetchClient?: unknown }
+  if (fetchClient) throw new TypeError("give your own `fetchClient` to `createChannel`, as `fetch`")
+  const stamped = (caller: Caller, headers?: object) => ({ ...headers, [STAMP_HEADER]: () => `${caller.stream?.stamp() ?? 0}` })
+  let latest: Caller = { attached: options }
+  let latestListener: unknown
+
+  function end(isMeant: (caller: Caller) => boolean) {
+    const [stream, other] = streams.madeFrom(options).filter((it) => isMeant(it.caller))
+    if (stream && !other) streams.end(stream)
+  }
+
+  async function handleError(caller: Caller | undefined, error: unknown) {
+    let retry
+    try {
+      retry = (await onError(error)) as { headers?: object } | undefined
+      // The client in `pglite-sync` replaces all its headers with these.
+      return caller && retry?.headers ? { ...retry, headers: stamped(caller, retry.headers) } : retry
+    } finally {
+      if (!retry || typeof retry !== "object") end((it) => it === (caller ?? it))
+    }
+  }
+
+  // Each library copies the options whenever it makes a stream, which reads them in this order. So every stream has its own.
+  const attached = {
+    ...others,
+    get headers() {
+      return stamped((latest = { attached: options, listener: latestListener }), headers)
+    },
+    get fetchClient() {
+      return fetchClientOf(latest)
+    },
+    get onError() {
+      const caller = latest
+      // TanStack DB reads it only when there is an error, by when another stream may have been made.
+      return function (this: unknown, error: unknown) {
+        return handleError(this === attached ? undefined : caller, error)
+      }
+    },
+    // TanStack DB gives the stream a signal of its own. It listens to this one just before it makes the stream, and reads
+    // it again to stop listening when it cleans up.
+    get signal() {
+      return viewOf(signal, (listener) => (latestListener = listener), (listener) => end((it) => it.listener === listener))
+    },
+  }
+  return attached as unknown as Attached<Options>
+}
+
+type Listener = () => void
+
+/** Stands for the app's signal, if it has one. It reports each new listener, and the removal of one that it was not given. */
+function viewOf(signal: AbortSignal | undefined, onAdded: (it: Listener) => void, onOtherRemoved: (it: Listener) => void) {
+  const listeners = new WeakSet<Listener>()
+  function add(type: string, listener: Listener, options?: AddEventListenerOptions) {
+    signal?.addEventListener(type, listener, options)
+    listeners.add(listener)
+    onAdded(listener)
+  }
+  function remove(type: string, listener: Listener) {
+    signal?.removeEventListener(type, listener)
+    if (!listeners.has(listener)) onOtherRemoved(listener)
+  }
+  return Object.defineProperties(new AbortController().signal, {
+    aborted: { get: () => signal?.aborted ?? false },
+    reason: { get: () => signal?.reason },
+    addEventListener: { value: add },
+    removeEventListener: { value: remove },
+  })
+}

@@ -1,0 +1,137 @@
+// One of Electric's streams, whether or not it is a member. One rule makes a checkpoint true:
+//
+//   A stream is at a position only while it is asking the channel for what follows that position, and its listeners
+//   have finished with every response. At any other time it is absent, from its first request until it has ended.
+//
+// A loop of requests asks only when the listeners have finished with its last response and all earlier ones. But a stream
+// that is paused and resumed while it is not asking begins another loop, and the first may go on or end with no sign. Such
+// a *stray* loop can ask while the listeners have another's response. So after each delivery, as many requests as there may
+// be strays are given an empty response, which is a *check*. The next request must then be from a loop that has waited.
+
+import type { Member } from "./member.js"
+import { shownTo } from "./request.js"
+import type { Place, ShapeRequest } from "./request.js"
+
+/** Electric's client makes its next request within fewer microtasks than this, if the app's code waits for nothing. */
+const QUICK_MICROTASKS = 200
+
+/** Whoever calls one `fetchClient`. */
+export interface Caller {
+  /** The app's own options, if it came from `attach`. It is then sure to be one stream. */
+  attached?: { signal?: AbortSignal; subscribe?: boolean }
+  /** The last listener that was added to their signal before it was made. */
+  listener?: unknown
+  /** Whether it is known to be more than one stream. */
+  isShared?: boolean
+  /** Its latest stream. */
+  stream?: Stream
+  /** For each shape, the subset that others of a first sync are waiting for. */
+  firstSubsets?: Map<string, Promise<unknown>>
+}
+
+export class Stream {
+  readonly caller: Caller
+  /** It is put in each `cursor`, which Electric's client sends back. */
+  name = newName()
+  place: Place
+  /** The offset of its latest response. */
+  offset?: string
+  member?: Member
+  /** The request that it is waiting to have answered. An earlier one, of another loop, is never answered. */
+  request?: ShapeRequest
+  /** The signal of its latest request, while an abort is sure to reach that. A stream that fails lets go of it. */
+  signal?: WeakRef<AbortSignal>
+  /** How many responses have given it a place. */
+  responses = 0
+  /** Whether it has made a live request. One that has not may be made to stop at its first `up-to-date`. */
+  isLive = false
+  /** Whether its next request will have a `cursor`, as all do once it has been up to date. */
+  hasCursor = false
+  /** The latest position at which one of its subsets was read. It is at no checkpoint before that. */
+  readThrough = 0n
+  /** How many of its requests in a row were for server-sent events. */
+  eventStreams = 0
+  /** How many of its requests in a row were refused before it had any rows. */
+  refusals = 0
+  /** After this it is forgotten if it has no rows. Otherwise the app is warned. */
+  expectedUntil = 0
+  mayHaveRows = false
+  /** Whether its last request was refused, or it has been paused since. It can then stop with no sign. */
+  isRefused = false
+  isPaused = false
+  /** Whether its last abort is sure to have left no loop behind, since it ended a request or was no pause. */
+  leftNoLoop = false
+  /** Whether it was paused during a listener, and has not named itself since. */
+  mayHaveSplit = false
+  /** The place from which it is to be told to refetch. */
+  refetchFrom?: { handle: string; offset: string }
+  /** The `expired_handle` that it would send if no other stream shared that, once it has asked for a first subset. */
+  expired?: { handle?: string }
+  /** Where the first subset of its first sync was read. */
+  firstSubset?: { handle: string; offset: string }
+
+  /** How many stray loops it may have, and how many checks it is yet to be given. */
+  strays = 0
+  checks = 0
+  /** Whether another loop was answered while its latest request was being made. That loop will ask, or else a new one. */
+  awaitsOtherLoop = false
+  #isQuick = false
+
+  constructor(caller: Caller, place: Place) {
+    this.caller = caller
+    this.place = place
+  }
+
+  isAt(position: string) {
+    const { place } = this.request ?? {}
+    const isAsking = place?.position === shownTo(place?.handle, position) && this.member?.isWaiting && this.member.isShown
+    // After a pause it asks at once, even if its listeners are still running, but that request is not live.
+    return isAsking === true && this.request!.isLive && this.checks === 0 && this.readThrough <= BigInt(position)
+  }
+
+  isExpectedAt(now: number) {
+    const isWatched = this.signal?.deref()?.aborted === false
+    return this.request !== undefined || this.member !== undefined || now < this.expectedUntil || isWatched
+  }
+
+  /** Notes a 409, to the stream or to one of its subsets. */
+  noteRefetch(request: ShapeRequest) {
+    if (this.expired) this.expired.handle = request.parameter("handle") ?? this.expired.handle
+  }
+
+  /** Counts the loops that a request shows, before it becomes the stream's latest. */
+  countLoops(request: ShapeRequest) {
+    const isRetry = this.signal !== undefined && this.signal.deref() === request.init.signal
+    const isResumed = !request.isLive && (this.isPaused || request.parameter("cursor") !== undefined)
+    const isLate = request.stamp !== undefined && request.stamp < this.responses
+    if (!isRetry && (isLate || (isResumed && !this.leftNoLoop))) this.addStray()
+    this.awaitsOtherLoop = isLate && !isRetry && !this.request
+    if (this.request) this.strays = Math.max(0, this.strays - 1)
+    if (this.#isQuick) this.checks = 0
+  }
+
+  addStray() {
+    this.strays++
+    this.checks++
+  }
+
+  /**
+   * Call it with a check that is given in a task of its own. Whatever the stream does before the next task is an effect
+   * of that check, which has none until the listeners have finished with all before it. So it needs no other.
+   */
+  async watchForQuickReturn() {
+    this.#isQuick = true
+    for (let microtasks = 0; microtasks < QUICK_MICROTASKS; microtasks++) await undefined
+    this.#isQuick = false
+  }
+
+  /** An attached stream calls this as a loop begins to make its headers. So a stray that is slow at that shows itself. */
+  stamp() {
+    if (this.#isQuick) this.strays = this.checks = 0
+    return this.responses
+  }
+}
+
+export function newName() {
+  return Math.random().toString(36).slice(2)
+}
