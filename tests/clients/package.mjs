@@ -238,6 +238,24 @@ story("a stream that starts again in silence after an error in its own code is t
   await until("a refetch", () => (page.node.commit(), controls.includes("must-refetch")))
 }, { ways: ["attached", "own"] })
 
+story("two streams of one URL that are at different pages do not refetch", async (page) => {
+  const fetch = page.node.fetch.bind(page.node)
+  let pages = 0
+  page.node.fetch = async (url, init) => {
+    const response = await fetch(url, init)
+    if (new URL(url).searchParams.get("offset") !== "-1") return response
+    response.headers.set("electric-offset", `1_p${++pages}`)
+    return Response.json([page.node.row("")], { headers: response.headers })
+  }
+  const gates = [0, 1].map(() => page.follow("b").stall())
+  await Promise.all(gates.map((gate) => gate.reached))
+  gates[1].open()
+  await until("its second request", () => page.asked.length > 2)
+  gates[0].open()
+  await page.agrees()
+  assert.equal(pages, 2)
+})
+
 story("a stream that was refused before it had rows is forgotten", async (page) => {
   page.follow("a")
   page.node.refuse("b", 403)

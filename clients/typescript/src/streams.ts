@@ -68,8 +68,11 @@ export class Streams {
     // One that has a handle may have changed its parameters.
     const away = unnamed.filter((it) => !it.request && (isOfShape(it) || place.handle !== undefined))
     const mayHaveMoved = (it: Stream) => it.isPaused || request.parameter("cache-buster") !== undefined
+    const here = away.filter((it) => it.place.handle === place.handle && it.place.position === place.position)
     const known =
-      away.find((it) => it.place.handle === place.handle && it.place.position === place.position) ??
+      here.find((it) => isOfShape(it) && it.offset === request.parameter("offset")) ??
+      here.find(isOfShape) ??
+      here[0] ??
       away.find((it) => isOfShape(it) && place.handle !== undefined && mayHaveMoved(it)) ??
       unnamed.find((it) => isOfShape(it) && (it.mayHaveSplit || (it.strays > 0 && it.place.handle === (place.handle ?? ""))))
     if (known || place.handle !== undefined) return known
