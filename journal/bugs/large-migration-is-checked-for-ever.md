@@ -15,7 +15,7 @@ The engine asks every 3 s whether the check's backend is still working, and give
 Every client still waited for the whole check: 40 s for the script's 200 tables. Most of that was waste. Each of an enum's 600 labels was listed, compared and described once for each of a table's 20 columns. A label is now listed once for a
 table, and a type described once. On busy cores that took such a table from about 150 ms to about 25 ms. A plain table of 20 columns takes 4 to 6 ms, most of it to describe.
 
-That is still linear, and the stream cannot pass a migration before every table that it touched has been dealt with. So once a check has found 32 migrations and has run for 0.75 s, each remaining table whose columns or types have been written
+That is still linear, and the stream cannot pass a migration before every table that it touched has been dealt with. So once a check has found 20 migrations and has run for half a second, each remaining table whose columns or types have been written
 just leaves, which takes about 0.4 ms. The others are still compared, since a grant on a schema, such as the engine's own at a join, has all of its tables examined.
 
 ## Cost

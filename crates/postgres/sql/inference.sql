@@ -168,12 +168,12 @@ DECLARE
   migration json;
   migrations json[] := '{}';
   abandoned oid[] := '{}';
-  deadline timestamptz := now() + '750ms';
+  deadline timestamptz := now() + '500ms';
   can_stop_logging bool := @name@.can_stop_logging();
 BEGIN
   -- The lock waits for a join that is under way.
   FOR table_root IN SELECT member FROM @name@.followed WHERE member = ANY (roots) AND row_versions IS NOT NULL ORDER BY 1 FOR UPDATE LOOP
-    IF cardinality(migrations) >= 32 AND clock_timestamp() > deadline THEN
+    IF cardinality(migrations) >= 20 AND clock_timestamp() > deadline THEN
       IF @name@.has_newer_columns(table_root, checked) THEN
         abandoned := abandoned || table_root;
         CONTINUE;

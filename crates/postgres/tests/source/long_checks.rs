@@ -41,7 +41,7 @@ async fn follow_many(owner: &Owner) -> Result<Follower> {
     Ok(follower)
 }
 
-/// The pause stands for the work on large tables. With it, the first 32 always use up the check's time.
+/// The pause stands for the work on large tables. With it, the first 20 always use up the check's time.
 async fn tables_that_a_check_has_no_time_for_leave(options: PostgresOptions) -> Result<()> {
     let owner = Owner::start(options).await?;
     let mut follower = follow_many(&owner).await?;
@@ -51,8 +51,8 @@ async fn tables_that_a_check_has_no_time_for_leave(options: PostgresOptions) -> 
     let migration = "ALTER TYPE mood RENAME VALUE 'ok' TO 'fine'; GRANT USAGE ON SCHEMA s TO PUBLIC";
     owner.run(&format!("{slow}; {migration}; {WITNESS}")).await?;
     let news = follower.news().await?;
-    assert!(news[..32].iter().all(|it| it.starts_with("Columns([") && it != "Columns([])"), "{news:?}");
-    assert_eq!(news[32..], [&["left"; 19][..], &["> 7"]].concat());
+    assert!(news[..20].iter().all(|it| it.starts_with("Columns([") && it != "Columns([])"), "{news:?}");
+    assert_eq!(news[20..], [&["left"; 31][..], &["> 7"]].concat());
 
     follower.join("s.many_49").await?;
     owner.run("INSERT INTO last VALUES (1); ALTER TABLE many_49 ADD b int DEFAULT 1").await?;
