@@ -220,6 +220,8 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.recheck(root oid) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM @name@.block_migrations(root);
+  -- The next check deals with such a table. A doubt from here could come after that, and make it leave a second time.
+  IF EXISTS (SELECT FROM @name@.lapses WHERE root <> ALL (kept)) THEN RETURN; END IF;
   PERFORM @name@.record_unannounced_migration(ARRAY[root]);
   -- Without event triggers a type can change meanwhile. That is then inferred only after this has committed, so the decoder
   -- can tell that this definition may be older.
