@@ -41,6 +41,11 @@ None of these queues holds up a page of ordinary rows.
 **Cost.** Such a row is copied once more, and may be read two or three times. First syncs of it take turns, and get a 503 after 5 s. A store node can take 256 MiB for each priority, and a serve node that much and `--first-sync-bytes` again.
 Each counts a row once, although it has a copy or two while it is encoded or decoded.
 
-**Not covered, by reading.** While one store node is slow, a serve node holds the parts that others have sent for up to 128 reads. A huge row that arrives as a *change* is still copied into each client's response.
+**Not covered, by reading.** While one store node is slow, a serve node holds the parts that others have sent for up to 128 reads.
 
 **Tests.** `first_syncs_of_a_huge_row_keep_to_their_memory_and_still_get_all_of_it` in `slow_readers.rs`, `a_huge_reply_waits_until_another_has_been_sent_and_a_small_one_does_not` in `network.rs`, and those in `room.rs` and in the serve role's `reads.rs`.
+
+## Many readers of one huge change
+
+A change is encoded once, but was then copied whole into each client's response or frame, and compressed whole. A client's text now refers to the middle of a change of over 256 KiB, which is written and compressed 64 KiB at a time (`text.rs` in `sv-http`).
+On a WebSocket such a frame is a fragmented message. The tests are `a_huge_change_is_not_copied_for_each_client` in `slow_readers.rs`, and `long_changes_arrive_whole_by_every_transport` in `channels.rs`.

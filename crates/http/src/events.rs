@@ -55,8 +55,10 @@ pub fn events(
             for event in chunk.events.iter() {
                 framer.change(event);
                 if framer.is_full() {
-                    yield framer.take();
-                    feed.give_way().await;
+                    for piece in framer.take_text().into_pieces() {
+                        yield piece;
+                        feed.give_way().await;
+                    }
                 }
             }
             let through = chunk.through.filter(|at| *at >= exact_from && (owes_heartbeat || framer.is_open()));

@@ -9,10 +9,12 @@ use sv_serve::{Event, Operation, Snapshot};
 
 use crate::lift::Lift;
 use crate::message;
+pub use crate::text::PIECE_BYTES;
+use crate::text::Text;
 
-/// The size of a piece. It bounds the encoded text that a stalled client keeps in memory, and the work that is
-/// done without yielding to other tasks.
-pub const PIECE_BYTES: usize = 64 << 10;
+/// A change of more than this is not copied, apart from its first piece and the end, which has its `lsn`.
+const LONG_CHANGE_BYTES: usize = 4 * PIECE_BYTES;
+const END_BYTES: usize = 128;
 pub const TRANSACTION_END: &[u8] = br#","last":true}}"#;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,6 +40,8 @@ pub struct Framer {
     format: Format,
     dialect: Dialect,
     piece: Vec<u8>,
+    /// As in [`Text`].
+    shared: Vec<(usize, Bytes)>,
     /// The length of the part of `piece` that holds completed transactions.
     earlier_bytes: usize,
     /// Where in `piece` the latest message begins.
@@ -56,6 +60,7 @@ impl Framer {
             format,
             dialect: Dialect::default(),
             piece,
+            shared: Vec::new(),
             earlier_bytes,
             latest_at,
             started,
@@ -107,7 +112,15 @@ impl Framer {
         self.begin_message();
         let upsert = (self.dialect.takes_upserts && event.operation == Operation::Update)
             .then(|| Event { operation: Operation::Insert, candidate: event.candidate.clone() });
-        let change = message::change(&self.plan, upsert.as_ref().unwrap_or(event));
+        let event = upsert.as_ref().unwrap_or(event);
+        let mut change = message::change(&self.plan, event);
+        if change.len() > LONG_CHANGE_BYTES {
+            let end = change.len() - END_BYTES;
+            self.piece.extend_from_slice(&change[..PIECE_BYTES]);
+            self.shared
+                .push((self.piece.len(), Bytes::from_owner(Encoded(event.clone())).slice(PIECE_BYTES..end)));
+            change = &change[end..];
+        }
         match self.dialect.lift {
             lift if lift.is_none() => self.piece.extend_from_slice(change),
             lift => message::write_with_lsn(&mut self.piece, change, lift.shown(position).0),
@@ -148,8 +161,14 @@ impl Framer {
 
     /// Takes the current piece. No buffer is kept, since most connections are idle most of the time.
     pub fn take(&mut self) -> Bytes {
+        assert!(self.shared.is_empty(), "a long change fills the piece, which is then taken as text");
+        self.take_text().own
+    }
+
+    /// The same for a piece that changes have filled.
+    pub fn take_text(&mut self) -> Text {
         self.earlier_bytes = 0;
-        std::mem::take(&mut self.piece).into()
+        Text { own: std::mem::take(&mut self.piece).into(), shared: std::mem::take(&mut self.shared) }
     }
 
     /// Closes the JSON array, and returns the last piece.
@@ -166,13 +185,16 @@ impl Framer {
     }
 
     /// Takes the finished messages, if there are any, as a JSON array of their own. An open message stays behind.
-    pub fn take_array(&mut self) -> Option<Bytes> {
-        let open = self.piece.split_off(if self.is_open() { self.latest_at } else { self.piece.len() });
+    pub fn take_array(&mut self) -> Option<Text> {
+        let end = if self.is_open() { self.latest_at } else { self.piece.len() };
+        let open = self.piece.split_off(end);
         let mut array = std::mem::replace(&mut self.piece, open);
+        let shared = self.shared.extract_if(.., |(place, _)| *place < end).collect();
+        self.shared.iter_mut().for_each(|(place, _)| *place -= end);
         (self.earlier_bytes, self.latest_at) = (0, 0);
         *array.first_mut()? = b'[';
         array.push(b']');
-        Some(array.into())
+        Some(Text { own: array.into(), shared })
     }
 
     /// Marks the open message as the last of its transaction.
@@ -199,6 +221,15 @@ impl Framer {
         if self.format == Format::Events {
             self.piece.extend_from_slice(b"\n\n");
         }
+    }
+}
+
+/// An event that has been encoded.
+struct Encoded(Event);
+
+impl AsRef<[u8]> for Encoded {
+    fn as_ref(&self) -> &[u8] {
+        self.0.encoded().get().expect("it has been encoded")
     }
 }
 

@@ -43,6 +43,7 @@ mod start;
 mod status;
 mod subset_request;
 mod subsets;
+mod text;
 
 use std::path::PathBuf;
 use std::time::Duration;

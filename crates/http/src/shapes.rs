@@ -431,8 +431,10 @@ async fn changes_through(
             for event in &chunk.events[..wanted] {
                 framer.change(event);
                 if framer.is_full() {
-                    yield framer.take();
-                    feed.give_way().await;
+                    for piece in framer.take_text().into_pieces() {
+                        yield piece;
+                        feed.give_way().await;
+                    }
                 }
             }
             if wanted < chunk.events.len() || chunk.through.is_some_and(|through| through >= end) {

@@ -12,6 +12,7 @@ use sv_serve::{Checkpoint, Refusal, ShapeId};
 use crate::body::Body;
 use crate::lift::Lift;
 use crate::problem::Problem;
+use crate::text::Text;
 
 /// The limit on a client's frame. It has room for the longest URL that an HTTP request can have.
 pub const MAX_FRAME_BYTES: usize = 72 << 10;
@@ -127,7 +128,9 @@ impl From<Close> for Problem {
 pub enum NodeFrame {
     /// A JSON array of messages. It is kept apart from the rest of its frame, because many clients are sent the same
     /// array, and can share its compressed form.
-    Changes(ShapeId, Bytes),
+    Changes(ShapeId, Text),
+    /// Some of the text of a frame that has a long change. See [`into_writes`].
+    Part { text: Bytes, is_first: bool, is_last: bool },
     /// The whole text of any other frame.
     Text(Vec<u8>),
     /// The answer to a WebSocket's ping.
@@ -183,10 +186,20 @@ impl NodeFrame {
         )
     }
 
+    /// Whether it begins a frame's text, and whether it ends one.
+    pub fn edges(&self) -> (bool, bool) {
+        if let NodeFrame::Part { is_first, is_last, .. } = self {
+            (*is_first, *is_last)
+        } else {
+            (true, true)
+        }
+    }
+
     /// Roughly the length of its text.
     pub fn bytes(&self) -> usize {
         match self {
-            NodeFrame::Changes(_, messages) => messages.len(),
+            NodeFrame::Changes(_, messages) => messages.bytes(),
+            NodeFrame::Part { text, .. } => text.len(),
             NodeFrame::Text(text) | NodeFrame::Pong(text) => text.len(),
             NodeFrame::Closed(close) => close.reason().len(),
         }
@@ -197,10 +210,12 @@ impl NodeFrame {
     pub fn with_text(&self, write: impl FnOnce(&[&[u8]])) {
         match self {
             NodeFrame::Changes(id, messages) => {
+                assert!(messages.shared.is_empty(), "such a frame is written in parts");
                 let mut number = itoa::Buffer::new();
                 let id = number.format(*id).as_bytes();
-                write(&[br#"{"type":"changes","id":"#, id, br#","messages":"#, messages, b"}"]);
+                write(&[br#"{"type":"changes","id":"#, id, br#","messages":"#, &messages.own, b"}"]);
             }
+            NodeFrame::Part { text, .. } => write(&[text]),
             NodeFrame::Text(text) => write(&[text]),
             NodeFrame::Pong(_) => {}
             NodeFrame::Closed(close) => {
@@ -209,4 +224,25 @@ impl NodeFrame {
             }
         }
     }
+}
+
+/// Frames are written together, but a write is a copy. So a frame that has a long change is divided into small parts.
+pub fn into_writes(frames: Vec<NodeFrame>) -> impl Iterator<Item = Vec<NodeFrame>> {
+    let is_long = |frame: &NodeFrame| matches!(frame, NodeFrame::Changes(_, text) if !text.shared.is_empty());
+    let (whole, divided) =
+        if frames.iter().any(is_long) { (None, Some(frames)) } else { (Some(frames), None) };
+    let parts = |frame| {
+        let NodeFrame::Changes(id, messages) = frame else { return vec![frame] };
+        let start = format!(r#"{{"type":"changes","id":{id},"messages":"#).into();
+        let mut parts = vec![NodeFrame::Part { text: start, is_first: true, is_last: false }];
+        parts.extend(messages.into_pieces().map(|text| NodeFrame::Part {
+            text,
+            is_first: false,
+            is_last: false,
+        }));
+        parts.push(NodeFrame::Part { text: Bytes::from_static(b"}"), is_first: false, is_last: true });
+        parts
+    };
+    let divided = divided.map(|frames| Box::new(frames.into_iter().flat_map(parts).map(|part| vec![part])));
+    whole.into_iter().chain(divided.into_iter().flatten())
 }

@@ -84,8 +84,10 @@ fn encode(frames: &[NodeFrame], gzip: &mut Option<Gzip>) -> Bytes {
     let mut out = Vec::new();
     let mut text = Vec::with_capacity(frames.iter().map(|frame| frame.bytes() + 64).sum());
     for frame in frames {
+        let (is_first, is_last) = frame.edges();
+        let (start, end) = (if is_first { "data: " } else { "" }, if is_last { "\n\n" } else { "" });
         frame.with_text(|parts| {
-            for part in [&[&b"data: "[..]], parts, &[b"\n\n"]].into_iter().flatten() {
+            for part in [&[start.as_bytes()], parts, &[end.as_bytes()]].into_iter().flatten() {
                 match gzip.as_mut().filter(|_| part.len() >= WORTH_COMPRESSING_BYTES) {
                     Some(gzip) => {
                         gzip.write(&mut out, &std::mem::take(&mut text));

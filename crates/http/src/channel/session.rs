@@ -12,7 +12,7 @@ use hyper::StatusCode;
 use sv_serve::{Changes, Channel, Checkpoint, ShapeId, Update};
 use tokio::time::{Instant, sleep_until};
 
-use super::frames::{ClientFrame, Close, NodeFrame, ShapeEntry};
+use super::frames::{ClientFrame, Close, NodeFrame, ShapeEntry, into_writes};
 use super::member::{LastCheckpoint, Member};
 use crate::api::{Api, NAMED_SHAPES};
 use crate::callers::Caller;
@@ -292,7 +292,9 @@ impl Session {
             let mut owes_heartbeat = false;
             let close = loop {
                 if !self.outbox.is_empty() {
-                    yield self.take_outbox();
+                    for write in into_writes(self.take_outbox()) {
+                        yield write;
+                    }
                     (sent, owes_heartbeat) = (Instant::now(), false);
                 }
                 let due = self.deadline.map_or(sent + heartbeat, |deadline| deadline.min(sent + heartbeat));
@@ -348,7 +350,9 @@ impl Session {
                     let mut next = 0;
                     while next < changes.events().len() {
                         if self.outbox_bytes >= PIECE_BYTES {
-                            yield self.take_outbox();
+                            for write in into_writes(self.take_outbox()) {
+                                yield write;
+                            }
                             self.channel.give_way().await;
                             self.end_expired_shapes(Instant::now());
                         }
@@ -362,7 +366,9 @@ impl Session {
             let last = self.take_outbox();
             // A client that does not read its last frame must not keep its shapes, or count towards their limits.
             drop(self);
-            yield last;
+            for write in into_writes(last) {
+                yield write;
+            }
         })
     }
 }

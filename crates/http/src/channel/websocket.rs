@@ -98,32 +98,41 @@ impl Upgrade {
 fn encode(frames: &[NodeFrame], deflates: bool) -> Vec<u8> {
     let mut out = Vec::with_capacity(frames.iter().map(|frame| frame.bytes() + 64).sum());
     for frame in frames {
+        let (is_first, is_final) = frame.edges();
+        let header = FrameHeader {
+            is_final,
+            ..header_of(OpCode::Data(if is_first { Data::Text } else { Data::Continue }))
+        };
         frame.with_text(|parts| {
-            if !deflates || frame.bytes() < WORTH_COMPRESSING_BYTES {
-                return write_frame(&mut out, OpCode::Data(Data::Text), false, parts);
+            if !deflates || is_first && is_final && frame.bytes() < WORTH_COMPRESSING_BYTES {
+                return write_frame(&mut out, header, parts);
             }
             let mut deflated = Vec::new();
             parts.iter().for_each(|part| gzip::write_blocks(&mut deflated, part));
             // A message ends with an empty block, of which the receiver supplies all but the first byte.
-            write_frame(&mut out, OpCode::Data(Data::Text), true, &[&deflated, &[0]]);
+            deflated.extend(is_final.then_some(0));
+            write_frame(&mut out, FrameHeader { rsv1: is_first, ..header }, &[&deflated]);
         });
         match frame {
             NodeFrame::Pong(payload) => {
-                write_frame(&mut out, OpCode::Control(Control::Pong), false, &[payload])
+                write_frame(&mut out, header_of(OpCode::Control(Control::Pong)), &[payload])
             }
             NodeFrame::Closed(close) => {
                 let reason = &close.reason()[..close.reason().floor_char_boundary(MAX_CONTROL_BYTES - 2)];
                 let payload = [&close.code().to_be_bytes(), reason.as_bytes()];
-                write_frame(&mut out, OpCode::Control(Control::Close), false, &payload);
+                write_frame(&mut out, header_of(OpCode::Control(Control::Close)), &payload);
             }
-            NodeFrame::Changes(..) | NodeFrame::Text(_) => {}
+            NodeFrame::Changes(..) | NodeFrame::Part { .. } | NodeFrame::Text(_) => {}
         }
     }
     out
 }
 
-fn write_frame(out: &mut Vec<u8>, opcode: OpCode, is_deflated: bool, payload: &[&[u8]]) {
-    let header = FrameHeader { opcode, rsv1: is_deflated, ..FrameHeader::default() };
+fn header_of(opcode: OpCode) -> FrameHeader {
+    FrameHeader { opcode, ..FrameHeader::default() }
+}
+
+fn write_frame(out: &mut Vec<u8>, header: FrameHeader, payload: &[&[u8]]) {
     header.format(payload.iter().map(|part| part.len() as u64).sum(), out).expect("memory takes any write");
     payload.iter().for_each(|part| out.extend_from_slice(part));
 }

@@ -259,3 +259,34 @@ async fn no_checkpoint_is_before_the_cursor_although_no_shape_resumes_from_it() 
     // A position that the database does not have, as after a restore, is not waited for.
     assert!(first_checkpoint(1 << 60).await < 1 << 60);
 }
+
+/// The middle of each is shared among clients, and is written in parts.
+#[tokio::test]
+async fn long_changes_arrive_whole_by_every_transport() {
+    let world = World::new(SCHEMA, &["--insecure"]).await;
+    let (first, mut followers) = (world.client.get(&format!("{TASKS}&offset=-1")).await, Vec::new());
+    for client in [world.client.clone(), world.client.with("accept-encoding", "gzip")] {
+        let socket = Channel::of(&client, Transport::WebSocket, None, &[TASKS]).await;
+        let post = Channel::of(&client, Transport::Post, None, &[TASKS]).await;
+        followers.push(([socket, post], client));
+    }
+    let counts = [40_000, 40_001, 1, 40_002];
+    world.sql(&format!("INSERT INTO tasks SELECT 2 + n, 1, repeat('é😀z', c) FROM unnest(ARRAY{counts:?}) WITH ORDINALITY t (c, n)")).await;
+    for (channels, client) in &mut followers {
+        let mut all = vec![client.get(&format!("{TASKS}&{}&live=true", first.place())).await.messages()];
+        let (mut events, mut streamed) = (client.events(TASKS, &first).await, Vec::new());
+        while streamed.len() < counts.len() {
+            streamed.extend(events.event().await.filter(|it| it["value"].is_object()));
+        }
+        all.push(streamed);
+        for channel in channels {
+            all.extend(channel.changes().await.changes.into_values());
+        }
+        for messages in all {
+            let titles = messages.iter().filter_map(|it| it["value"]["title"].as_str());
+            assert!(
+                titles.eq(counts.map(|count| "é😀z".repeat(count))) && messages[3]["headers"]["last"] == true
+            );
+        }
+    }
+}

@@ -12,6 +12,7 @@ use sv_testbed::eventually;
 use tokio::time::timeout;
 
 use super::{KEY, SECRET, user, world_with};
+use crate::channel::entry;
 use crate::client::{Client, PATIENCE};
 use crate::{World, ids, many_tasks};
 
@@ -126,4 +127,30 @@ async fn no_response_goes_on_for_long_after_its_token_has_expired() {
         bodies.push(stall(&user(&world, json!({ "exp": get_current_timestamp() + 5 })), path).await);
     }
     assert_cut_off(&world, bodies).await;
+}
+
+#[tokio::test]
+async fn a_huge_change_is_not_copied_for_each_client() {
+    let world = World::new(crate::TASKS, &["--insecure", "--lease", "1h"]).await;
+    let (client, url) = (&world.client, "/v1/shape?table=tasks");
+    let first = client.get(&format!("{url}&offset=-1")).await;
+    let live = format!("{url}&{}&live=true", first.place());
+    let open = json!({ "type": "open", "shapes": [entry(0, url, &first)] }).to_string();
+    assert_eq!(client.get(&format!("{url}&{}", first.place())).await.status, 200);
+    world.sql("UPDATE tasks SET title = repeat('x', 16 << 20) WHERE id = 1").await;
+    assert_eq!(client.get(&live).await.status, 200);
+
+    let (before, mut stalled) = (world.engine.peak_memory_bytes().unwrap(), Vec::new());
+    let ways =
+        [("GET", &*live, ""), ("GET", &format!("{live}&live_sse=true"), ""), ("POST", "/v1/channel", &open)];
+    for (method, path, body) in ways.iter().cycle().take(90) {
+        let (mut body, mut read) = (client.open(method, path, body).await.into_body(), 0);
+        while read < 10_000 {
+            read +=
+                timeout(PATIENCE, body.frame()).await.unwrap().unwrap().unwrap().into_data().unwrap().len();
+        }
+        stalled.push(body);
+    }
+    let grown = world.engine.peak_memory_bytes().unwrap() - before;
+    assert!(grown < 300 << 20, "90 clients of 16 MiB took {grown} bytes");
 }
