@@ -36,7 +36,8 @@ A page's size is known only once it has been read, and to wait for memory then i
 - A serve node, for such rows of first syncs, until the engine has filtered them.
 - The HTTP layer, for rows that are larger than a page. Their message is sent in small pieces, and is dropped like any slow client's page. It is encoded again when the client wants more.
 
-None of these queues holds up a page of ordinary rows.
+None of these queues holds up a page of ordinary rows. With 60 first syncs of a row of 60 MB, the store's peak fell from 3.9 to 1.0 GB and the serve node's from 4.0 to 0.65 GB.
+They took 71 s and not 52, but that was a debug build against a release build, at a load average of 110.
 
 **Cost.** Such a row is copied once more, and may be read two or three times. First syncs of it take turns, and get a 503 after 5 s. A store node can take 256 MiB for each priority, and a serve node that much and `--first-sync-bytes` again.
 Each counts a row once, although it has a copy or two while it is encoded or decoded.
