@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use slotmap::SlotMap;
 use sv_model::{Change, Key, KeySpec, TableId};
-use sv_query::{Digest, Params, Plan};
+use sv_query::{Digest, Params, Plan, Screen};
 
 use crate::ids::{FamilyId, Map, PathId, PlanId, SubscriptionId};
 use crate::index::Index;
@@ -18,6 +18,7 @@ use crate::views::{View, Views};
 struct Entry {
     plan: SharedPlan,
     subscribers: Subscribers,
+    screen: Screen,
     count: usize,
 }
 
@@ -80,15 +81,16 @@ impl Plans {
             for path in plan.subquery_paths() {
                 self.by_family.entry(plan.family(path)).or_default().push((id, path));
             }
-            Entry { subscribers: Subscribers::new(&plan), plan, count: 0 }
+            Entry { subscribers: Subscribers::new(&plan), screen: Screen::new(plan.outer()), plan, count: 0 }
         })
     }
 
     /// Returns whether the subscription is the plan's first.
     pub fn add(&mut self, id: PlanId, subscription: SubscriptionId, params: &Params) -> bool {
         self.each_unshared_key(id, params, |plans, key| plans.insert(key, id));
-        let Entry { plan, subscribers, count } = &mut self.entries[id];
+        let Entry { plan, subscribers, screen, count } = &mut self.entries[id];
         subscribers.add(plan, subscription, params);
+        screen.add(params);
         plan.greatest_limit = plan.greatest_limit.max(plan.plan.limit(params).unwrap_or(0));
         *count += 1;
         *count == 1
@@ -103,8 +105,9 @@ impl Plans {
         subscription: SubscriptionId,
         params: &Params,
     ) -> bool {
-        let Entry { plan, subscribers, count } = &mut self.entries[id];
+        let Entry { plan, subscribers, screen, count } = &mut self.entries[id];
         subscribers.remove(plan, subscription, params);
+        screen.remove(params);
         *count -= 1;
         let was_last = *count == 0;
         self.each_unshared_key(id, params, |plans, key| plans.remove(key, id));
@@ -151,6 +154,7 @@ impl Plans {
         }
         found.sort_unstable();
         found.dedup();
+        found.retain(|&(number, id)| !changes[number].rows().all(|row| self.entries[id].screen.rejects(row)));
         found
     }
 

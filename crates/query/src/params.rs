@@ -37,6 +37,12 @@ impl Params {
         size_of::<Params>() + size_of_val(&*self.constants) + keys.sum::<usize>()
     }
 
+    /// A copy in which all the other constants are empty.
+    pub(crate) fn only(&self, wanted: &[usize]) -> Params {
+        let copy = |number| if wanted.contains(&number) { self.list(number).into() } else { Box::default() };
+        Params { constants: (0..self.constants.len()).map(copy).collect() }
+    }
+
     pub(crate) fn list(&self, constant: usize) -> &[Key] {
         &self.constants[constant]
     }

@@ -11,6 +11,7 @@ mod node;
 #[path = "../../../../tools/testing/simulation/src/predicate.rs"]
 mod predicate;
 mod random;
+mod screens;
 mod sharing;
 mod stories;
 mod twins;
