@@ -287,7 +287,8 @@ impl Engine {
             budget.charge(1);
             self.run(task, &mut budget);
         }
-        self.context.scheduler.end_turn(lane, budget.used_of(TURN));
+        let Context { scheduler, plans, .. } = &mut self.context;
+        scheduler.end_turn(lane, budget.used_of(TURN), |plan| plans.subscriptions_of(plan));
     }
 
     fn run(&mut self, task: Task, budget: &mut Budget) {

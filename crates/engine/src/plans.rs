@@ -44,6 +44,10 @@ impl Plans {
         self.entries.get(id).map(|entry| &entry.plan)
     }
 
+    pub fn subscriptions_of(&self, id: PlanId) -> usize {
+        self.entries.get(id).map_or(0, |entry| entry.count)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (PlanId, &SharedPlan)> {
         self.entries.iter().map(|(id, entry)| (id, &entry.plan))
     }

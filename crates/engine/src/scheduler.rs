@@ -3,6 +3,9 @@
 //! Each plan has a queue for each class of work, and the queues share the processor by fair queueing: the one
 //! that has had the least goes next. A storm, a wave of first syncs or a costly filter therefore slows its own
 //! queue, and an ordinary change never waits for more than a turn of each.
+//!
+//! A plan with many subscriptions has a larger share. Otherwise a thousand clients of one query would get no more of a
+//! busy engine than each of fifty clients who have a query to themselves, and would be the last to be served.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -10,6 +13,8 @@ use crate::ids::{CohortId, LoadId, Map, MoveId, PageId, PlanId, RequestId, Subsc
 
 /// Small deliveries get this many times the share of any other class.
 const SMALL_DELIVERY_SHARE: u64 = 8;
+/// A plan's share is the square root of the number of its subscriptions, up to this. So no plan can crowd out the rest.
+const LARGEST_PLAN_SHARE: usize = 16;
 
 /// A piece of work that can be waiting for its turn, for a page from the store, or for views to load. Running one
 /// that has nothing to do, or that no longer exists, is harmless.
@@ -133,8 +138,13 @@ impl Scheduler {
         Some(Task { plan: lane.1, job: self.queues.get_mut(&lane)?.pop_front()? })
     }
 
-    pub fn end_turn(&mut self, lane: Lane, work: usize) {
-        let share = if lane.0 == Class::Deliveries(Scale::Small) { SMALL_DELIVERY_SHARE } else { 1 };
+    pub fn end_turn(&mut self, lane: Lane, work: usize, subscriptions_of: impl Fn(PlanId) -> usize) {
+        let of_plan = subscriptions_of(lane.1).isqrt().clamp(1, LARGEST_PLAN_SHARE) as u64;
+        let share = match lane.0 {
+            Class::Deliveries(Scale::Small) => SMALL_DELIVERY_SHARE * of_plan,
+            Class::Costly => 1,
+            _ => of_plan,
+        };
         if self.queues[&lane].is_empty() {
             self.queues.remove(&lane);
         } else {

@@ -12,6 +12,7 @@ mod node;
 mod predicate;
 mod random;
 mod screens;
+mod shares;
 mod sharing;
 mod stories;
 mod twins;

@@ -1,0 +1,57 @@
+//! How a busy engine is divided among plans.
+
+use sv_engine::{Effect, Input, SubscriptionId};
+
+use crate::moves::{follow, node_with, row};
+use crate::node::Node;
+
+/// Works until each of the readers has had a delivery, and returns how many turns that took.
+fn turns_to_serve(node: &mut Node, readers: &[SubscriptionId]) -> usize {
+    let is_theirs = |effect: &&Effect| matches!(effect, Effect::Deliver { subscription, .. } if readers.contains(subscription));
+    let mut turns = 0;
+    while node.effects.iter().filter(is_theirs).count() < readers.len() {
+        assert!(node.engine.has_work());
+        node.step(Input::Work);
+        turns += 1;
+    }
+    turns
+}
+
+fn crowd(node: &mut Node) -> Vec<SubscriptionId> {
+    (1..=256).map(|number| follow(node, &format!("project = 1 AND id <> -{number}"))).collect()
+}
+
+/// Each has a plan to itself.
+fn loners(node: &mut Node, count: usize) -> Vec<SubscriptionId> {
+    (0..count)
+        .map(|length| follow(node, &format!("project = 2 AND id{} >= 0", " + id".repeat(length))))
+        .collect()
+}
+
+fn commit(node: &mut Node, [for_crowd, for_loners]: [i64; 2]) {
+    let project = |id| if id < for_crowd { 1 } else { 2 };
+    let rows = (0..for_crowd + for_loners).map(|id| row(0, id, [project(id), 0]));
+    node.log.extend(node.database.commit(rows, usize::MAX));
+    node.follow_all();
+}
+
+#[test]
+fn the_many_clients_of_one_plan_do_not_wait_for_a_few_who_each_have_their_own() {
+    let turns_beside = |rows_for_loners| {
+        let node = &mut node_with([].into_iter());
+        let (crowd, _) = (crowd(node), loners(node, 20));
+        commit(node, [100, rows_for_loners]);
+        turns_to_serve(node, &crowd)
+    };
+    let (alone, in_company) = (turns_beside(0), turns_beside(10_000));
+    assert!(in_company < 4 * alone, "it took {in_company} turns, and {alone} alone");
+}
+
+#[test]
+fn a_storm_of_a_large_plan_leaves_turns_for_a_small_one() {
+    let node = &mut node_with([].into_iter());
+    let (crowd, loner) = (crowd(node), loners(node, 1));
+    commit(node, [5000, 2000]);
+    let turns = turns_to_serve(node, &loner);
+    assert!(10 * turns < turns_to_serve(node, &crowd), "it took {turns} turns");
+}
