@@ -1,0 +1,33 @@
+# A backfill that matches nobody makes scans late
+
+## How it showed
+
+The campaign's `backfill` inserts 100,000 rows of 400 bytes that no query wants, and deletes them again. In seeds 8102 and 30, clients of `priority > 8 AND id % 50 < $1 % 3 + 1` then got their next change up to 6.6 s late.
+With `--seed 8102 --faults 2 --overlap 1 --only backfill --subscriptions 1000 --commits 1000` it was 9.2 s, and 297 clients were late.
+
+## Cause
+
+The log was sifted only by keys, and every row has a scan's key. So each node kept all 100,000 rows for the scans' plans until the commit, although the rows' priority is NULL and they could match nobody.
+That is over `--buffer-bytes`. The scans were left to catch up, and read both transactions from the store, a page at a time. Copying the rows and dropping them again also took the engine's time from everybody else.
+
+The same holds for a plan with a key, if the rows are in a group that somebody reads and fail another condition.
+
+## Fix
+
+Each plan has a `Screen`, which knows the values that its subscriptions give to the constants of each conjunct, if there are at most four. A change is not kept for the plan if its old row and its new row each fail a conjunct for all of them.
+A false conjunct overrides an error in any other, so the filter would have given the same answer. A move needs only the changes at the two ends of a version that matches somebody, and both of those are kept.
+
+The test is made while the log is read, which cannot be interrupted. It has at most eight small conjuncts and 2,048 steps for a row, and keeps a row that would need more.
+
+With the fix, the same command's slowest delivery took 1.9 s, on ten cores that compilers were also using. Both figures are from the clients' record, which the checker did not judge.
+
+**What it does not cover.** Rows that fail only a conjunct with more than four different constants, a costly one or one with a subquery are still kept, and so are rows that do match.
+If they exceed `--buffer-bytes`, their readers [catch up from the store](resumes-across-large-transactions.md).
+
+## Cost
+
+A change that is kept is tested once more for each plan, against the few conditions that the plan's subscriptions have in common. That was not measured apart.
+
+## Tests
+
+`screens.rs` in the engine's tests. `a_backfill_that_matches_nobody_leaves_everybody_live` fails without the fix.
