@@ -25,7 +25,6 @@ pub struct ChangedRows {
 
 impl ChangedRows {
     pub fn take_page(&mut self, router: Router<'_>, answer: &mut Answer, budget: &mut Budget) {
-        let may_spread = router.would_spread(answer.asked.len());
         for Item { position, group, xid, old, new } in std::mem::take(&mut answer.page.items) {
             let row = new.as_ref().or(old.as_ref()).expect("a change has a row");
             let change = (position, router.plan.plan.table.primary_key_of(row));
@@ -37,6 +36,7 @@ impl ChangedRows {
                 _ => {
                     let rows = [old, new].map(|row| row.as_ref().map(Row::detached));
                     let bytes: usize = rows.iter().flatten().map(|row| row.encoded().len()).sum();
+                    let may_spread = router.would_spread(rows.each_ref(), answer.asked.len());
                     let groups =
                         if may_spread { router.access_groups(rows.iter().flatten()).len() } else { 0 };
                     let spread = router.spread(rows.each_ref(), groups);

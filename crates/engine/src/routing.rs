@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use sv_model::{Change, Cursor, Group, Key, Row, Transaction};
-use sv_query::{Keys, Params, Plan};
+use sv_query::{Keys, Params, Plan, Select};
 
 use crate::budget::{Budget, cheapest_of};
 use crate::bundle::Bundle;
@@ -24,6 +24,8 @@ use crate::views::{View, Views};
 
 /// A change that has more candidates than this gives them a [`Spread`].
 const MANY_CANDIDATES: usize = 16;
+/// So does one with a row this long, if that saves each subscription from reading an array.
+const LONG_ROW_BYTES: usize = 4096;
 /// Beyond this many candidates for a change, only the first of each format is offered to later plans.
 const MOST_MADE: usize = 32;
 
@@ -211,16 +213,21 @@ impl<'a> Router<'a> {
         groups.into_iter().map(candidate).collect()
     }
 
-    /// What the candidates of a change are to share, if they are many.
+    /// What the candidates of a change are to share, if they are many or its rows are long.
     pub fn spread(self, rows: [&Option<Row>; 2], candidates: usize) -> Option<Arc<Spread>> {
-        self.would_spread(candidates).then(|| {
+        self.would_spread(rows, candidates).then(|| {
             let of_each = rows.map(|row| self.access_groups(row.iter()).into_boxed_slice());
             Arc::new(Spread::new(of_each, candidates))
         })
     }
 
-    pub fn would_spread(self, candidates: usize) -> bool {
-        candidates > MANY_CANDIDATES && self.plan.can_spread()
+    pub fn would_spread(self, rows: [&Option<Row>; 2], candidates: usize) -> bool {
+        let Select { reads, reads_when_reached, .. } = self.plan.outer();
+        let saves_reading = || {
+            reads_when_reached.len() < reads.len()
+                && rows.into_iter().flatten().any(|row| row.encoded().len() >= LONG_ROW_BYTES)
+        };
+        (candidates > MANY_CANDIDATES || candidates > 0 && saves_reading()) && self.plan.can_spread()
     }
 
     /// Routes rows by whichever of the plan's routes turns out to be the cheapest for them.

@@ -110,14 +110,17 @@ fn each_member_is_given_exactly_what_happened_to_the_row() {
             team.members.contains(&it) && team.status == 1
         }),
     ];
-    for (filter, admits) in filters {
+    // Many members follow a short row, and a few a long one.
+    let cases = filters.into_iter().flat_map(|filter| [(filter, 60, 0), (filter, 5, 1200)]);
+    for ((filter, admits), following, others) in cases {
         let (node, random) = (&mut node(LIMITS), &mut SmallRng::seed_from_u64(1));
-        let followers =
-            Vec::from_iter((0..60).map(|it| (it, follow(node, &filter.replace('?', &it.to_string())))));
+        let followers = Vec::from_iter(
+            (0..following).map(|it| (it, follow(node, &filter.replace('?', &it.to_string())))),
+        );
         let mut old = None;
         for _ in 0..40 {
             let share = *[0.1, 0.5, 0.9].choose(random).unwrap();
-            let members = (0..70).filter(|_| random.random_bool(share)).collect();
+            let members = (0..70).chain(1000..1000 + others).filter(|_| random.random_bool(share)).collect();
             let new = Team { owner: random.random_range(0..4), status: random.random_range(0..2), members };
             let new = Some(new).filter(|_| old.is_none() || random.random_bool(0.8));
             let expected = followers.iter().filter_map(|(member, subscription)| {
@@ -331,4 +334,23 @@ fn what_members_have_worked_out_from_a_row_counts_among_the_bytes_of_their_event
         charges.sum::<usize>()
     });
     assert!((16 * 5000..100 * 5000).contains(&(searched - plain)), "{plain} bytes, and then {searched}");
+}
+
+#[test]
+fn a_long_array_is_not_read_for_each_of_a_few_members_either() {
+    for filter in ["'?' = ANY (members)", "'?' = ANY (members) AND status < ? + 100"] {
+        let node = &mut node(LIMITS);
+        let members = Vec::from_iter((0..12).map(|it| follow(node, &filter.replace('?', &it.to_string()))));
+        let team = |status| Team { owner: 0, status, members: (0..3000).collect() };
+        change(node, None, Some(&team(0)));
+        let from = node.engine.mark().frontier();
+        node.turns = 0;
+        (0..20).for_each(|status| _ = change(node, Some(&team(status)), Some(&team(status + 1))));
+        let live = std::mem::take(&mut node.turns);
+        let (given, _) = resume(node, &members, from);
+        assert!(members.iter().all(|member| given[member] == [Operation::Update; 20]), "{filter}");
+        assert!(live <= 60 && node.turns <= 60, "{live} turns, and {} to resume, in {filter}", node.turns);
+        let (given, _) = resume(node, &members[..1], from);
+        assert_eq!(given[&members[0]], [Operation::Update; 20], "{filter}");
+    }
 }
