@@ -114,3 +114,10 @@ Checking it is the larger problem, and that part was only reasoned through.
 | The same, checked only against the commits that a node has in memory, or one commit of each second. | It is sound, and would catch most long polls. It misses a client that comes late or to a new node, or one whose offset is within a second after the snapshot. |
 
 **The last two are not built, and are all that is left.** Neither closes the bug, since SSE keeps it. Each changes every offset that a client, a cache or an earlier build sees, for a case that needs all machines restored with their RAM and their clocks left wrong.
+
+## Reading of the clock
+
+It only read the code and ran the existing tests, and found no false jump. A reading that waited in a queue or in a paused process only seems earlier, and the campaign moves only the nodes' wall clocks, which this does not use.
+So no campaign covers a jump of Postgres's own clock, at which every client reconnects, and one with a provisional subset refetches.
+
+A jump counts from the highest that the clock has ever stood against the leader's count. So a clock that has been put back, or has run slower than the leader's, hides a jump of that much more until the leader changes. So does a slow answer to the first question.

@@ -52,3 +52,15 @@ Three tests in `slot.rs` use such a value to have the slot replaced. They now le
 ## Second reading
 
 Only by reading, since no case was run with a crash during a detour: the slot is acknowledged as in any other session, and a detour keeps nothing but options in memory, so a crash or a new leader costs one more failed session, and loses or repeats no change.
+
+## Reading of the skip
+
+It broke the skip in two ways. Both are mended, each with a test in `unprintable.rs`.
+
+- **A table was missed, and its clients lost a row.** Postgres sends an upsert's row at its confirmation. If a function of one of its indexes wrote the value in between, the row was before the failure in the WAL, and had not been sent. A confirmation now counts as a write.
+- **The stream stalled for a minute, and then began again.** It reads ahead during a check, as of the first write to a partition, and then waited for more before it decoded that. A copy that has failed sends no more. In a backlog, session after session stalled so.
+
+The stall showed in a random mix of four writers, with savepoints, prepared transactions, large values, partitions, a tablespace, checkpoints and switches of 1 MB segments. That now passes on Postgres 15 to 18, also for a role that is no superuser:
+each missing row had its table truncated at its commit, three leaders made the same log, one of them after a crash in mid-skip, and no copy was left.
+On Postgres 17 and 18 the copy did not pass a standby that had stopped, and after a promotion the next leader skipped to the same tables.
+The three tests in `slot.rs` are as strict as before, since they need only some reason to replace the slot. LZ4 and Zstandard images were only read, and so was a prepared transaction that spans a promotion, which may cost the slot.

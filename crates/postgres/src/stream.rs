@@ -160,6 +160,8 @@ impl Stream<'_> {
                     0
                 }
                 Some(Stop::Unprintable(change)) => self.skip(change, &mut decoder).await.map(|()| 0)?,
+                // A check has read ahead, and a copy that has failed will send nothing more.
+                None if self.connection.has_message() => 0,
                 None => self.read().await?,
             };
             self.decoded.bytes += last_read;

@@ -91,8 +91,9 @@ async fn files(session: &SessionState, transaction: Anchor, first: Position) -> 
     visit_records(primary, first.0..=commit, HEAP_RECORD_BYTES, |at, record| {
         let is_its = number(record, 4).is_some_and(|xid| writers.contains(&xid));
         match (record[17], record[16] & 0x70) {
-            // An insert, a delete, the two kinds of update, and an insert of several rows.
-            (HEAP, 0x00 | 0x10 | 0x20 | 0x40) | (HEAP2, 0x50) if is_its => {
+            // An insert, a delete, the two kinds of update, the confirmation of an upsert, and an insert of several rows.
+            // An upsert's row is sent at its confirmation, so it can be missing though it was written before `first`.
+            (HEAP, 0x00 | 0x10 | 0x20 | 0x40 | 0x50) | (HEAP2, 0x50) if is_its => {
                 files.insert(first_file(record).ok_or_else(unreadable)?);
             }
             (HEAP, 0x30) if is_its => return Err(unknown("it truncates a table too")),

@@ -173,6 +173,11 @@ impl Connection {
         Some((tag, Reader(&message[HEADER_BYTES..])))
     }
 
+    /// Whether all of the next message has arrived.
+    pub fn has_message(&self) -> bool {
+        self.peek().is_some()
+    }
+
     /// How much has been read, and not yet returned as messages.
     pub fn buffered_bytes(&self) -> usize {
         self.input.len() - self.taken

@@ -10,6 +10,8 @@ use crate::follower::{Follower, LIMIT, start, until};
 on_each_version!(
     only_the_tables_whose_changes_are_missing_are_truncated,
     every_kind_of_write_is_found_in_the_wal,
+    an_upsert_that_encloses_the_change_is_found_too,
+    a_failure_that_is_read_during_a_check_is_skipped_too,
     the_slot_moves_past_it_and_the_stream_is_then_the_usual_one,
     the_slot_is_replaced_if_the_tables_are_not_certain,
 );
@@ -118,6 +120,39 @@ async fn every_kind_of_write_is_found_in_the_wal(options: PostgresOptions) -> Re
         follower.news().await?;
         assert_eq!(database.names(&mut follower), ["bad"], "{first}");
     }
+    Ok(())
+}
+
+/// Postgres sends an upsert's row only once it is confirmed, and its indexes' functions run in between.
+async fn an_upsert_that_encloses_the_change_is_found_too(options: PostgresOptions) -> Result<()> {
+    let database = Database::new(options, "SQL_ASCII").await?;
+    let index = format!(
+        "CREATE FUNCTION spoil() RETURNS int AS $$ {BAD} RETURNING id $$ LANGUAGE sql;
+        CREATE FUNCTION key(int) RETURNS int AS 'BEGIN RETURN spoil(); END' IMMUTABLE LANGUAGE plpgsql;
+        CREATE INDEX ON b (key(id))"
+    );
+    database.postgres.execute(&index).await?;
+    database.postgres.execute("INSERT INTO b VALUES (1) ON CONFLICT DO NOTHING").await?;
+    let (mut follower, _) = database.follow(&database.source()?).await?;
+    assert_eq!(database.names(&mut follower), ["bad", "b"]);
+    Ok(())
+}
+
+/// The first write to a partition is checked, and the stream reads ahead meanwhile.
+async fn a_failure_that_is_read_during_a_check_is_skipped_too(options: PostgresOptions) -> Result<()> {
+    let database = Database::new(options, "SQL_ASCII").await?;
+    let (postgres, locker) = (&database.postgres, database.postgres.connect().await?);
+    postgres.execute(BAD).await?;
+    let (mut follower, _) = database.follow(&database.source()?).await?;
+    locker.batch_execute("BEGIN; LOCK sharedview.inferred").await?;
+    postgres.execute("INSERT INTO parted VALUES (1)").await?;
+    let is_checking =
+        "SELECT bool_or(query LIKE '%check_partitions%' AND wait_event_type = 'Lock') FROM pg_stat_activity";
+    until(postgres, is_checking).await?;
+    postgres.execute(BAD).await?;
+    until(postgres, "SELECT count(*) = 1 FROM pg_replication_slots").await?;
+    locker.batch_execute("COMMIT").await?;
+    assert_eq!(follower.news().await?, ["> 1", "truncated"]);
     Ok(())
 }
 
