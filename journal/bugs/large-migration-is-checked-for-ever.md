@@ -18,13 +18,16 @@ table, and a type described once. On busy cores that took such a table from abou
 That is still linear, and the stream cannot pass a migration before every table that it touched has been dealt with. So once a check has found 20 migrations and has run for half a second, each remaining table whose columns or types have been written
 just leaves, which takes about 0.4 ms. The others are still compared, since a grant on a schema, such as the engine's own at a join, has all of its tables examined.
 
+With the script's tables, on 3 shared cores, the slowest change of another table took 1.3 s, and 21 of the 200 tables were migrated in place. With an earlier bound of 32 tables and 0.75 s it took 1.8 s. When one transaction added a column to
+each of 1,000 plain tables it took 0.8 s, and 141 were migrated in place. Each figure is of one run. The script passes.
+
 ## Cost
 
 The clients of the tables that a check has no time for refetch, even if the migration only added a label.
 
 ## What is open
 
-A table that turns out not to have changed still takes about 1 ms (580 ms for 497 tables, on busy cores). Letting those leave too would make every grant on a large schema cost a refetch, and their joins would then cause the next such check.
+A table that turns out not to have changed still takes about 1 ms (580 ms for 497 tables on busy cores, and a delay of 760 ms after a grant on a schema of 1,000). Letting those leave too would make every grant on a large schema cost a refetch, and their joins would then cause the next such check.
 
 ## Tests
 

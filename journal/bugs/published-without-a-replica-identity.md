@@ -27,5 +27,6 @@ None. Without event triggers nothing of the engine's runs in the application's t
 **Without event triggers the new partition is still open,** for a second, or for as long as the engine is down. Refusing every partitioned table with a deferrable key was tried, and undone. It ended the
 failures, but such a table could then not be synced at all on a hosted Postgres, and `source/new-partition-cannot-be-updated` no longer got past its first sync. That is worse than the bug.
 One idea is left. The root could be published for inserts only, which need no identity, and each prepared partition for updates and deletes, since `pgoutput` combines the actions of its publications. That changes what joins, the checks and
-the doctor take a published table to be, and has not been tried.
+the doctor take a published table to be, and has not been tried. It also needs a third publication, which before Postgres 18 a slot cannot name until it has passed its creation, and any slip in keeping the partitions published would lose
+updates. A publication `FOR ALL TABLES` would still fail.
 `known_issue_without_event_triggers_a_new_partition_cannot_be_updated_at_once` shows it.
