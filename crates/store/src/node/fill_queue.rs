@@ -29,6 +29,9 @@ const PATIENCE: Duration = Duration::from_millis(250);
 /// bytes. The readers of one storm want the same groups, so they go on sharing one fill.
 const LARGE_FILL_RATIO: usize = 8;
 const LARGE_FILL_BYTES: u64 = 4 << 20;
+/// Only a move does so if it wants nearly all of a fill that has this many groups. Any other reader would read the same
+/// rows from their start, on one more of the few connections that first syncs have.
+const WIDE_FILL_GROUPS: usize = 1024;
 /// For this long after a fill has met a lock, the source may let another queue for it, which can take seconds.
 const LOCK_MEMORY: Duration = Duration::from_secs(12);
 
@@ -94,11 +97,19 @@ impl SharedFill {
         self.state.lock().groups.first().is_some_and(|group| self.priority > priority.for_rows_of(group))
     }
 
-    /// Whether a reader of so many groups, who is joining now, may come to wait for rows that it does not need.
-    fn may_hold_up(&self, priority: Priority, groups: usize) -> bool {
+    /// Whether a reader who is joining now may come to wait for rows that it does not need. `wanted` is its groups, in
+    /// ascending order.
+    fn may_hold_up(&self, priority: Priority, wanted: &[Group]) -> bool {
         let is_wider =
-            |state: &FillState| state.has_started && state.groups.len() >= LARGE_FILL_RATIO * groups;
-        self.is_less_urgent_than(priority) || priority == Priority::Move && is_wider(&self.state.lock())
+            |state: &FillState| state.has_started && state.groups.len() >= LARGE_FILL_RATIO * wanted.len();
+        let is_nearly_the_same = |FillState { groups, .. }: &FillState| {
+            let others = groups.iter().filter(|group| wanted.binary_search(group).is_err());
+            groups.len() >= WIDE_FILL_GROUPS && LARGE_FILL_RATIO * others.count() < groups.len()
+        };
+        match priority {
+            Priority::Move => self.is_less_urgent_than(priority) || is_wider(&self.state.lock()),
+            _ => self.is_less_urgent_than(priority) && !is_nearly_the_same(&self.state.lock()),
+        }
     }
 
     fn has_room_for(&self, group: &Group) -> bool {
@@ -128,7 +139,7 @@ impl FillQueue {
     /// if the caller gives up. With `alone`, the fills that it adds take no other reader's groups.
     pub async fn fill(&self, groups: &[Group], priority: Priority, alone: bool) -> Result<(), StoreError> {
         let joined = self.add(groups, priority, alone, &[]).await?;
-        let doubtful = Vec::from_iter(joined.iter().filter(|fill| fill.may_hold_up(priority, groups.len())));
+        let doubtful = Vec::from_iter(joined.iter().filter(|fill| fill.may_hold_up(priority, groups)));
         let holds_up = |fill: &Arc<SharedFill>| {
             fill.is_less_urgent_than(priority) || fill.accepted_bytes.load(Relaxed) > LARGE_FILL_BYTES
         };

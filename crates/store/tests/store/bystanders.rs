@@ -61,6 +61,23 @@ async fn a_small_move_does_not_wait_for_a_large_one_but_the_readers_of_a_storm_s
     assert_eq!(cluster.source_reads(), 2);
 }
 
+/// A window's first sync reads its team's groups, and so does the same window on another node as it goes live.
+#[tokio::test(start_paused = true)]
+async fn a_resume_shares_the_fill_of_a_large_team_unless_it_wants_only_a_part() {
+    for (wanted, reads) in [(1010..3000, 1), (1000..2000, 2)] {
+        let (cluster, _) = alone(Config::default()).await;
+        cluster.database.put(0..10, 1500);
+        cluster.database.state.lock().fill_delay = SECOND * 10;
+        let resume = async {
+            sleep(SECOND).await;
+            cluster.read(&[0], rows_of(&cluster, &by_a(wanted), Priority::Resume)).await.unwrap().len()
+        };
+        let team = by_a(1000..3000);
+        assert_eq!(tokio::join!(cluster.check_rows(0, &team), resume), (Ok(10), 10));
+        assert_eq!(cluster.source_reads(), reads);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_reader_is_told_of_the_lock_for_which_its_fill_queues_and_the_fill_goes_on() {
     let (cluster, _) = alone(Config::default()).await;
