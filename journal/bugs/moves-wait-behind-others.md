@@ -33,3 +33,11 @@ A reader now asks again only if that would give it a more urgent fill. The test 
 Two fills of one group that land in either order were only read. Each has its own space, has the history written over it, and checks the table's version under the writer's lock, and the later one is discarded if the group is resident. No way to a wrong row was found.
 
 A third reader read the mend for whole tables, and found nothing. A fill's groups are of one arrangement, so its first group stands for all.
+
+## A large team was read twice
+
+In [the rough mix](rough-mix.md), no client became current for 10 s soon after the start. Postgres's log showed why: it was asked for the same 27,914 projects twice, 0.6 s apart, and for the team's other 22,102 once. Those reads took all three connections for first syncs.
+The code has one way to that second read. A window that goes live reads as a resume does, so after 250 ms it asked again for all that another window's first sync was reading. That can only end later than the first read.
+
+A reader that is not a move now goes on waiting if the fill has over 1,000 groups and it wants over seven eighths of them. It may thus wait for a few groups that it does not need. A move still asks again, since it has connections of its own.
+The test is `a_resume_shares_the_fill_of_a_large_team_unless_it_wants_only_a_part`.

@@ -12,8 +12,10 @@
 //! intake    makes a fill's rows resident          saved     what a restart begins from
 //! transfer  what peers copy from each other       sorted_keys  their sort keys, in memory
 //! ordered   answers a read of the first rows      shared    large rows that many groups have
+//! chosen_rows  fetches the rows that it has chosen
 //! ```
 
+mod chosen_rows;
 mod coverage;
 mod intake;
 mod ordered;

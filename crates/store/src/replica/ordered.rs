@@ -13,12 +13,12 @@ use std::time::Duration;
 use sv_model::{Catalog, Group, Key, OrderedRange, Position, Row, SortKey, Table};
 use sv_ports::{Cursor, Item, Outage, Page, Read, StoreError, Want};
 
+use super::chosen_rows::ChosenRows;
 use super::coverage::Footprint;
 use super::read::{MAX_PAGE_BYTES, PageBuilder, QUICK_CHUNKS, ReadOutcome};
 use super::resident::{Location, stored_bytes};
 use super::rollback::Rollback;
 use super::sorted_keys::{FirstKey, OrderIndex, Runs, SortedRun, entry_bytes};
-use super::space::{read_row, row_key};
 use super::{Replica, ReplicaError};
 use crate::history::HistoryQuery;
 
@@ -97,8 +97,10 @@ impl<'a> OrderedRead<'a> {
         // One row more tells whether the answer goes on.
         let (choices, count) = self.choose(&locations, self.range.rows.clamp(1, MAX_ROWS) + 1)?;
         let (wanted, mut items) = (count - 1, Vec::new());
+        let (of, page_bytes) = (choices.iter().map(|it| it.1), self.read.limit_bytes.min(MAX_PAGE_BYTES));
+        let mut rows = ChosenRows::new(&*self.replica.volume, &locations, of, page_bytes);
         let fetch = |(_, group, primary_key): &Choice| {
-            let new = read_row(&*self.replica.volume, &row_key(locations[*group].space, primary_key)?)?;
+            let new = rows.fetch(*group, primary_key)?;
             let bytes = stored_bytes(new.as_ref());
             items.push(Item { position: self.at, group: *group as u32, xid: 0, old: None, new });
             Ok(bytes)

@@ -44,3 +44,26 @@ async fn a_page_scans_its_group_once_even_if_the_cache_has_no_room() {
     // Each row that is fetched is a search too.
     assert!(disk.scans() - scans <= 1000 + 2, "{} scans", disk.scans() - scans);
 }
+
+/// Windows that catch up over a busy team ask for all the rows of the projects that have come and gone.
+#[tokio::test(start_paused = true)]
+async fn groups_are_scanned_only_if_many_of_their_rows_are_wanted() {
+    let (cluster, disk) = alone(Config::default()).await;
+    let groups = by_a(0..20);
+    let at = (0..20).map(|a| cluster.database.put(a * 200..(a + 1) * 200, a)).max().unwrap();
+    cluster.database.put(100..300, 7);
+    let cost = async |rows| {
+        let (before, want) = ((disk.scans(), disk.bytes_read()), by_payload(at, rows));
+        let read = cluster.request(&groups, want.clone(), 1 << 20);
+        let page = cluster.call(0, async |node| node.read(read.clone()).await).await.unwrap().unwrap();
+        assert!(page.items == cluster.database.state.lock().answer(&groups, &want)[..rows]);
+        (disk.scans() - before.0, disk.bytes_read() - before.1)
+    };
+    cost(4000).await;
+    let ((searches, all_bytes), (_, few_bytes)) = (cost(4000).await, cost(200).await);
+    assert!(searches < 400, "{searches} searches for 4,000 rows");
+    assert!(
+        few_bytes < all_bytes / 2,
+        "{few_bytes} bytes for a twentieth of the rows, and {all_bytes} for all"
+    );
+}
