@@ -60,4 +60,4 @@ kestrel run --profile machine --seed 29337380 --mix dependencies,batches,filters
 
 `6a90f99` fell ever further behind and `84383b2` kept up, but the host was far busier during the older build's runs, so this is no fair comparison.
 These times begin when a write was due, so unlike the gate's they include any delay of the writers and of Postgres. Even so, they suggest that `84383b2` would fail the `latency` gate under this mix, and run 2 may have broken the limit of 2 s.
-Its first clients were also slower to become current: about 1,550 after 12 s in two runs and 834 in the third, against 6,500 to 13,800 before. We did not find out why. Connecting all the clients took it no longer (80 and 85 s, against 94 and 79 s).
+Its first clients were also slower to become current: about 1,550 after 12 s in two runs and 834 in the third, against 6,500 to 13,800 before. [A later run](rough-mix.md) found a cause. Connecting all the clients took it no longer (80 and 85 s, against 94 and 79 s).

@@ -19,6 +19,23 @@ There is none yet.
 But every client of the updated table refetched, although none of the rows was theirs, so the script's move never arrived as a change and the script still failed. The store also drops all that table's rows, and reads them from Postgres again.
 For a million clients that is far longer than the delay it avoids, so we took it out.
 
+**Tried: doing that work on several cores.** It published the same batches, and changed no format. One thread merged the runs, and others decoded, netted and compressed the parts. A follower that was behind had its next batches decoded ahead.
+The store cut each 8 MiB into four slices, and wrote each to a segment of its own. It placed the rows of resident groups afterwards, on one thread. The tests of ingest, the log, the store and streamed transactions passed.
+
+Each figure is one run on eight cores. Compilers used the idle time of those, and the rest of the machine was full. The test's memory is that of `large::a_million_rows_pass_in_bounded_memory_and_nobody_sees_half`, whose limit is 400 MiB.
+
+| | an edit of another table | a move | the test's memory, MiB |
+|---|--:|--:|---|
+| before, on a slightly earlier build | 6.8 s | 7.9 s | |
+| before, at `3c7e024` | | | 352 |
+| decoding, compressing and storing on several cores | 5.9, 4.8 | 5.9, 4.9 | 401 |
+| netting and freeing too, in larger parts | 3.7 | 4.3 | 506, 590 |
+| the same on two or three fixed threads, with less in hand | not run | | 397, 416, 438 |
+
+We took it out. It was still late, and it broke the bound on memory. Most of the extra was memory that the allocator had yet to give back: with `MIMALLOC_PURGE_DELAY=0`, the build that took 590 MiB took 347.
+The engine can set that only by an `unsafe` call, and it slows everything else. No stage was busy for half of the time in the last run, so idle cores would do better.
+But the work came to about 5 µs a row, or 13 s of processor time for this transaction. Eight cores could thus reach 2 s only if nothing else used them.
+
 **What is left to try** is to broadcast and store the sorted runs before the commit, and then let the commit name them. That changes the formats of the log and of the store's history, and every ingester would have to cut the same runs, which Postgres does not ensure.
 Making the present path faster would only move the size at which it is late.
 

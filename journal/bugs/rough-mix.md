@@ -1,0 +1,50 @@
+# Kestrel's rough mix is late (open)
+
+## How it showed
+
+```sh
+kestrel run --profile machine --seed 29337380 --mix dependencies,batches,filters,windows,channels --seconds 40
+```
+
+At `6a90f99` this collapsed twice. On an idle machine it was once exact, but its slowest delivery took 5.9 s and its failover 22.7 s. [Six later runs](costs.md#the-rough-mix-no-run-finished) were stopped before their report.
+
+## The runs
+
+Each run had some cores of a VM with 32, whose other cores were full. Its files were on tmpfs, and `perf` sampled it. The builds were optimised without LTO. Runs 2 to 4 also had [an attempt at large transactions](large-transaction-delays-everybody.md) that was later taken out.
+Postgres needs about four minutes for one GIN index of the full size, so the runs began from a copy of its loaded data.
+
+| run | cores | clients | commits/s | exact | slowest delivery | slowest storm | failover | the cores were |
+|--:|--:|--:|--:|---|--:|--:|--:|---|
+| 1 | 20 | 163,500 | 25,000 | stopped while Postgres loaded | | | | |
+| 2 | 20 | 163,500 | 25,000 | stopped before the oracle ended | p99 rose to 38 s | | | 62% busy, and compilers took the other 38% |
+| 3 | 10 | 65,400 | 10,000 | yes | 4.4 s | 4.2 s | 18.1 s | 98% busy |
+| 4 | 10 | 35,100 | 8,000 | yes | 2.2 s | 0.8 s | 4.9 s | 85% busy, and 99% in the failover |
+
+Runs 3 and 4 had `--subscriptions 16000 --views 0.5 --rows 1000000`. Run 3 added `--clients 60000 --commits-per-second 10000 --seconds 30`, and run 4 `--clients 30000 --serve-nodes 6 --commits-per-second 8000 --concerned 0.06 --seconds 20`.
+No run has the fixes below, except that run 4 has the first, and a cheaper search for each row in place of the second.
+
+## Causes
+
+**A large team was read from Postgres twice,** and no other first sync had a connection for 10 s. That is why the first clients became current so much later than at `6a90f99`. It came with one of our fixes, and [is mended](moves-wait-behind-others.md#a-large-team-was-read-twice).
+
+**Windows over the large team caught up slowly.** A window's move may read 82 rows for each of its transactions. A page of catch-up spans hundreds, so it reads every row of every project that came or went: 1,500 to 4,700 from each store node.
+The store searched its tree for each of them. After the failover of run 3, that took up to seven cores for the last few clients, and they were current after 18 s where the p99 was 11 s.
+
+**Too little processor time.** In run 2 every thread waited its turn. The store's one thread for the log ran about a third of the time, and applied 15,000 of the 27,000 changes a second. Moves waited for the store, the serve nodes' buffers filled within 10 s, and their clients had to catch up, which added to the store's work.
+Nothing gives that thread priority over reads. In run 4, the only deliveries over 2 s were of the second in which the cores were 99% busy, and none took over 0.7 s before the failover.
+
+## Fix
+
+The store now scans a group once if an ordered read wants a quarter of it or more. It scans at most twice the size of the page in all.
+
+**Tried: the tree's own lookup by key,** in place of a scan of one key. `disks::damage_to_any_file_is_never_served` then failed once in 15 runs, and we did not keep its message. A lookup stops at the newest level that has the key, where a scan takes the highest sequence number. The two might differ after damage to a journal, so we took it out.
+
+**Not tried: a smaller quota for moves.** Nearly all of those rows are far beyond every fence. But if they are not, each transaction that is cut short makes its windows read their first rows again.
+
+## Cost
+
+An ordered read may scan four times the rows that it returns, and holds them until its page is made.
+
+## Tests
+
+`groups_are_scanned_only_if_many_of_their_rows_are_wanted` and `a_resume_shares_the_fill_of_a_large_team_unless_it_wants_only_a_part`, in `crates/store/tests/store`. What is left shows only when processor time is short, and has no test.
