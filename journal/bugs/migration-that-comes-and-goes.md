@@ -83,5 +83,6 @@ The failure itself did not come back in 1,700 random rounds, so it is not known 
 
 In the campaign's seed 620107, as an owner, a table's clients refetched after a concurrent detach, and again after each of two losses of the ingesters: 66 `NeedlessRefetch`. Without event triggers, no dead link counted as known after a time with
 no leader, since the monitor had not lowered the counts meanwhile. That rule was older than the three proofs, none of which needs a leader, and it is gone. The test is `a_change_of_leader_beside_a_dead_row_costs_nothing`.
+The seed then had no `NeedlessRefetch`. It still failed, on 10 shared cores, with 119 `Late` and one `FalseHealth`, which were not traced. A first run on 6 cores never recovered in its calm period, and was stopped.
 
 `a_partition_that_went_earlier_does_not_hide_one_that_comes_and_goes` raised the count by hand while the old row was still there, a state that Postgres cannot bring about and that only the old rule caught. It now has Postgres remove the row.
