@@ -1,6 +1,7 @@
 # PGlite loses changes if it is told to retry a response that was cut short
 
-This is open. A fix was built, and was undone because it made a PGlite that is set up rightly lose rows. The package prevents it. [One fix on the server is left](#what-is-left-to-try), at a price that every client would pay.
+This is open. Two fixes were built in the node, and each made a PGlite that is set up rightly lose rows or changes. The first was undone, and [the second](#marking-the-client) was not merged. The package prevents the bug.
+[Nothing is left to try](#what-is-left-to-try) while a node must be able to run beside today's builds.
 
 ## How it showed
 
@@ -16,7 +17,7 @@ None on the server.
 
 1. The retry is `log=full&offset=-1` with no handle, cursor or new `expired_handle`. A new PGlite makes the same request, and goes on in the same way after every answer.
 2. PGlite holds rows that the answer must remove, and the node does not know their keys. The only message that removes unknown rows is `must-refetch`.
-3. So a fix sends `must-refetch` to every new PGlite, at least once, unless it has [first marked the client](#what-is-left-to-try). Newer clients must be spared it, since TanStack DB's progressive mode ends at the first refetch.
+3. So a fix sends `must-refetch` to every new PGlite, at least once, unless it has [first marked the client](#marking-the-client). Newer clients must be spared it, since TanStack DB's progressive mode ends at the first refetch.
 
 **Tried: tell the old client from the new, and have it refetch first.** A first request with `log=full` got no rows, a marked handle and an empty `electric-offset`. Version 1.5 sends that back, and was given its first page.
 Version 1.0.14 ignores an empty header and asks for `-1` again, so it was given a 409. The script passed.
@@ -73,16 +74,48 @@ A second reader broke it as the journal had foreseen: a pause was never forgotte
 The package [now knows each stream](package-announces-torn-checkpoints.md#fix). A stream whose first request is between pages gets a 409. So does one that is not attached and comes back there after a pause or a refusal, since a PGlite may be opened again with the function that it had.
 The 409 for a retry from `-1` now goes to that stream alone, unless it shares its function. It also follows an error that was no refusal, which had been missed. The stories are in `package-restarts.mjs`.
 
+## Marking the client
+
+One thing outlasts the old client's retry: `expired_handle`. Only a 409 sets it, and that client gives its listeners only the body of a 409. So one whose body is `[]` marks it with no `must-refetch`.
+Newer clients announce a refetch at any 409, so a node must first tell them apart. The one difference that we found a use for is that 1.0.14 ignores an empty `electric-offset` or `electric-cursor`, and 1.5 sends it back.
+An empty handle and a missing header are the same to both, and a 204 makes 1.5 up to date. The old client prefetches after `electric-snapshot`, but with the URL that both then ask for.
+
+**Tried: mark it before its first rows,** with an empty offset. It worked in a proxy of fifteen lines, for a cut, a second opening and another cut. But behind a proxy that drops an empty header, 1.5 stops at once with a `MissingHeadersError`, whatever its `onError` says.
+An earlier build answers the empty offset with a 400. And the retry was told to refetch, although any new stream of that shape in the same program makes the same request, so that one would have [the first attempt's fault](#fix).
+An empty cursor on a live response stops 1.5 in the same way, so the first live request is of no use either.
+
+**Tried: mark it after its first sync, and never tell it to refetch.** This was built in the node, in about 130 lines on `397f39c`, for requests with `log=full`:
+
+1. The first response has the cursor `1` and never says `up-to-date`. The next has an empty cursor, which a response that is not live need not have. So every such first sync takes two requests.
+2. A live request with the cursor `1` is the old client's. It is answered at once, with a handle that has its position.
+3. That handle gets the empty 409, with no `electric-handle`. The old client comes back with `offset=-1` and adds `-next` to its handle, and the node goes on from the position in it. Any other client has no handle then, and gets rows.
+4. A request from `-1` with such an `expired_handle` and no handle gets a first sync *at the marked position*, and then the changes since. A new stream needs both. A PGlite that retries drops the rows and the changes that it has, and applies the rest.
+
+The script passed, with no refetch. A new PGlite beside a marked one was right, and 1.5 had no refetch, or one if empty headers were dropped.
+
+**It fails because a 409 sends the client back to `-1` while it has rows.** An earlier build answers that with a first sync at its head. PGlite drops those rows, and never gets the changes in between.
+So a PGlite with the recommended `fetchClient` can lose changes during an upgrade or a rollback, at each marking: after its first sync, at each opening, and when the mark is renewed.
+Two other handles were tried in the 409, to make an earlier build refuse. Each case below was run once, with the real libraries and a single process, which the first case restarts as an earlier build between the 409 and the next request.
+
+| | no fix | no handle in the 409 | `no-start` | a handle of a future epoch |
+|---|---|---|---|---|
+| A PGlite that is set up rightly meets an earlier build | right | **keeps a deleted row** | refetches | **keeps a deleted row** |
+| Two such streams of one shape are opened together, at different offsets | right | right | **one keeps a deleted row** | right |
+| A client written from the protocol's page, which keeps its cursor if it is sent an empty one | right | right | **up to date with no rows** | **up to date with no rows** |
+| 1.5, with empty headers dropped | right | refetches once | **refetches without end** | **has no rows** |
+| The script: a live response is cut | wrong | right | right | right |
+| The first response after an opening is cut | wrong | wrong | wrong | wrong |
+| A later page of a first sync is cut | wrong | wrong | wrong | wrong |
+| `onError` changes the parameters | wrong | wrong | wrong | wrong |
+
+`no-start` is the only handle that we found today's build to refuse with `-1`, and the builds of the upgrade tests do not know it. It has no room for a position, which must then be read from `expired_handle`, and the streams of a program share that.
+A check for `cache-buster` would spare 1.5 in the last two columns, but not the client that was written by hand. Since every form had made a new wrong answer, none was run in a cluster or behind nginx or HAProxy.
+
 ## What is left to try
 
-One thing outlasts the old client's retry: `expired_handle`. And that client gives its listeners only the body of a 409, so one with an empty body sets the parameter with no `must-refetch`. A node could use that as a mark:
+Nothing that we know of, while a node must be able to run beside today's builds. A retry can be told from a new client only by a mark, and only a 409 leaves one. Before the first rows, that stops newer clients behind some proxies. After them, it loses changes at an earlier build.
 
-1. A first request with `log=full` gets no rows and an empty offset, which tells the old client from the new, as in the first attempt.
-2. The old client then gets a 409. Its body is empty unless the request has an `expired_handle`, which means a retry. All its later handles say that it is the old client.
-3. Such a handle with no `expired_handle` is a PGlite that was opened again. It gets an empty 409 too, whose handle has its offset, and goes on from there.
+If no build that misreads a `-next` handle were supported any more, the form with no handle in its 409 could be used. It would cost every first sync of Electric's clients a second request, and would mend only a cut that comes after the stream's first `up-to-date`:
 
-**It works.** A proxy of fifteen lines did this before a real node. A real PGlite had the right rows after a cut, after being opened again and after another cut, and refetched only at the two cuts. The new client had no refetch.
-
-**It is not built, because of what it costs the clients that have no such fault.** Step 1 cannot be kept from them, and an empty offset is the only difference that we found between the two clients that shows before any rows are sent.
-So every first sync would take another round trip, and would fail for good behind a proxy that drops an empty header. During an upgrade, an older node would answer the empty offset with a 400.
-It would also miss a retry whose `onError` changes the parameters, since `expired_handle` is kept for each URL.
+- Until then PGlite does not drop rows that have no `lsn`, so it inserts some twice, and its transaction fails. Only `must-refetch` prevents that, and the request is that of a new PGlite.
+- `expired_handle` is kept for each URL, so nothing outlasts an `onError` that changes the parameters.
