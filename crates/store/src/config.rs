@@ -30,6 +30,13 @@ pub struct Config {
     pub fill_timeout: Duration,
 }
 
+impl Config {
+    /// Whether so many groups are better looked for in the history together than one at a time. By default, 2,048 are.
+    pub(crate) fn are_many(&self, groups: usize) -> bool {
+        groups >= (self.chunk_bytes / 512).max(2)
+    }
+}
+
 impl Default for Config {
     fn default() -> Config {
         Config {

@@ -3,16 +3,21 @@
 //! The work is divided into steps: searching an index, reading a block, and yielding a change. All steps wait in one
 //! heap, ordered by the earliest cursor that each could produce. A page therefore reads only the blocks that it
 //! needs, and none that lie beyond its end.
+//!
+//! Searching the index costs something for each group, however soon the page is full. So a query of many groups first
+//! *sweeps* each segment: it reads the blocks in their order, for as long as enough of their records are wanted.
 
 use std::cmp::{Ordering, Reverse};
 use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
 use std::ops::Range;
 use std::sync::Arc;
 
-use sv_model::{Catalog, Group, Key, Position, Row};
+use sv_model::{Arrangement, Catalog, Group, Key, Position, Row};
 use sv_ports::{Cursor, Item, group_hash};
 
 use super::files::SegmentFiles;
+use super::record::ChangeRecord;
 use super::segment::{Block, BlockAt, Segment};
 use crate::disk::DiskError;
 
@@ -22,6 +27,11 @@ const MAX_CLUSTERED_GROUPS: usize = 4096;
 /// A change of this size to a row that can be in many groups is not copied out of its block before its turn, since every
 /// one of those groups would hold a copy meanwhile.
 const LARGE_CHANGE_BYTES: usize = 1024;
+/// A sweep pays for as long as one record in this many is wanted. The index would lead to most blocks anyway.
+const RECORDS_PER_MATCH: usize = 32;
+/// A transaction's changes are yielded by group, so a sweep holds them all first. It gives up on one that has more
+/// blocks than this.
+const MOST_SWEPT_BLOCKS: u32 = 64;
 
 #[derive(Clone, Copy)]
 pub struct HistoryQuery<'a> {
@@ -41,7 +51,21 @@ enum MergeStep {
     Search(usize, Range<usize>),
     /// Read the next of a group's blocks in a segment. They are listed in reverse, so the next is the last.
     Read(usize, Vec<BlockAt>),
-    Yield(Item),
+    /// Read a segment's next block for all the groups.
+    Sweep(usize, Sweep),
+    /// Changes in reverse order, of which the last is in the step's place.
+    Yield(Vec<(Item, Key)>),
+}
+
+struct Sweep {
+    /// It is `None` until the first block has been found.
+    block: Option<u32>,
+    /// How many more unwanted records it may read.
+    credit: usize,
+}
+
+fn place_of((item, key): &(Item, Key)) -> MergeKey {
+    (item.position, item.group as usize, key.clone())
 }
 
 struct QueuedStep(MergeKey, MergeStep);
@@ -72,8 +96,12 @@ pub struct MergedChanges<'a> {
     query: HistoryQuery<'a>,
     segments: Vec<Arc<Segment>>,
     hashes: Vec<u64>,
+    /// Each with the indexes of its groups.
+    arrangements: Vec<(&'a Arrangement, Range<usize>)>,
     heap: BinaryHeap<Reverse<QueuedStep>>,
     yielded: Option<MergeKey>,
+    /// The position that the sweeps are at, and how many blocks they have read there.
+    swept: (Position, u32),
 }
 
 impl<'a> MergedChanges<'a> {
@@ -81,24 +109,102 @@ impl<'a> MergedChanges<'a> {
         files: &'a SegmentFiles,
         segments: Vec<Arc<Segment>>,
         query: HistoryQuery<'a>,
+        has_many_groups: bool,
     ) -> MergedChanges<'a> {
         let hashes = query.groups.iter().map(group_hash).collect();
+        let runs = query.groups.chunk_by(|one, next| one.arrangement == next.arrangement);
+        let mut arrangements = Vec::<(&Arrangement, Range<usize>)>::new();
+        for run in runs {
+            let first = arrangements.last().map_or(0, |(_, groups)| groups.end);
+            arrangements.push((&query.catalog.arrangements[&run[0].arrangement].0, first..first + run.len()));
+        }
+        // A sweep would hold a row once for each of its groups.
+        let sweeps = has_many_groups
+            && query.groups.is_sorted()
+            && !arrangements.iter().any(|(it, _)| it.by.is_multivalued());
         let heap = BinaryHeap::new();
-        let mut changes = MergedChanges { files, query, segments, hashes, heap, yielded: None };
-        let (resume, split) = query.cursor.map_or((Position(0), 0), |cursor| {
-            (cursor.position, query.groups.partition_point(|group| *group < cursor.group))
-        });
+        let (yielded, swept) = Default::default();
+        let mut changes =
+            MergedChanges { files, query, segments, hashes, arrangements, heap, yielded, swept };
+        let resume = query.cursor.map_or(Position(0), |cursor| cursor.position);
         for segment in 0..changes.segments.len() {
-            let extent = changes.segments[segment].extent().clone();
-            // Groups that sort before the cursor's have nothing left at the cursor's position.
-            for (groups, from) in [(0..split, next(resume)), (split..query.groups.len(), resume)] {
-                let from = from.max(extent.first).max(next(query.after));
-                if from <= extent.last && !groups.is_empty() {
-                    changes.wait((from, groups.start, Key::default()), MergeStep::Search(segment, groups));
-                }
+            let from = resume.max(changes.segments[segment].extent().first).max(next(query.after));
+            if sweeps {
+                let sweep = Sweep { block: None, credit: query.groups.len() / 4 };
+                changes.wait((from, 0, Key::default()), MergeStep::Sweep(segment, sweep));
+            } else {
+                changes.search_later(segment, from);
             }
         }
         changes
+    }
+
+    /// Has all the groups looked up in a segment's index, from a position on.
+    fn search_later(&mut self, segment: usize, from: Position) {
+        let (HistoryQuery { groups, cursor, .. }, last) = (self.query, self.segments[segment].extent().last);
+        let (resume, split) = cursor.map_or((Position(0), 0), |cursor| {
+            (cursor.position, groups.partition_point(|group| *group < cursor.group))
+        });
+        // Groups that sort before the cursor's have nothing left at the cursor's position.
+        for (groups, from) in [(0..split, from.max(next(resume))), (split..groups.len(), from)] {
+            if from <= last && !groups.is_empty() {
+                self.wait((from, groups.start, Key::default()), MergeStep::Search(segment, groups));
+            }
+        }
+    }
+
+    /// Reads one block. The segment's earlier blocks have nothing left from `from` on.
+    fn sweep(&mut self, segment: usize, from: Position, sweep: Sweep) -> Result<(), DiskError> {
+        let HistoryQuery { catalog, groups, .. } = self.query;
+        self.swept = (from, if self.swept.0 == from { self.swept.1 + 1 } else { 0 });
+        if self.swept.1 > MOST_SWEPT_BLOCKS {
+            self.search_later(segment, from);
+            return Ok(());
+        }
+        let block = match sweep.block {
+            Some(block) => block,
+            None => self.segments[segment].blocks_at(self.files, from)?.start,
+        };
+        let records = self.segments[segment].read(self.files, &Block::Shared(block))?;
+        let Some(reached) = records.last().map(|last| last.position.max(from)) else { return Ok(()) };
+        let mut found = Vec::new();
+        for record in records.iter().filter(|record| record.position >= from) {
+            for (arrangement, own) in self.arrangements.iter().filter(|it| it.0.table == record.change.table)
+            {
+                record.change.each_key(&arrangement.by, |key| {
+                    if let Ok(index) = groups[own.clone()].binary_search_by(|it| it.key.encoded().cmp(key)) {
+                        found.push((item_of(record, own.start + index), record.order(catalog).2));
+                    }
+                });
+            }
+        }
+        let credit = (sweep.credit + RECORDS_PER_MATCH * found.len()).checked_sub(records.len());
+        found.retain(|(item, key)| self.is_after_cursor(item.position, item.group as usize, key));
+        found.sort_by(|(a, first), (b, second)| {
+            (a.position, a.group, first).cmp(&(b.position, b.group, second))
+        });
+        self.yield_later(found);
+        match credit {
+            Some(credit) => {
+                let sweep = Sweep { block: Some(block + 1), credit: credit.min(groups.len()) };
+                self.wait((reached, 0, Key::default()), MergeStep::Sweep(segment, sweep));
+            }
+            None => self.search_later(segment, reached),
+        }
+        Ok(())
+    }
+
+    fn is_after_cursor(&self, position: Position, group: usize, key: &Key) -> bool {
+        let HistoryQuery { groups, cursor, .. } = self.query;
+        cursor.is_none_or(|at| (position, &groups[group], key) > (at.position, &at.group, &at.primary_key))
+    }
+
+    /// The changes must be in order.
+    fn yield_later(&mut self, mut changes: Vec<(Item, Key)>) {
+        changes.reverse();
+        if let Some(place) = changes.last().map(place_of) {
+            self.wait(place, MergeStep::Yield(changes));
+        }
     }
 
     fn wait(&mut self, place: MergeKey, step: MergeStep) {
@@ -154,7 +260,7 @@ impl<'a> MergedChanges<'a> {
         mut reached: MergeKey,
     ) -> Result<(), DiskError> {
         let Some((block, _)) = blocks.pop() else { return Ok(()) };
-        let (HistoryQuery { catalog, groups, cursor, .. }, index) = (self.query, reached.1);
+        let (HistoryQuery { catalog, groups, .. }, index) = (self.query, reached.1);
         let (group, (arrangement, _)) = (&groups[index], &catalog.arrangements[&groups[index].arrangement]);
         let records = match block {
             Block::Shared(number) => self.segments[segment]
@@ -163,7 +269,7 @@ impl<'a> MergedChanges<'a> {
             Block::Clustered(_) => self.segments[segment].read(self.files, &block)?,
         };
         // A key can be dear to compute, as from a jsonb, and a group's rows often have the same text for it.
-        let (mut member, turn): (Option<&Row>, _) = (None, reached.0);
+        let (mut member, turn, mut found): (Option<&Row>, _, _) = (None, reached.0, Vec::new());
         for record in records.iter().filter(|record| record.change.table == arrangement.table) {
             let is_member = |row: &&Row| {
                 member.is_some_and(|member| arrangement.by.is_same_in(member, row))
@@ -187,13 +293,11 @@ impl<'a> MergedChanges<'a> {
                 continue;
             }
             reached = (position, index, key.clone());
-            if cursor.is_none_or(|at| (position, group, &key) > (at.position, &at.group, &at.primary_key)) {
-                let [old, new] =
-                    [&record.change.old, &record.change.new].map(|row| row.as_ref().map(Row::detached));
-                let item = Item { position, group: index as u32, xid: record.xid, old, new };
-                self.wait((position, index, key), MergeStep::Yield(item));
+            if self.is_after_cursor(position, index, &key) {
+                found.push((item_of(record, index), key));
             }
         }
+        self.yield_later(found);
         self.read_later(segment, blocks, reached);
         Ok(())
     }
@@ -204,19 +308,37 @@ impl Iterator for MergedChanges<'_> {
 
     fn next(&mut self) -> Option<Self::Item> {
         loop {
-            let Reverse(QueuedStep(place, step)) = self.heap.pop()?;
+            let mut first = self.heap.peek_mut()?;
+            if let QueuedStep(place, MergeStep::Yield(changes)) = &mut first.0 {
+                let change = changes.pop().expect("the step has a change");
+                let place = match changes.last().map(place_of).filter(|it| it.0 <= self.query.through) {
+                    Some(following) => std::mem::replace(place, following),
+                    None => PeekMut::pop(first).0.0,
+                };
+                // A change can be there twice: once from the log, and once as a copy.
+                if self.yielded.as_ref() != Some(&place) {
+                    self.yielded = Some(place);
+                    return Some(Ok(change));
+                }
+                continue;
+            }
+            let Reverse(QueuedStep(place, step)) = PeekMut::pop(first);
             let done = match step {
                 MergeStep::Search(segment, groups) => self.search(segment, place.0, groups),
                 MergeStep::Read(segment, blocks) => self.read(segment, blocks, place),
-                // A change can be there twice: once from the log, and once as a copy.
-                MergeStep::Yield(_) if self.yielded.as_ref() == Some(&place) => Ok(()),
-                MergeStep::Yield(item) => return Some(Ok((item, self.yielded.insert(place).2.clone()))),
+                MergeStep::Sweep(segment, sweep) => self.sweep(segment, place.0, sweep),
+                MergeStep::Yield(_) => unreachable!("it stays in the heap until it is empty"),
             };
             if let Err(error) = done {
                 return Some(Err(error));
             }
         }
     }
+}
+
+fn item_of(record: &ChangeRecord, group: usize) -> Item {
+    let [old, new] = [&record.change.old, &record.change.new].map(|row| row.as_ref().map(Row::detached));
+    Item { position: record.position, group: group as u32, xid: record.xid, old, new }
 }
 
 pub(super) fn next(position: Position) -> Position {

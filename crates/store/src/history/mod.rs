@@ -258,7 +258,12 @@ impl History {
     }
 
     pub fn changes<'a>(&'a self, query: HistoryQuery<'a>) -> MergedChanges<'a> {
-        MergedChanges::new(&self.files, self.reaching_past(query.after), query)
+        MergedChanges::new(
+            &self.files,
+            self.reaching_past(query.after),
+            query,
+            self.config.are_many(query.groups.len()),
+        )
     }
 
     /// Visits the records in `(after, through]` a block at a time, starting at the cursor. If the visitor breaks, it

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sv_model::{Edge, Order, OrderedRange, Position, SortColumn, SortType};
+use sv_fixtures::MemoryDisk;
+use sv_model::{Edge, Group, Order, OrderedRange, Position, SortColumn, SortType};
 use sv_ports::{Store, Want};
 use sv_store::Config;
 
+use crate::cluster::Cluster;
 use crate::database::*;
 use crate::scenarios::alone;
 
@@ -57,4 +59,62 @@ async fn nor_do_reads_of_all_the_rows() {
         sizes.push(disk.bytes());
     }
     assert!(sizes[8] - sizes[0] < 2 * (sizes[1] - sizes[0]), "each read sorted the history again: {sizes:?}");
+}
+
+/// Makes 3,000 groups of one row resident, and then rewrites each of the rows three times, in small commits. With no
+/// cache, each search of the history shows in the bytes that the disk gives. Returns the position before the rewrites.
+async fn busy_team() -> (Arc<Cluster>, MemoryDisk, Vec<Group>, Position) {
+    let retention = Duration::from_secs(800);
+    let (cluster, disk) = alone(Config { cache_bytes: 0, retention, ..Config::default() }).await;
+    let rewrite = |round: u32| {
+        for first in (0..3000).step_by(30) {
+            let task =
+                |id| ((TABLES[0], id), Some(row(id, id, None, &format!("{}", id * (round + 7) % 3001))));
+            cluster.database.write((first..first + 30).map(task));
+        }
+    };
+    rewrite(0);
+    let (groups, before) = (by_a(0..3000), cluster.database.head_now());
+    assert_eq!(cluster.check_rows(0, &groups).await, Ok(3000));
+    (1..4).for_each(rewrite);
+    tokio::time::sleep(retention / 4).await;
+    (cluster, disk, groups, before)
+}
+
+/// The bytes that the disk gives for the first page of a read, which must be right.
+async fn bytes_of_page(cluster: &Cluster, disk: &MemoryDisk, groups: &[Group], want: Want) -> usize {
+    let (read, before) = (cluster.request(groups, want.clone(), 16 << 10), disk.bytes_read());
+    let page = cluster.call(0, async |node| node.read(read.clone()).await).await.unwrap().unwrap();
+    assert!(
+        page.items.len() >= 10
+            && cluster.database.state.lock().answer(groups, &want).starts_with(&page.items)
+    );
+    disk.bytes_read() - before
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_page_of_many_groups_changes_does_not_search_the_history_for_each_group() {
+    let (cluster, disk, groups, after) = busy_team().await;
+    let want = Want::Changes { after, through: cluster.database.head_now() };
+    let bytes = bytes_of_page(&cluster, &disk, &groups, want).await;
+    assert!(bytes < 100_000, "{bytes} bytes were read");
+    assert_eq!(cluster.check_changes(0, &groups, after).await, Ok(9000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_do_their_first_rows_at_an_old_position() {
+    let (cluster, disk, groups, before) = busy_team().await;
+    bytes_of_page(&cluster, &disk, &groups, first_rows(cluster.database.head_now())).await;
+    let bytes = bytes_of_page(&cluster, &disk, &groups, first_rows(before)).await;
+    assert!(bytes < 1_000_000, "{bytes} bytes were read");
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_groups_changes_are_right_across_a_large_transaction_and_a_stretch_of_other_groups() {
+    let (cluster, _, groups, after) = busy_team().await;
+    let payload = "x".repeat(100);
+    cluster.database.write((0..9000).map(|id| ((TABLES[0], id), Some(row(id, id % 3000, None, &payload)))));
+    (0..100).for_each(|part| _ = cluster.database.put(10_000 + 100 * part..10_100 + 100 * part, 5000));
+    cluster.database.put(0..5, 7);
+    cluster.check_changes(0, &groups, after).await.unwrap();
 }

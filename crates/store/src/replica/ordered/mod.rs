@@ -4,6 +4,8 @@
 //! Each group's first key is looked up, and the groups are then opened in that order until the next cannot have a row
 //! that is early enough. For a position in the past, the later changes are undone before the limit is applied.
 
+mod first_keys;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::ops::Range;
@@ -18,7 +20,7 @@ use super::coverage::Footprint;
 use super::read::{MAX_PAGE_BYTES, PageBuilder, QUICK_CHUNKS, ReadOutcome};
 use super::resident::{Location, stored_bytes};
 use super::rollback::Rollback;
-use super::sorted_keys::{FirstKey, OrderIndex, Runs, SortedRun, entry_bytes};
+use super::sorted_keys::{OrderIndex, Runs, SortedRun, entry_bytes};
 use super::{Replica, ReplicaError};
 use crate::history::HistoryQuery;
 
@@ -34,9 +36,6 @@ const QUICK_WAIT: Duration = Duration::from_millis(20);
 const NETTED_CHUNKS: usize = 64;
 /// The page ends among the copies of a row, which each of its groups has, once they come to this size.
 const MAX_COPIES_BYTES: u64 = 1 << 20;
-
-/// A read looks up this many groups' first keys before it lets another have the lock.
-const GROUPS_PER_LOCK: usize = 512;
 
 /// Why there is no page yet.
 enum Stop {
@@ -170,53 +169,6 @@ impl<'a> OrderedRead<'a> {
 
     fn room_for_keys(&self) -> usize {
         KEY_CHUNKS * self.replica.config.chunk_bytes
-    }
-
-    /// Each group's first key from `from` on, with the group's index. A group that has none gives the end of the order.
-    fn first_keys(&mut self, locations: &[Location], from: &SortKey) -> Result<Vec<(SortKey, usize)>, Stop> {
-        let (mut firsts, mut unknown, now) =
-            (Vec::with_capacity(locations.len()), Vec::new(), self.replica.sorted_keys.now());
-        for (chunk, locations) in locations.chunks(GROUPS_PER_LOCK).enumerate() {
-            let mut index = self.index.lock();
-            for (group, location) in (chunk * GROUPS_PER_LOCK..).zip(locations) {
-                if location.changed_at > self.at {
-                    unknown.push(group);
-                } else if location.bytes > 0 {
-                    let first = index.get_mut(&location.space).and_then(|keys| keys.first.as_mut());
-                    match first.filter(|it| {
-                        it.changed_at == location.changed_at && it.gap.start <= *from && *from <= it.gap.end
-                    }) {
-                        Some(first) => {
-                            first.read_at = now;
-                            firsts.push((first.gap.end.clone(), group));
-                        }
-                        None => unknown.push(group),
-                    }
-                }
-            }
-        }
-        for group in unknown {
-            let (location, mut gap) = (&locations[group], from.clone()..SortKey::all().end);
-            self.visit(group, location, &gap.clone(), 1, |key, _| gap.end = key.clone())?;
-            firsts.push((gap.end.clone(), group));
-            if location.changed_at <= self.at {
-                self.remember(location, FirstKey { changed_at: location.changed_at, gap, read_at: now });
-            }
-        }
-        Ok(firsts)
-    }
-
-    /// A later page's first key does not take the place of an earlier page's, since that is read more often.
-    fn remember(&self, location: &Location, first: FirstKey) {
-        let mut index = self.index.lock();
-        let known = &mut index.entry(location.space).or_default().first;
-        let growth = first.bytes().saturating_sub(known.as_ref().map_or(0, FirstKey::bytes));
-        if known.as_ref().is_none_or(|it| it.changed_at < first.changed_at || first.gap.start < it.gap.start)
-        {
-            *known = Some(first);
-            drop(index);
-            self.replica.sorted_keys.grow(growth);
-        }
     }
 
     /// Visits the first `count` of a group's rows that are among the keys. Returns that count, or the lower one at
