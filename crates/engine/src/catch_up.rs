@@ -3,6 +3,9 @@
 //! It works like group commit. A request is taken up at once if no similar cohort is running. Otherwise it waits
 //! for that one to end, with all the others that arrive meanwhile. The more clients are behind, the more of them
 //! share each read, so a wave of resumes takes fewer reads for each client than a trickle does.
+//!
+//! Those who are far behind need many pages. Their next cohort waits a moment for the members of the last to ask again.
+//! Otherwise they and those who gathered meanwhile would take turns for ever, and each would read the same history.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -11,11 +14,12 @@ use slotmap::SlotMap;
 use sv_model::Priority;
 
 use crate::budget::Budget;
-use crate::cohort::{Cohort, Member, pages_for};
+use crate::cohort::{Cohort, Member};
 use crate::context::Context;
 use crate::ids::{CohortId, PlanId, SubscriptionId};
 use crate::interface::Reason;
 use crate::loads::PARTS;
+use crate::page_size::pages_for;
 use crate::pipelines::Pipelines;
 use crate::scheduler::{Job, Task};
 
@@ -57,6 +61,8 @@ struct Waiting {
     separated: Vec<Vec<Member>>,
     /// The class's newest cohort, while it runs, and when it started.
     newest: Option<(CohortId, Duration)>,
+    /// How many will have gathered once those who have just had a page ask for the next, and when they had it.
+    expected: Option<(usize, Duration)>,
     /// Whether the class is in its priority's queue.
     is_queued: bool,
 }
@@ -64,13 +70,20 @@ struct Waiting {
 impl Waiting {
     fn is_due(&self, class: Class, now: Duration) -> bool {
         let longest = if class.lag > 0 { LONGEST_WAIT_FAR_BEHIND } else { LONGEST_WAIT };
-        let has_waited = self.newest.is_none_or(|(_, began)| now - began > longest);
+        let has_waited =
+            self.newest.is_none_or(|(_, began)| now - began > longest) && !self.expects_more(now);
         !self.separated.is_empty() || self.gathered.len() >= if has_waited { 1 } else { MOST_MEMBERS }
     }
 
+    fn expects_more(&self, now: Duration) -> bool {
+        self.expected.is_some_and(|(count, since)| self.gathered.len() < count && now - since <= LONGEST_WAIT)
+    }
+
     fn take_cohort(&mut self) -> Vec<Member> {
-        let count = self.gathered.len().min(MOST_MEMBERS);
-        self.separated.pop().unwrap_or_else(|| self.gathered.drain(..count).collect())
+        self.separated.pop().unwrap_or_else(|| {
+            self.expected = None;
+            self.gathered.drain(..self.gathered.len().min(MOST_MEMBERS)).collect()
+        })
     }
 }
 
@@ -137,7 +150,10 @@ impl CatchUps {
             waiting.is_queued = true;
             self.queues.entry(class.queue()).or_default().classes.push_back(class);
             context.scheduler.wake(Task { plan: class.plan, job: Job::FormCohorts });
-        } else if waiting.gathered.is_empty() && waiting.newest.is_none() {
+        } else if waiting.gathered.is_empty()
+            && waiting.newest.is_none()
+            && !waiting.expects_more(context.now)
+        {
             self.waiting.remove(&class);
         }
     }
@@ -148,6 +164,8 @@ impl CatchUps {
         while let Some(queue) = self.queues.values_mut().find(has_room) {
             let class = queue.classes.pop_front().expect("it is not empty");
             let waiting = self.waiting.get_mut(&class).expect("a queued class has requests");
+            // Nobody waits for those who were passed over, so that the members who are further behind gain on them.
+            let is_waited_for = class.lag == 0 || waiting.separated.is_empty();
             let mut members = waiting.take_cohort();
             members.sort_by(|a, b| a.from.cmp(&b.from));
             queue.pages += pages_for(members.len());
@@ -158,7 +176,8 @@ impl CatchUps {
                 (class, Cohort::new(context, task, class.priority, members))
             });
             context.counters.cohorts += 1;
-            (waiting.newest, waiting.is_queued) = (Some((id, context.now)), false);
+            waiting.newest = is_waited_for.then_some((id, context.now)).or(waiting.newest);
+            waiting.is_queued = false;
             self.queue_if_due(context, class);
         }
     }
@@ -264,7 +283,9 @@ impl CatchUps {
         context.leave_loads(cohort.task());
         self.queues.get_mut(&class.queue()).expect("the cohort came from it").pages -= cohort.pages();
         let waiting = self.waiting.entry(class).or_default();
-        waiting.newest.take_if(|(newest, _)| *newest == id);
+        if waiting.newest.take_if(|(newest, _)| *newest == id).is_some() && class.lag > 0 {
+            waiting.expected = Some((waiting.gathered.len() + cohort.continuing(), context.now));
+        }
         for members in regroup(context, cohort.into_unanswered()).into_iter().filter(|it| !it.is_empty()) {
             self.waiting_count += members.len();
             waiting.separated.push(members);

@@ -27,6 +27,7 @@ use crate::margins::margin::Margin;
 use crate::meter::Meter;
 use crate::moved_rows::{MovedRows, Writes};
 use crate::moves::{Failures, Locator, Unlisted};
+use crate::page_size::{self, pages_for};
 use crate::pipelines::Pipelines;
 use crate::progress::{Progress, Span};
 use crate::reach::Reach;
@@ -37,20 +38,6 @@ use crate::sifting::Sifting;
 use crate::window::first_rows::Turn;
 use crate::window::stage::Stages;
 
-/// A cohort's page is as large as this many of its members' pages, at most.
-const MOST_PAGES: usize = 4;
-/// A candidate takes about this many times the memory of its row.
-const CANDIDATE_OVERHEAD: usize = 4;
-
-/// However small a page is, it keeps several moved rows, since finding even one can take several reads.
-const FEWEST_CANDIDATE_BYTES: usize = 2048;
-/// A view delta takes about this much of a page, as the key of a group that is read.
-const DELTA_BYTES: usize = 32;
-/// Locating this many deltas costs less than the reads that another page would need.
-const FEWEST_DELTAS: usize = 256;
-/// A page has at least this much room for each value in the views that its members reach, up to the second figure.
-const BYTES_PER_VALUE: usize = 64;
-const WIDENED_PAGE_BYTES: usize = 1 << 20;
 /// Windows that reach fewer values than this are each opened at their own position.
 const MANY_VALUES: usize = 1024;
 
@@ -77,6 +64,8 @@ pub struct Cohort {
     target: Position,
     pages: usize,
     attempts: usize,
+    /// How many members have been given a page that does not reach the frontier.
+    continuing: usize,
     /// Whether the members are windows that reach many values.
     opens_together: bool,
     /// It is `None` until the members' views are hydrated.
@@ -89,6 +78,8 @@ struct Reading {
     page_bytes: usize,
     subscribers: Subscribers,
     end: Progress,
+    /// If the page goes on inside a transaction that has changed a view, all the members' groups that it covers.
+    in_order: Option<Arc<[Group]>>,
     stage: Stage,
 }
 
@@ -107,11 +98,6 @@ enum Stage {
         previous: Arc<[Event]>,
     },
     Windows(Stages),
-}
-
-/// How much of the node's memory for catch-up a cohort of this size takes.
-pub fn pages_for(members: usize) -> usize {
-    members.min(MOST_PAGES)
 }
 
 impl Cohort {
@@ -135,6 +121,7 @@ impl Cohort {
             target,
             pages,
             attempts: 0,
+            continuing: 0,
             opens_together: false,
             reading: None,
         }
@@ -150,6 +137,10 @@ impl Cohort {
 
     pub fn pages(&self) -> usize {
         self.pages
+    }
+
+    pub fn continuing(&self) -> usize {
+        self.continuing
     }
 
     /// The members that have had no answer, in the order of `from`.
@@ -213,8 +204,9 @@ impl Cohort {
         if self.start.cursor().is_some() {
             reach.span = span;
         }
-        let (page_bytes, values) = (self.page_bytes(context, &reach), reach.values(&context.views));
-        reach.span = reach.with_deltas(&context.views, FEWEST_DELTAS.max(page_bytes / DELTA_BYTES));
+        let values = reach.values(&context.views);
+        let page_bytes = page_size::widened(self.pages * context.limits.page_bytes, values);
+        reach.span = reach.with_deltas(&context.views, page_size::most_deltas(page_bytes));
         let plan = context.plans.get(self.task.plan);
         self.opens_together = plan.plan.window.is_some() && values >= MANY_VALUES;
         let mut subscribers = Subscribers::new(plan);
@@ -227,14 +219,7 @@ impl Cohort {
             true => Stage::ChangedRows(ChangedRows::default()),
             false => Stage::Listing(reach.listing(&context.views, plan, params).into()),
         };
-        Some(Reading { held_at: context.tick, reach, page_bytes, subscribers, end, stage })
-    }
-
-    /// Every page walks its members' views, and lists the groups that their values name, however few rows it then has
-    /// room for. It must have room in proportion, or a backlog would take time in the product of the two sizes.
-    fn page_bytes(&self, context: &Context, reach: &Reach) -> usize {
-        let values = reach.values(&context.views);
-        (self.pages * context.limits.page_bytes).max(WIDENED_PAGE_BYTES.min(BYTES_PER_VALUE * values))
+        Some(Reading { held_at: context.tick, reach, page_bytes, subscribers, end, in_order: None, stage })
     }
 
     fn advance(
@@ -254,7 +239,13 @@ impl Cohort {
                     self.ask(context, reading, answer.asked, answer.page.more);
                     return false;
                 } else if let Some(cursor) = answer.page.more {
-                    reading.end = self.start.cut_at(cursor);
+                    // Nothing is gained by ending before the transaction, unless the page has something earlier.
+                    let earlier = Span { after: self.start.complete(), through: cursor.position.before() };
+                    let has_earlier = changed.candidates.iter().any(|it| it.position < cursor.position)
+                        || reading.reach.changed_in(&context.views, earlier).next().is_some()
+                        || router.plan.plan.window.is_some();
+                    reading.end =
+                        if has_earlier { self.start.cut_at(cursor) } else { Progress::Within(cursor.into()) };
                 }
             }
             let mut changes = changed.candidates;
@@ -301,7 +292,7 @@ impl Cohort {
             return Ok(true);
         };
         let is_wanted = |group: &Group| !context.empty.is_empty_from(group, span.after);
-        let Some(groups) = listing.run(
+        let Some(mut groups) = listing.run(
             &context.views,
             |_, rows| Ok(rows.total().present_during(span)),
             is_wanted,
@@ -312,6 +303,11 @@ impl Cohort {
             return Ok(false);
         };
         reading.stage = Stage::ChangedRows(ChangedRows::default());
+        let has_moves = reading.reach.changed_in(&context.views, span).next().is_some();
+        if let Some(cursor) = self.start.cursor().filter(|_| has_moves) {
+            reading.end = page_size::keep_groups_from(cursor, &mut groups).unwrap_or(reading.end.clone());
+            reading.in_order = Some(groups[..].into());
+        }
         if groups.is_empty() {
             return Ok(true);
         }
@@ -328,8 +324,8 @@ impl Cohort {
     fn locate(
         &mut self,
         context: &mut Context,
-        reading: &Reading,
-        changes: Vec<Arc<Candidate>>,
+        reading: &mut Reading,
+        mut changes: Vec<Arc<Candidate>>,
         budget: &mut Budget,
     ) -> Stage {
         let router = router(context, self.task, &reading.subscribers, &reading.reach);
@@ -338,14 +334,21 @@ impl Cohort {
             let is_needed = self.members.get(&id).is_some_and(|it| self.start_of(&it[0]) < position);
             Some(&context.subscriptions.get(id).filter(|_| is_needed)?.params)
         };
-        let in_order = self.start.cursor().is_some();
+        let in_order = reading.in_order.as_deref();
         let locator =
             Locator { router, empty: &context.empty, sizes: &context.sizes, span, params: &params, in_order };
         let (located, Failures { of_filters, mut unlisted }) =
             locator.locate(reading.reach.changed_in(&context.views, span), budget);
+        // The pages that go on inside that transaction each take some of the groups.
+        if let Some((_, position)) =
+            unlisted.take_for_pages(&router.plan.plan).into_iter().min_by_key(|it| it.1)
+        {
+            reading.end = self.start.cut_at(page_size::start_of_transaction(position, router.plan));
+            changes.retain(|change| reading.end.includes(change.order()));
+        }
         budget.charge(4 * changes.len());
         let writes = Writes::of(if located.is_empty() { &[] } else { &changes });
-        let limit = FEWEST_CANDIDATE_BYTES.max(CANDIDATE_OVERHEAD * reading.page_bytes);
+        let limit = page_size::candidate_bytes(reading.page_bytes);
         let moved = MovedRows::new(
             router,
             (self.start.clone(), reading.end.clone()),
@@ -354,12 +357,6 @@ impl Cohort {
             limit,
         );
         of_filters.into_iter().for_each(|(id, error)| self.refuse(context, id, Reason::of_filter(error)));
-        for (id, position) in unlisted.take_refetches(&context.plans.get(self.task.plan).plan) {
-            let past =
-                self.members.entry(id).or_default().extract_if(.., |it| it.from.complete() >= position);
-            self.passed_over.extend(past);
-            self.refuse(context, id, Reason::TooFarBehind);
-        }
         let params = Vec::from_iter(
             self.members.keys().filter_map(|id| Some(&context.subscriptions.get(*id)?.params)),
         );
@@ -469,6 +466,7 @@ impl Cohort {
                 0 => events.clone(),
                 known => events[known..].into(),
             };
+            self.continuing += usize::from(end.complete() < self.target);
             context.effects.push(Effect::CaughtUp { request: member.request, events, reached: end.clone() });
         }
     }

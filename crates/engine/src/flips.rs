@@ -12,6 +12,11 @@ use crate::probe::{NOT_HYDRATED, Probe};
 use crate::progress::Span;
 use crate::views::Supports;
 
+/// No step lists more of views' values than this.
+pub const MOST_VALUES: usize = 1 << 18;
+/// Like a subquery's own failures, it [means](or_perhaps) that any row may have moved.
+const TOO_MANY_VALUES: EvalError = EvalError("a change leads to too many values");
+
 pub struct Flips<'a> {
     pub plan: &'a SharedPlan,
     pub position: Position,
@@ -107,7 +112,11 @@ impl Flips<'_> {
                 (Some(keys), _) if keys.is_empty() => {}
                 (Some(keys), Some(path)) => {
                     for key in keys {
-                        suspects.extend(self.probe.before().view(path, key)?.values_during(span).cloned());
+                        let view = self.probe.before().view(path, key)?;
+                        if suspects.len() + view.values.len() > MOST_VALUES {
+                            return Err(TOO_MANY_VALUES);
+                        }
+                        suspects.extend(view.values_during(span).cloned());
                     }
                 }
                 // The child only filters this subquery's rows. A view that is first read at this position has been

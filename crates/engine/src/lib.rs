@@ -19,11 +19,11 @@
 //! | `meter` | The memory of the rows that are in hand. |
 //! | `views`, `probe` | Subqueries are answered from shared, multi-version views. |
 //! | `reach`, `routing`, `plans` | The walk from subscriptions to views, and back from rows to subscriptions. |
-//! | `flips`, `moves`, `moved_rows` | The rows that a change to a view may have moved. |
+//! | `flips`, `moves`, `trail`, `moved_rows` | The rows that a change to a view may have moved. |
 //! | `evaluation` | The exact decision for one subscription. |
 //! | `margins`, `window` | A further stage for windows, which keeps only the first rows in an order. |
 //! | `live`, `pipelines` | The first schedule for those steps, which follows the log. |
-//! | `cohort`, `catch_up` | The second, which reads the store's history for clients that are behind. |
+//! | `page_size`, `cohort`, `catch_up` | The second, which reads the store's history for clients that are behind. |
 //! | `window_sync`, `subset`, `first_sync` | A subscription's rows at one position, or some of them. |
 //! | `engine` | Dispatch, failures and the passing of time. |
 //!
@@ -54,6 +54,7 @@ mod meter;
 mod move_quotas;
 mod moved_rows;
 mod moves;
+mod page_size;
 mod pipelines;
 mod plan;
 mod plans;
@@ -68,6 +69,7 @@ mod sifting;
 mod sorted_candidates;
 mod subscriptions;
 mod subset;
+mod trail;
 mod views;
 mod window;
 mod window_sync;

@@ -17,11 +17,12 @@ use crate::event::Candidate;
 use crate::ids::Map;
 use crate::meter::Meter;
 use crate::move_quotas::MoveQuotas;
-use crate::moves::{Located, Need, Trail};
+use crate::moves::{Located, Need};
 use crate::progress::{Progress, Span};
 use crate::reach::ViewKey;
 use crate::routing::{Posts, Router};
 use crate::scan::Scan;
+use crate::trail::Trail;
 
 /// When each row was written during the span, by primary key. It need only know of the changes that were routed,
 /// because a version that concerns somebody is in a group that they reach, and so are the changes at both its ends.

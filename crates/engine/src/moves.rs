@@ -9,20 +9,19 @@
 //! - **By subquery.** Sometimes a value does not name the rows that it affects: under `NOT IN` a NULL affects them
 //!   all. The [exact flips](crate::flips) are then worked out once for each distinct set of the subqueries' constants.
 //!
-//! The third way may need all of a subscription's groups. If they are too many to list in one step, the move is left
-//! [`Unlisted`].
+//! The third way may need all of a subscription's groups, and the first all of a view's. If they are too many to list in
+//! one step, the move is left [`Unlisted`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use smallvec::SmallVec;
-use sv_model::{Group, Key, Position, Row, SortKey, Xid};
+use sv_model::{Group, Key, Position, SortKey, Xid};
 use sv_query::{EvalError, Params, Plan, SelectId};
 
 use crate::budget::{Budget, cheaper_of};
 use crate::bundle::{Bundle, Cut};
 use crate::empty_groups::EmptyGroups;
-use crate::flips::{Flips, Moved, or_perhaps};
+use crate::flips::{Flips, MOST_VALUES, Moved, or_perhaps};
 use crate::group_sizes::GroupSizes;
 use crate::ids::{Map, PathId, Set, SubscriptionId};
 use crate::probe::{Listed, Memo, Reader};
@@ -36,16 +35,15 @@ const READER_COST: usize = 8;
 /// Up to this many readers are asked whether a value really flipped for them before its group is read. Asking
 /// more would cost as much as the read that it might save.
 const READERS_ASKED: usize = 16;
-/// All of a window's groups are listed for a move only if its views have no more values than this.
+/// All of a window's groups are listed for a move only if its views have no more values than this. Any other
+/// subscription has the higher bound, since its alternative is many pages of catch-up.
 const MOST_VALUES_OF_A_WINDOW: usize = 1 << 15;
-/// The same for any other subscription. It is higher, since the alternative is a refetch.
-const MOST_VALUES: usize = 1 << 18;
 
 /// A group that must be read.
 #[derive(PartialEq, Eq, Hash)]
 pub struct Need {
     pub group: Group,
-    /// The transaction that may have moved its rows. If it is `None`, [`Trail::trace`] finds them for each row.
+    /// The transaction that may have moved its rows. If it is `None`, a [trail](crate::trail) finds them for each row.
     pub moved_by: Option<(Position, Xid)>,
     /// Whether all the groups of the subscriptions' access paths are being read. Each row is then wanted only
     /// under the group that it is read from.
@@ -57,7 +55,7 @@ pub struct Need {
 /// Groups whose rows may have moved for the readers of some views. There is at least one of each.
 pub struct Located {
     /// The views in each list have the same flips. If there are several lists, they flipped the same values in
-    /// different transactions, and the needs leave it to [`Trail::trace`] to say in which.
+    /// different transactions, and the needs leave it to a [trail](crate::trail) to say in which.
     pub views: Vec<Vec<ViewKey>>,
     pub needs: Vec<Need>,
 }
@@ -78,8 +76,9 @@ pub struct Locator<'a> {
     /// A subscription's constants, unless it does not need the transaction at that position.
     pub params: &'a dyn Fn(SubscriptionId, Position) -> Option<&'a Params>,
     /// Set when going on inside a transaction that is larger than a page. Its rows must then be read in the
-    /// order of the stream, or every page would have to read them all.
-    pub in_order: bool,
+    /// order of the stream, or every page would have to read them all. It has every group of the subscriptions' access
+    /// paths that the page covers.
+    pub in_order: Option<&'a [Group]>,
 }
 
 /// The subscriptions whose moves were not located.
@@ -90,15 +89,16 @@ pub struct Failures {
 }
 
 /// Transactions that may have moved any row of a subscription with very many groups. A window is cut before its first
-/// row, and the clients of any other must refetch. Both then read afresh, which lists the groups over many turns.
+/// row, and reads afresh. Any other goes through the transaction [in order](Locator::in_order), a page at a time. Both
+/// list the groups over many turns.
 #[derive(Default)]
 pub struct Unlisted(BTreeMap<SubscriptionId, Vec<(Position, Xid)>>);
 
 impl Unlisted {
-    /// Takes them all, unless they are windows. Each subscription comes with the last of its transactions.
-    pub fn take_refetches(&mut self, plan: &Plan) -> Vec<(SubscriptionId, Position)> {
+    /// Takes them all, unless they are windows. Each subscription comes with the first of its transactions.
+    pub fn take_for_pages(&mut self, plan: &Plan) -> Vec<(SubscriptionId, Position)> {
         let taken = self.0.extract_if(.., |_, _| plan.window.is_none());
-        taken.filter_map(|(id, all)| Some((id, all.last()?.0))).collect()
+        taken.filter_map(|(id, all)| Some((id, all.iter().min()?.0))).collect()
     }
 
     /// The cuts for the transactions up to a position.
@@ -129,7 +129,9 @@ impl<'a> Locator<'a> {
             let Some(view) = views.find(plan.family(path), &key) else { continue };
             let select = plan.select_of(path);
             let (names_rows, others) = match plan.outer_term(select) {
-                Some((_, index)) if self.in_order && plan.only_index() != Some(index) => (false, None),
+                Some((_, index)) if self.in_order.is_some() && plan.only_index() != Some(index) => {
+                    (false, None)
+                }
                 Some((term, _)) if plan.term(term).ignores_nulls() => (true, Some(Vec::new())),
                 Some((term, index)) if term == select && index.by.0.len() == 1 => {
                     (true, Some(self.beyond_own_group(view)))
@@ -158,7 +160,7 @@ impl<'a> Locator<'a> {
                 Some(needs) => located
                     .push(Located { views: alike.into_iter().map(|(_, views)| views).collect(), needs }),
                 None => located.extend(alike.into_iter().map(|(view, views)| Located {
-                    needs: self.by_name(view, &views, &mut memos),
+                    needs: self.by_name(view, &views, &mut memos, &mut failures.unlisted),
                     views: vec![views],
                 })),
             }
@@ -175,13 +177,16 @@ impl<'a> Locator<'a> {
     /// them for each transaction would then cost more than all that the windows are given.
     fn for_all_windows(&self, path: PathId, mut values: BTreeSet<&'a Key>) -> Option<Vec<Need>> {
         let Router { views, plan, .. } = self.router;
-        if plan.plan.window.is_none() || plan.has_own_groups() || self.in_order {
+        if plan.plan.window.is_none() || plan.has_own_groups() || self.in_order.is_some() {
             return None;
         }
         let mut select = plan.select_of(path);
         let arrangement = plan.outer_term(select).expect("the values name rows").1.arrangement;
         while let Some(path) = plan.path_through(select) {
             let next = values.iter().filter_map(|value| views.find(plan.family(path), value));
+            if self.are_too_large(next.clone()) {
+                return None;
+            }
             (select, values) =
                 (plan.select_of(path), next.flat_map(|it| it.keys_during(self.span)).collect());
         }
@@ -190,6 +195,11 @@ impl<'a> Locator<'a> {
         let groups = groups.filter(|group| !self.empty.is_empty_from(group, self.span.after));
         let need = |group| Need { group, moved_by: None, is_access_group: false, null_side: None };
         is_large.then(|| groups.map(need).collect())
+    }
+
+    /// Whether the views have too many values to list, or more than the page has groups.
+    fn are_too_large(&self, views: impl Iterator<Item = &'a View>) -> bool {
+        views.map(|view| view.values.len()).sum::<usize>() > self.in_order.map_or(MOST_VALUES, <[_]>::len)
     }
 
     /// The deltas that may have flipped their values for somebody.
@@ -207,13 +217,34 @@ impl<'a> Locator<'a> {
     }
 
     /// The cheaper of the first two ways. All the views have the same flips as `view`.
-    fn by_name(&self, view: &'a View, views: &[ViewKey], memos: &mut Map<SubscriptionId, Memo>) -> Vec<Need> {
+    fn by_name(
+        &self,
+        view: &'a View,
+        views: &[ViewKey],
+        memos: &mut Map<SubscriptionId, Memo>,
+        unlisted: &mut Unlisted,
+    ) -> Vec<Need> {
         let (plan, select) = (self.router.plan, self.router.plan.select_of(views[0].0));
-        let by_value = |budget: &mut Budget| self.by_value(select, view, budget);
+        let mut large = Vec::new();
         let mut needs = match plan.has_own_groups() {
-            true => cheaper_of(self.own_cost(), by_value, |budget| self.by_own_group(views, budget)),
-            false => by_value(&mut Budget::unlimited()).expect("the budget is unlimited"),
+            true => cheaper_of(
+                self.own_cost(),
+                |budget| self.by_value(select, view, budget, None),
+                |budget| self.by_own_group(views, budget),
+            ),
+            false => (self.by_value(select, view, &mut Budget::unlimited(), Some(&mut large)))
+                .expect("the budget is unlimited"),
         };
+        for by in large {
+            let Some(groups) = self.in_order else {
+                let readers = self.router.all_readers(views).into_iter();
+                let readers = readers.filter(|id| (self.params)(*id, by.0).is_some());
+                readers.for_each(|id| unlisted.0.entry(id).or_default().push(by));
+                continue;
+            };
+            let need = |group| Need { group, moved_by: Some(by), is_access_group: true, null_side: None };
+            needs.extend(groups.iter().cloned().map(need));
+        }
         if !needs.is_empty()
             && let Some(readers) = self.router.readers(views, 1, &mut Budget::new(READERS_ASKED))
         {
@@ -235,7 +266,14 @@ impl<'a> Locator<'a> {
     }
 
     /// Follows the values that flipped from view to view, a level at a time, as far as the outer table's groups.
-    fn by_value(&self, select: SelectId, view: &'a View, budget: &mut Budget) -> Option<Vec<Need>> {
+    /// If it is given `large`, the transactions that lead to too many values are put there instead.
+    fn by_value(
+        &self,
+        select: SelectId,
+        view: &'a View,
+        budget: &mut Budget,
+        mut large: Option<&mut Vec<(Position, Xid)>>,
+    ) -> Option<Vec<Need>> {
         let (Router { views, plan, .. }, mut needs) = (self.router, Vec::new());
         let (_, index) = plan.outer_term(select).expect("the values name rows");
         let cost = self.sizes.cost(index.arrangement);
@@ -253,6 +291,11 @@ impl<'a> Locator<'a> {
                 values.sort_unstable();
                 values.dedup();
                 let next = values.iter().filter_map(|value| views.find(plan.family(path), value));
+                if let Some(large) = large.as_mut().filter(|_| self.are_too_large(next.clone())) {
+                    large.push((position, xid));
+                    values = Vec::new();
+                    break;
+                }
                 let next = next.flat_map(|view| view.keys_during(Span::of(position)));
                 (select, values) = (
                     plan.select_of(path),
@@ -370,7 +413,9 @@ impl<'a> Locator<'a> {
         };
         let flips = Flips { plan, position, probe: first.at(position, memo), deltas };
         let among_all_rows = match or_perhaps(flips.moved(limit), None)? {
-            Some(Moved { groups, null_sides }) if !self.in_order || groups.iter().all(is_in_order) => {
+            Some(Moved { groups, null_sides })
+                if self.in_order.is_none() || groups.iter().all(is_in_order) =>
+            {
                 groups.into_iter().for_each(|group| need(group, false, None));
                 null_sides.into_iter().map(Some).collect()
             }
@@ -381,15 +426,20 @@ impl<'a> Locator<'a> {
         }
         let most = match plan.plan.window {
             Some(_) => MOST_VALUES_OF_A_WINDOW,
-            // The client's response has begun, so it cannot be told to refetch.
-            None if self.in_order => usize::MAX,
-            None => MOST_VALUES,
+            None => self.in_order.map_or(MOST_VALUES, <[_]>::len),
         };
         for (id, reader) in readers {
             let probe = reader.at(position, memo);
             if probe.before().has_more_values_than(most)? || probe.has_more_values_than(most)? {
-                unlisted.0.entry(id).or_default().push((position, xid));
-                continue;
+                let Some(groups) = self.in_order else {
+                    unlisted.0.entry(id).or_default().push((position, xid));
+                    continue;
+                };
+                // These are all the groups that anybody can need.
+                for &null_side in &among_all_rows {
+                    groups.iter().for_each(|group| need(group.clone(), true, null_side));
+                }
+                break;
             }
             for &null_side in &among_all_rows {
                 let (probe, listed) =
@@ -409,52 +459,4 @@ impl<'a> Locator<'a> {
             params: (self.params)(id, position)?,
         })
     }
-}
-
-/// When each value flipped in some views that have the same flips. It is a copy, since the view that stands for them
-/// all is dropped if its readers go away while the rows are being read.
-#[derive(Default)]
-pub struct Trail {
-    select: SelectId,
-    flips: Map<Key, SmallVec<[(Position, Xid); 1]>>,
-}
-
-impl Trail {
-    /// It must be made in the step that located the move.
-    pub fn of(router: Router<'_>, (path, key): &ViewKey, span: Span) -> Trail {
-        let view = router.views.find(router.plan.family(*path), key).expect("the view was just located");
-        let mut trail = Trail { select: router.plan.select_of(*path), flips: Map::default() };
-        for Delta { position, xid, value, .. } in view.deltas_in(span).filter(|delta| view.is_flip(delta)) {
-            let flips = trail.flips.entry(value.clone()).or_default();
-            if flips.last() != Some(&(*position, *xid)) {
-                flips.push((*position, *xid));
-            }
-        }
-        trail
-    }
-
-    /// The transactions that flipped any value, some perhaps more than once.
-    pub fn transactions(&self) -> impl Iterator<Item = (Position, Xid)> {
-        self.flips.values().flatten().copied()
-    }
-
-    /// The transactions that may have moved the row.
-    pub fn trace(&self, router: Router<'_>, row: &Row) -> Vec<(Position, Xid)> {
-        let values = values_leading_to(router, self.select, row);
-        values.iter().filter_map(|value| self.flips.get(value)).flatten().copied().collect()
-    }
-}
-
-/// The values of `select` that lead to the row.
-fn values_leading_to(router: Router<'_>, select: SelectId, row: &Row) -> Vec<Key> {
-    let Some(path) = router.plan.path_through(select) else {
-        return router.plan.term(select).index.iter().map(|index| index.by.key(row)).collect();
-    };
-    let outer = values_leading_to(router, router.plan.select_of(path), row);
-    let mut keys = Vec::from_iter(
-        outer.iter().flat_map(|value| router.holders(path, value)).map(|(_, view)| view.key.clone()),
-    );
-    keys.sort_unstable();
-    keys.dedup();
-    keys
 }

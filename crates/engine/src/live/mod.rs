@@ -331,7 +331,7 @@ impl Pipeline {
             sizes: &context.sizes,
             span,
             params: &params,
-            in_order: false,
+            in_order: None,
         };
         let mut spent = Budget::new(0);
         let (mut located, Failures { of_filters, mut unlisted }) =
@@ -354,7 +354,7 @@ impl Pipeline {
         context.counters.locating_work += spent.used_of(0) as u64;
         context.counters.moves_read += started.len() as u64;
         of_filters.into_iter().for_each(|(id, _)| self.deliveries.fall_behind(context, id, "filter_failed"));
-        for (id, _) in unlisted.take_refetches(&context.plans.get(self.plan).plan) {
+        for (id, _) in unlisted.take_for_pages(&context.plans.get(self.plan).plan) {
             self.deliveries.fall_behind(context, id, "too_many_groups");
         }
         self.deliveries.post(context, span, unlisted.into_cuts(span.through), true);

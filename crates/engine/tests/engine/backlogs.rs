@@ -207,3 +207,57 @@ fn a_window_is_not_read_again_for_each_page_however_slow_the_pages_are() {
     // Each window is read where its client begins, and where it goes live.
     assert_eq!([window_reads(0), window_reads(50)], [4, 4]);
 }
+
+#[test]
+fn clients_that_are_far_behind_and_arrive_apart_do_not_take_turns_to_read_the_same_pages() {
+    let cohorts_for = |clients: usize| {
+        let mut node = Node::new(Database::new(&TABLES), Limits { page_bytes: 100, ..LIMITS });
+        let subscription = node.subscribe("tasks", "project = 1");
+        let from = Progress::Through(node.engine.mark().frontier());
+        (0..1000).for_each(|edit| commit(&mut node, [put(0, 0, 1, edit)]));
+        let (mut batches, far) = (node.database.commit([], 1), Position(3 << 29));
+        (batches[0].to, batches[0].transactions[0].position) = (Mark::whole(far), far);
+        node.log.extend(batches);
+        node.follow_all();
+        // Each comes in a group of four, so that its pages are as large as they can be.
+        for _ in 0..clients {
+            for request in [(); 4].map(|()| node.new_request()) {
+                node.step(Input::CatchUp { request, subscription, from: from.clone() });
+            }
+            node.work_until_idle();
+        }
+        while !node.reads.is_empty() {
+            node.answer(0);
+            node.work_until_idle();
+            for effect in std::mem::take(&mut node.effects) {
+                if let Effect::CaughtUp { request, reached: from, .. } = effect
+                    && from.complete() < far
+                {
+                    node.step(Input::CatchUp { request, subscription, from });
+                }
+            }
+            node.work_until_idle();
+        }
+        assert_eq!(node.engine.statistics().catching_up, 0);
+        node.engine.statistics().counters.cohorts
+    };
+    let (alone, together) = (cohorts_for(1), cohorts_for(2));
+    assert!(
+        alone > 10 && together <= alone + 2,
+        "{together} pages were read, where one client reads {alone}"
+    );
+}
+
+#[test]
+fn the_first_page_of_a_large_transaction_is_not_thrown_away_if_nothing_came_before_it() {
+    let mut node = Node::new(Database::new(&TABLES), Limits { page_bytes: 100, ..LIMITS });
+    let subscription = node.subscribe("tasks", "project = 1");
+    let (request, from) = (node.new_request(), Progress::Through(node.engine.mark().frontier()));
+    commit(&mut node, [put(0, 1000, 2, 0)]);
+    commit(&mut node, (0..100).map(|id| put(0, id, 1, 0)));
+    node.step(Input::CatchUp { request, subscription, from });
+    node.settle();
+    assert!(
+        node.effects.iter().any(|it| matches!(it, Effect::CaughtUp { events, .. } if !events.is_empty()))
+    );
+}

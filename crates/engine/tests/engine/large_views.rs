@@ -1,6 +1,6 @@
 //! The groups of a very large subquery are listed over many turns, while the log goes on.
 
-use sv_engine::{Effect, Input, Progress, Reason, SubscriptionId};
+use sv_engine::{Effect, Input, Progress, SubscriptionId};
 use sv_model::{Position, TableId, Want};
 
 use crate::database::{Database, Write};
@@ -156,36 +156,9 @@ fn a_window_is_read_afresh_if_a_guard_opens_over_too_many_groups_to_list_in_one_
     assert!(work < 1000, "locating the move took {work} steps");
 }
 
-#[test]
-fn any_other_client_refetches_unless_it_has_passed_the_opening() {
-    let (mut node, subscription, positions) = open_guard(270_000, "");
-    assert!(node.effects.iter().any(|it| matches!(it, Effect::FellBehind { .. })));
-    commit(&mut node, [put(0, 0, 0, 1)]);
-    let requests = positions.map(|position| {
-        let request = node.new_request();
-        node.step(Input::CatchUp { request, subscription, from: Progress::Through(position) });
-        request
-    });
-    node.settle();
-    let outcomes = node.effects.iter().filter_map(|effect| match effect {
-        Effect::Refused { request, reason } => Some((*request, Err(*reason))),
-        Effect::CaughtUp { request, events, .. } => Some((*request, Ok(events.len()))),
-        _ => None,
-    });
-    assert_eq!(Vec::from_iter(outcomes), [(requests[0], Err(Reason::TooFarBehind)), (requests[1], Ok(1))]);
-}
-
-/// Resumes a shape of very many groups across a transaction that takes several pages, and in which another subquery
-/// loses a value. Returns the node and how many events the pages had.
-fn resume_across_large_transaction() -> (Node, usize) {
-    let mut node = Node::new(Database::new(&TABLES), LIMITS);
-    commit(&mut node, (0..270_000).map(|id| put(1, id, 0, id)).chain([put(2, 0, 0, 1), put(2, 1, 0, 2)]));
-    let mut from = Progress::Through(node.engine.mark().frontier());
-    commit(&mut node, (0..40_000).map(|id| put(0, id, id, 1)).chain([(2, 1, None)]));
-    let team = "project IN (SELECT project FROM team_projects WHERE team = 0)";
-    let subscription =
-        node.subscribe("tasks", &format!("{team} OR assignee IN (SELECT member FROM members)"));
-    let (mut pages, mut count) = (0, 0);
+/// Asks for pages until the client is at the frontier. Returns how many there were, and how many events they had.
+fn catch_up(node: &mut Node, subscription: SubscriptionId, from: Position) -> (usize, usize) {
+    let (mut from, mut pages, mut count) = (Progress::Through(from), 0, 0);
     while from != Progress::Through(node.engine.mark().frontier()) {
         let (request, seen) = (node.new_request(), node.effects.len());
         node.step(Input::CatchUp { request, subscription, from: from.clone() });
@@ -201,24 +174,69 @@ fn resume_across_large_transaction() -> (Node, usize) {
             }
         }
     }
+    (pages, count)
+}
+
+/// How many groups each read of rows has asked for. One step has listed them.
+fn groups_of_moves(node: &Node) -> impl Iterator<Item = usize> {
+    node.effects.iter().filter_map(|effect| match effect {
+        Effect::Read { request, .. } if matches!(request.want, Want::Rows { .. }) => {
+            Some(request.groups.len())
+        }
+        _ => None,
+    })
+}
+
+#[test]
+fn any_other_client_is_given_such_a_move_a_part_of_its_groups_at_a_time() {
+    let (mut node, subscription, [before, opened]) = open_guard(270_000, "");
+    assert!(node.effects.iter().any(|it| matches!(it, Effect::FellBehind { .. })));
+    commit(&mut node, [put(0, 0, 0, 1)]);
+    assert_eq!(catch_up(&mut node, subscription, before).1, 10);
+    assert_eq!(catch_up(&mut node, subscription, opened), (1, 1));
+    assert!(groups_of_moves(&node).all(|groups| groups < 100_000));
+}
+
+#[test]
+fn so_is_a_user_who_joins_a_team_of_too_many_projects() {
+    let mut node = Node::new(Database::new(&TABLES), LIMITS);
+    let tasks = (0..270).map(|id| put(0, id, 1000 * id, 1));
+    commit(&mut node, (0..270_000).map(|id| put(1, id, 0, id)).chain(tasks));
+    for (user, suffix, rows) in [(7, "", 270), (8, " OR assignee = 0", 270), (9, " ORDER BY id LIMIT 5", 5)] {
+        node = Node::new(node.database, LIMITS);
+        let subscription = node.subscribe("tasks", &(VISIBLE.replace('?', &user.to_string()) + suffix));
+        let (request, before) = (node.new_request(), node.engine.mark().frontier());
+        node.step(Input::CatchUp { request, subscription, from: Progress::Through(before) });
+        node.settle();
+        commit(&mut node, [put(2, user, 0, user)]);
+        node.settle();
+        let work = node.engine.statistics().counters.locating_work;
+        assert!(work < 1000, "locating the move took {work} steps");
+        assert_eq!(catch_up(&mut node, subscription, before).1, rows);
+        assert!(groups_of_moves(&node).all(|groups| groups < 100_000));
+    }
+}
+
+/// Resumes a shape of very many groups across a transaction that takes several pages, and in which another subquery
+/// loses a value. Returns the node and how many events the pages had.
+fn resume_across_large_transaction() -> (Node, usize) {
+    let mut node = Node::new(Database::new(&TABLES), LIMITS);
+    commit(&mut node, (0..270_000).map(|id| put(1, id, 0, id)).chain([put(2, 0, 0, 1), put(2, 1, 0, 2)]));
+    let from = node.engine.mark().frontier();
+    commit(&mut node, (0..40_000).map(|id| put(0, id, id, 1)).chain([(2, 1, None)]));
+    let team = "project IN (SELECT project FROM team_projects WHERE team = 0)";
+    let subscription =
+        node.subscribe("tasks", &format!("{team} OR assignee IN (SELECT member FROM members)"));
+    let (pages, count) = catch_up(&mut node, subscription, from);
     assert!(pages > 1);
     (node, count)
 }
 
 /// Its response has begun, so it could not be told to refetch. It would come back, and be cut off there again.
 #[test]
-fn a_client_that_is_inside_a_transaction_is_not_refused_for_its_many_groups() {
-    assert_eq!(resume_across_large_transaction().1, 40_000);
-}
-
-#[test]
-#[should_panic(expected = "groups were listed for a move that reaches none")]
-fn known_issue_a_page_inside_a_transaction_lists_all_the_groups_in_one_step() {
-    let (node, _) = resume_across_large_transaction();
-    let groups = node.effects.iter().map(|effect| match effect {
-        Effect::Read { request, .. } if matches!(request.want, Want::Rows { .. }) => request.groups.len(),
-        _ => 0,
-    });
-    let groups: usize = groups.sum();
-    assert!(groups < 100_000, "{groups} groups were listed for a move that reaches none");
+fn a_page_inside_a_transaction_is_not_refused_for_its_many_groups_and_does_not_list_them_in_one_step() {
+    let (node, events) = resume_across_large_transaction();
+    assert_eq!(events, 40_000);
+    let groups = Vec::from_iter(groups_of_moves(&node));
+    assert!(groups.iter().all(|it| *it < 100_000) && groups.iter().sum::<usize>() < 270_000, "{groups:?}");
 }

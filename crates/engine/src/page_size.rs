@@ -1,0 +1,62 @@
+//! How much a cohort takes on for one page of catch-up.
+
+use sv_model::{Cursor, Group, Key, Position};
+
+use crate::plan::SharedPlan;
+use crate::progress::Progress;
+
+/// A cohort's page is as large as this many of its members' pages, at most.
+const MOST_PAGES: usize = 4;
+/// A candidate takes about this many times the memory of its row.
+const CANDIDATE_OVERHEAD: usize = 4;
+
+/// However small a page is, it keeps several moved rows, since finding even one can take several reads.
+const FEWEST_CANDIDATE_BYTES: usize = 2048;
+/// A view delta takes about this much of a page, as the key of a group that is read.
+const DELTA_BYTES: usize = 32;
+/// Locating this many deltas costs less than the reads that another page would need.
+const FEWEST_DELTAS: usize = 256;
+/// A page has at least this much room for each value in the views that its members reach, up to the second figure.
+const BYTES_PER_VALUE: usize = 64;
+const WIDENED_PAGE_BYTES: usize = 1 << 20;
+/// A page inside a transaction that has changed a view has at most this many groups, since one step may list them.
+const MOST_GROUPS: usize = 1 << 16;
+
+/// How much of the node's memory for catch-up a cohort of this size takes.
+pub fn pages_for(members: usize) -> usize {
+    members.min(MOST_PAGES)
+}
+
+/// Every page walks its members' views, and lists the groups that their values name, however few rows it then has
+/// room for. It must have room in proportion, or a backlog would take time in the product of the two sizes.
+pub fn widened(page_bytes: usize, values: usize) -> usize {
+    page_bytes.max(WIDENED_PAGE_BYTES.min(BYTES_PER_VALUE * values))
+}
+
+pub fn most_deltas(page_bytes: usize) -> usize {
+    FEWEST_DELTAS.max(page_bytes / DELTA_BYTES)
+}
+
+/// The memory for moved rows.
+pub fn candidate_bytes(page_bytes: usize) -> usize {
+    FEWEST_CANDIDATE_BYTES.max(CANDIDATE_OVERHEAD * page_bytes)
+}
+
+/// Keeps those of some ascending groups that a page has room for, if it goes on from a cursor. Returns where the page
+/// must end, if that is before its transaction does.
+pub fn keep_groups_from(cursor: &Cursor, groups: &mut Vec<Group>) -> Option<Progress> {
+    groups.drain(..groups.partition_point(|group| *group < cursor.group));
+    let next = groups.drain(groups.len().min(MOST_GROUPS)..).next()?;
+    Some(Progress::Within(start_of_group(cursor.position, next).into()))
+}
+
+/// The place before all that a transaction did to a plan's rows.
+pub fn start_of_transaction(position: Position, plan: &SharedPlan) -> Cursor {
+    let arrangement = plan.outer().paths.iter().map(|path| path.index.arrangement).min();
+    start_of_group(position, Group { arrangement: arrangement.expect("it has a path"), key: Key::default() })
+}
+
+/// The empty key comes before every primary key.
+fn start_of_group(position: Position, group: Group) -> Cursor {
+    Cursor { position, group, primary_key: Key::default() }
+}

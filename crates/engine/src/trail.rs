@@ -1,0 +1,59 @@
+//! Traces a row back to the transactions that may have moved it, where its group does not say which those are.
+
+use smallvec::SmallVec;
+use sv_model::{Key, Position, Row, Xid};
+use sv_query::SelectId;
+
+use crate::ids::Map;
+use crate::progress::Span;
+use crate::reach::ViewKey;
+use crate::routing::Router;
+use crate::views::Delta;
+
+/// When each value flipped in some views that have the same flips. It is a copy, since the view that stands for them
+/// all is dropped if its readers go away while the rows are being read.
+#[derive(Default)]
+pub struct Trail {
+    select: SelectId,
+    flips: Map<Key, SmallVec<[(Position, Xid); 1]>>,
+}
+
+impl Trail {
+    /// It must be made in the step that located the move.
+    pub fn of(router: Router<'_>, (path, key): &ViewKey, span: Span) -> Trail {
+        let view = router.views.find(router.plan.family(*path), key).expect("the view was just located");
+        let mut trail = Trail { select: router.plan.select_of(*path), flips: Map::default() };
+        for Delta { position, xid, value, .. } in view.deltas_in(span).filter(|delta| view.is_flip(delta)) {
+            let flips = trail.flips.entry(value.clone()).or_default();
+            if flips.last() != Some(&(*position, *xid)) {
+                flips.push((*position, *xid));
+            }
+        }
+        trail
+    }
+
+    /// The transactions that flipped any value, some perhaps more than once.
+    pub fn transactions(&self) -> impl Iterator<Item = (Position, Xid)> {
+        self.flips.values().flatten().copied()
+    }
+
+    /// The transactions that may have moved the row.
+    pub fn trace(&self, router: Router<'_>, row: &Row) -> Vec<(Position, Xid)> {
+        let values = values_leading_to(router, self.select, row);
+        values.iter().filter_map(|value| self.flips.get(value)).flatten().copied().collect()
+    }
+}
+
+/// The values of `select` that lead to the row.
+fn values_leading_to(router: Router<'_>, select: SelectId, row: &Row) -> Vec<Key> {
+    let Some(path) = router.plan.path_through(select) else {
+        return router.plan.term(select).index.iter().map(|index| index.by.key(row)).collect();
+    };
+    let outer = values_leading_to(router, router.plan.select_of(path), row);
+    let mut keys = Vec::from_iter(
+        outer.iter().flat_map(|value| router.holders(path, value)).map(|(_, view)| view.key.clone()),
+    );
+    keys.sort_unstable();
+    keys.dedup();
+    keys
+}
