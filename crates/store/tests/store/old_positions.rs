@@ -68,8 +68,9 @@ async fn busy_team() -> (Arc<Cluster>, MemoryDisk, Vec<Group>, Position) {
     let (cluster, disk) = alone(Config { cache_bytes: 0, retention, ..Config::default() }).await;
     let rewrite = |round: u32| {
         for first in (0..3000).step_by(30) {
-            let task =
-                |id| ((TABLES[0], id), Some(row(id, id, None, &format!("{}", id * (round + 7) % 3001))));
+            let task = |id| {
+                ((TABLES[0], id), Some(row(id, id, None, &format!("{}", (id + 1) * (round + 7) % 3001))))
+            };
             cluster.database.write((first..first + 30).map(task));
         }
     };
