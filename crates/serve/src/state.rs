@@ -152,7 +152,7 @@ impl State {
     }
 
     pub fn start(&mut self, checkpoint: Checkpoint) {
-        (self.committed, self.commits_since_asking, self.delays) = Default::default();
+        (self.committed, self.commits_since_asking, self.delays, self.scan_limits) = Default::default();
         self.timeline.clear();
         self.step(Input::Start(checkpoint));
     }
@@ -165,6 +165,7 @@ impl State {
             }
         }
         self.delays.arrived(&batch);
+        self.scan_limits.count_changes(&batch);
         let (now, former) = (Instant::now(), self.engine.catalog().lineage.current());
         let effects = self.engine.step(now - self.started, Input::Batch(batch));
         let lineage = &self.engine.catalog().lineage;
@@ -267,6 +268,14 @@ impl State {
     }
 
     pub fn catch_up(&mut self, shared: &Arc<Shared>, from: Progress) -> Result<Receiver<CaughtUp>, Refusal> {
+        let (table, rows) = (&shared.plan.table, self.engine.expected_rows(shared.id).unwrap_or(u64::MAX));
+        // Inside a transaction, the client's response has begun.
+        if let (Progress::Through(from), Some(entry)) = (&from, self.subscriptions.get(shared.id))
+            && entry.scanned_tables.contains(&table.name)
+            && self.scan_limits.is_refetch_due(table, rows, *from)
+        {
+            return Err(Reason::TooFarBehind.into());
+        }
         let (reply, answer) = oneshot::channel();
         let request = self.register(shared, Reply::CatchUp(reply, from.clone(), Instant::now()))?;
         self.step(Input::CatchUp { request, subscription: shared.id, from });
@@ -430,15 +439,16 @@ impl State {
     pub fn end_late_scans(&mut self) {
         let (frontier, has_work) = (self.engine.mark().frontier(), self.engine.has_work());
         let Some(due) = self.scan_limits.tick(frontier, has_work) else { return };
-        let mut late = BTreeMap::<TableName, Vec<_>>::new();
+        let mut behind = BTreeMap::<TableName, Vec<_>>::new();
         for (id, Entry { shared, scanned_tables, .. }) in &self.subscriptions {
             let table = &shared.plan.table.name;
-            if scanned_tables.contains(table) && self.engine.position_of(id).is_some_and(|at| at < due) {
-                late.entry(table.clone()).or_default().push(id);
+            let position = scanned_tables.contains(table).then(|| self.engine.position_of(id)).flatten();
+            if let Some(at) = position.filter(|at| *at < due.behind) {
+                behind.entry(table.clone()).or_default().push((id, at < due.late));
             }
         }
-        for (table, late) in late {
-            for id in self.scan_limits.cut(&table, self.scans.count(&table), late) {
+        for (table, behind) in behind {
+            for id in self.scan_limits.cut(&table, self.scans.count(&table), behind) {
                 self.scan_limits.note_ended(self.subscriptions[id].name, &table);
                 self.subscriptions[id].shared.ended.get_or_init(|| Box::new(TOO_MANY_SCANS));
                 self.step(Input::Unsubscribe(id));

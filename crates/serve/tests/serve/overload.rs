@@ -9,6 +9,7 @@ use sv_serve::{Config, Feed, Overload, Refusal, Serve};
 use tokio::time::{advance, sleep};
 
 use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, live, pass_time, put, visible_to};
+use crate::unreadable::revise;
 use crate::world::{World, shape};
 
 /// Work takes no time on a paused clock. So this moves the clock between the driver's slices, as a slow processor
@@ -96,7 +97,7 @@ fn scan(number: i64) -> String {
 async fn scans_that_cannot_be_served_in_time_are_refused_until_there_is_time_for_them() {
     let (world, serve, mut feeds) = followers((1..=1000).map(scan).chain(["id = 0".into()])).await;
     world.commit((0..10_000).map(|task| put(TASKS, task, 0, 0)));
-    run_slowly(&world, &serve, 100, SHORT_SLICE).await;
+    run_slowly(&world, &serve, 50, SHORT_SLICE).await;
     let is_refusal = |refusal| matches!(refusal, Refusal::Unavailable(why) if why.contains("scan"));
     assert!(serve.subscribe(&shape("tasks", &scan(0))).await.err().is_some_and(is_refusal));
     assert!(serve.subscribe(&shape("tasks", "id = 1")).await.is_ok());
@@ -111,6 +112,54 @@ async fn scans_that_cannot_be_served_in_time_are_refused_until_there_is_time_for
     pass_time(&world, 10).await;
     for number in 1..=1000 {
         live(&serve, &scan(number)).await;
+    }
+}
+
+/// Each slice has ten times as many changes as the node can test, and one that concerns every scan.
+#[tokio::test(start_paused = true)]
+async fn each_scan_is_given_a_change_or_refused_within_two_seconds() {
+    const SLICE: Duration = Duration::from_millis(50);
+    let filters = (0..1000).map(|number| format!("project + assignee > {number}"));
+    let (world, _serve, feeds) = followers(filters).await;
+    let mut clients = Vec::from_iter(feeds.into_iter().map(|feed| (feed, 0)));
+    for slice in 1..=60 {
+        world.commit((1..2000).map(|task| put(TASKS, task, -slice, 0)).chain([put(TASKS, 0, 1000, slice)]));
+        advance(SLICE).await;
+        clients.retain_mut(|(feed, received)| {
+            while let Some(chunk) = tokio::task::unconstrained(feed.next()).now_or_never() {
+                let Ok(chunk) = chunk else { return false };
+                *received += chunk.events.len() as i64;
+            }
+            assert!(
+                SLICE * (slice - *received) as u32 <= Duration::from_millis(1900),
+                "{received} of {slice} changes have come"
+            );
+            true
+        });
+    }
+    assert!(clients.len() >= 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_that_was_refused_refetches_if_it_has_missed_far_more_changes_than_the_table_has_rows() {
+    for (rows, refetches) in [(4000, true), (40_000, false)] {
+        let world = kestrel();
+        let serve = world.serve(Config::default()).await;
+        revise(&world, 0, |it| it.distinct = Some(rows)).await;
+        let mut feeds = Vec::new();
+        for number in 1..=1000 {
+            feeds.push(live(&serve, &scan(number)).await);
+        }
+        let left_at = world.commit([]);
+        (0..5).for_each(|round| _ = world.commit((0..4000).map(|task| put(TASKS, task, round, 5000))));
+        let later = world.commit([]);
+        run_slowly(&world, &serve, 100, SHORT_SLICE).await;
+        assert!(feeds[999].next().await.is_err());
+        pass_time(&world, 30).await;
+        let subscription = serve.subscribe(&shape("tasks", &scan(1000))).await.unwrap();
+        let outcome = subscription.follow(left_at).next().await;
+        assert_eq!(matches!(outcome, Err(Refusal::Refetch("too_far_behind"))), refetches);
+        assert!(subscription.follow(later).next().await.is_ok());
     }
 }
 

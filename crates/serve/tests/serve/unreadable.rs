@@ -104,7 +104,7 @@ async fn the_same_row_does_if_the_query_reaches_it() {
     }
 }
 
-async fn revise(world: &World, slot: usize, change: impl FnOnce(&mut ColumnStatistics)) {
+pub async fn revise(world: &World, slot: usize, change: impl FnOnce(&mut ColumnStatistics)) {
     {
         let database = &mut world.0.lock().database;
         let table = Arc::make_mut(&mut database.catalog).tables.get_mut(&TableId(TASKS)).unwrap();
