@@ -21,7 +21,7 @@ The windows' own first syncs took over 70 s on those cores, with the fix or with
 ## Cost
 
 Merging takes longer than one sort. A view is listed in parts only once it has 100,000 values, so a step can still list that many.
-The walk through nested subqueries still lists in one step, and so does a move that follows them, as when a user joins a team. Neither was timed at this size.
+The walk through nested subqueries still takes one step for all the views that it reaches, though not for their values. That was not timed with a million views.
 
 ## Tests
 
@@ -39,17 +39,19 @@ The store's two yields, and a view that is dropped while it is listed, were only
 When a guard opened for the same eight windows, the other client waited 25 s (`late/guard-over-a-large-subquery-stops-the-node`). `Locator::for_class` put all the groups in one set, before the commit and at it, and could not pause.
 
 It now adds up the sizes of the views first, and does not list the move if they are large. A window with over 32,768 values is cut before its first row, so it reads its rows afresh through `Listing`.
-Any other shape with over 262,144 gets a 409 (`too_far_behind`), unless its client has passed that commit. Pausing would not have been enough for those, since each page of the move lists, sorts and filters all its groups again.
 
-The cost is that refetch, at every commit that may move any of such a shape's rows. Below the bounds a move is still listed in one step.
+Any other shape with over 262,144 was at first told to refetch. That could not be done inside a transaction, where the response has begun, so such a page still listed all its groups in one step. So did a move through
+nested subqueries, as when a user joins a team of a million projects.
 
-Two tests in `large_views.rs` fail without the bounds. The engine's `random` tests passed with the windows' bound at 0 and at 3, and with bounds of 2 and 3 once their clients were made to refetch. So did 300 seeds of the simulation, with the windows' bound at 0.
+## Moves in pages
 
-A further reading found that the refetch could come too late. A page that begins inside a transaction reads all of a shape's groups unless the move is on its only access path, so it was refused although the transaction's first page was not.
-The response had begun by then. By reading, it would have been cut off, and so would every retry, for good. Such a page now lists its groups as before (`a_client_that_is_inside_a_transaction_is_not_refused_for_its_many_groups`).
+All three now take one way, and nobody refetches. A move that leads to over 262,144 values is left unlisted, whether it comes from a guard or through nested subqueries. A window is cut, as above. Any other subscription catches up,
+and its page ends just before that transaction's first row.
 
-**Still open:** that listing takes one step (`known_issue_a_page_inside_a_transaction_lists_all_the_groups_in_one_step`). A refetch at the first page would not be enough, since a client can also be left inside a transaction by a tail or by `HeldPages`.
+The pages that go on inside a transaction already list their members' groups over many turns, to read their changes. If the transaction has changed a view, such a page now keeps 65,536 of those groups from its cursor on, and ends
+before the next. A move that would need more groups than that takes the page's own.
 
-By reading, a shape that is refused at every such commit never becomes current if they come faster than its first sync. Before, each of them stopped the node and read all the shape's rows too, so the refetch is the lesser harm.
+**Cost.** Each of those pages lists all the groups again, so a million take sixteen listings. The move reads all the shape's groups, and not only the new team's. Below the bounds a move is still listed in one step.
+A subquery that only filters another's rows still walks that one's values in one step. None of this was timed.
 
-Another reader read that mend, and found nothing. It only gives such a page the listing that it had before the bound.
+**Tests.** Four in `large_views.rs` count the work of locating, and the groups of each read. The engine's `random` tests also passed with both bounds at 2.
