@@ -20,11 +20,11 @@ pub(crate) const TOO_MANY_SCANS: Refusal =
 
 /// A scan is late once it is this far behind, if scans have kept the engine busy for all that time. It is not a count of
 /// ticks, because a busy node has fewer of those.
-const LATE: Duration = Duration::from_millis(1100);
+const LATE: Duration = Duration::from_secs(1);
 /// Once scans are late, those that are this far behind are cut with them. The engine might serve them first.
 const BEHIND: Duration = Duration::from_millis(400);
-/// Those that are kept have this long to gain ground, before more are ended.
-const BETWEEN_CUTS: Duration = Duration::from_millis(150);
+/// At each tick at which scans are late, one in this many of those that are behind is kept.
+const KEPT_SHARE: usize = 8;
 /// The limits are doubled whenever scans have not kept the engine busy for this many ticks.
 const TICKS_BETWEEN_RAISES: usize = 10;
 /// A table gets no limit for so few late scans. They are late for the size of the changes, and not for their number.
@@ -76,7 +76,6 @@ pub(crate) struct ScanLimits {
     turns: [usize; 2],
     /// The frontier at each of the latest ticks, for as long as scans have kept the engine busy.
     busy_ticks: VecDeque<(Instant, Position)>,
-    last_cut: Option<Instant>,
     calm_ticks: usize,
     /// How many subscriptions may scan each table. Most tables have no limit.
     limits: BTreeMap<TableName, usize>,
@@ -147,23 +146,20 @@ impl ScanLimits {
         let (late, behind) = (last_before(LATE)?, last_before(BEHIND)?);
         let due = Due { late: self.busy_ticks[late].1, behind: self.busy_ticks[behind].1 };
         self.busy_ticks.drain(..late);
-        self.last_cut.take_if(|at| now - *at >= BETWEEN_CUTS);
-        let is_time = self.last_cut.is_none();
-        self.last_cut.get_or_insert(now);
-        is_time.then_some(due)
+        Some(due)
     }
 
     /// Is given those of a table's `count` scans that are behind, each with whether it is late. If enough are, it keeps
-    /// the first eighth, or a quarter if the table has a limit already, and returns those to end.
+    /// the first few, and returns those to end.
     pub fn cut(
         &mut self,
         table: &TableName,
         count: usize,
         behind: Vec<(SubscriptionId, bool)>,
     ) -> Vec<SubscriptionId> {
-        let (fewest, share) = if self.limits.contains_key(table) { (FEWEST_KEPT, 4) } else { (FEW, 8) };
+        let fewest = if self.limits.contains_key(table) { FEWEST_KEPT } else { FEW };
         let is_overloaded = behind.iter().filter(|(_, is_late)| *is_late).count() > fewest;
-        let kept = if is_overloaded { fewest.max(behind.len() / share) } else { behind.len() };
+        let kept = if is_overloaded { fewest.max(behind.len() / KEPT_SHARE) } else { behind.len() };
         let ended = Vec::from_iter(behind[kept..].iter().map(|(id, _)| *id));
         if !ended.is_empty() {
             let kept = count - ended.len();
