@@ -10,23 +10,32 @@ Each is tested against every change, on the engine's one thread, and none was re
 
 ## Fix
 
-`serve/src/scan_limit.rs` counts the engine's turns. If scans have had most of them for 15 ticks, in which the engine was never idle, it looks for scans that are that far behind. If a table has over 64, it ends three quarters of them, and does so again every 3 ticks
-while over 8 are late. The number that remain is the table's limit, and further scans get a 503 that says why. The limit doubles after each second with time to spare.
+`serve/src/scan_limit.rs` counts the engine's turns. If scans have had most of them for a second, in which the engine was never idle, it looks for scans that are that far behind. If a table has over 64, it ends seven eighths of those that are
+0.4 s behind, and does so again at each tick while over 8 are late. The number that remain is the table's limit, and further scans get a 503 that says why. The limit doubles after each second with time to spare.
+
+Those who came back were at first each tested against all that they had missed, and only 100 of the 2,000 were current 30 s after the load. The node now counts each table's changes. A scan whose offset is from before the table's limit was
+lifted gets a 409 if it has missed over 10,000 changes, and over twice as many as the table has rows.
+
+The second was at first 15 ticks, and each cut kept a quarter of only the late ones. But a busy node has fewer ticks, and the engine served the others first, so those that were kept were 3.0 s late.
 
 A first attempt always kept 64, and planned each refused request. On a busy machine the retries left too little time for those 64, which were 16 s late.
 
 ## What remains
 
-In one run, with a load average of 84 on 32 cores, the first clients were refused after about 2 s, and the 25 that were never refused were at most 3.0 s late.
-Those who come back must still each be tested against all that they missed. Only 100 of the 2,000 were current 30 s after the load had ended, so the script still fails. Ordering a refetch would be quicker for a small table, but not for a large one, and we did not try it.
+The script wants all 2,000 to be given every change in time, which takes some tens of cores, so it still fails. With a variant that accepts a refusal, on cores of a busy machine:
+before the last change to the cuts, the 14 that were never refused were 2.5 s late once, and all 2,000 were back 31 s after the load had ended.
+
+A node that has not refused a table's scans does not order refetches, and does not count a resume as late. So a wave of scans that resume there is still served slowly, and in silence.
+Routing `LIKE '%word%'` by substrings would serve this script's shapes. We did not try it, since it helps no other scan, and would cost much for a long text.
 
 ## Cost
 
 One very large transaction can also get a table's scans refused for some seconds. While a table has a limit, it applies to its cheap scans too.
+A burst that would have been served in 1 to 2 s is refused as well. The refetch applies to any scan of that table with so old an offset, whether or not it was refused itself.
 
 ## Tests
 
-`scans_that_cannot_be_served_in_time_are_refused_until_there_is_time_for_them` and `scans_that_wait_for_the_store_are_not_refused`, in `crates/serve/tests/serve/overload.rs`.
+Four in `crates/serve/tests/serve/overload.rs`: that scans are refused and let in again, that each has a change or a refusal within 2 s, that a refetch depends on the table's size, and that waiting for the store is no reason to refuse.
 Expected to fail: [`late/many-scans-fall-behind`](../../tests/known-issues/late/many-scans-fall-behind.mjs).
 
 ## Second reading

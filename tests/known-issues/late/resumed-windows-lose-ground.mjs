@@ -1,6 +1,6 @@
 // 40 windows over a team of 50,000 busy projects come back, within 2 s, after 20 s away. One of them alone is current in
-// under 2 s. Together they need about twice as long, since all but the first wait for its cohort. That breaks
-// promise 4.
+// under 2 s. Together they can need more, since each cohort that new clients join opens their windows while the others
+// wait. That breaks promise 4.
 import { Postgres, sleep, until } from '../lib.mjs';
 import { Engine, Follower, every, follow, load, range, run, seconds, spareCores } from './timing.mjs';
 
