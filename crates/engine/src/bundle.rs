@@ -38,9 +38,11 @@ pub struct Cut {
 impl Bundle {
     /// Makes one bundle for each key, in the order of the keys.
     pub fn by_key(mut keyed: Vec<(Key, &Arc<Candidate>)>, meter: &Meter) -> Vec<(Key, Arc<Bundle>)> {
-        keyed.sort_unstable_by(|(a, first), (b, second)| {
-            a.cmp(b).then_with(|| first.order().cmp(&second.order()))
-        });
+        // Each key's rows are usually in order already, and comparing two of them means waiting for memory.
+        keyed.sort_by(|(a, _), (b, _)| a.cmp(b));
+        for same in keyed.chunk_by_mut(|a, b| a.0 == b.0) {
+            same.sort_by(|(_, a), (_, b)| a.order().cmp(&b.order()));
+        }
         let bundle = |same: &[(Key, &Arc<Candidate>)]| {
             let rows = meter.hold(same.iter().map(|(_, row)| Arc::clone(row)));
             (same[0].0.clone(), Arc::new(Bundle::Rows { rows, sorted: Sorted::new() }))

@@ -22,6 +22,8 @@ pub const NOT_HYDRATED: EvalError = EvalError("a view is not hydrated at the pos
 /// steps worth remembering.
 const FEW: usize = 8;
 const MOST_ANSWERS: usize = 1 << 16;
+/// A [memo for a window](Memo::for_window) remembers any answer until it has this many.
+const CHEAP_ANSWERS: usize = 128;
 /// A probe cannot be interrupted, and may test any number of a subquery's rows. It gives up once costly rows have taken
 /// this much work, which is about a second. Ordinary rows do not count.
 const MOST_FILTER_WORK: usize = 1 << 25;
@@ -42,9 +44,15 @@ pub struct Memo {
     steps: usize,
     /// The work of filters in the latest probe.
     filter_work: usize,
+    cheap_answers: usize,
 }
 
 impl Memo {
+    /// A window may test thousands of rows at one position, and those are of few groups.
+    pub fn for_window(limit: usize) -> Memo {
+        Memo { cheap_answers: CHEAP_ANSWERS.min(limit / FEW), ..Memo::default() }
+    }
+
     /// The work that probes have done since this was last called.
     pub fn take_steps(&mut self) -> usize {
         std::mem::take(&mut self.steps)
@@ -71,7 +79,8 @@ impl<'a> Reader<'a> {
         let (answers, steps) = (Cell::from_mut(&mut memo.answers), Cell::from_mut(&mut memo.steps));
         memo.filter_work = 0;
         let filter_work = Cell::from_mut(&mut memo.filter_work);
-        Probe { reader: self, position, answers, steps, filter_work, is_listing: false, shared_row: None }
+        let (cheap_answers, is_listing, shared_row) = (memo.cheap_answers, false, None);
+        Probe { reader: self, position, answers, cheap_answers, steps, filter_work, is_listing, shared_row }
     }
 }
 
@@ -80,6 +89,7 @@ pub struct Probe<'a> {
     reader: Reader<'a>,
     position: Position,
     answers: &'a Cell<Answers>,
+    cheap_answers: usize,
     steps: &'a Cell<usize>,
     filter_work: &'a Cell<usize>,
     /// Whether it may find too many values. That is safe for groups, since each of their rows is tested afterwards.
@@ -366,6 +376,7 @@ impl Subqueries for Probe<'_> {
     fn contains(&self, select: SelectId, value: &Key) -> Result<bool, EvalError> {
         let (answers, question) = (self.answers.take(), || (select, self.position, value.clone()));
         let known = if answers.is_empty() { None } else { answers.get(&question()).copied() };
+        let has_room = answers.len() < self.cheap_answers;
         self.answers.set(answers);
         if let Some(answer) = known {
             return answer;
@@ -375,7 +386,7 @@ impl Subqueries for Probe<'_> {
             true => self.has_two_rows(select, value),
             false => self.any_supports(select, value, &mut |supports| self.is_supported(select, supports)),
         };
-        if self.steps.get() - began > FEW {
+        if has_room || self.steps.get() - began > FEW {
             let mut answers = self.answers.take();
             if answers.len() == MOST_ANSWERS {
                 answers.clear();

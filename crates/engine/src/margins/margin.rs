@@ -44,13 +44,36 @@ impl Crossings {
     }
 
     /// For each row in the order of primary keys: what the window had of it before, and what it has now.
-    pub fn net(&mut self) -> impl Iterator<Item = (&Key, Option<&Row>, Option<&Row>)> {
-        self.0.sort_by(|a, b| a.0.cmp(&b.0));
-        self.0.chunk_by(|a, b| a.0 == b.0).map(|same| {
-            let ((key, first, began), (_, last, ended)) = (&same[0], &same[same.len() - 1]);
-            (key, (*began == Direction::Out).then_some(first), (*ended == Direction::In).then_some(last))
+    pub fn net(&self) -> impl Iterator<Item = (&Key, Option<&Row>, Option<&Row>)> {
+        // Nearly all keys differ in their first bytes, and numbers are sorted several times as fast as keys.
+        let all = &self.0;
+        let mut places = Vec::from_iter(all.iter().map(|(key, ..)| first_bytes(key)).zip(0..all.len()));
+        places.sort_unstable_by_key(|(first_bytes, _)| *first_bytes);
+        for alike in places.chunk_by_mut(|a, b| a.0 == b.0) {
+            alike.sort_unstable_by_key(|(_, place)| (&all[*place].0, *place));
+        }
+        let mut places = places.into_iter().peekable();
+        std::iter::from_fn(move || {
+            let (bytes, mut place) = places.next()?;
+            let (key, first, began) = &all[place];
+            while let Some((_, later)) = places.next_if(|it| it.0 == bytes && all[it.1].0 == *key) {
+                place = later;
+            }
+            let (_, last, ended) = &all[place];
+            Some((
+                key,
+                (*began == Direction::Out).then_some(first),
+                (*ended == Direction::In).then_some(last),
+            ))
         })
     }
+}
+
+/// If these differ for two keys, they are in the keys' order.
+fn first_bytes(key: &Key) -> u128 {
+    let (mut bytes, length) = ([0; 16], key.encoded().len().min(16));
+    bytes[..length].copy_from_slice(&key.encoded()[..length]);
+    u128::from_be_bytes(bytes)
 }
 
 /// The margin and the store, or the log, disagree about the window's rows. That is a bug in the engine.

@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 use slotmap::SlotMap;
 use sv_model::{ArrangementId, EvalError, Group, Key, OrderedRange, Page, Position, Row, SortKey};
 
+use super::margin::SortedRow;
 use crate::ids::{FamilyId, Map, PageId, PlanId};
 use crate::interface::ReadRequest;
 use crate::listing::Listing;
@@ -33,9 +34,16 @@ pub struct PageRequest {
 
 #[derive(Default)]
 pub struct SortedPage {
-    pub rows: Vec<(SortKey, Row)>,
+    pub rows: Vec<PageRow>,
     pub has_more: bool,
     _charge: Option<Charge>,
+}
+
+pub struct PageRow {
+    pub key: SortKey,
+    pub row: Row,
+    /// The first window that includes the row sets it.
+    pub for_margins: OnceLock<Arc<SortedRow>>,
 }
 
 /// It is set when the store has answered.
@@ -101,12 +109,17 @@ impl Pages {
         if let Some(Page { items, more, .. }) = answer {
             let rows = items.into_iter().map(|item| item.new.expect("a page of rows has only rows"));
             let rows = rows
-                .map(|row| Ok((request.range.order.key_or_reserved(&row)?, row)))
+                .map(|row| {
+                    Ok(PageRow {
+                        key: request.range.order.key_or_reserved(&row)?,
+                        row,
+                        for_margins: OnceLock::new(),
+                    })
+                })
                 .collect::<Result<Vec<_>, _>>();
             page.get_or_init(|| {
                 let rows = rows?;
-                let bytes =
-                    rows.iter().map(|(key, row)| key.bytes() + size_of::<Row>() + row.encoded().len());
+                let bytes = rows.iter().map(|it| it.key.bytes() + size_of::<Row>() + it.row.encoded().len());
                 Ok(SortedPage { _charge: Some(meter.charge(bytes.sum())), rows, has_more: more.is_some() })
             });
             self.recent[0].insert(request, page);

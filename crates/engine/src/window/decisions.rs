@@ -43,7 +43,13 @@ pub struct Decisions {
 }
 
 impl Decisions {
-    pub fn new(order: &Order, after: Position, bundles: &[Arc<Bundle>], most_events: usize) -> Decisions {
+    pub fn new(
+        order: &Order,
+        after: Position,
+        bundles: &[Arc<Bundle>],
+        most_events: usize,
+        memo: Memo,
+    ) -> Decisions {
         let (mut todo, mut opened) = (Vec::new(), Set::default());
         for bundle in bundles {
             bundle.any_sorted_part(order, &mut opened, &mut |part| {
@@ -51,7 +57,7 @@ impl Decisions {
                 false
             });
         }
-        Decisions { after, most_events, todo, place: 0, memo: Memo::default(), transactions: BTreeMap::new() }
+        Decisions { after, most_events, todo, place: 0, memo, transactions: BTreeMap::new() }
     }
 
     /// Returns whether every watched candidate has been decided. `watched` must be the same in every call.
@@ -145,7 +151,10 @@ impl Decisions {
     /// The transactions by position, with each event once.
     pub fn finish(&mut self) -> BTreeMap<Position, Transaction> {
         assert!(self.todo.is_empty(), "the decisions have not run to their end");
-        self.transactions.values_mut().for_each(|transaction| Event::put_in_order(&mut transaction.events));
+        for Transaction { events, .. } in self.transactions.values_mut().filter(|it| it.events.len() > 1) {
+            let mut seen = Set::with_capacity_and_hasher(events.len(), Default::default());
+            events.retain(|event| seen.insert(event.candidate.primary_key.clone()));
+        }
         std::mem::take(&mut self.transactions)
     }
 }

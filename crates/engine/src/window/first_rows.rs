@@ -7,7 +7,8 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use sv_model::{Edge, Group, OrderedRange, Page, Position, Want};
+use smallvec::SmallVec;
+use sv_model::{Edge, Group, OrderedRange, Page, Position, SortKey, Want};
 use sv_query::{EvalError, Keys, Plan};
 
 use crate::budget::Budget;
@@ -18,7 +19,7 @@ use crate::interface::{ReadRequest, Reason};
 use crate::listing::Listing;
 use crate::loads::Asker;
 use crate::margins::margin::SortedRow;
-use crate::margins::pages::{Groups, PageRequest, SharedPage, SortedPage};
+use crate::margins::pages::{Groups, PageRequest, PageRow, SharedPage, SortedPage};
 use crate::probe::{Memo, NOT_HYDRATED};
 use crate::scan::grown;
 use crate::scheduler::{Job, Task};
@@ -86,7 +87,8 @@ impl FirstRows {
         let stretches = Edge::reserved_before(&order, &bounds).into_iter().chain([bounds]);
         let range = |[from, to]: [Edge; 2]| OrderedRange { order: order.clone(), from, to, rows: wanted };
         let ranges = Vec::from_iter(stretches.map(range).map(Arc::new));
-        let (others, streams, memo, rows, bytes, is_stopped) = Default::default();
+        let (others, streams, rows, bytes, is_stopped) = Default::default();
+        let memo = Memo::for_window(needed);
         let mut this = FirstRows {
             asker,
             subscription,
@@ -243,9 +245,7 @@ impl FirstRows {
         }
         loop {
             self.streams.retain(|stream| !stream.is_finished());
-            let is_enough =
-                self.rows.len() >= if self.bytes > MAX_WINDOW_BYTES { self.needed } else { self.wanted };
-            if is_enough || self.is_stopped || self.streams.is_empty() {
+            if self.has_enough() || self.is_stopped || self.streams.is_empty() {
                 return Ok(Turn::Finished);
             } else if self.bytes > MAX_WINDOW_BYTES {
                 return Err(Reason::WindowTooLarge);
@@ -253,15 +253,43 @@ impl FirstRows {
                 return Ok(Turn::Paused);
             }
             self.turn_pages(context, budget).map_err(Reason::of_filter)?;
-            let pages = self.streams.iter().map(|stream| stream.page.get());
-            let Some(pages) = pages.collect::<Option<Vec<_>>>() else { return Ok(Turn::Waiting) };
-            let mut next = None;
-            for (place, (stream, page)) in self.streams.iter().zip(pages).enumerate() {
-                let row = page.as_ref().map_err(|error| Reason::FilterFailed(*error))?.rows.get(stream.taken);
-                next = next.into_iter().chain(row.map(|(key, _)| (key, place))).min();
+            let pages = SmallVec::<[_; 4]>::from_iter(self.streams.iter().map(|it| it.page.clone()));
+            if pages.iter().any(|page| page.get().is_none()) {
+                return Ok(Turn::Waiting);
             }
-            if let Some((_, place)) = next {
-                self.take_row(context, place, budget).map_err(Reason::of_filter)?;
+            let pages = pages.iter().flat_map(|page| page.get()).map(|page| page.as_ref().map_err(|it| *it));
+            let pages = pages.collect::<Result<SmallVec<[_; 4]>, _>>().map_err(Reason::FilterFailed)?;
+            self.merge(context, &pages, budget).map_err(Reason::of_filter)?;
+        }
+    }
+
+    fn has_enough(&self) -> bool {
+        self.rows.len() >= if self.bytes > MAX_WINDOW_BYTES { self.needed } else { self.wanted }
+    }
+
+    /// Takes rows from the streams' pages in order, until one of those is used up or there is another reason to stop.
+    fn merge(
+        &mut self,
+        context: &mut Context,
+        pages: &[&SortedPage],
+        budget: &mut Budget,
+    ) -> Result<(), EvalError> {
+        loop {
+            let heads = self.streams.iter().zip(pages).map(|(stream, page)| page.rows.get(stream.taken));
+            let heads = heads.enumerate().filter_map(|(place, head)| Some((place, head?)));
+            let Some((place, head)) = heads.min_by_key(|(_, head)| -> &SortKey { &head.key }) else {
+                return Ok(());
+            };
+            self.streams[place].taken += 1;
+            self.take_row(context, head, budget)?;
+            let is_used_up = self.streams[place].taken == pages[place].rows.len();
+            if is_used_up
+                || self.has_enough()
+                || self.is_stopped
+                || self.bytes > MAX_WINDOW_BYTES
+                || budget.is_spent()
+            {
+                return Ok(());
             }
         }
     }
@@ -284,12 +312,9 @@ impl FirstRows {
     fn take_row(
         &mut self,
         context: &mut Context,
-        place: usize,
+        PageRow { key, row, for_margins }: &PageRow,
         budget: &mut Budget,
     ) -> Result<(), EvalError> {
-        let stream = &mut self.streams[place];
-        stream.taken += 1;
-        let (key, row) = &stream.arrived().expect("the row was just seen").rows[stream.taken - 1];
         let reader = context.reader(self.subscription).expect("it was just seen");
         // A row that is in several of the groups comes once for each.
         let is_new = self.rows.last().is_none_or(|last| last.key != *key);
@@ -298,9 +323,13 @@ impl FirstRows {
         if is_included.is_err_and(|error| error != NOT_HYDRATED) && self.rows.len() >= reader.limit() {
             self.is_stopped = true;
         } else if is_included? {
-            stream.request.range.order.check(row)?;
-            let primary_key = reader.plan.plan.table.primary_key_of(row);
-            self.rows.push(context.windows.share_row(self.asker.task.plan, key, &primary_key, row));
+            if for_margins.get().is_none() {
+                self.ranges[0].order.check(row)?;
+                let primary_key = reader.plan.plan.table.primary_key_of(row);
+                for_margins
+                    .get_or_init(|| context.windows.share_row(self.asker.task.plan, key, &primary_key, row));
+            }
+            self.rows.extend(for_margins.get().cloned());
             self.bytes += row.encoded().len();
         }
         Ok(())
@@ -318,7 +347,7 @@ impl Stream {
 
     fn next_range(&self) -> Option<OrderedRange> {
         let page = self.arrived().filter(|page| self.taken == page.rows.len() && page.has_more)?;
-        Some(self.request.range.after(&page.rows.last().expect("a page that is cut short has a row").1))
+        Some(self.request.range.after(&page.rows.last().expect("a page that is cut short has a row").row))
     }
 }
 

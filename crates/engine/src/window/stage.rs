@@ -23,6 +23,7 @@ use crate::ids::SubscriptionId;
 use crate::interface::Reason;
 use crate::loads::Asker;
 use crate::margins::margin::{Crossings, Inconsistent, Margin};
+use crate::probe::Memo;
 use crate::progress::Span;
 
 /// A transaction is cut once it has had this many events for each row of the margin. They nearly always fill it.
@@ -138,6 +139,7 @@ impl WindowStage {
                             self.span.after,
                             &self.bundles,
                             most_events,
+                            Memo::for_window(limit),
                         ));
                     }
                     Todo::Deciding(decisions) => {
