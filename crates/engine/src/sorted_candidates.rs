@@ -2,12 +2,12 @@
 //! that it watches by binary search, however large the transaction.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use sv_model::{Order, Position, SortKey};
+use sv_model::{Group, Order, Position, SortKey};
 
 use crate::event::Candidate;
-use crate::ids::Map;
+use crate::ids::{Map, Set};
 
 /// A transaction with more candidates than this is sorted apart, so that a window can stop part of the way through it.
 const LARGE_TRANSACTION: usize = 64;
@@ -26,6 +26,7 @@ pub struct SortedCandidates {
     pub entries: Vec<Entry>,
     /// Those that have no key. That is an error only for the windows whose filters admit them.
     pub unsortable: Vec<Arc<Candidate>>,
+    groups: OnceLock<Set<Group>>,
 }
 
 impl SortedCandidates {
@@ -52,6 +53,16 @@ impl SortedCandidates {
         }
         sorted.entries.sort_by(|a, b| (a.run, &a.key).cmp(&(b.run, &b.key)));
         sorted
+    }
+
+    /// The groups of all the candidates.
+    pub fn groups(&self) -> &Set<Group> {
+        self.groups.get_or_init(|| {
+            let all = self.entries.iter().map(|entry| &entry.candidate).chain(&self.unsortable);
+            let mut groups = Set::default();
+            all.for_each(|candidate| _ = groups.insert(candidate.group.clone()));
+            groups
+        })
     }
 
     /// The place of the first entry from `place` on whose key is watched.

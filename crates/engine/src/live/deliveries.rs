@@ -11,7 +11,7 @@ use sv_model::{Position, Priority};
 
 use super::barriers::Barriers;
 use super::fence_index::{FenceIndex, Skipped};
-use super::twins::{Likeness, Stage, Twins};
+use super::twins::{Likeness, Outcome, Search, Twin, Twins};
 use crate::budget::Budget;
 use crate::bundle::Bundle;
 use crate::context::Context;
@@ -44,8 +44,8 @@ struct Pending {
     routed: SmallVec<[(Position, Arc<Bundle>); 1]>,
     /// An evaluation that has taken more than one turn, with the transactions that it covers.
     running: Option<Box<(Span, Work)>>,
-    /// What a running window has in common with its twins.
-    likeness: Option<Box<Likeness>>,
+    /// A running window's search for a twin.
+    search: Option<Box<Search>>,
     /// Whether a client is waiting to hear that the subscription has advanced.
     is_awaited: bool,
 }
@@ -187,7 +187,7 @@ impl Deliveries {
     }
 
     pub fn tick(&mut self, context: &mut Context) {
-        self.twins.forget_finished();
+        self.twins.tick(context);
         self.forget_skipped_if_current();
         let old = self.fences.tick(context.tick);
         self.post_skipped(context, old);
@@ -333,9 +333,9 @@ impl Deliveries {
                 let ready =
                     pending.routed.drain_filter(|(after, _)| *after < through).map(|(_, bundle)| bundle);
                 let span = Span { after, through: through.max(delivered) };
-                if scale >= STORM && reader.plan.plan.window.is_some() {
-                    pending.likeness = Likeness::of(reader, Span { after: after.max(delivered), ..span });
-                }
+                let is_storm = scale >= STORM && reader.plan.plan.window.is_some();
+                let likeness =
+                    is_storm.then(|| Likeness::of(reader, Span { after: after.max(delivered), ..span }));
                 let work = match context.windows.take_margin(id) {
                     None => Work::Evaluation(Evaluation::new(Progress::Through(delivered), ready)),
                     margin => {
@@ -347,14 +347,17 @@ impl Deliveries {
                     }
                 };
                 self.routed -= count - pending.routed.len();
+                if let (Some(likeness), Work::Window(stage)) = (likeness.flatten(), &work) {
+                    pending.search = Some(Search::new(context, own, (likeness, stage), budget));
+                }
                 (span, work)
             }
         };
-        if let (Some(likeness), Work::Window(stage)) = (&pending.likeness, &mut work) {
-            match self.twins.find(likeness, id, own) {
-                None => {}
-                Some(Stage::Running { .. }) => return pending.running = Some(Box::new((span, work))),
-                Some(Stage::Finished { events, margin }) => {
+        if let (Some(search), Work::Window(stage)) = (&mut pending.search, &mut work) {
+            match self.twins.find(search, id, own, context.tick) {
+                Twin::None => {}
+                Twin::Awaited => return pending.running = Some(Box::new((span, work))),
+                Twin::Finished(Outcome { events, margin }) => {
                     budget.charge(events.len() / 4);
                     context.counters.windows_copied += 1;
                     stage.copy(events, margin);
@@ -373,9 +376,13 @@ impl Deliveries {
             }
         }
         let is_widened = matches!(&work, Work::Window(stage) if stage.has_read());
+        let search = match (pending.search.take(), &work) {
+            (Some(search), Work::Window(stage)) => Some((search, stage.furthest().clone())),
+            _ => None,
+        };
         let events = work.finish(context, id, &mut self.previous);
-        if let Some(likeness) = pending.likeness.take() {
-            self.twins.end(context, (*likeness, id), Some(&events));
+        if let Some((search, furthest)) = search {
+            self.twins.end(context, (*search, id), Some((&events, furthest)));
         }
         context.subscriptions.get_mut(id).expect("it was just read").delivered = Some(span.through);
         if std::mem::take(&mut pending.is_awaited) || !events.is_empty() {
@@ -412,8 +419,8 @@ impl Deliveries {
     }
 
     pub fn forget(&mut self, context: &mut Context, id: SubscriptionId) {
-        let Some(Pending { routed, likeness, .. }) = self.pending.remove(&id) else { return };
+        let Some(Pending { routed, search, .. }) = self.pending.remove(&id) else { return };
         self.routed -= routed.len();
-        likeness.into_iter().for_each(|likeness| self.twins.end(context, (*likeness, id), None));
+        search.into_iter().for_each(|search| self.twins.end(context, (*search, id), None));
     }
 }

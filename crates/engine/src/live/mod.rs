@@ -14,6 +14,7 @@
 mod barriers;
 mod deliveries;
 mod fence_index;
+mod quiet_views;
 mod stalls;
 mod twins;
 

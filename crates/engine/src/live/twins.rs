@@ -3,12 +3,18 @@
 //! The members of a team have different constants, but their subqueries may lead to the very same views. Their queries
 //! then have the same result, and a window's events depend on nothing else. So one of them works the events out, and its
 //! *twins* are given a copy of those and of its margin.
+//!
+//! Most users are in other teams too. If [the storm leaves those alone](super::quiet_views), and their rows all come later
+//! than the stage has had to look, they make no difference.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use sv_model::{Key, Position};
+use sv_model::{Key, Position, SortKey};
 use sv_query::{Keys, Plan};
 
+use super::quiet_views::FirstQuietRow;
+use crate::budget::Budget;
 use crate::context::Context;
 use crate::event::Event;
 use crate::ids::{FamilyId, Map, SubscriptionId};
@@ -16,12 +22,15 @@ use crate::margins::margin::Margin;
 use crate::probe::{Memo, Reader};
 use crate::progress::Span;
 use crate::scheduler::Task;
+use crate::window::stage::WindowStage;
 
 /// A window that reads more views than this, or has more bytes of constants, is not worth comparing.
 const MOST_VIEWS: usize = 64;
 const MOST_CONSTANT_BYTES: usize = 4096;
+/// A window waits for the first row of its quiet views for this many ticks. It can do without, if the store is away.
+const LONGEST_WAIT: u64 = 8;
 
-/// Windows of one plan with the same likeness have the same rows at every position from `after` to `through`.
+/// It stands for the rows of a query at every position from `after` to `through`.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Likeness {
     after: Position,
@@ -34,7 +43,7 @@ pub struct Likeness {
 
 impl Likeness {
     /// It is `None` if the window does not read the same views for the whole span.
-    pub fn of(reader: Reader<'_>, span: Span) -> Option<Box<Likeness>> {
+    pub fn of(reader: Reader<'_>, span: Span) -> Option<Likeness> {
         let Reader { plan, params, .. } = reader;
         if params.bytes() > MOST_CONSTANT_BYTES {
             return None;
@@ -67,53 +76,139 @@ impl Likeness {
             views.push(own);
         }
         let constants = plan.plan.constants_outside(params, &subqueries);
-        Some(Box::new(Likeness { after: span.after, through: span.through, views, constants }))
+        Some(Likeness { after: span.after, through: span.through, views, constants })
     }
 }
 
-pub enum Stage {
-    Running { by: SubscriptionId, waiters: Vec<Task> },
-    Finished { events: Arc<[Event]>, margin: Margin },
+/// One window's search for a twin.
+pub struct Search {
+    likeness: Likeness,
+    /// While `likeness` leaves out the window's quiet views: their first row, and the likeness that has them.
+    quiet: Option<(FirstQuietRow, Likeness)>,
+    /// The tick at which it stops waiting for that row, once it has begun to.
+    deadline: Option<u64>,
+}
+
+impl Search {
+    /// The stage must not have run. `task` is the window's.
+    pub fn new(
+        context: &mut Context,
+        task: Task,
+        (exact, stage): (Likeness, &WindowStage),
+        budget: &mut Budget,
+    ) -> Box<Search> {
+        let (mut likeness, span) = (exact.clone(), Span { after: exact.after, through: exact.through });
+        let first = match &mut likeness.views[..] {
+            [views] => FirstQuietRow::read(context, (task, span), views, stage, budget),
+            _ => None,
+        };
+        Box::new(Search { likeness, quiet: first.map(|first| (first, exact)), deadline: None })
+    }
+
+    fn count_quiet_views(&mut self) {
+        self.quiet.take().into_iter().for_each(|(_, exact)| self.likeness = exact);
+    }
+
+    /// Whether the window has just the rows of its likeness before the key.
+    fn holds_before(&self, key: &SortKey) -> bool {
+        self.quiet.as_ref().is_none_or(|(first, _)| first.is_from(key))
+    }
+}
+
+pub struct Outcome {
+    pub events: Arc<[Event]>,
+    pub margin: Margin,
+}
+
+enum Stage {
+    Running {
+        by: SubscriptionId,
+        waiters: Vec<Task>,
+    },
+    /// There is no outcome if rows of the window's own quiet views came before the `furthest` key that it looked at.
+    Finished {
+        furthest: SortKey,
+        outcome: Option<Outcome>,
+    },
+}
+
+pub enum Twin<'a> {
+    /// The window must run its own stage, and then call [`Twins::end`].
+    None,
+    /// Its task will be woken to look again.
+    Awaited,
+    Finished(&'a Outcome),
 }
 
 #[derive(Default)]
-pub struct Twins(Map<Likeness, Stage>);
+pub struct Twins {
+    stages: Map<Likeness, Stage>,
+    /// The windows that have had to wait for a read, with their deadlines, in the order of those.
+    deadlines: VecDeque<(u64, Task)>,
+}
 
 impl Twins {
-    /// Returns the stage of the window's twin, and has the task woken when that ends. If the result is `None`, the
-    /// window must run its own, and then call [`Twins::end`].
-    pub fn find(&mut self, likeness: &Likeness, id: SubscriptionId, task: Task) -> Option<&Stage> {
-        if !self.0.contains_key(likeness) {
-            self.0.insert(likeness.clone(), Stage::Running { by: id, waiters: Vec::new() });
+    pub fn find(&mut self, search: &mut Search, id: SubscriptionId, task: Task, tick: u64) -> Twin<'_> {
+        if search.quiet.as_ref().is_some_and(|(first, _)| !first.is_known()) {
+            let deadline = *search.deadline.get_or_insert_with(|| {
+                self.deadlines.push_back((tick + LONGEST_WAIT, task));
+                tick + LONGEST_WAIT
+            });
+            if tick < deadline {
+                return Twin::Awaited;
+            }
+            search.count_quiet_views();
         }
-        let stage = self.0.get_mut(likeness)?;
-        match stage {
-            Stage::Running { by, .. } if *by == id => return None,
-            Stage::Running { waiters, .. } => waiters.push(task),
-            Stage::Finished { .. } => {}
+        if let Some(Stage::Finished { furthest, .. }) = self.stages.get(&search.likeness)
+            && !search.holds_before(furthest)
+        {
+            search.count_quiet_views();
         }
-        Some(stage)
+        if let None | Some(Stage::Finished { outcome: None, .. }) = self.stages.get(&search.likeness) {
+            self.stages.insert(search.likeness.clone(), Stage::Running { by: id, waiters: Vec::new() });
+        }
+        match self.stages.get_mut(&search.likeness) {
+            Some(Stage::Running { by, waiters }) if *by != id => {
+                waiters.push(task);
+                Twin::Awaited
+            }
+            Some(Stage::Finished { outcome: Some(outcome), .. }) => Twin::Finished(outcome),
+            _ => Twin::None,
+        }
     }
 
-    /// A window's stage has ended. If it has no events, having been given up, one of its twins takes over.
+    /// A window's stage has ended, with its events and the furthest key that it looked at. If it has none, having been
+    /// given up, one of its twins takes over.
     pub fn end(
         &mut self,
         context: &mut Context,
-        (likeness, id): (Likeness, SubscriptionId),
-        events: Option<&Arc<[Event]>>,
+        (search, id): (Search, SubscriptionId),
+        finished: Option<(&Arc<[Event]>, SortKey)>,
     ) {
-        let Some(Stage::Running { by, waiters }) = self.0.get_mut(&likeness) else { return };
+        let Some(Stage::Running { by, waiters }) = self.stages.get_mut(&search.likeness) else { return };
         if *by != id {
             return;
         }
         waiters.drain(..).for_each(|task| context.scheduler.wake(task));
-        match events.cloned().zip(context.windows.margin(id).cloned()) {
-            Some((events, margin)) => self.0.insert(likeness, Stage::Finished { events, margin }),
-            None => self.0.remove(&likeness),
+        let Some(((events, furthest), margin)) = finished.zip(context.windows.margin(id)) else {
+            return drop(self.stages.remove(&search.likeness));
         };
+        let outcome = || Outcome { events: events.clone(), margin: margin.clone() };
+        let own = search.holds_before(&furthest).then(outcome);
+        self.stages.insert(search.likeness, Stage::Finished { furthest: furthest.clone(), outcome: own });
+        // Those who have the very same views can use it in any case.
+        if let Some((_, exact)) = search.quiet {
+            self.stages
+                .entry(exact)
+                .or_insert_with(|| Stage::Finished { furthest, outcome: Some(outcome()) });
+        }
     }
 
-    pub fn forget_finished(&mut self) {
-        self.0.retain(|_, stage| matches!(stage, Stage::Running { .. }));
+    /// Forgets the stages that have finished, and wakes the windows that have waited too long.
+    pub fn tick(&mut self, context: &mut Context) {
+        while let Some((_, task)) = self.deadlines.pop_front_if(|(deadline, _)| *deadline <= context.tick) {
+            context.scheduler.wake(task);
+        }
+        self.stages.retain(|_, stage| matches!(stage, Stage::Running { .. }));
     }
 }

@@ -19,7 +19,7 @@ use crate::budget::Budget;
 use crate::bundle::Bundle;
 use crate::context::Context;
 use crate::event::{Candidate, Event, Operation};
-use crate::ids::SubscriptionId;
+use crate::ids::{Set, SubscriptionId};
 use crate::interface::Reason;
 use crate::loads::Asker;
 use crate::margins::margin::{Crossings, Inconsistent, Margin};
@@ -57,6 +57,8 @@ pub struct WindowStage {
     unsettled: Option<(Option<Xid>, Crossings)>,
     reading: Option<FirstRows>,
     reads: u32,
+    /// The furthest that the margin reached before any cut.
+    furthest: SortKey,
     events: Vec<Event>,
 }
 
@@ -79,7 +81,7 @@ impl WindowStage {
                 Box::new(Margin::new(span.after, reader.limit(), bounds))
             }
         };
-        let (reading, reads, events) = Default::default();
+        let (reading, reads, furthest, events) = Default::default();
         Ok(WindowStage {
             asker,
             subscription,
@@ -90,6 +92,7 @@ impl WindowStage {
             unsettled,
             reading,
             reads,
+            furthest,
             events,
         })
     }
@@ -104,7 +107,36 @@ impl WindowStage {
         self.reads > 0
     }
 
-    /// Takes the outcome of a window that has the same rows for the whole span. The stage must not have run.
+    /// No row from this key on has made any difference to its events or its margin.
+    pub fn furthest(&self) -> &SortKey {
+        self.margin.watched().end.max(&self.furthest)
+    }
+
+    /// Whether it is likely to deal with so many rows: it watches them in its bundles, or a cut may have it read them.
+    pub fn has_rows(&self, order: &Order, count: usize) -> bool {
+        let (watched, mut opened, mut found) = (self.margin.watched(), Set::default(), 0);
+        let mut reaches_count = |part: &Arc<Bundle>| {
+            found += match part.sorted(order) {
+                None => self.margin.limit() * usize::from(part.is_watched(order, watched.clone())),
+                Some(sorted) => {
+                    let next = |place: &usize| sorted.seek(place + 1, &watched);
+                    std::iter::successors(sorted.seek(0, &watched), next).take(count).count()
+                }
+            };
+            found >= count
+        };
+        self.margin.limit() >= count
+            && self
+                .bundles
+                .iter()
+                .any(|bundle| bundle.any_sorted_part(order, &mut opened, &mut reaches_count))
+    }
+
+    pub fn bundles(&self) -> &[Arc<Bundle>] {
+        &self.bundles
+    }
+
+    /// Takes the outcome of a window that has the same rows for the whole span, as far as it has looked. The stage must not have run.
     pub fn copy(&mut self, events: &[Event], margin: &Margin) {
         self.reads += u32::from(margin.watched().end > self.margin.watched().end);
         let since = margin.since.max(self.margin.since);
@@ -177,6 +209,7 @@ impl WindowStage {
                 return self.read(context, budget);
             }
             context.counters.window_cuts += u64::from(key < *self.margin.watched().end);
+            self.furthest = self.furthest().clone();
             self.margin.cut(&key, &mut crossings);
         }
         budget.charge(4 * events.len());

@@ -15,23 +15,23 @@ const USERS: i64 = 60;
 const TASKS: i64 = 1200;
 
 /// A third of the users hide other tasks, and a third have another limit.
-fn hidden_and_limit(user: i64) -> (i64, usize) {
-    [(0, 40), (1, 40), (0, 41)][user as usize % 3]
+fn hidden_and_limit(user: i64, limit: usize) -> (i64, usize) {
+    [(0, limit), (1, limit), (0, limit + 1)][user as usize % 3]
 }
 
-fn window(user: i64) -> String {
-    let (visible, (hidden, limit)) = (VISIBLE.replace('?', &user.to_string()), hidden_and_limit(user));
+fn window(user: i64, limit: usize) -> String {
+    let (visible, (hidden, limit)) = (VISIBLE.replace('?', &user.to_string()), hidden_and_limit(user, limit));
     format!("{visible} AND assignee <> {hidden} ORDER BY assignee, id LIMIT {limit}")
 }
 
-fn expected(node: &Node, user: i64) -> BTreeSet<i64> {
+fn expected(node: &Node, user: i64, limit: usize) -> BTreeSet<i64> {
     let rows = |table| {
         let own = node.database.rows.iter().filter(move |((of, _), _)| *of == TableId(table));
         own.map(|(_, row)| Vec::from_iter(values(row).into_iter().flatten()))
     };
     let teams = BTreeSet::from_iter(rows(2).filter(|it| it[2] == user).map(|it| it[1]));
     let projects = BTreeSet::from_iter(rows(1).filter(|it| teams.contains(&it[1])).map(|it| it[2]));
-    let (hidden, limit) = hidden_and_limit(user);
+    let (hidden, limit) = hidden_and_limit(user, limit);
     let tasks = rows(0).filter(|it| projects.contains(&it[1]) && it[2] != hidden);
     BTreeSet::from_iter(tasks.map(|it| (it[2], it[0]))).into_iter().take(limit).map(|(_, id)| id).collect()
 }
@@ -47,20 +47,57 @@ fn any_transaction(random: &mut StdRng) -> Vec<Write> {
     kinds.into_iter().flat_map(writes).collect()
 }
 
+/// The number of each user's own team, of its project, and of that project's task is this much more than the user's.
+const OWN: i64 = 2000;
+
+/// Some own teams have a task in the window or near it, and some have one of the projects that the storms change.
+fn own_teams() -> impl Iterator<Item = Write> {
+    (0..USERS).flat_map(|user| {
+        let (own, assignee) = (OWN + user, if user % 4 == 0 { user / 3 } else { 100 + user });
+        let project = if user % 7 == 0 { user % 4 } else { own };
+        [row(2, own, [own, user]), row(1, own, [own, project]), row(0, own, [own, assignee])]
+    })
+}
+
+fn any_changes_to_own_teams(random: &mut StdRng) -> Vec<Write> {
+    let mut any = |end: i64| random.random_range(0..end);
+    let write = |_| match (OWN + any(USERS), any(4)) {
+        (own, 0) => row(1, own, [own, OWN + any(USERS)]),
+        (own, _) => row(0, own, [own, [any(20), 100][any(2) as usize]]),
+    };
+    (0..4).map(write).collect()
+}
+
 #[test]
 fn windows_with_the_same_rows_share_a_storm_and_all_are_exact() {
+    let copied = copies_in_storms(40, false);
+    assert!(copied > 1000, "only {copied} deliveries were copied");
+}
+
+#[test]
+fn so_do_those_whose_other_teams_have_no_rows_near_the_window() {
+    let copied = copies_in_storms(130, true);
+    assert!(copied > 500, "only {copied} deliveries were copied");
+}
+
+fn copies_in_storms(limit: usize, have_own_teams: bool) -> u64 {
     let mut copied = 0;
-    for seed in 0..12 {
+    for seed in 0..std::env::var("SEEDS").map_or(12, |it| it.parse().unwrap()) {
         let random = &mut StdRng::seed_from_u64(seed);
         let members = (0..USERS).map(|user| row(2, user, [i64::from(user % 10 == 0), user]));
         let tasks = (0..TASKS).map(|id| row(0, id, [id % 4, id % 30]));
+        let tasks = tasks.chain(own_teams().filter(|_| have_own_teams));
         let node = &mut node_with(members.chain(tasks).chain([row(1, 0, [0, 0]), row(1, 1, [1, 1])]));
-        let mut clients: BTreeMap<SubscriptionId, _> =
-            (0..USERS).map(|user| (follow(node, &window(user)), (user, expected(node, user)))).collect();
+        let mut clients: BTreeMap<SubscriptionId, _> = (0..USERS)
+            .map(|user| (follow(node, &window(user, limit)), (user, expected(node, user, limit))))
+            .collect();
         for round in 0..12 {
             // The storms overlap, and a window goes away in the middle of them.
             for _ in 0..3 {
                 node.log.extend(node.database.commit(any_transaction(random), usize::MAX));
+                if have_own_teams {
+                    node.log.extend(node.database.commit(any_changes_to_own_teams(random), usize::MAX));
+                }
                 node.follow_all();
                 for _ in 0..random.random_range(0..20) {
                     match random.random_range(0..8) {
@@ -88,10 +125,50 @@ fn windows_with_the_same_rows_share_a_storm_and_all_are_exact() {
                 }
             }
             for (user, ids) in clients.values() {
-                assert_eq!(*ids, expected(node, *user), "user {user}, in round {round} of the seed {seed}");
+                assert_eq!(
+                    *ids,
+                    expected(node, *user, limit),
+                    "user {user}, in round {round} of the seed {seed}"
+                );
             }
         }
         copied += node.engine.statistics().counters.windows_copied;
     }
-    assert!(copied > 1000, "only {copied} deliveries were copied");
+    copied
+}
+
+/// A hundred members of team 0 have windows, and each has a team of their own with one task. Returns how many are
+/// served after their tasks have changed places, and how many by copying. If there are `ticks`, the store is away.
+fn storm_beside_own_teams(ticks: usize) -> (usize, u64) {
+    let own = |own| [row(2, own, [own, own - OWN]), row(1, own, [own, own]), row(0, own, [own, 5000])];
+    let members = (0..100).flat_map(|user| own(OWN + user).into_iter().chain([row(2, user, [0, user])]));
+    let node =
+        &mut node_with(members.chain((0..600).map(|id| row(0, id, [0, id]))).chain([row(1, 0, [0, 0])]));
+    let window =
+        |user: i64| format!("{} ORDER BY assignee, id LIMIT 200", VISIBLE.replace('?', &user.to_string()));
+    (0..100).for_each(|user| _ = follow(node, &window(user)));
+    node.log.extend(node.database.commit((0..200).map(|id| row(0, id, [0, -id])), usize::MAX));
+    node.follow_all();
+    for _ in 0..ticks {
+        node.work_until_idle();
+        node.step(Input::Tick);
+    }
+    if ticks == 0 {
+        node.settle()
+    } else {
+        node.work_until_idle()
+    }
+    let served =
+        node.effects.iter().filter(|it| matches!(it, Effect::Deliver { events, .. } if events.len() >= 199));
+    (served.count(), node.engine.statistics().counters.windows_copied)
+}
+
+#[test]
+fn one_stage_serves_a_team_whose_members_are_each_in_another_team_too() {
+    assert_eq!(storm_beside_own_teams(0), (100, 99));
+}
+
+#[test]
+fn windows_do_not_wait_long_for_the_store_to_show_that_they_are_twins() {
+    assert_eq!(storm_beside_own_teams(10), (100, 0));
 }
