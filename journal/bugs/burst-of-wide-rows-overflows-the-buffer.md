@@ -21,6 +21,14 @@ Each plan also had its own copy of every changed row, and its own encoding of it
 Any other has a candidate of its own, of about 300 bytes, which points to the first one's rows, and to its encoding if the columns are the same. The node counts each thing once, for as long as any plan holds it (`engine/src/meter.rs`).
 The batches that plans keep while views load are counted once too, and messages only by the tails, since they are made after delivery.
 
+Bundling a large transaction's rows by key was then the engine's largest cost, since the sort compared rows that lie all over memory. It now sorts the keys, and finds each key's rows in order already.
+
+## What remains
+
+The candidates of 250,000 narrow rows take about 90 MB for the first key by which they are read, and 80 MB for each other. So with two keys they pass the default bound, and so they can in the tails, once they are encoded.
+Moving the shared fields out of the candidate would only just fit a second key, and would cost every change another allocation, so we did not.
+Expected to fail: `known_issue_the_largest_transaction_overflows_the_buffer_if_it_is_read_by_two_keys`.
+
 ## Cost
 
 The log waits for up to 16 slices, which is about 32 ms of work, for each eighth of the buffer that it fills in one go.

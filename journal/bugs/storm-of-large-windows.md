@@ -12,17 +12,26 @@ Each window worked out the same difference by itself, which took over 2 ms.
 
 In a storm of over 4,096 rows in all, windows are compared (`engine/src/live/twins.rs`). Two have the same rows throughout a span if their subqueries lead to the same views for all of it, and their other constants are equal. One of them runs its stage, and the others copy its events and its margin. If it is given up, another takes over.
 
+Users who are in other teams too can share as well (`live/quiet_views.rs`). A small view is *quiet* if neither it nor any row of its groups changes in the span. Each window leaves its quiet views out of the comparison, and reads just their first row.
+A stage records the furthest key that it looked at. Its outcome holds for any window whose quiet rows all come from that key on, provided that its own do. Any other window compares all its views, as before, and so does one whose read takes over 0.8 s.
+This is done only for a query with one outermost subquery, which is its access path, and only if the stage has 128 rows or more to deal with.
+
+A stage that does run is cheaper: it remembers its subquery's answers, takes rows from a shared page without looking each up, and sorts its events by number.
+
 ## What remains
 
-Users who are in different sets of teams share nothing, even if the other teams have no rows near the window. To prove that those teams do not matter, each window would have to read them, which is most of the work that we want to save. We did not try it.
+Windows that each have rows of their own among the first 1,500 have different events, and each works them out. So do those whose subquery names projects directly, since every user then has a view of their own.
+The profile of such a storm is flat: filters, hash tables and reference counts, over some 7,000 rows a window. Trimming those did not come near the factor of four that is needed.
+Left to try: run one stage for the shared views alone, and derive each window's events from its events and the window's few own rows.
 
 ## Cost
 
-A window that is first of its kind copies its margin, which is kept for one tick.
+A window that is first of its kind copies its margin, which is kept for one tick. In a storm, a large window with quiet views makes one small read of the store, and can wait 0.8 s for it. If the store stays away, that read makes the window catch up, as any other would.
 
 ## Tests
 
 `crates/engine/tests/engine/twins.rs`. The script passes. With the threshold taken away, 2,500 seeds of the random test of windows made 15,200 copies, and all states were exact.
+With a team for each user whose one task is far from the window, the 3,000 windows take 0.8 s on six cores. With that task at the top they take 6.6 s.
 Expected to fail: [`late/storm-of-different-windows`](../../tests/known-issues/late/storm-of-different-windows.mjs).
 
 ## Second reading

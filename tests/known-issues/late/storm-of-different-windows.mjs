@@ -1,6 +1,6 @@
-// One commit replaces 3,000 windows of 1,000 rows. Each user is also in a team of their own, so no two windows can share
-// the work, and the last is seconds late. That breaks the promise of 2 s, although only 19 clients are connected and no
-// socket is the limit. A user of another team, and one of another table, show whether others suffer.
+// One commit replaces nearly all of 3,000 windows of 1,000 rows. Each window also has a task from a team of its user's own, so
+// no two can share the work, and the last is seconds late. That breaks the promise of 2 s, although only 19 clients are
+// connected and no socket is the limit. A user of another team, and one of another table, show whether others suffer.
 import { Postgres, sleep, until } from '../lib.mjs';
 import { Engine, commit, every, follow, range, run, seconds, spareCores } from './timing.mjs';
 
@@ -17,6 +17,8 @@ await run('storm-of-different-windows', async () => {
     INSERT INTO tasks SELECT i, i / 10000, i FROM generate_series(0, 19999) i; INSERT INTO tasks VALUES (-1, 9, 0);
     INSERT INTO team_projects VALUES (1, 0), (3, 1), (3, 9); INSERT INTO team_members SELECT generate_series(1, ${WINDOWS}), 1;
     INSERT INTO team_members SELECT i, 10 + i FROM generate_series(1, ${WINDOWS}) i;
+    INSERT INTO team_projects SELECT 10 + i, 10 + i FROM generate_series(1, ${WINDOWS}) i;
+    INSERT INTO tasks SELECT 20000 + i, 10 + i, 50000 FROM generate_series(1, ${WINDOWS}) i;
     INSERT INTO team_members VALUES (-2, 2), (-3, 3); ANALYZE`,
     );
   const user = (id) => ({

@@ -399,3 +399,14 @@ fn a_change_is_kept_and_encoded_once_for_all_plans_and_counts_until_the_last_has
         |it: &Event| (it.candidate.after.as_ref().unwrap().encoded().as_ptr(), ptr::from_ref(it.encoded()));
     assert_eq!((events.clone().count(), BTreeSet::from_iter(events.map(places)).len()), (400, 100));
 }
+
+/// The rows and the buffer are a 128th of the largest transaction that is promised in time, and of the default.
+#[test]
+#[should_panic(expected = "has to catch up")]
+fn known_issue_the_largest_transaction_overflows_the_buffer_if_it_is_read_by_two_keys() {
+    let mut node = Node::new(Database::new(&TABLES), Limits { buffer_bytes: 1 << 20, ..LIMITS });
+    let readers = ["project = 1", "assignee = 1"].map(|filter| follow(&mut node, filter));
+    commit(&mut node, (0..1953).map(|id| row(0, id, [1, 1])));
+    node.settle();
+    assert_eq!(readers.map(|reader| events_of(&node, reader)), [1953; 2], "somebody has to catch up");
+}
