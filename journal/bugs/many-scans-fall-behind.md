@@ -22,8 +22,8 @@ A first attempt always kept 64, and planned each refused request. On a busy mach
 
 ## What remains
 
-The script wants all 2,000 to be given every change in time, which takes some tens of cores, so it still fails. With a variant that accepts a refusal, on cores of a busy machine:
-before the last change to the cuts, the 14 that were never refused were 2.5 s late once, and all 2,000 were back 31 s after the load had ended.
+The script wants all 2,000 to be given every change in time, which one core cannot do, so it still fails. A variant that accepts a refusal was run once, on five cores of a busy machine.
+No client waited over 1.5 s for a change or a refusal. Twenty-three were never refused, and all 2,000 were back 29 s after the load had ended. With a cut every 0.2 s, and not at each tick, those that were kept were still 2.5 s late.
 
 A node that has not refused a table's scans does not order refetches, and does not count a resume as late. So a wave of scans that resume there is still served slowly, and in silence.
 Routing `LIKE '%word%'` by substrings would serve this script's shapes. We did not try it, since it helps no other scan, and would cost much for a long text.
