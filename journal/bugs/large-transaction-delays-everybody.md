@@ -28,6 +28,7 @@ Each figure is one run on eight cores. Compilers used the idle time of those, an
 |---|--:|--:|---|
 | before, on a slightly earlier build | 6.8 s | 7.9 s | |
 | before, at `3c7e024` | | | 352 |
+| without it, on a later build, with the compilers kept off those cores | 4.4 | 6.1 | |
 | decoding, compressing and storing on several cores | 5.9, 4.8 | 5.9, 4.9 | 401 |
 | netting and freeing too, in larger parts | 3.7 | 4.3 | 506, 590 |
 | the same on two or three fixed threads, with less in hand | not run | | 397, 416, 438 |
@@ -35,6 +36,8 @@ Each figure is one run on eight cores. Compilers used the idle time of those, an
 We took it out. It was still late, and it broke the bound on memory. Most of the extra was memory that the allocator had yet to give back: with `MIMALLOC_PURGE_DELAY=0`, the build that took 590 MiB took 347.
 The engine can set that only by an `unsafe` call, and it slows everything else. No stage was busy for half of the time in the last run, so idle cores would do better.
 But the work came to about 5 µs a row, or 13 s of processor time for this transaction. Eight cores could thus reach 2 s only if nothing else used them.
+
+That later build took 0.6 s for the edit and 0.7 s for the move behind 250,000 rows, beside the script's 5,000 commits a second.
 
 **What is left to try** is to broadcast and store the sorted runs before the commit, and then let the commit name them. That changes the formats of the log and of the store's history, and every ingester would have to cut the same runs, which Postgres does not ensure.
 Making the present path faster would only move the size at which it is late.

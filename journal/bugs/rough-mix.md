@@ -19,19 +19,24 @@ Postgres needs about four minutes for one GIN index of the full size, so the run
 | 2 | 20 | 163,500 | 25,000 | stopped before the oracle ended | p99 rose to 38 s | | | 62% busy, and compilers took the other 38% |
 | 3 | 10 | 65,400 | 10,000 | yes | 4.4 s | 4.2 s | 18.1 s | 98% busy |
 | 4 | 10 | 35,100 | 8,000 | yes | 2.2 s | 0.8 s | 4.9 s | 85% busy, and 99% in the failover |
+| 5 | 20 | 163,500 | 25,000 | stopped before the oracle ended | p99 rose to 31 s | | | 97% busy |
 
 Runs 3 and 4 had `--subscriptions 16000 --views 0.5 --rows 1000000`. Run 3 added `--clients 60000 --commits-per-second 10000 --seconds 30`, and run 4 `--clients 30000 --serve-nodes 6 --commits-per-second 8000 --concerned 0.06 --seconds 20`.
-No run has the fixes below, except that run 4 has the first, and a cheaper search for each row in place of the second.
+Run 5 has both fixes below. Run 4 has the first, and the lookup by key in place of the second. No run of the full size had cores to spare: in run 5 the engine took 10 to 11, Postgres 7, and the load generator 2.5.
 
 ## Causes
 
-**A large team was read from Postgres twice,** and no other first sync had a connection for 10 s. That is why the first clients became current so much later than at `6a90f99`. It came with one of our fixes, and [is mended](moves-wait-behind-others.md#a-large-team-was-read-twice).
+**A large team was read from Postgres twice,** and no other first sync had a connection for 10 s. That would make the first clients current later than at `6a90f99`. It came with one of our fixes, and [is mended](moves-wait-behind-others.md#a-large-team-was-read-twice).
+In run 2, 556 clients were current after 12 s and after 17 s. Run 5 read the team once, and had 1,922 and 4,358. We did not run `6a90f99` beside it.
 
 **Windows over the large team caught up slowly.** A window's move may read 82 rows for each of its transactions. A page of catch-up spans hundreds, so it reads every row of every project that came or went: 1,500 to 4,700 from each store node.
 The store searched its tree for each of them. After the failover of run 3, that took up to seven cores for the last few clients, and they were current after 18 s where the p99 was 11 s.
 
 **Too little processor time.** In run 2 every thread waited its turn. The store's one thread for the log ran about a third of the time, and applied 15,000 of the 27,000 changes a second. Moves waited for the store, the serve nodes' buffers filled within 10 s, and their clients had to catch up, which added to the store's work.
 Nothing gives that thread priority over reads. In run 4, the only deliveries over 2 s were of the second in which the cores were 99% busy, and none took over 0.7 s before the failover.
+
+**Not traced.** In run 5 the store stayed within about 2 s of the log, and its reads took 1 to 4 s on average. Yet the p99 grew by 0.6 s each second, and from the tenth second over 1,500 subscriptions of one node were more than 5 s late.
+So something in live delivery loses ground when the store is slow, until the lease ends and those subscriptions catch up. The store then spent ten cores on ordered reads at old positions, half of that in their history.
 
 ## Fix
 
