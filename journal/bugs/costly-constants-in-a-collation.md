@@ -43,6 +43,16 @@ Two texts of 100 runs of 500 × U+20000 now take 10 to 20 ms, which is no more t
 
 It costs about twice glibc's time for texts of over 256 bytes, a scan of shorter ones, and a few megabytes for each locale. It relies on a layout that glibc does not document. A build without it sorts the texts that ICU now refuses.
 
+### Reading of the tables
+
+A reader compared `weights.rs` with `strcoll_l` in 39 locales of glibc 2.36, and in 12 of each of 2.31, 2.41 and 2.43. The texts were every element of the locale with its neighbour, and 100,000 nearly equal pairs of contractions, marks,
+ignored and unassigned characters. None of the 11 million pairs differed, so the order is also transitive across the length at which the engine takes over. The code shares no text or structure with glibc's.
+
+Other releases had only the trial at the start, whose accents prove nothing in a locale that has no rule for them. So the tables are now read only from 2.31 to 2.43, and other releases refuse costly texts as ICU does. To widen that, repeat the comparison.
+Ordinary long texts stay on this path, since finding out that one is ordinary would read all of it for each comparison.
+
+In ICU a text must average runs of over 60 marks to be refused, which no language has. By reading, an older store node sorts such a text where a newer serve node expects a reserved key. That was not tried.
+
 ## What is open
 
 A comparison is still neither counted nor interrupted, and takes about 0.1 s a megabyte if the texts differ only in accents or case (`known_issue_…` in `costly_orders.rs`).

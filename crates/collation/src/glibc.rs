@@ -21,8 +21,17 @@ pub fn order(identity: &str, locale: &str, version: &str) -> Result<TextOrder, M
         return Err(Mismatch::GlibcVersion { theirs: version.into(), ours });
     }
     let mut locale = Locale::open(locale).ok_or_else(|| Mismatch::NoLocale(locale.into()))?;
-    locale.weights = locale.tables().and_then(|it| Weights::read(&it)).filter(|it| locale.agrees_with(it));
+    if has_known_tables(version) {
+        locale.weights =
+            locale.tables().and_then(|it| Weights::read(&it)).filter(|it| locale.agrees_with(it));
+    }
     Ok(TextOrder::new(identity, locale))
+}
+
+/// Whether [`Weights`] has been compared with this release, or with one on each side of it. Another may lay its tables
+/// out otherwise, or lack the slips, and no sample shows those in every locale.
+fn has_known_tables(version: &str) -> bool {
+    version.strip_prefix("2.").and_then(|minor| minor.parse().ok()).is_some_and(|it| (31..=43).contains(&it))
 }
 
 #[cfg(target_env = "gnu")]
@@ -158,5 +167,16 @@ impl Drop for Locale {
     fn drop(&mut self) {
         // SAFETY: the locale came from `newlocale`, and is freed only here.
         unsafe { libc::freelocale(self.handle) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_tables_of_an_untried_release_are_not_read() {
+        assert!(["2.31", "2.36", "2.43"].into_iter().all(has_known_tables));
+        assert!(!["2.17", "2.4", "2.43.9000", "2.44", "3.36"].into_iter().any(has_known_tables));
     }
 }
