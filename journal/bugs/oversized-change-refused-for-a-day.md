@@ -42,7 +42,9 @@ They took 71 s and not 52, but that was a debug build against a release build, a
 **Cost.** Such a row is copied once more, and may be read two or three times. First syncs of it take turns, and get a 503 after 5 s. A store node can take 256 MiB for each priority, and a serve node that much and `--first-sync-bytes` again.
 Each counts a row once, although it has a copy or two while it is encoded or decoded.
 
-**Not covered, by reading.** While one store node is slow, a serve node holds the parts that others have sent for up to 128 reads.
+**Parts that wait.** While one store node was slow, a serve node held the parts that others had sent for up to 128 reads. A read of several parts now takes a *seat* when the first large one comes (`sharded.rs`), or else drops it, waits, and asks again.
+One seat covers all of a read's parts, so no read waits for one while it has one. The cost is that eight reads which wait for a slow node hold up other reads of that priority which have such rows and several shards.
+The test is `few_reads_keep_a_huge_part_while_other_nodes_are_slow_and_all_are_answered`.
 
 **Tests.** `first_syncs_of_a_huge_row_keep_to_their_memory_and_still_get_all_of_it` in `slow_readers.rs`, `a_huge_reply_waits_until_another_has_been_sent_and_a_small_one_does_not` in `network.rs`, and those in `room.rs` and in the serve role's `reads.rs`.
 
@@ -50,3 +52,8 @@ Each counts a row once, although it has a copy or two while it is encoded or dec
 
 A change is encoded once, but was then copied whole into each client's response or frame, and compressed whole. A client's text now refers to the middle of a change of over 256 KiB, which is written and compressed 64 KiB at a time (`text.rs` in `sv-http`).
 On a WebSocket such a frame is a fragmented message. The tests are `a_huge_change_is_not_copied_for_each_client` in `slow_readers.rs`, and `long_changes_arrive_whole_by_every_transport` in `channels.rs`.
+
+## Reading of the bounds
+
+By reading, no read waits for room while it holds some. Cursors and a seek's edges are copies, a window's pages give their room back when the engine takes them, and a read that is made again only asks for more if its page has grown. No format between nodes changed.
+A page that is dropped forgets what its fill read from Postgres, so a metered user is not charged for that fill. That takes a full room, and was left.

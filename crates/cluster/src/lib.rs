@@ -22,6 +22,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use sv_ports::{Health, NodeId, Outage, Peers, Priority, Shard};
+use tokio::sync::Semaphore;
 
 pub use node::{ClusterNode, LocalIngester};
 pub use roster::{Placement, Roster, ShardHolders};
@@ -47,11 +48,14 @@ pub struct Cluster {
     transport: Arc<dyn PeerTransport>,
     /// The budget for hedged reads. See `HEDGE_COST` in `sharded`.
     credits: AtomicU32,
+    /// For each priority, the bytes that are left for large parts of reads. See `Seat` in `sharded`.
+    seats: [Semaphore; Priority::ALL.len()],
 }
 
 impl Cluster {
     pub fn new(id: NodeId, roster: Arc<Roster>, transport: Arc<dyn PeerTransport>) -> Cluster {
-        Cluster { id, roster, transport, credits: sharded::MOST_CREDITS.into() }
+        let seats = Priority::ALL.map(|_| Semaphore::new(sharded::SEATS_BYTES));
+        Cluster { id, roster, transport, credits: sharded::MOST_CREDITS.into(), seats }
     }
 
     fn call(&self, to: &Announcement, request: NodeRequest) -> Replies {

@@ -3,6 +3,7 @@
 //! copy as well.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use futures::future::{BoxFuture, join, join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use sv_ports::{Health, NodeId, Outage, Page, Read, Shard, Store, StoreError};
+use tokio::sync::{OnceCell, SemaphorePermit};
 use tokio::time::sleep;
 
 use crate::merge::{PartialPage, merge, narrow};
@@ -29,6 +31,16 @@ const STUCK_AFTER: Duration = Duration::from_secs(20);
 const HEDGE_COST: u32 = 10;
 pub(crate) const MOST_CREDITS: u32 = 64 * HEDGE_COST;
 const CONCURRENT_SHARDS: usize = 16;
+/// A part is large if it has a row of more than this.
+const LARGE_ROW_BYTES: usize = 4 << 20;
+/// The memory for each priority's large parts, while their reads wait for other nodes.
+pub(crate) const SEATS_BYTES: usize = 256 << 20;
+/// A read is charged for its first large part, but others may follow. So it is never charged less than this.
+const LEAST_SEAT_BYTES: usize = SEATS_BYTES / 8;
+
+/// A read's right to keep large parts until the rest have come. It takes one seat for all of them, so that it never
+/// waits for a seat while it has one.
+type Seat<'a> = OnceCell<SemaphorePermit<'a>>;
 
 /// Indexes into the read's groups, by shard.
 type Shards = BTreeMap<Shard, Vec<u32>>;
@@ -96,9 +108,10 @@ async fn read_page(cluster: &Cluster, read: Read, may_fill: bool) -> Result<Page
     for (index, group) in (0..).zip(&read.groups) {
         shards.entry(Shard::of(group)).or_default().push(index);
     }
-    let placement = cluster.roster.placement();
+    let (placement, seat) = (cluster.roster.placement(), Seat::new());
     let search = Search {
         cluster,
+        seat: (shards.len() > 1).then_some(&seat),
         placement: &placement,
         read: &read,
         asked: Vec::new(),
@@ -120,8 +133,10 @@ async fn read_page(cluster: &Cluster, read: Read, may_fill: bool) -> Result<Page
 
 /// The state of getting one part of a read, from one holder after another.
 #[derive(Clone)]
-struct Search<'a> {
-    cluster: &'a Cluster,
+struct Search<'a, 'c> {
+    cluster: &'c Cluster,
+    /// It is `None` if the read has only one part.
+    seat: Option<&'a Seat<'c>>,
     placement: &'a Placement,
     read: &'a Read,
     asked: Vec<NodeId>,
@@ -132,7 +147,7 @@ struct Search<'a> {
     may_fill: bool,
 }
 
-impl<'a> Search<'a> {
+impl Search<'_, '_> {
     /// Sends each shard's groups to the best of its holders that has not been asked yet.
     fn gather(&self, shards: Shards) -> BoxFuture<'_, Result<Vec<PartialPage>, StoreError>> {
         async move {
@@ -182,7 +197,13 @@ impl<'a> Search<'a> {
             }
         };
         match reply {
-            Some(Ok(NodeReply::Page(page))) => return Ok(vec![PartialPage { groups, page }]),
+            Some(Ok(NodeReply::Page(page))) => {
+                drop(replies);
+                return match self.keep(page).await {
+                    Some(page) => Ok(vec![PartialPage { groups, page }]),
+                    None => self.gather(shards).await,
+                };
+            }
             Some(Ok(NodeReply::StoreFailed(StoreError::TooOld))) => others.is_lacking = true,
             Some(Ok(NodeReply::StoreFailed(StoreError::Awaited))) => {
                 (others.is_lacking, others.failure) = (true, Some(Outage::NotResident));
@@ -195,6 +216,21 @@ impl<'a> Search<'a> {
             _ => others.failure = Some(Outage::Peer("a store node's reply does not fit the read".into())),
         }
         others.gather(shards).await
+    }
+
+    /// Drops a large part if the read has to wait for a seat. The part must then be asked for again.
+    async fn keep(&self, page: Page) -> Option<Page> {
+        let bytes = page.bytes_of_rows_over(LARGE_ROW_BYTES);
+        let Some(seat) = self.seat.filter(|_| bytes > 0) else { return Some(page) };
+        let (seats, bytes) = (&self.cluster.seats, bytes.clamp(LEAST_SEAT_BYTES, SEATS_BYTES));
+        let take = || seats[self.read.priority as usize].acquire_many(bytes as u32);
+        let mut seating = pin!(seat.get_or_try_init(take));
+        if seating.as_mut().now_or_never().is_some() {
+            return Some(page);
+        }
+        drop(page);
+        seating.await.expect("it is never closed");
+        None
     }
 
     /// Returns the pages of the other copies, or `None` if they fail. Their errors are ignored, since the first copy

@@ -4,6 +4,7 @@ mod addresses;
 mod failed_disks;
 mod formats;
 mod fuzz;
+mod huge_rows;
 mod model;
 mod network;
 mod placement;

@@ -180,6 +180,8 @@ pub struct CopyState {
     pub delay: Duration,
     pub reads: usize,
     pub fills: usize,
+    /// If set, each row of over a megabyte that it has given has a clone.
+    pub large_rows: Option<Arc<()>>,
 }
 
 pub struct ModelCopy {
@@ -216,7 +218,26 @@ impl Store for ModelCopy {
         if read.groups.iter().any(|group| lost.contains(Shard::of(group))) {
             return Err(StoreError::TooOld);
         }
-        Ok(self.history.lock().read(&read))
+        let mut page = self.history.lock().read(&read);
+        if let Some(count) = &self.state.lock().large_rows {
+            let rows = page.items.iter_mut().flat_map(|item| &mut item.new);
+            for row in rows.filter(|row| row.encoded().len() > 1 << 20) {
+                let counted = Counted { row: row.clone(), _count: count.clone() };
+                *row = Row::from_encoded(Bytes::from_owner(counted));
+            }
+        }
+        Ok(page)
+    }
+}
+
+struct Counted {
+    row: Row,
+    _count: Arc<()>,
+}
+
+impl AsRef<[u8]> for Counted {
+    fn as_ref(&self) -> &[u8] {
+        self.row.encoded()
     }
 }
 

@@ -40,7 +40,7 @@ struct Network {
 #[derive(Clone, Default)]
 pub struct World {
     network: Arc<Mutex<Network>>,
-    history: Arc<Mutex<History>>,
+    pub history: Arc<Mutex<History>>,
 }
 
 impl PeerTransport for World {
