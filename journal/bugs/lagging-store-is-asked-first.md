@@ -34,3 +34,5 @@ Only read. With three nodes that lag by different amounts, a read is sent on onl
 A resume or a first sync that was sent on could still wait for the lagging node, for up to 30 s, if that had claimed the group. Its fill cannot end before the log brings its watermark.
 A node now reports no claims while it knows that it lags, and its peers ask again while they wait. Postgres may then read the group twice, as it may in the moment before a node that has started has compared itself with its peers.
 The test is `a_resume_does_not_wait_for_the_claim_of_a_node_that_does_not_hear_the_log`.
+
+A reader only read that. A claim only saves a read of Postgres, so hiding one changes no answer.

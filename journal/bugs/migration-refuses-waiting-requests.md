@@ -46,3 +46,5 @@ A request checks its token after every attempt, and a channel ends an expired sh
 Two costs were missing above. A shape that is being admitted again holds up its channel's checkpoints, for 2 s on a node whose catalog does not move. And each attempt has its own heartbeat and `--page-timeout`,
 so a long poll that is overtaken can outlast a proxy's timeout, which its client treats as it did the 503.
 The test still gives the long poll up to 1.8 s to arrive, and accepts fewer statuses than before. A slow machine can only make it miss the bug.
+
+A reader only read the admission from inside a transaction, and found no gap, duplicate or torn checkpoint. A cursor is used only on the paths that it came from. If a revision has taken those away, the shape still ends with a 503, and its client resumes from its last checkpoint.

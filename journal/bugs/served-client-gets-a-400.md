@@ -61,6 +61,10 @@ A metered live request loaded its views on the best paths before admission, and 
 A refused read is charged when the user's turn ends, and no longer at once, or the next paths could not have been read. So each such subset costs a metered user two minutes of budget, as such a first sync does.
 The tests are `a_subset_is_tried_on_other_paths` in `unreadable.rs`, and `a_group_that_is_too_large_refuses_no_request_that_another_key_can_serve` in `attacks/subsets.rs`.
 
+A reader found that this broke the rule for `log=full`, by which a subset is read at the client's offset: a diverted one had newer rows than the first sync and the other subsets.
+Such a subset now gets the 400 unless the other paths have history from that offset (`a_subset_of_a_full_log_is_not_diverted_to_a_key_that_is_newer_than_its_offset`).
+By reading, a diverted subset has the same shape and parameters, and its identity is checked again, so it has nobody else's rows.
+
 ## Nodes that disagree
 
 A further reading found a loop. A node that has the window in memory never meets the refusal, so it moved the client back to the best paths after each refetch, and the next node gave it another.

@@ -84,7 +84,8 @@ impl SubsetAnswer<'_> {
     /// Returns whether the next attempt has other access paths to try.
     async fn divert(&self) -> Result<bool, Problem> {
         let Some(failed) = self.attempts.lock().failed.take() else { return Ok(false) };
-        let other = failed.divert(&self.shapes.serve, self.shape, &self.request.subset).await;
+        let other =
+            failed.divert(&self.shapes.serve, self.shape, &self.request.subset, self.synced_at()).await;
         let attempts = &mut *self.attempts.lock();
         attempts.diverted = other.map_err(blame_subset)?;
         Ok(attempts.diverted.is_some())
@@ -108,14 +109,7 @@ impl SubsetAnswer<'_> {
         let Resumption { received, handle: given, .. } = client;
         let admitted = |subscription, handle| ready(Ok((subscription, handle)));
         let (subscription, handle) = admit(&self.shapes.serve, self.shape, &client, admitted).await?;
-        // A client that will have every row from its stream does not adopt this reply's offset. During a first sync it
-        // refuses two subsets that disagree about a row, so they are read where that sync is.
-        let synced_at = match received {
-            Received::Pages { at, .. } | Received::Through(at) if !self.continuation.wants_only_changes => {
-                Some(at)
-            }
-            _ => None,
-        };
+        let synced_at = self.synced_at();
         let reader = self.plan(&subscription, synced_at).await?;
         if step.is_some() {
             self.shapes.serve.await_snapshot(&subscription).await;
@@ -163,6 +157,17 @@ impl SubsetAnswer<'_> {
         let ahead = Some(ReadAhead { history: given.history(), position: at });
         let offset = SubsetOffset::new(after, ahead, rand::random());
         self.read(subscription, reader, at, [self.handle_to_adopt(given), value(offset)]).await
+    }
+
+    /// A client that will have every row from its stream does not adopt this reply's offset. During a first sync it
+    /// refuses two subsets that disagree about a row, so they are read where that sync is.
+    fn synced_at(&self) -> Option<Position> {
+        match self.place().received {
+            Received::Pages { at, .. } | Received::Through(at) if !self.continuation.wants_only_changes => {
+                Some(at)
+            }
+            _ => None,
+        }
     }
 
     fn step(&self) -> Option<Step> {

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use sv_model::Position;
 use sv_query::{KeyChoice, Shape, Subset};
 
 use crate::admission::MOST_PATHS_TRIED;
@@ -12,11 +13,13 @@ use crate::subset::SubsetReader;
 impl SubsetReader {
     /// After a 400 for a group that is too large, plans the subset on the next access paths on which a first sync would
     /// be tried, if there are any. Those may have less history, so the subset may have to be read at a later position.
+    /// They are of no use if it must be read `at` an earlier one.
     pub async fn divert(
         &self,
         serve: &Serve,
         shape: &Shape,
         subset: &Subset,
+        at: Option<Position>,
     ) -> Result<Option<SubsetReader>, Refusal> {
         let (former, mut unreadable) = (self.subscription(), self.unreadable.clone());
         unreadable.extend((!self.chooses_groups()).then(|| former.paths()));
@@ -31,6 +34,9 @@ impl SubsetReader {
             },
         };
         let start = other.history_start().ok_or_else(Refusal::overtaken)?;
+        if at.is_some_and(|at| at < start) {
+            return Ok(None);
+        }
         let plan = serve.planner.bind_subset(&other.0, subset, KeyChoice::Any);
         let plan = serve.node().hearing.unless_let_go(plan).await?;
         let mut reader = SubsetReader::new(other.0, plan, start);

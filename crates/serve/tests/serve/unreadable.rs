@@ -247,7 +247,7 @@ async fn a_subset_is_tried_on_other_paths() {
         )
     };
     assert!(matches!(rows(&reader).await, Err(Refusal::Invalid(_))));
-    let other = reader.divert(&serve, &shape, &Subset::default()).await.unwrap().unwrap();
+    let other = reader.divert(&serve, &shape, &Subset::default(), None).await.unwrap().unwrap();
     assert_eq!(rows(&other).await, Ok(1));
 }
 

@@ -167,3 +167,19 @@ async fn a_group_that_is_too_large_refuses_no_request_that_another_key_can_serve
     let live = named("c").get(&format!("/v1/shapes/noted?label=0&{}&live=true", first.place())).await;
     assert_eq!(live.status, 200, "{}", live.text());
 }
+
+/// Its rows would be newer than those of the client's first sync and of its other subsets.
+#[tokio::test]
+async fn a_subset_of_a_full_log_is_not_diverted_to_a_key_that_is_newer_than_its_offset() {
+    let shapes = "shapes.notes = { table = 'notes', where = 'label = 0 AND folder = 7' }";
+    let (world, _file) = world_with(shapes, SKEWED, &["--jwt-secret", KEY, "--group-bytes", "200KiB"]).await;
+    let client = user(&world, json!({ "sub": "a" }));
+    let start = client.get("/v1/shapes/notes?offset=now").await;
+    world.sql("DELETE FROM notes WHERE id = 307").await;
+    let subset = json!({ "where": "id < 700", "order_by": "id" });
+    let page = post(&client, &format!("/v1/shapes/notes?{}", start.place()), &subset).await;
+    match page.status {
+        200 => assert_eq!(page.column("id"), ["7", "307", "607"]),
+        status => assert_eq!(status, 400, "{}", page.text()),
+    }
+}
