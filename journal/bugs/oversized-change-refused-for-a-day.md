@@ -57,3 +57,4 @@ On a WebSocket such a frame is a fragmented message. The tests are `a_huge_chang
 
 By reading, no read waits for room while it holds some. Cursors and a seek's edges are copies, a window's pages give their room back when the engine takes them, and a read that is made again only asks for more if its page has grown. No format between nodes changed.
 A page that is dropped forgets what its fill read from Postgres, so a metered user is not charged for that fill. That takes a full room, and was left.
+Fragmented changes arrived whole in Node's own WebSocket and in `ws`, with compression and while it pinged. No browser or proxy was tried with one.
