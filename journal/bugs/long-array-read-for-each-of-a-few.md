@@ -1,0 +1,26 @@
+# A long array is read for each of a few subscriptions
+
+## How it showed
+
+In the campaign's `Awkward` round, four rows list 3,000 readers each, and change twice a second. After an outage with a backlog, clients of `$1 = ANY (readers)` were still catching up 7 s after everybody else had recovered.
+One request waited 17 s for its first page, and nodes called themselves overloaded.
+
+## Cause
+
+A change's candidates shared what is known about its groups, as a `Spread`, only if there were more than 16 of them. Twenty subscriptions that are divided among five nodes are fewer, and so is a cohort of one.
+Each subscription then parsed the old and the new array for itself, which took about 4 ms for each change. That one plan took up to half of an engine's time. Its deliveries counted as small ones, since they are of one row, so they also had eight times the share of its own catch-ups.
+
+## Fix
+
+A change to a row of 4 KB or more has a spread however few candidates it has, if only the access paths read the array. Nobody then parses it.
+
+**What it does not cover.** If another condition reads the array too, up to 16 subscriptions still parse it each. A spread would keep the parsed items until the change is delivered, and those are not counted towards `--buffer-bytes`.
+A subquery whose `OR` reads the array tests it for each subscription as well. The round has one, and its steps took up to 0.2 s.
+
+## Cost
+
+The keys of such a row are listed twice more for each plan.
+
+## Tests
+
+In the engine's `long_arrays.rs`, `a_long_array_is_not_read_for_each_of_a_few_members_either` counts turns. `each_member_is_given_exactly_what_happened_to_the_row` now also has five members of a long row.
