@@ -3,7 +3,7 @@
 ## How it showed
 
 In the campaign's `Awkward` round, four rows list 3,000 readers each, and change twice a second. After an outage with a backlog, clients of `$1 = ANY (readers)` were still catching up 7 s after everybody else had recovered.
-One request waited 17 s for its first page, and nodes called themselves overloaded.
+One request waited 17 s for its first page.
 
 ## Cause
 
@@ -13,6 +13,8 @@ Each subscription then parsed the old and the new array for itself, which took a
 ## Fix
 
 A change to a row of 4 KB or more has a spread however few candidates it has, if only the access paths read the array. Nobody then parses it.
+
+[The round](../results/faults/896fb5a.txt) then had 33 late clients, by up to 2.7 s, on four cores that were 97% busy. None was of that query. Before, on six cores, it had 109, by up to 6.7 s. Neither run was judged by the checker.
 
 **What it does not cover.** If another condition reads the array too, up to 16 subscriptions still parse it each. A spread would keep the parsed items until the change is delivered, and those are not counted towards `--buffer-bytes`.
 A subquery whose `OR` reads the array tests it for each subscription as well. The round has one, and its steps took up to 0.2 s.

@@ -20,7 +20,7 @@ so it is exactly the client's own retry and can give no answer that that could n
 It repeats only once the node has another catalog, for which it waits up to 2 s, and it makes at most 16 attempts. A node that is too far behind therefore still answers 503, and its client tries another.
 
 After the fix, seed 14 had no 503 at all. It still failed, with 52 `Late` where there had been 497, all in its second storm, and the slowest took 10.5 s. That was a debug build on four cores at a load average of 100.
-The three that it printed were scans of `articles`. The delays were not traced, and the round has yet to be run on idle cores.
+The three that it printed were scans of `articles`. With an optimised build on four cores of its own, [the round passed](../results/faults/896fb5a.txt), and the slowest delivery of a storm took 1.4 s.
 
 **Channels.** A shape that had sent changes which no checkpoint had followed was still ended with a 503, since under another handle those might have had another order.
 It is now admitted again from the last position that it has completed, which gives a 409 if one is due. If it is inside a transaction, it goes on from its cursor and on the access paths that it had, which decide the order.

@@ -1,4 +1,4 @@
-# The clients of a popular query are served last
+# The clients of a popular query are served last (fixed, but a promotion can still be late)
 
 ## How it showed
 
@@ -18,12 +18,18 @@ A plan's share is the square root of the number of its subscriptions, up to 16. 
 A queue that was empty still has the next turn, so an ordinary change of a small plan waits no longer than it did.
 
 One build was run with and without the new shares, one run after the other, with `--seed 9101 --faults 4 --overlap 1 --handovers 0 --only Promote --without Behind`. It had ten cores, which compilers were also using.
-The figures are from the clients' record, which the checker did not judge.
+The figures are from the clients' record, which the checker did not judge. They leave out the first resume of a client that has been away since its first sync.
 
 | | clients with a change over 2 s | slowest |
 |---|--:|--:|
 | equal shares | 1,435 | 3.3 s |
 | shares by subscriptions | 0 | 2.0 s |
+
+The whole of seed 9101 was then run and judged: 17 promotions and 5.5 million states. It **failed with 3 `Late`**, where `a36fd77` had 538 on eight cores. All three are of [clients that had been away](resume-after-minutes-away.md).
+Steady clients still took up to 1.9 s, up to half of which passes before the new primary's first batch arrives. [The runs](../results/faults/896fb5a.txt) are kept.
+
+**What is left.** Seed 9102 was not judged, but its record has 805 late clients on ten cores that were 83% busy, where `6a90f99` had 2,056 `Late`. Most were 2 to 3 s late, after three of its 17 promotions. Its first ten promotions were in time.
+No share can help an engine that has more work than time. About half of that time goes on sifting and routing the log for some fifty plans, in which no one function has a tenth.
 
 ## Cost
 
