@@ -31,14 +31,17 @@ DECLARE
   others tid[] := entry ->> 'others';
   place tid := entry ->> 'place';
   is_same_file bool := entry -> 'file' = earlier -> 'file';
+  first tid[] := earlier ->> 'first';
 BEGIN
   IF is_new_column THEN
     RETURN entry || jsonb_build_object('since', pg_current_xact_id()::text, 'loose', 0, 'first', (others || place)::text);
   END IF;
+  -- If the row has a new index entry, the old one's place can be used again.
+  IF first IS NOT NULL AND (entry ->> 'moves')::int > 0 THEN first := ARRAY(SELECT DISTINCT unnest(first || others || place) ORDER BY 1); END IF;
   -- A rewrite of pg_attribute gives an index entry to each version, including those that had not been found.
-  RETURN entry || jsonb_build_object('first', CASE WHEN is_same_file THEN earlier ->> 'first'
+  RETURN entry || jsonb_build_object('first', CASE WHEN is_same_file THEN first::text
       WHEN entry -> 'made' = earlier -> 'made' THEN ARRAY[place]::text END)
-    || CASE WHEN (is_same_file OR earlier ->> 'first' IS NOT NULL) AND @name@.is_kept_since((earlier ->> 'since')::xid8)
+    || CASE WHEN (is_same_file OR first IS NOT NULL) AND @name@.is_kept_since((earlier ->> 'since')::xid8)
       THEN jsonb_build_object('since', earlier -> 'since', 'loose', earlier -> 'loose')
       ELSE jsonb_build_object('loose', greatest(cardinality(others) + (entry ->> 'moves')::int - 1, 0), 'since',
         least(@name@.full_xid((entry ->> 'made')::xid, pg_current_xact_id()), pg_current_xact_id())::text) END;
@@ -51,7 +54,9 @@ DECLARE
   known jsonb;
   known_columns int;
 BEGIN
-  SELECT column_versions, cardinality(columns) INTO known, known_columns FROM @name@.followed WHERE member = parent;
+  -- Nothing is known of what became of the rows while the table had left.
+  SELECT CASE WHEN premises IS NOT NULL THEN column_versions END, cardinality(columns) INTO known, known_columns
+    FROM @name@.followed WHERE member = parent;
   RETURN (WITH exposed AS MATERIALIZED (SELECT attnum, ctid AS visible, entry, CASE WHEN known -> attnum::text @> entry THEN known -> attnum::text END AS kept,
           CASE WHEN attnum > known_columns THEN @name@.transaction_status(xmin) = 'in progress' END AS is_new
         FROM pg_attribute, jsonb_build_object('made', xmin::text, 'place', ctid, 'file', pg_relation_filenode('pg_attribute')) entry

@@ -11,12 +11,16 @@ on_each_version!(
     a_vacuum_or_a_new_owner_does_not_hide_an_undoing,
     a_vacuum_of_the_catalog_does_not_hide_it,
     versions_that_have_just_been_removed_do_not_hide_it,
+    nor_do_they_once_the_row_has_another_index_entry,
+    nor_if_it_got_that_while_its_table_had_left,
     a_vacuum_alone_costs_nothing,
 );
 
 const DEFAULTED: &str = "ALTER TABLE s.t ADD b timestamp DEFAULT '2000-01-01'";
 const GRANTED: &str = "ALTER TABLE s.t ADD b timestamp, OWNER TO other; GRANT SELECT (b) ON s.t TO PUBLIC";
 const REASSIGN: &str = "REASSIGN OWNED BY other TO postgres";
+const RENAMES: &str = "ALTER TABLE s.t RENAME b TO c; ALTER TABLE s.t RENAME c TO b";
+const VACUUM: &str = "VACUUM (INDEX_CLEANUP ON) pg_attribute";
 
 async fn start(options: PostgresOptions) -> Result<World> {
     let world = World::start(options.set("autovacuum", "off")).await?;
@@ -100,19 +104,41 @@ async fn a_vacuum_of_the_catalog_does_not_hide_it(options: PostgresOptions) -> R
 }
 
 async fn versions_that_have_just_been_removed_do_not_hide_it(options: PostgresOptions) -> Result<()> {
+    take_the_places_of_removed_versions(options, &[]).await
+}
+
+/// A rename makes one, so that the place which the old entry led to can be used again.
+async fn nor_do_they_once_the_row_has_another_index_entry(options: PostgresOptions) -> Result<()> {
+    take_the_places_of_removed_versions(options, &[RENAMES]).await
+}
+
+/// The triggers record nothing in a transaction that may not read `followed`.
+async fn nor_if_it_got_that_while_its_table_had_left(options: PostgresOptions) -> Result<()> {
+    let unrecorded =
+        format!("BEGIN ISOLATION LEVEL SERIALIZABLE; SET LOCAL sharedview.access = none; {RENAMES}; COMMIT");
+    take_the_places_of_removed_versions(options, &[&unrecorded, VACUUM]).await
+}
+
+async fn take_the_places_of_removed_versions(options: PostgresOptions, migrations: &[&str]) -> Result<()> {
     let world = start(options).await?;
     let mut follower = world.follow().await?;
     // This leaves the row in a page with room, in which only its own versions will be removed.
     world.postgres.execute(GRANTED).await?;
     release_old_versions(&world, &mut follower).await?;
     world.postgres.execute("VACUUM FULL pg_attribute").await?;
+    follower.rechecked(&world.postgres).await?;
+    for migration in migrations {
+        world.postgres.execute(migration).await?;
+        release_old_versions(&world, &mut follower).await?;
+    }
+    follower.join("s.t").await?;
     let (grant, revoke) = ("GRANT UPDATE (b) ON s.t TO PUBLIC", "REVOKE UPDATE (b) ON s.t FROM PUBLIC");
     let client = world.postgres.connect().await?;
     let has_two_reusable = "SELECT cardinality((column_versions -> '6' ->> 'others')::tid[]) = 2
         AND column_versions -> '6' -> 'moves' = '0' FROM sharedview.followed WHERE member = 's.t'::regclass";
     // The first version in a page keeps its place for the index, so it has to be removed beforehand.
     for round in 0.. {
-        for step in ["VACUUM pg_attribute", grant, revoke] {
+        for step in [VACUUM, grant, revoke] {
             world.postgres.execute(step).await?;
         }
         release_old_versions(&world, &mut follower).await?;
@@ -121,7 +147,7 @@ async fn versions_that_have_just_been_removed_do_not_hide_it(options: PostgresOp
         }
         assert!(round < 20, "the row keeps moving");
     }
-    assert_is_found(&world, follower, &["VACUUM pg_attribute"], &[REASSIGN]).await
+    assert_is_found(&world, follower, &[VACUUM], &[REASSIGN]).await
 }
 
 async fn a_vacuum_alone_costs_nothing(options: PostgresOptions) -> Result<()> {
