@@ -53,7 +53,9 @@ $$;
 -- have not changed since the snapshot, and that are not among the `relations` or in a publication that it has changed.
 CREATE OR REPLACE FUNCTION @name@.depart_unannounced(relations oid[], publication bool) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  changed oid[] := relations || ARRAY(SELECT pg_partition_root(relation)::oid FROM unnest(relations) relation)
+  -- A partition that has been dropped may be newer than the snapshot. Then only the lock on its parent says whose it was.
+  locked oid[] := ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock');
+  changed oid[] := relations || ARRAY(SELECT pg_partition_root(relation)::oid FROM unnest(relations || locked) relation)
     || ARRAY(SELECT object FROM @name@.invalidating_rows() WHERE CASE WHEN ended <> '0' THEN @name@.is_replaced(ended) END);
 BEGIN
   PERFORM @name@.record_departure(NULL, ARRAY(SELECT root FROM @name@.watched GROUP BY root HAVING CASE

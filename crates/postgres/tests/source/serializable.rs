@@ -11,6 +11,7 @@ on_each_version!(
     overlapping_migrations_both_commit,
     so_do_those_that_begin_before_the_engine_has_seen_a_table_leave,
     a_migration_that_may_not_look_does_not_hide_an_unannounced_one,
+    dropping_a_partition_that_the_snapshot_lacks_costs_only_its_table,
 );
 
 const BEGIN: &str = "BEGIN ISOLATION LEVEL SERIALIZABLE";
@@ -108,5 +109,23 @@ async fn a_migration_that_may_not_look_does_not_hide_an_unannounced_one(
         writer.batch_execute(&format!("ROLLBACK; {later}")).await?;
         world.assert_gives_up(catalog, "s.t").await?;
     }
+    Ok(())
+}
+
+async fn dropping_a_partition_that_the_snapshot_lacks_costs_only_its_table(
+    options: PostgresOptions,
+) -> Result<()> {
+    let world = World::start(options).await?;
+    let mut follower = world.follow().await?;
+    let (writer, dropper) = (world.postgres.connect().await?, world.postgres.connect().await?);
+    follower.rechecked(&world.postgres).await?;
+    follower.news().await?;
+    writer.batch_execute(&format!("{BEGIN}; ALTER TABLE s.narrow ADD b int")).await?;
+    dropper.batch_execute(&format!("{BEGIN}; SELECT 1")).await?;
+    world.postgres.execute("CREATE TABLE s.high PARTITION OF s.parted DEFAULT").await?;
+    follower.news().await?;
+    dropper.batch_execute(&format!("DROP TABLE s.high; {WITNESS}; COMMIT")).await?;
+    writer.batch_execute("ROLLBACK").await?;
+    assert_eq!(follower.news().await?, ["left", "> 1"]);
     Ok(())
 }
