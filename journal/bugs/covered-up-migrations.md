@@ -80,3 +80,14 @@ command itself has altered or that the table begins to use.
 That was later shown to be a miss, if a new owner hid its renames from the baseline. They now look at every enum and member that is not watched: `an_announced_command_does_not_hide_renames_of_a_new_enum`.
 
 Another reader read `remember_schemas` and `schemas_to_announce` briefly, ran nothing, and found nothing. A known schema's version is replaced only if the announced command's transaction has written that schema.
+
+## Fifth reading
+
+The proof by `first` was broken. It took the place that a row's index entry leads to for one that Postgres cannot use again. But a rename gives the row a new entry, even in the same page, and a vacuum then frees the old place. A hidden change
+and its undoing could take that place, and a change was passed on. `with_proofs` now adds the row's present places to `first` whenever it may have a new entry, and a table that joins again keeps no proofs from before it left.
+The tests are `nor_do_they_once_the_row_has_another_index_entry` and `nor_if_it_got_that_while_its_table_had_left`. They depend on the room in a page, and show the bug on Postgres 18 but not on 15.
+
+That the slot passes no catalog write which a check has not seen was only read. A session that polls checks even a batch that has only progress. One that skips gets a transaction's notice before its changes, and `own_slot` is never the copy.
+It is not strictly so after a promotion: a check commits locally, so a standby can have the slot's position and lack the check. A miss would still need a vacuum, a hidden change and its undoing before the new primary's first check. That was not run.
+
+`a_schema_that_is_renamed_and_renamed_back_costs_its_tables` always ended with a grant, which the expected failure that it replaced did not. It now runs both ways. `a_vacuum_or_a_new_owner_does_not_hide_an_undoing` has moved, and is as strict.

@@ -49,3 +49,8 @@ sets it. The test is `the_monitor_gives_the_next_check_no_work`.
 The monitor waits for each table's row in turn during a check, so in a long one health may say that Postgres is not answering. Having it stop was tried and left out, since its test hung in one run of four for a reason that was not found.
 
 Another reader read the change to `require_inferred`, and ran nothing. It compares the same tables as before, though it now finds their roots in an earlier statement. The join now notes the file that the first `recheck` would have noted, and no way to a hidden rewrite was found.
+
+## Fourth reading
+
+The limit on a check's time was read, and no new case was run. What a check decides is kept in `inferred`, so leaders agree although a clock decided it. A join that commits before the departure is noted is undone by it, and a later one finds no row and starts
+again. A grant on a table or a schema writes no column, so it makes no table leave. A new label or a nullable column in more than 20 tables can. The two new tests fail on the earlier scripts, and a slower machine does not change their outcome.

@@ -41,3 +41,11 @@ Such a transaction's first command reads `pg_locks` up to three times.
 ## Tests
 
 `deadlocks.rs` and `serializable.rs` in `crates/postgres/tests/source`. One test in the first is expected to fail. The script passes.
+
+## Second reading
+
+Twenty orders of commands were run on Postgres 18, most with no access: with savepoints, `RESET ALL`, prepared transactions, partitions, types, the publication, writes after the migration, and a plain role that set `access` itself. None gave a wrong answer.
+Dropping a partition that was newer than the snapshot ended the history, since nothing said whose it had been. Now the lock on its parent does: `dropping_a_partition_that_the_snapshot_lacks_costs_only_its_table`.
+
+With no access, a table also leaves if a grant on it has committed since the snapshot, even if the command is on another table. Any role can cause that by setting `access`, but only together with such a grant or a migration.
+The two tests of overlaps fail with a 40001 on the earlier scripts. The third passes there, since it guards a gap that only these open.

@@ -255,13 +255,14 @@ async fn a_schema_that_is_renamed_and_renamed_back_costs_its_tables(options: Pos
         ("ALTER SCHEMA s RENAME TO old", "ALTER SCHEMA old RENAME TO s"),
         ("ALTER SCHEMA s RENAME TO old; CREATE SCHEMA s", "DROP SCHEMA s; ALTER SCHEMA old RENAME TO s"),
     ] {
-        let catalog = world.follow_and_stop().await?;
-        let (witness, grant) =
-            ("INSERT INTO old.witness DEFAULT VALUES", "GRANT USAGE ON SCHEMA s TO PUBLIC");
-        for step in [&world.switched_off(away), witness, &world.switched_off(back), grant] {
-            world.postgres.execute(step).await?;
+        for later in ["", "GRANT USAGE ON SCHEMA s TO PUBLIC"] {
+            let catalog = world.follow_and_stop().await?;
+            let witness = "INSERT INTO old.witness DEFAULT VALUES";
+            for step in [&world.switched_off(away), witness, &world.switched_off(back), later] {
+                world.postgres.execute(step).await?;
+            }
+            world.assert_gives_up(catalog, "s.witness").await?;
         }
-        world.assert_gives_up(catalog, "s.witness").await?;
     }
     Ok(())
 }
