@@ -33,7 +33,7 @@ A little of that remains for streams that share one function, as when an app wra
 Without `attach`, two things cannot be seen. Both have expected failures in `cluster/channels.rs`.
 
 - **An end with no sign.** After a refusal, its first `up-to-date` or a pause, a stream can stop or come back after any time, and up to any moment both give the same calls. It stays absent until the app calls `forget`.
-  That is also so with `attach` if `onError` asks for a retry and the client stops all the same, which it tells only its subscribers.
+  With `attach` that is left for a collection whose `onError` asks for a retry when the client stops all the same, and for a PGlite that is unsubscribed while it is paused. Neither library tells its options.
 - **A pause while a sync's next request is making its headers.** It aborts nothing, and the new loop's request is the one that the old would have made. The old loop is then not counted, or is taken for a new stream.
   Counting every page as a stray would cure the first, but an app with slow headers would then pay one call for each page of its first sync at every change. That is all that is left to try, and `attach` has neither fault.
 
@@ -56,3 +56,22 @@ Of 150 with their own function, 28 ended silent and 4 had a change twice. Of 300
 - Three stories waited until two loops were two members, and now require one. The subset that a refetch overtakes needs another order of events, since one loop is never answered, and has the same assertion.
 - Four stories played `pglite-sync`'s retry with a new stream, which is now rightly taken for one. They use its real client, and one requires that no stream is absent, where it allowed one.
 - A second loop between two pages is spared its refetch only if it is attached. The warning and `forget` are required only of streams that are not, and those that are must not be absent at all.
+
+## Reading of `attach`
+
+It broke streams that share a function in five ways, none of which the earlier package had, and attached ones in two. Each is mended, and has a story.
+
+- **A torn checkpoint.** A function's only stream waited out a refusal, and a new one of the table was taken for it. A PGlite that retries makes the same calls, so without `attach` its first self is absent again, as it was before.
+- **Old rows kept.** A PGlite that was refused twice, with other parameters each time, was not told to refetch.
+- **Two ways to wait for ever.** A new stream was taken for another's second loop, whose request was then never answered: after a pause during a page, and when both began with subsets at one position.
+- **A sync that never ended,** if `fetchClient` was read for each request and not called as a method.
+- **One copy of attached options for two shapes** left one unanswered, and not absent. They now count as streams that share a function. Two of one shape are not told from two loops.
+- **A collection that failed before its first request** ended another stream of its options, and so did its cleanup.
+
+An attached stream that gives up against its `onError`'s word now ends, since it tells its subscribers. `useShape` kept one stream for each shape through its renders.
+
+Random pages of up to four streams, with syncs of three pages, were never torn and left no stream unanswered. All 200 that were attached agreed in the end.
+Without `attach`, 27 to 39 of 200 ended silent, where the earlier package had 14, and they had about 1.7 times the refetches. Most of those that were traced began with the refetch of a stream that is paused or refused between two pages.
+That refetch could be kept to channels on which some stream has had a 409, since a PGlite saves a page's offset only then. It was not, because a PGlite from an earlier page could then lose rows beside another stream that is paused at its page.
+
+The changed tests are as strict, but for the refetch that a second loop is no longer spared without `attach`. "Leaves none absent" is now required only with `attach`, and is an expected failure without.

@@ -72,5 +72,5 @@ The changed tests are as strict, and the checker's excuse is narrower. It takes 
 By reading, the hash holds for a marked handle, an event stream, a stale subset that gives its offset back, and an offset of an earlier build.
 **It helps only if the stream sends that offset, and usually it does not.** A 409 ends the subset's pause, so the stream is waiting for a response when the reply comes, and that response replaces the offset. The reply's rows stay.
 The stream then makes exactly the requests of one that never had the reply, and the reply was right when it was read. So no node can mend this, and a handle in the reply would be replaced in the same way.
-The package sees both, and now fails such a subset with a 400. Without it this is a known issue. Both have stories in `package-restarts.mjs`, against a stand-in for a node.
+The package sees both, and now fails such a subset with a 400. Without it this is a known issue. Both have stories in `package-subsets.mjs`, against a stand-in for a node.
 Another reading of the client found nothing left to try: it gives a reply's rows to the listeners before it looks at any header, and keeps nothing of the reply that the next response does not replace.

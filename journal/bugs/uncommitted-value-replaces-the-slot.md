@@ -64,3 +64,5 @@ The stall showed in a random mix of four writers, with savepoints, prepared tran
 each missing row had its table truncated at its commit, three leaders made the same log, one of them after a crash in mid-skip, and no copy was left.
 On Postgres 17 and 18 the copy did not pass a standby that had stopped, and after a promotion the next leader skipped to the same tables.
 The three tests in `slot.rs` are as strict as before, since they need only some reason to replace the slot. LZ4 and Zstandard images were only read, and so was a prepared transaction that spans a promotion, which may cost the slot.
+
+A second reader only read these two mends, and found no fault. Decoding empties the buffer of whole messages, so the loop cannot spin, and a confirmation can only add a table that the transaction wrote to.

@@ -2,11 +2,11 @@
 
 import assert from "node:assert/strict"
 import { setImmediate as nextTask } from "node:timers/promises"
-import { ShapeStream } from "@electric-sql/client"
+import { Shape, ShapeStream } from "@electric-sql/client"
 import { PGlite } from "@electric-sql/pglite"
 import { electricSync } from "@electric-sql/pglite-sync"
 import { Gate } from "./package-page.mjs"
-import { HOUR, assertPresent, refetchUnfinished, story } from "./package-story.mjs"
+import { HOUR, assertPresent, followVisibly, refetchUnfinished, slowHeaders, story } from "./package-story.mjs"
 import { until } from "./until.mjs"
 
 /** Has a stream run two loops, and then pauses it, which ends one of them. */
@@ -39,13 +39,6 @@ async function loseLoop(page, others) {
 story("a stream that has come to run two loops is one again after its next pause", (page) => loseLoop(page, []))
 
 story("it is also one again if the shape has another stream", (page) => loseLoop(page, ["b"]))
-
-/** Follows a table with a stream that can be paused alone. */
-function followVisibly(page, table, more) {
-  let setVisibility
-  const runtimeVisibility = { subscribe: (listener) => ((setVisibility = listener), () => {}) }
-  return Object.assign(page.follow(table, { ...more, runtimeVisibility }), { setVisibility })
-}
 
 /** Tells the streams that are on the channel to refetch, and refuses none of the requests that follow. */
 function orderRefetch({ node }, table) {
@@ -116,18 +109,6 @@ story("a loop that outlasts a pause does not answer for the new one, whose chang
   }
   await page.agrees()
 }, { patience: HOUR })
-
-/** Gives a stream a function for headers, whose next call can be held up. */
-function slowHeaders() {
-  let next
-  async function slow() {
-    const gate = next
-    next = undefined
-    await gate?.pass()
-    return "true"
-  }
-  return { headers: { slow }, hold: () => (next = new Gate()) }
-}
 
 /** Lets loops finish their headers one by one, while a listener has a change. */
 async function askDuringListener(page, followed, gates) {
@@ -422,24 +403,83 @@ story("such a stream keeps the lift of its handle", async (page) => {
   assert.deepEqual([query.get("handle"), query.has("expired_handle")], ["b.lift7000", true])
 })
 
-story("a stream that starts again after many refusals leaves none absent", async (page) => {
+story("so is one that is refused again and again, with other parameters each time", (page) => {
+  let key = 0
+  page.follow("a")
+  return refuseAndRestart(page, { refusals: 3, retry: () => ({ params: { table: "b", key: `${++key}` } }) })
+})
+
+async function restartAfterRefusals(page) {
   page.follow("a")
   await assertPresent(page, await refuseAndRestart(page, { refusals: 4 }), "a stream that has started again is still absent")
-}, { ways: ["attached", "own"] })
+}
 
-story("a new stream is not taken for one that is waiting out a refusal", async (page) => {
-  const gate = new Gate()
-  page.follow("a")
-  page.follow("b", { onError: () => gate.pass().then(() => ({})) })
-  await page.agrees()
-  page.node.refuse("b", 401)
-  await gate.reached
-  page.node.refuse("b", undefined)
-  await controlsOf(page.follow("b"))
-  await page.misses("b")
-  gate.open()
+story("a stream that starts again after many refusals leaves none absent", restartAfterRefusals, { ways: ["attached"] })
+
+// It makes the same calls as the new stream of the next story, if that shares a function with one other.
+story("known issue: a stream that starts again after a refusal leaves one absent", restartAfterRefusals, { ways: ["own"] })
+
+for (const others of [["a"], []]) {
+  story(`a new stream is not taken for one that is waiting out a refusal, beside ${others.length} others`, async (page) => {
+    const gate = new Gate()
+    others.forEach((table) => page.follow(table))
+    page.follow("b", { onError: () => gate.pass().then(() => ({})) })
+    await page.agrees()
+    page.node.refuse("b", 401)
+    await gate.reached
+    page.node.refuse("b", undefined)
+    await controlsOf(page.follow("b"))
+    await page.misses("b")
+    gate.open()
+    await page.agrees()
+  })
+}
+
+story("a new stream is not taken for a second loop of one that was paused during a page", async (page) => {
+  const secondPage = new Gate()
+  servePages(page, (offset) => offset === "1_pA" && secondPage.pass())
+  const b = followVisibly(page, "b")
+  const listener = b.stall()
+  await listener.reached
+  b.setVisibility("hidden")
+  listener.open()
+  await page.settle()
+  b.setVisibility("visible")
+  await secondPage.reached
+  const other = page.follow("b")
+  await until("its first page", () => other.stream.lastOffset === "1_pA")
+  secondPage.open()
   await page.agrees()
 })
+
+story("a function that is read for each request is one stream's", async (page) => {
+  servePages(page)
+  const fetchClient = (...request) => (page.channel.fetchClient ?? fetch)(...request)
+  const controls = await controlsOf({ stream: new ShapeStream({ ...page.options("b"), fetchClient }) })
+  assert(!controls.includes("must-refetch"))
+  await assertPresent(page, page.follow("a"), "it is absent")
+}, { ways: ["shared"] })
+
+story("one copy of the options serves two shapes", async (page) => {
+  const copy = { ...page.options("a") }
+  const shapes = ["a", "b"].map((table) => new Shape(new ShapeStream({ ...copy, params: { table } })))
+  for (const shape of shapes) page.streams.add({ get version() { return shape.currentRows[0]?.version } })
+  for (let commits = 0; commits < 3; commits++) await page.agrees()
+})
+
+story("known issue: a PGlite that stops syncing in a hidden page stays absent", async (page) => {
+  const [a, listeners] = [page.follow("a"), []]
+  const local = await PGlite.create({ extensions: { electric: electricSync() } })
+  await local.exec("CREATE TABLE b (version text PRIMARY KEY, owner text)")
+  globalThis.document = { hidden: false, addEventListener: (_, listener) => listeners.push(listener) }
+  const sync = await local.electric.syncShapeToTable({ shape: page.options("b"), table: "b", primaryKey: ["version"], shapeKey: "b" })
+  await until("it has joined", () => (page.node.commit(), page.last?.shapes.length === 2))
+  document.hidden = true
+  listeners.forEach((listener) => listener())
+  await page.misses("b")
+  sync.unsubscribe()
+  await assertPresent(page, a, "a PGlite that has stopped is still absent")
+}, { ways: ["attached"] })
 
 story("a stream that begins at `now` after a refusal is not told to refetch", async (page) => {
   const refused = page.follow("b")
@@ -450,49 +490,3 @@ story("a stream that begins at `now` after a refusal is not told to refetch", as
   page.node.refuse("b", undefined)
   assert(!(await controlsOf(page.follow("b", { offset: "now" }))).includes("must-refetch"))
 })
-
-/** A loop that ends hides the other's request from a subset's pause, and that is told to refetch before the reply comes. */
-async function overtakeSubset(page) {
-  const { headers, hold } = slowHeaders()
-  page.follow("a")
-  const b = followVisibly(page, "b", { log: "changes_only", headers })
-  await page.agrees()
-  const listener = b.stall()
-  await page.misses("b")
-
-  const [refetch, reply, fetch, controls] = [new Gate(), new Gate(), page.node.fetch.bind(page.node), []]
-  page.node.fetch = async (url, init) => {
-    const response = await fetch(url, init)
-    if (url.includes("subset__")) await reply.pass()
-    if (!url.includes("cursor=")) return response
-    await refetch.pass()
-    return Response.json([], { status: 409, headers: { "electric-handle": "b'" } })
-  }
-  b.setVisibility("hidden")
-  b.setVisibility("visible")
-  await refetch.reached
-  const oldLoop = hold()
-  listener.open()
-  await oldLoop.reached
-  b.stream.subscribe((messages) => messages.forEach(({ headers }) => controls.push(headers.control)))
-  const subset = b.stream.requestSnapshot({ where: "true" }).catch(() => {})
-  await reply.reached
-  refetch.open()
-  await until("a refetch", () => controls.includes("must-refetch"))
-  await until("it is live again", () => b.stream.isUpToDate)
-  await page.settle()
-  reply.open()
-  await subset
-  const { version } = page.node
-  await until("later changes", () => (page.node.commit(), b.version > version))
-  const isShown = page.node.requests.some((url) => url.includes("_sahead"))
-  assert(isShown || controls.lastIndexOf("must-refetch") > controls.indexOf("subset-end"), "rows from before a refetch were kept")
-}
-
-story("a subset that a refetch overtakes is refused", overtakeSubset)
-
-// The reply's offset would be refused, but the response that the stream is waiting for replaces it.
-story("known issue: a subset that a refetch overtakes is kept if the package does not see it", (page) => {
-  page.hidesSubsets = true
-  return overtakeSubset(page)
-}, { ways: ["own"] })

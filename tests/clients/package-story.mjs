@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict"
 import { after, test } from "node:test"
-import { Page } from "./package-page.mjs"
+import { Gate, Page } from "./package-page.mjs"
 import { until } from "./until.mjs"
 
 const setting = JSON.parse(process.argv[2])
@@ -42,6 +42,25 @@ export async function assertPresent(page, followed, message) {
     if (page.agreed >= version) return
   }
   assert.fail(message)
+}
+
+/** Follows a table with a stream that can be paused alone. */
+export function followVisibly(page, table, more) {
+  let setVisibility
+  const runtimeVisibility = { subscribe: (listener) => ((setVisibility = listener), () => {}) }
+  return Object.assign(page.follow(table, { ...more, runtimeVisibility }), { setVisibility })
+}
+
+/** Gives a stream a function for headers, whose next call can be held up. */
+export function slowHeaders() {
+  let next
+  async function slow() {
+    const gate = next
+    next = undefined
+    await gate?.pass()
+    return "true"
+  }
+  return { headers: { slow }, hold: () => (next = new Gate()) }
 }
 
 /** Call it after the last story. Electric's client leaves timers running. */

@@ -5,7 +5,7 @@ import { ShapeStream } from "@electric-sql/client"
 import { createCollection, createLiveQueryCollection, eq } from "@tanstack/db"
 import { electricCollectionOptions } from "@tanstack/electric-db-collection"
 import { Gate } from "./package-page.mjs"
-import { assertPresent, story } from "./package-story.mjs"
+import { assertPresent, followVisibly, slowHeaders, story } from "./package-story.mjs"
 import { until } from "./until.mjs"
 
 const metadata = { xmin: "0", xmax: "0", xip_list: [], database_lsn: "0", snapshot_mark: 1 }
@@ -110,3 +110,84 @@ story("a collection that is refused and stops is not absent", async (page) => {
   await assertPresent(page, a, "a collection that has stopped is still absent")
   await rows.cleanup()
 }, { ways: ["attached"] })
+
+story("known issue: a collection that gives up although `onError` asks for a retry stays absent", async (page) => {
+  let errors = 0
+  const [a, backoffOptions] = [page.follow("a"), { initialDelay: 0, maxDelay: 0, multiplier: 1 }]
+  await collectionOf(page.options("b", { onError: () => (errors++, {}), backoffOptions }), "eager").preload()
+  page.node.refuse("b", 403)
+  await until("it gives up", () => errors > 50)
+  await assertPresent(page, a, "a collection that has given up is still absent")
+}, { ways: ["attached"] })
+
+story("a collection that fails before its first request does not end another stream of its options", async (page) => {
+  let [isSignedIn, errors] = [true, 0]
+  const headers = { signedIn: () => (isSignedIn ? "true" : assert.fail("signed out")) }
+  const [options, listener] = [page.options("b", { headers, onError: () => void errors++ }), new Gate()]
+  page.follow("a")
+  new ShapeStream(options).subscribe(() => listener.pass())
+  await listener.reached
+  isSignedIn = false
+  const rows = collectionOf(options, "eager")
+  await until("its error", () => errors > 0)
+  isSignedIn = true
+  await page.misses("b")
+  await rows.cleanup()
+  await page.misses("b")
+}, { ways: ["attached"] })
+
+story("two streams that begin with subsets at one position are both answered", async (page) => {
+  intercept(page, "b", (query) => {
+    const headers = { "electric-handle": "b", "electric-offset": "1_0", "electric-schema": "{}" }
+    return query.has("subset__where") && Response.json({ metadata: { ...metadata, position: "1" }, data: [] }, { headers })
+  })
+  const streams = [0, 1].map(() => new ShapeStream(page.options("b", { log: "changes_only", offset: "now" })))
+  await Promise.all(streams.map((stream) => stream.requestSnapshot({ where: "true" })))
+  await until("both are up to date", () => streams.every((stream) => stream.isUpToDate))
+})
+
+/** A loop that ends hides the other's request from a subset's pause, and that is told to refetch before the reply comes. */
+async function overtakeSubset(page) {
+  const { headers, hold } = slowHeaders()
+  page.follow("a")
+  const b = followVisibly(page, "b", { log: "changes_only", headers })
+  await page.agrees()
+  const listener = b.stall()
+  await page.misses("b")
+
+  const [refetch, reply, fetch, controls] = [new Gate(), new Gate(), page.node.fetch.bind(page.node), []]
+  page.node.fetch = async (url, init) => {
+    const response = await fetch(url, init)
+    if (url.includes("subset__")) await reply.pass()
+    if (!url.includes("cursor=")) return response
+    await refetch.pass()
+    return Response.json([], { status: 409, headers: { "electric-handle": "b'" } })
+  }
+  b.setVisibility("hidden")
+  b.setVisibility("visible")
+  await refetch.reached
+  const oldLoop = hold()
+  listener.open()
+  await oldLoop.reached
+  b.stream.subscribe((messages) => messages.forEach(({ headers }) => controls.push(headers.control)))
+  const subset = b.stream.requestSnapshot({ where: "true" }).catch(() => {})
+  await reply.reached
+  refetch.open()
+  await until("a refetch", () => controls.includes("must-refetch"))
+  await until("it is live again", () => b.stream.isUpToDate)
+  await page.settle()
+  reply.open()
+  await subset
+  const { version } = page.node
+  await until("later changes", () => (page.node.commit(), b.version > version))
+  const isShown = page.node.requests.some((url) => url.includes("_sahead"))
+  assert(isShown || controls.lastIndexOf("must-refetch") > controls.indexOf("subset-end"), "rows from before a refetch were kept")
+}
+
+story("a subset that a refetch overtakes is refused", overtakeSubset)
+
+// The reply's offset would be refused, but the response that the stream is waiting for replaces it.
+story("known issue: a subset that a refetch overtakes is kept if the package does not see it", (page) => {
+  page.hidesSubsets = true
+  return overtakeSubset(page)
+}, { ways: ["own"] })

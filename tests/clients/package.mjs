@@ -228,6 +228,16 @@ story("attached streams that have ended are not absent", async (page) => {
   await assertPresent(page, a, "a stream that has ended is still absent")
 }, { ways: ["attached"] })
 
+story("an attached stream that gives up although `onError` asks for a retry is not absent", async (page) => {
+  const a = page.follow("a")
+  const b = page.follow("b", { onError: () => ({}), backoffOptions: { initialDelay: 0, maxDelay: 0, multiplier: 1 } })
+  await page.agrees()
+  page.streams.delete(b)
+  page.node.refuse("b", 403)
+  await new Promise((stopped) => b.stream.subscribe(() => {}, stopped))
+  await assertPresent(page, a, "a stream that has given up is still absent")
+}, { ways: ["attached"] })
+
 story("a stream that starts again in silence after an error in its own code is told to refetch", async (page) => {
   let failures = 0
   const headers = { Authorization: () => (failures-- > 0 ? assert.fail("no token") : token("ada")) }

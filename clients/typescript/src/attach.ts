@@ -22,23 +22,35 @@ export function attach<Options extends StreamOptions>(
 ): Attached<Options> {
   const { headers, signal, onError = console.error, fetchClient, ...others } = options as Options & { fetchClient?: unknown }
   if (fetchClient) throw new TypeError("give your own `fetchClient` to `createChannel`, as `fetch`")
-  const stamped = (caller: Caller, headers?: object) => ({ ...headers, [STAMP_HEADER]: () => `${caller.stream?.stamp() ?? 0}` })
+  const stamped = (caller: Caller, headers?: object) => ({ ...headers, [STAMP_HEADER]: () => stamp(caller) })
   let latest: Caller = { attached: options }
   let latestListener: unknown
+  /** Those that had made no request when they last began their headers. */
+  const beginners = new Set<Caller>()
+
+  function stamp(caller: Caller) {
+    if (caller.stream) beginners.delete(caller)
+    else beginners.add(caller)
+    return `${caller.stream?.stamp() ?? 0}`
+  }
 
   function end(isMeant: (caller: Caller) => boolean) {
     const [stream, other] = streams.madeFrom(options).filter((it) => isMeant(it.caller))
     if (stream && !other) streams.end(stream)
   }
 
-  async function handleError(caller: Caller | undefined, error: unknown) {
+  async function handleError(caller: Caller | undefined, error: unknown, source?: Source) {
+    // A collection's error may be that of one which failed before its first request.
+    const stop = () => end((it) => (caller ? it === caller : [...beginners].every((other) => other.stream)))
     let retry
     try {
       retry = (await onError(error)) as { headers?: object } | undefined
       // The client in `pglite-sync` replaces all its headers with these.
       return caller && retry?.headers ? { ...retry, headers: stamped(caller, retry.headers) } : retry
     } finally {
-      if (!retry || typeof retry !== "object") end((it) => it === (caller ?? it))
+      if (!retry || typeof retry !== "object") stop()
+      // A stream that gives up all the same tells its subscribers at once.
+      else if (source?.subscribe instanceof Function) setTimeout(source.subscribe(() => {}, (it) => it === error && stop()))
     }
   }
 
@@ -46,7 +58,8 @@ export function attach<Options extends StreamOptions>(
   const attached = {
     ...others,
     get headers() {
-      return stamped((latest = { attached: options, listener: latestListener }), headers)
+      ;[latest, latestListener] = [{ attached: options, listener: latestListener }, undefined]
+      return stamped(latest, headers)
     },
     get fetchClient() {
       return fetchClientOf(latest)
@@ -55,7 +68,7 @@ export function attach<Options extends StreamOptions>(
       const caller = latest
       // TanStack DB reads it only when there is an error, by when another stream may have been made.
       return function (this: unknown, error: unknown) {
-        return handleError(this === attached ? undefined : caller, error)
+        return handleError(this === attached ? undefined : caller, error, this as Source)
       }
     },
     // TanStack DB gives the stream a signal of its own. It listens to this one just before it makes the stream, and reads
@@ -68,6 +81,11 @@ export function attach<Options extends StreamOptions>(
 }
 
 type Listener = () => void
+
+/** What `onError` is a method of, which is the stream unless a library has wrapped it. */
+interface Source {
+  subscribe?: boolean | ((listener: Listener, onError: (error: unknown) => void) => Listener)
+}
 
 /** Stands for the app's signal, if it has one. It reports each new listener, and the removal of one that it was not given. */
 function viewOf(signal: AbortSignal | undefined, onAdded: (it: Listener) => void, onOtherRemoved: (it: Listener) => void) {

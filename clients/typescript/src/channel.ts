@@ -94,11 +94,10 @@ export class Channel {
 
   /** For a stream that cannot be attached. Read it anew for each stream, since that is how they are told apart. */
   get fetchClient(): typeof fetch {
-    const [channel, caller] = [this, {}]
-    // Whoever calls it as a method reads it for each request.
-    return function (this: unknown, input, init) {
-      return channel.#handle(this === channel ? channel.#callerOfMethod : caller, input, init)
-    }
+    let caller: Caller | undefined
+    // A stream does not call it at once. Whoever does reads it for each request.
+    queueMicrotask(() => (caller ??= {}))
+    return (input, init) => this.#handle((caller ??= this.#callerOfMethod), input, init)
   }
 
   /**

@@ -94,6 +94,22 @@ export class Stream {
     return this.request !== undefined || this.member !== undefined || now < this.expectedUntil || isWatched
   }
 
+  /** Whether the request is sure to be another stream's. A loop whose parameters have changed would have its handle. */
+  isBeside({ place }: ShapeRequest) {
+    const hasItsHandle = place.handle !== undefined && place.handle === this.place.handle
+    return this.request !== undefined && place.shape !== this.place.shape && !hasItsHandle
+  }
+
+  /**
+   * Whether the request may be from its second loop, in a sync. A wrong guess leaves it unanswered for good, so no request
+   * counts with which another stream usually begins.
+   */
+  mayHaveLoopAt(request: ShapeRequest) {
+    const { handle, position } = request.place
+    const isInSync = this.responses > 0 && handle === this.place.handle && !position && !this.place.position
+    return isInSync && (this.mayHaveSplit || this.strays > 0)
+  }
+
   /** Notes a 409, to the stream or to one of its subsets. */
   noteRefetch(request: ShapeRequest) {
     if (this.expired) this.expired.handle = request.parameter("handle") ?? this.expired.handle
@@ -103,7 +119,7 @@ export class Stream {
   countLoops(request: ShapeRequest) {
     const isRetry = this.signal !== undefined && this.signal.deref() === request.init.signal
     const isResumed = !request.isLive && (this.isPaused || request.parameter("cursor") !== undefined)
-    const isLate = request.stamp !== undefined && request.stamp < this.responses
+    const isLate = this.caller.attached !== undefined && request.stamp !== undefined && request.stamp < this.responses
     if (!isRetry && (isLate || (isResumed && !this.leftNoLoop))) this.addStray()
     this.awaitsOtherLoop = isLate && !isRetry && !this.request
     if (this.request) this.strays = Math.max(0, this.strays - 1)
@@ -127,7 +143,7 @@ export class Stream {
 
   /** An attached stream calls this as a loop begins to make its headers. So a stray that is slow at that shows itself. */
   stamp() {
-    if (this.#isQuick) this.strays = this.checks = 0
+    if (this.#isQuick && this.caller.attached) this.strays = this.checks = 0
     return this.responses
   }
 }

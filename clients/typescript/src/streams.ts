@@ -57,6 +57,8 @@ export class Streams {
 
   #find(caller: Caller, request: ShapeRequest) {
     const own = this.#streamsOf(caller)
+    // One copy of attached options has been given to two streams.
+    if (caller.attached && own[0]?.isBeside(request)) Object.assign(caller, { attached: undefined, isShared: true })
     if (caller.attached) return own[0]
     // An app can give one function to several streams. Each names itself once it is up to date, and until then they are
     // counted by where they are. One that fits none is taken for a new one.
@@ -74,13 +76,14 @@ export class Streams {
       here.find(isOfShape) ??
       here[0] ??
       away.find((it) => isOfShape(it) && place.handle !== undefined && mayHaveMoved(it)) ??
-      unnamed.find((it) => isOfShape(it) && (it.mayHaveSplit || (it.strays > 0 && it.place.handle === (place.handle ?? ""))))
+      unnamed.find((it) => isOfShape(it) && it.mayHaveLoopAt(request))
     if (known || place.handle !== undefined) return known
-    // It may be one that starts again after an error. Unless that is sure, the one that failed may be yet to come back.
+    // It may be one that starts again after an error. Or it is a new one, and the one that failed is yet to come back.
     const isAlone = own.length === 1 && !caller.isShared
     const mayHaveFailed = (it: Stream) => it.isRefused || (isAlone && !it.request && !it.isPaused)
-    const failed = own.filter((it) => mayHaveFailed(it) && tableOf(it.place.shape) === tableOf(place.shape)).at(-1)
-    return failed && (isAlone && failed.isRefused ? failed : this.#add(caller, failed.place))
+    const failed = own.filter((it) => mayHaveFailed(it) && it.place.handle && tableOf(it.place.shape) === tableOf(place.shape))
+    const former = failed.filter(isOfShape).at(-1) ?? failed.at(-1)
+    return former && this.#add(caller, former.place)
   }
 
   #add(caller: Caller, place: Place) {

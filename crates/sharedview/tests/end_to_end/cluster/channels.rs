@@ -96,6 +96,24 @@ fn known_issue_a_stream_that_is_aborted_while_it_is_paused_silences_the_default_
 }
 
 #[test]
+#[should_panic(expected = "a stream that has started again is still absent")]
+fn known_issue_a_stream_that_starts_again_after_a_refusal_silences_the_default_listener_unless_attached() {
+    tell_known_issue("a stream that starts again");
+}
+
+#[test]
+#[should_panic(expected = "a PGlite that has stopped is still absent")]
+fn known_issue_a_pglite_that_stops_syncing_in_a_hidden_page_silences_the_default_listener() {
+    tell_known_issue("a PGlite that stops syncing");
+}
+
+#[test]
+#[should_panic(expected = "a collection that has given up is still absent")]
+fn known_issue_a_collection_that_gives_up_its_retries_silences_the_default_listener() {
+    tell_known_issue("a collection that gives up");
+}
+
+#[test]
 #[should_panic(expected = "a checkpoint was announced while a listener ran")]
 fn known_issue_a_loop_that_outlasts_a_first_sync_tears_a_checkpoint_unless_the_stream_is_attached() {
     tell_known_issue("a loop that outlasts a first sync");
