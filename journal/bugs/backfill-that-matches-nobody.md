@@ -31,3 +31,9 @@ A change that is kept is tested once more for each plan, against the few conditi
 ## Tests
 
 `screens.rs` in the engine's tests. `a_backfill_that_matches_nobody_leaves_everybody_live` fails without the fix.
+
+## Second reading
+
+It held. A false or NULL conjunct overrides an error in any other, so the screen rejects nothing that a catch-up would send or fail on. A change is kept if either of its rows passes, so a move knows both ends of every version that anybody can see.
+A subscription goes live only between transactions, and so is in the screen for every change that it awaits.
+The engine's random tests screened over 130,000 changes in 1,200 new seeds each, and the end-to-end ones over 500 in ten seeds each. All states were exact.

@@ -43,3 +43,11 @@ The log waits for up to 16 slices, which is about 32 ms of work, for each eighth
 Only read. A stalled reader cannot hold the log up, since the wait ends as soon as the engine has no work, and a busy engine pays off a slice in every pass.
 But any work counts, so a node that is always busy hears about an eighth of the buffer, or one batch, for every 16 slices. With the default buffer that is some 500 MB a second as plans are charged.
 A stream of wide rows that stays above that now delays all the node's clients, where the overflow used to drop only its own readers. A small `--buffer-bytes` lowers the rate in proportion.
+
+## Third reading
+
+The sharing of rows between plans held. `plans_that_share_a_change_are_each_sent_what_they_would_be_alone` compares 42 shapes on one node with each by itself, across filters, orders, columns and replica modes. It fails if the format leaves out the replica mode.
+Ten new seeds of each random end-to-end test passed, which have column lists, old values and values that are stored out of line.
+
+From reading only: a row that one plan delivers late is in its tail without a charge, once the first plan's delivery has been trimmed. The buffer counted it until then, so the excess is bounded by that.
+A window's sort keys are not counted, and the estimate of three times the row no longer leaves room for them.

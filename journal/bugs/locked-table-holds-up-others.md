@@ -57,3 +57,8 @@ Expected to fail: `known_issue_a_resume_waits_while_its_cohort_s_read_queues_for
 ## Fourth reading
 
 The division of windows' cohorts was only read, and held. An ended cohort stays among a page's waiters, but waking or failing it does nothing, and the cohorts that replace it join that page or begin another.
+
+## Fifth reading
+
+A resume's taking its views out of a stuck load held. Such a load has had no page, so no row is loaded twice. With no room for any parts, 1,200 new seeds of the random test with locks moved over 500 views, and all states were exact.
+The store's memory of a lock was only read. For 12 s after a lock has gone, a fill that takes over 250 ms to send its first part is reported as locked, and is asked for again.

@@ -26,3 +26,8 @@ The keys of such a row are listed twice more for each plan.
 ## Tests
 
 In the engine's `long_arrays.rs`, `a_long_array_is_not_read_for_each_of_a_few_members_either` counts turns. `each_member_is_given_exactly_what_happened_to_the_row` now also has five members of a long row.
+
+## Second reading
+
+It held. The keys of an array's path are always constants, so loading a view cannot give a spread more groups, which could have sent a row twice.
+With the threshold taken away, `long_arrays.rs` and ten new seeds of each random end-to-end test passed. The test that changed keeps its former cases, and adds others.

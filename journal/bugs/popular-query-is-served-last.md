@@ -38,3 +38,7 @@ While a large plan has a storm or a wave of first syncs, a small plan's own long
 ## Tests
 
 `shares.rs` in the engine's tests counts turns. Beside twenty busy plans of one subscription each, a plan of 256 took 481 turns without the fix, where it needs 29 alone.
+
+## Second reading
+
+Only read, and it held. Virtual time advances with every turn, so nothing starves. Idle subscriptions count too, so whoever makes 256 of one query has the largest share.

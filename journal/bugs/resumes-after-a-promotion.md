@@ -60,3 +60,8 @@ It found no wrong answer and no stall. By reading:
 |---|---|
 | `--subscriptions 1500 --commits 200` | It failed before any promotion: the cold start did not recover within a minute, and the serve nodes reported overload. So this size is too much for such a machine, and the failure of the sixth promotion above is still unexplained. |
 | `--subscriptions 300 --commits 30` | It passed. In six promotions of four kinds, 1,094 clients had no wrong answer and no refetch, and the slowest delivery took 1.6 s. |
+
+## Third reading
+
+The keeping of shapes that order text was read, and held. An order's identity is in the digests of plans and of views, a plan is accepted only under the catalog that it was made for, and a subscription that is not proved is found by no client.
+A migration or a lossy failover ends the plan as before. No case was run with two real versions of a library. The former expected failure is an ordinary test with one more assertion.

@@ -41,3 +41,10 @@ With the threshold taken away, 3,300 seeds of a variant of the random test made 
 
 From reading only: `Likeness::of` is not charged to the turn's budget, and it walks every value of an inner subquery that is not keyed.
 The script that replaced `storm-holds-up-other-teams` has the same limit and a harder workload. It fails while any of its three delays is late, so only `a_storm_does_not_hold_up_another_team` would show that the neighbours suffer again.
+
+## Third reading
+
+The quiet views held. A stage has every bundle of its span, including those that the fence index spared it, so a view whose groups are in none of them has not changed in any way that its filter can see.
+With the thresholds taken away, a variant of the random test gave ten users a common team and others, and changed all of them, with ties, NULLs, later pages, windows that were not full, and locks. About 900 seeds made thousands of such copies, and every state and resume was exact.
+It fails if touched groups count as quiet, or if `furthest` forgets a cut, and so does `twins.rs`. That was against the engine's reference store: the end-to-end seeds made no such copy.
+The known issue's script has the same limit and a harder workload, and its former one is `one_stage_serves_a_team_whose_members_are_each_in_another_team_too`.
