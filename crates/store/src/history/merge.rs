@@ -18,7 +18,7 @@ use sv_ports::{Cursor, Item, group_hash};
 
 use super::files::SegmentFiles;
 use super::record::ChangeRecord;
-use super::segment::{Block, BlockAt, Segment};
+use super::segment::{BLOCK_BYTES, Block, BlockAt, Segment};
 use crate::disk::DiskError;
 
 /// A group's clustered block spans much of its segment, so every page that ends in that segment reads it again. For
@@ -30,7 +30,7 @@ const LARGE_CHANGE_BYTES: usize = 1024;
 /// A sweep pays for as long as one record in this many is wanted. The index would lead to most blocks anyway.
 const RECORDS_PER_MATCH: usize = 32;
 /// A transaction's changes are yielded by group, so a sweep holds them all first. It gives up on one that has more
-/// blocks than this.
+/// blocks than this. A block with a large row counts as several.
 const MOST_SWEPT_BLOCKS: u32 = 64;
 
 #[derive(Clone, Copy)]
@@ -167,6 +167,9 @@ impl<'a> MergedChanges<'a> {
         };
         let records = self.segments[segment].read(self.files, &Block::Shared(block))?;
         let Some(reached) = records.last().map(|last| last.position.max(from)) else { return Ok(()) };
+        let rows = records.iter().flat_map(|record| record.change.rows());
+        let size = rows.map(|row| row.encoded().len()).sum::<usize>() / BLOCK_BYTES;
+        self.swept.1 = self.swept.1.saturating_add(size.saturating_sub(1) as u32);
         let mut found = Vec::new();
         for record in records.iter().filter(|record| record.position >= from) {
             for (arrangement, own) in self.arrangements.iter().filter(|it| it.0.table == record.change.table)
@@ -178,7 +181,7 @@ impl<'a> MergedChanges<'a> {
                 });
             }
         }
-        let credit = (sweep.credit + RECORDS_PER_MATCH * found.len()).checked_sub(records.len());
+        let credit = (sweep.credit + RECORDS_PER_MATCH * found.len()).checked_sub(records.len().max(size));
         found.retain(|(item, key)| self.is_after_cursor(item.position, item.group as usize, key));
         found.sort_by(|(a, first), (b, second)| {
             (a.position, a.group, first).cmp(&(b.position, b.group, second))

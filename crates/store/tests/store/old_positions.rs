@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::prelude::*;
 use sv_fixtures::MemoryDisk;
 use sv_model::{Edge, Group, Order, OrderedRange, Position, SortColumn, SortType};
 use sv_ports::{Store, Want};
@@ -118,4 +119,20 @@ async fn many_groups_changes_are_right_across_a_large_transaction_and_a_stretch_
     (0..100).for_each(|part| _ = cluster.database.put(10_000 + 100 * part..10_100 + 100 * part, 5000));
     cluster.database.put(0..5, 7);
     cluster.check_changes(0, &groups, after).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_page_of_many_groups_changes_does_not_read_all_the_large_rows_of_a_transaction() {
+    let (cluster, disk, groups, _) = busy_team().await;
+    let (after, mut random) = (cluster.database.head_now(), SmallRng::seed_from_u64(0));
+    let payload = String::from_iter((0..300_000).map(|_| random.random_range('a'..='z')));
+    let through =
+        cluster.database.write((0..50).map(|id| ((TABLES[0], id), Some(row(id, id, None, &payload)))));
+    cluster.settle(0).await;
+    let (read, before) =
+        (cluster.request(&groups, Want::Changes { after, through }, 16 << 10), disk.bytes_read());
+    cluster.call(0, async |node| node.read(read.clone()).await).await.unwrap().unwrap();
+    let bytes = disk.bytes_read() - before;
+    assert!(bytes < 20 * payload.len(), "{bytes} bytes were read");
+    assert_eq!(cluster.check_changes(0, &groups, after).await, Ok(50));
 }
