@@ -42,3 +42,6 @@ Expected to fail: [`late/many-scans-fall-behind`](../../tests/known-issues/late/
 
 We looked for false refusals on a machine with a load average of about 90 on 32 cores. `deep` and the four short rounds of faults passed on five shared cores, and the end-to-end tests `random` and `filters` passed on one.
 From reading only: a refusal ends only its own shape in a channel. And one busy tick starts the count of calm ones again, so on a node that scans keep half busy, a limit can take minutes to double.
+
+A further reader read the cuts by the time and the refetch, and ran only their tests. Up to 64 scans of a table that has no limit are never refused, however slow the node is, and no table gets a refetch before it has had a limit.
+With 65 or more, a transaction that keeps them busy for a second leaves 64, and 8 one tick later. A pause of the process counts towards that second, but only for scans that were already behind when it began.

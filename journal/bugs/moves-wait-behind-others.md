@@ -41,3 +41,6 @@ The code has one way to that second read. A window that goes live reads as a res
 
 A reader that is not a move now goes on waiting if the fill has over 1,000 groups and it wants over seven eighths of them. It may thus wait for a few groups that it does not need. A move still asks again, since it has connections of its own.
 The test is `a_resume_shares_the_fill_of_a_large_team_unless_it_wants_only_a_part`.
+
+A second reader found nothing in that. A resume joins a less urgent fill only if it has started, so it never waits in the queue of first syncs. The store's model and the simulation passed with every fill counted as wide,
+and with [ordered reads](rough-mix.md) scanning nearly every group of which they want a row.

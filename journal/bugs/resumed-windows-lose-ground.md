@@ -53,3 +53,11 @@ A third reader found that a window which opened at its cohort's start had to ref
 (`a_window_is_not_refused_for_a_row_that_had_gone_before_its_own_position`).
 A fourth read that mend. A member is tried again at most once, and from its own position, so it can neither loop nor miss a change. By reading, two clients of the very same window still open it at the earlier of their positions,
 so the later can have a needless refetch. No new case was run.
+
+A fifth read the sweep, the lowered first keys and the wait for a cohort's members, and found no wrong answer. With every query sweeping, and with the sweep giving up early or hardly ever, the store's model passed 40 seeds in each mode,
+twice, and the simulation 500 fresh seeds.
+
+The sweep counted blocks and not their size, though a large row makes a block of its own. So each page inside a transaction of large rows read and held up to 65 of them. A block now counts by the size of its rows
+(`a_page_of_many_groups_changes_does_not_read_all_the_large_rows_of_a_transaction`, which read all 15 MB before).
+
+With `SHORT_LAG` at 4, the engine's `random` tests fail with "a client never caught up". Their last phase has no ticks, and only a tick ends the wait for members who do not come back. With ticks added, they passed 200 seeds.

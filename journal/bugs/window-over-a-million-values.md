@@ -55,3 +55,12 @@ before the next. A move that would need more groups than that takes the page's o
 A subquery that only filters another's rows still walks that one's values in one step. None of this was timed.
 
 **Tests.** Four in `large_views.rs` count the work of locating, and the groups of each read. The engine's `random` tests also passed with both bounds at 2.
+
+**Second reading.** No wrong answer was found. With the bound on values at 0 or 2, and 1 to 3 groups to a page, the engine's `random` tests passed 400 fresh seeds each, and the simulation 500. With like bounds, so did the serve crate's tests
+(but for those of overload), and four seeds of both end-to-end tests in `random`. By reading, a place inside a transaction never reaches a client's offset, so neither another node nor an older build can be given one.
+
+With such bounds the end-to-end test `deep` had no wrong state, but on busy cores it failed with `Late` and `NoRecovery`. Each commit that moves through too many values takes pages of its own, so a shape of that size
+falls behind if such commits are frequent.
+
+The test of a page inside a transaction is looser than the expected failure that it replaced. That allowed 100,000 groups in all for a move that reaches none. This allows as many in each read, and each of the shape's groups once.
+So it shows that no step is long, and not that the needless reads are gone.
