@@ -4,6 +4,7 @@ mod cost;
 mod database;
 mod failures;
 mod large_views;
+mod long_absences;
 mod long_arrays;
 mod moves;
 mod node;

@@ -1,6 +1,9 @@
 //! How much is read and listed for a move.
 
-use sv_engine::{Effect, Input, SubscriptionId};
+use std::collections::HashMap;
+use std::time::Duration;
+
+use sv_engine::{Effect, Input, SubscriptionId, TICK};
 
 use crate::database::{Database, Write};
 use crate::node::{LIMITS, Node};
@@ -118,4 +121,56 @@ fn a_window_is_filled_though_another_that_joined_with_it_goes_away() {
 fn a_user_s_own_rows_move_in_though_another_who_joined_with_them_goes_away() {
     let filter = |user: i64| format!("assignee = {user} AND {}", VISIBLE.replace('?', &user.to_string()));
     assert_eq!([1, 2].map(|gone| joins_while_one_goes_away(filter, gone)), [10, 10]);
+}
+
+/// Each read of the store takes 0.9 s. At every tick a team of 33,000 projects gains another, and a task in user 0's
+/// window is edited. At every third, a user may join the team. Returns the longest that user 0 waited for an edit.
+fn longest_wait_on_a_slow_store(users_join: bool) -> Duration {
+    const LARGE: i64 = 33_000;
+    const TICKS: i64 = 45;
+    let tasks = (0..LARGE + TICKS).map(|id| row(0, id, [id, 0]));
+    let node =
+        &mut node_with(tasks.chain((0..LARGE).map(|id| row(1, id, [1, id]))).chain([row(2, 0, [1, 0])]));
+    let window = |user: i64| format!("{} ORDER BY id LIMIT 5", VISIBLE.replace('?', &user.to_string()));
+    let member = Vec::from_iter((0..=TICKS / 3).map(|user| follow(node, &window(user))))[0];
+    let (mut asked, mut edited, mut longest) = (HashMap::new(), HashMap::new(), Duration::ZERO);
+    for tick in 0..2 * TICKS {
+        node.now += TICK;
+        node.step(Input::Tick);
+        if tick < TICKS {
+            let (project, user) = (LARGE + tick, 1 + tick / 3);
+            let join = Some(row(2, user, [1, user])).filter(|_| users_join && tick % 3 == 0);
+            for write in join.into_iter().chain([row(1, project, [1, project]), row(0, 0, [0, 1 + tick])]) {
+                node.log.extend(node.database.commit([write], usize::MAX));
+            }
+            edited.insert(node.database.position, node.now);
+            node.follow_all();
+        }
+        loop {
+            node.work_until_idle();
+            let mut is_due = |read| node.now - *asked.entry(read).or_insert(node.now) >= 9 * TICK;
+            let due = Vec::from_iter(node.reads.iter().map(|(read, _)| is_due(*read)));
+            let Some(index) = due.iter().position(|it| *it) else { break };
+            node.answer(index);
+        }
+        for effect in node.effects.drain(..) {
+            if let Effect::Deliver { subscription, events, .. } = effect
+                && subscription == member
+            {
+                let times = events.iter().filter_map(|event| edited.remove(&event.candidate.position));
+                longest = times.map(|then| node.now - then).fold(longest, Duration::max);
+            }
+        }
+    }
+    assert!(edited.is_empty(), "{} edits never came", edited.len());
+    longest
+}
+
+/// The team's small moves are merged with the joins, which wait for the reads of earlier joins.
+#[test]
+#[should_panic(expected = "a member waits for the joins of others")]
+fn known_issue_joins_of_a_large_team_multiply_a_slow_store_s_delay_for_its_windows() {
+    assert_eq!(longest_wait_on_a_slow_store(false), 9 * TICK);
+    let wait = longest_wait_on_a_slow_store(true);
+    assert!(wait <= Duration::from_secs(2), "a member waits for the joins of others: {wait:?}");
 }

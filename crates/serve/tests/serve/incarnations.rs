@@ -103,3 +103,28 @@ async fn no_client_is_given_the_order_of_the_former_primary() {
     sleep(SECOND).await;
     assert!(serve.subscribe(&shape("tasks", &ordering_text())).await.is_err());
 }
+
+/// A client that is sent back for a new handle goes through the load balancer, which may choose another node.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it had to resume from the store")]
+async fn known_issue_a_promotion_makes_a_client_resume_though_its_node_is_up() {
+    let world = kestrel();
+    world.commit([put(MEMBERS, 1, 1, 1), put(TEAM_PROJECTS, 1, 1, 7)]);
+    let (own, other) = (world.serve(Config::default()).await, world.serve(Config::default()).await);
+    let mut feed = live(&own, &visible_to(1)).await;
+    let left_at = world.commit([]);
+    sleep(SECOND).await;
+
+    world.0.lock().reads = 0;
+    world.0.lock().begin_incarnation(NEXT);
+    world.commit([put(TASKS, 70, 7, 0)]);
+    sleep(SECOND).await;
+    let chunk = match feed.next().await {
+        Err(Refusal::Unavailable(_)) => {
+            other.subscribe(&shape("tasks", &visible_to(1))).await.unwrap().follow(left_at).next().await
+        }
+        answer => answer,
+    };
+    assert_eq!(chunk.unwrap().events.len(), 1);
+    assert_eq!(world.0.lock().reads, 0, "it had to resume from the store");
+}

@@ -19,3 +19,4 @@ mod peers;
 mod salvage;
 mod scenarios;
 mod sort_memory;
+mod wide_values;
