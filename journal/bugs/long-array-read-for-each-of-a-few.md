@@ -31,3 +31,6 @@ In the engine's `long_arrays.rs`, `a_long_array_is_not_read_for_each_of_a_few_me
 
 It held. The keys of an array's path are always constants, so loading a view cannot give a spread more groups, which could have sent a row twice.
 With the threshold taken away, `long_arrays.rs` and ten new seeds of each random end-to-end test passed. The test that changed keeps its former cases, and adds others.
+
+`known_issue_a_subquery_with_several_tests_of_a_long_array_reads_it_for_each_member` is expected to fail: 100 members take 117 turns for a row of 20,000 items, and 17 for a short one.
+The round's other late clients were not traced to a cause, and have no test.

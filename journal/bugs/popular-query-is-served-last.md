@@ -42,3 +42,6 @@ While a large plan has a storm or a wave of first syncs, a small plan's own long
 ## Second reading
 
 Only read, and it held. Virtual time advances with every turn, so nothing starves. Idle subscriptions count too, so whoever makes 256 of one query has the largest share.
+
+For what is left, `known_issue_a_promotion_makes_a_client_resume_though_its_node_is_up` in the serve role's `incarnations.rs` is expected to fail. Its client is sent back for a handle, comes to another node, and costs five reads of the store.
+No test shows an engine that has too little time for those resumes, since that depends on the machine.

@@ -29,4 +29,10 @@ failures, but such a table could then not be synced at all on a hosted Postgres,
 One idea is left. The root could be published for inserts only, which need no identity, and each prepared partition for updates and deletes, since `pgoutput` combines the actions of its publications. That changes what joins, the checks and
 the doctor take a published table to be, and has not been tried. It also needs a third publication, which before Postgres 18 a slot cannot name until it has passed its creation, and any slip in keeping the partitions published would lose
 updates. A publication `FOR ALL TABLES` would still fail.
+
+Two more were tried in psql on Postgres 15. A new partition does not inherit `REPLICA IDENTITY USING INDEX` either, so a second unique index on the root is no help.
+**Publishing only the prepared partitions, and not their root, does end the failures,** and needs no third publication: the new partition was updated at once. But the slot then sent nothing of that partition, and named the other's changes by the partition
+and not by the root. So the decoder would have to map each partition's columns, and only the catalog check would stand between a new partition's rows and their loss, even for one that is attached and dropped between two checks.
+Twelve of the SQL scripts read which tables are published. We did not build it, since a slip would turn a failed update into a wrong answer.
+
 `known_issue_without_event_triggers_a_new_partition_cannot_be_updated_at_once` shows it.

@@ -38,6 +38,9 @@ Nothing gives that thread priority over reads. In run 4, the only deliveries ove
 **Not traced.** In run 5 the store stayed within about 2 s of the log, and its reads took 1 to 4 s on average. Yet the p99 grew by 0.6 s each second, and from the tenth second over 1,500 subscriptions of one node were more than 5 s late.
 So something in live delivery loses ground when the store is slow, until the lease ends and those subscriptions catch up. The store then spent ten cores on ordered reads at old positions, half of that in their history.
 
+**A slow store's delay is multiplied.** We then gave the engine alone a store that takes a fixed time for each read. While users join a team of 33,000 projects, its small moves [wait with the joins](joins-of-a-large-team.md#cost), and so do the edits behind them.
+Reads of 0.9 s made a member's window 2.6 s late, and reads of 2 s made it 5.9 s late. Without joins it waited for one read. The delay grew for 8 s and then stayed level, so this may be a part of run 5, but does not explain it.
+
 ## Fix
 
 The store now scans a group once if an ordered read wants a quarter of it or more. It scans at most twice the size of the page in all.
@@ -52,4 +55,9 @@ An ordered read may scan four times the rows that it returns, and holds them unt
 
 ## Tests
 
-`groups_are_scanned_only_if_many_of_their_rows_are_wanted` and `a_resume_shares_the_fill_of_a_large_team_unless_it_wants_only_a_part`, in `crates/store/tests/store`. What is left shows only when processor time is short, and has no test.
+`groups_are_scanned_only_if_many_of_their_rows_are_wanted` and `a_resume_shares_the_fill_of_a_large_team_unless_it_wants_only_a_part`, in `crates/store/tests/store`. Two of the engine's tests are expected to fail:
+
+- `known_issue_a_window_that_catches_up_reads_every_row_of_the_projects_that_came`, in `long_absences.rs`, reads 4,164 rows and delivers none.
+- `known_issue_joins_of_a_large_team_multiply_a_slow_store_s_delay_for_its_windows`, in `moves.rs`, has the reads of 0.9 s, in simulated time.
+
+No test shows the shortage of processor time, or the delay that keeps growing.

@@ -33,6 +33,14 @@ An earlier attempt had those triggers never write to `followed`. Every such migr
 and changing the identity takes an `ACCESS EXCLUSIVE` lock that lasts until the commit. Putting the change off until the commit would fail that update instead.
 A superuser's trigger could write `pg_class.relreplident` by hand: in psql on Postgres 15 that took no further lock, and the update then succeeded. It has not been tried in the trigger, since Postgres does not support it and providers refuse it.
 
+Four more ideas were tried in psql on Postgres 15, and each failed:
+
+- **Take the lock only if it is free.** The lock that is held closes the cycle, not the wait for it. With `LOCK … NOWAIT` before the change, a reader of the table that held a row which the migration then wanted was still cancelled.
+  To let the table leave without the lock does not help either: it is the identity, and not our publication, that makes the updates fail.
+- **Change the identity only when an update comes.** Postgres refuses the update before it runs even a `BEFORE … FOR EACH STATEMENT` trigger.
+- **Use the primary key's index as the identity.** That takes the same lock.
+- **Have the other publication send only inserts until the commit,** and change the identity then. The update succeeded, but that publication's slot never sent it, so its subscriber would lose data.
+
 ## Cost
 
 A table that has left may stay in the publication, so Postgres goes on sending its changes. A `SERIALIZABLE` migration's table leaves if any other transaction at that level has run DDL and overlaps it, or has committed and is still overlapped by a third.

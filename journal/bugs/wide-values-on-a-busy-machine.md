@@ -15,3 +15,7 @@ When compilers took two thirds of the same cores, a move took 2.9 and 3.4 s, sin
 ## Fix
 
 None. The store's history has the unchanged value twice for each update, in the old row and in the new, and LZ4 cannot see that far back. Keeping it once would halve the store's work, and needs a new format of history. We did not try it.
+
+## Tests
+
+`wide_values.rs` in the store's tests is expected to fail: each update adds twice the value's size to the history. The delay itself needs a busy machine and 4 GB of writes, so CI does not show it.
