@@ -2,11 +2,11 @@
 
 import assert from "node:assert/strict"
 import { setImmediate as nextTask } from "node:timers/promises"
-import { Shape, ShapeStream } from "@electric-sql/client"
+import { ShapeStream } from "@electric-sql/client"
 import { PGlite } from "@electric-sql/pglite"
 import { electricSync } from "@electric-sql/pglite-sync"
 import { Gate } from "./package-page.mjs"
-import { HOUR, assertPresent, followVisibly, refetchUnfinished, slowHeaders, story } from "./package-story.mjs"
+import { HOUR, assertPresent, controlsOf, followVisibly, refetchUnfinished, servePages, slowHeaders, story } from "./package-story.mjs"
 import { until } from "./until.mjs"
 
 /** Has a stream run two loops, and then pauses it, which ends one of them. */
@@ -144,19 +144,6 @@ for (const count of [1, 2, 5]) {
   }, { patience: HOUR })
 }
 
-/** Has the node answer a first sync with three pages. `beforePage` is given the offset that is asked for. */
-function servePages({ node }, beforePage) {
-  const fetch = node.fetch.bind(node)
-  node.fetch = async (url, init) => {
-    const [response, offset] = [await fetch(url, init), new URL(url).searchParams.get("offset")]
-    const next = { "-1": "1_pA", "1_pA": "1_pB" }[offset]
-    if (!next || !response.ok) return response
-    await beforePage?.(offset)
-    response.headers.set("electric-offset", next)
-    return Response.json([node.row("")], { headers: response.headers })
-  }
-}
-
 /** No request is under way at the pause, and none has a cursor, so only a stamp shows that there are two loops. */
 async function outlastFirstSync(page) {
   const { headers, hold } = slowHeaders()
@@ -232,14 +219,6 @@ story("a second loop of a refetch that asks after the first is not taken for ano
   while (page.node.releaseCheckpoint());
   await assertPresent(page, b, "a stream that was paused is still absent")
 })
-
-/** Returns the control messages of a stream's first sync. */
-async function controlsOf({ stream }) {
-  const controls = []
-  stream.subscribe((messages) => messages.forEach(({ headers }) => controls.push(headers.control)))
-  await until("its rows", () => controls.includes("up-to-date"))
-  return controls
-}
 
 story("a stream that begins between two pages is told to refetch, even if its first request fails", async (page) => {
   page.node.refusals.b = 503
@@ -450,21 +429,6 @@ story("a new stream is not taken for a second loop of one that was paused during
   await until("its first page", () => other.stream.lastOffset === "1_pA")
   secondPage.open()
   await page.agrees()
-})
-
-story("a function that is read for each request is one stream's", async (page) => {
-  servePages(page)
-  const fetchClient = (...request) => (page.channel.fetchClient ?? fetch)(...request)
-  const controls = await controlsOf({ stream: new ShapeStream({ ...page.options("b"), fetchClient }) })
-  assert(!controls.includes("must-refetch"))
-  await assertPresent(page, page.follow("a"), "it is absent")
-}, { ways: ["shared"] })
-
-story("one copy of the options serves two shapes", async (page) => {
-  const copy = { ...page.options("a") }
-  const shapes = ["a", "b"].map((table) => new Shape(new ShapeStream({ ...copy, params: { table } })))
-  for (const shape of shapes) page.streams.add({ get version() { return shape.currentRows[0]?.version } })
-  for (let commits = 0; commits < 3; commits++) await page.agrees()
 })
 
 story("known issue: a PGlite that stops syncing in a hidden page stays absent", async (page) => {

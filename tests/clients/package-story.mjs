@@ -63,5 +63,26 @@ export function slowHeaders() {
   return { headers: { slow }, hold: () => (next = new Gate()) }
 }
 
+/** Has the node answer a first sync with three pages. `beforePage` is given the offset that is asked for. */
+export function servePages({ node }, beforePage) {
+  const fetch = node.fetch.bind(node)
+  node.fetch = async (url, init) => {
+    const [response, offset] = [await fetch(url, init), new URL(url).searchParams.get("offset")]
+    const next = { "-1": "1_pA", "1_pA": "1_pB" }[offset]
+    if (!next || !response.ok) return response
+    await beforePage?.(offset)
+    response.headers.set("electric-offset", next)
+    return Response.json([node.row("")], { headers: response.headers })
+  }
+}
+
+/** Returns the control messages of a stream's first sync. */
+export async function controlsOf({ stream }) {
+  const controls = []
+  stream.subscribe((messages) => messages.forEach(({ headers }) => controls.push(headers.control)))
+  await until("its rows", () => controls.includes("up-to-date"))
+  return controls
+}
+
 /** Call it after the last story. Electric's client leaves timers running. */
 export const exitAtEnd = () => after(() => setTimeout(() => process.exit(failures > 0 ? 1 : 0), 100))

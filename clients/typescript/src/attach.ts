@@ -8,10 +8,13 @@ import type { Streams } from "./streams.js"
 export interface StreamOptions {
   url: string
   headers?: object
+  parser?: object
   onError?: (error: any) => unknown
   signal?: AbortSignal
   subscribe?: boolean
 }
+
+const COUNTER = Symbol("counts streams")
 
 export type Attached<Options> = Options & { fetchClient: typeof fetch }
 
@@ -20,15 +23,17 @@ export function attach<Options extends StreamOptions>(
   streams: Streams,
   fetchClientOf: (caller: Caller) => typeof fetch,
 ): Attached<Options> {
-  const { headers, signal, onError = console.error, fetchClient, ...others } = options as Options & { fetchClient?: unknown }
+  const { headers, parser, signal, onError = console.error, fetchClient, ...others } = options as Options & { fetchClient?: unknown }
   if (fetchClient) throw new TypeError("give your own `fetchClient` to `createChannel`, as `fetch`")
   const stamped = (caller: Caller, headers?: object) => ({ ...headers, [STAMP_HEADER]: () => stamp(caller) })
-  let latest: Caller = { attached: options }
+  let latest: Caller = {}
   let latestListener: unknown
   /** Those that had made no request when they last began their headers. */
   const beginners = new Set<Caller>()
 
   function stamp(caller: Caller) {
+    // An app may give one copy to several streams, or replace parts of it. Then only their requests tell them apart.
+    caller.attached = caller.made === 1 ? options : undefined
     if (caller.stream) beginners.delete(caller)
     else beginners.add(caller)
     return `${caller.stream?.stamp() ?? 0}`
@@ -58,11 +63,21 @@ export function attach<Options extends StreamOptions>(
   const attached = {
     ...others,
     get headers() {
-      ;[latest, latestListener] = [{ attached: options, listener: latestListener }, undefined]
+      ;[latest, latestListener] = [{ listener: latestListener }, undefined]
       return stamped(latest, headers)
     },
     get fetchClient() {
       return fetchClientOf(latest)
+    },
+    // A stream copies this once, as it is made. Unlike a name, a symbol is not read by `useShape` as it compares options.
+    get parser() {
+      const caller = latest
+      return {
+        ...parser,
+        get [COUNTER]() {
+          return (caller.made = (caller.made ?? 0) + 1)
+        },
+      }
     },
     get onError() {
       const caller = latest

@@ -94,10 +94,13 @@ export class Channel {
 
   /** For a stream that cannot be attached. Read it anew for each stream, since that is how they are told apart. */
   get fetchClient(): typeof fetch {
+    const channel = this
     let caller: Caller | undefined
-    // A stream does not call it at once. Whoever does reads it for each request.
+    // A stream calls it neither at once nor as a method. Whoever does reads it for each request.
     queueMicrotask(() => (caller ??= {}))
-    return (input, init) => this.#handle((caller ??= this.#callerOfMethod), input, init)
+    return function (this: unknown, input, init) {
+      return channel.#handle(this === channel ? channel.#callerOfMethod : (caller ??= channel.#callerOfMethod), input, init)
+    }
   }
 
   /**

@@ -17,8 +17,10 @@ const QUICK_MICROTASKS = 200
 
 /** Whoever calls one `fetchClient`. */
 export interface Caller {
-  /** The app's own options, if it came from `attach`. It is then sure to be one stream. */
+  /** The app's own options, if it came from `attach` and is sure to be one stream, which stamps its requests. */
   attached?: { signal?: AbortSignal; subscribe?: boolean }
+  /** How many streams have been made from its copy of them. */
+  made?: number
   /** The last listener that was added to their signal before it was made. */
   listener?: unknown
   /** Whether it is known to be more than one stream. */
@@ -92,12 +94,6 @@ export class Stream {
   isExpectedAt(now: number) {
     const isWatched = this.signal?.deref()?.aborted === false
     return this.request !== undefined || this.member !== undefined || now < this.expectedUntil || isWatched
-  }
-
-  /** Whether the request is sure to be another stream's. A loop whose parameters have changed would have its handle. */
-  isBeside({ place }: ShapeRequest) {
-    const hasItsHandle = place.handle !== undefined && place.handle === this.place.handle
-    return this.request !== undefined && place.shape !== this.place.shape && !hasItsHandle
   }
 
   /**

@@ -57,8 +57,6 @@ export class Streams {
 
   #find(caller: Caller, request: ShapeRequest) {
     const own = this.#streamsOf(caller)
-    // One copy of attached options has been given to two streams.
-    if (caller.attached && own[0]?.isBeside(request)) Object.assign(caller, { attached: undefined, isShared: true })
     if (caller.attached) return own[0]
     // An app can give one function to several streams. Each names itself once it is up to date, and until then they are
     // counted by where they are. One that fits none is taken for a new one.

@@ -12,7 +12,7 @@ use sv_testbed::{Process, Scratch, eventually, install};
 
 use crate::scene::{PATIENCE, Processes, Scene, TEAMS, tiny_pages, visible_to};
 
-const FILES: [(&str, &str); 17] = [
+const FILES: [(&str, &str); 18] = [
     ("package.json", include_str!("../../../../tests/clients/package.json")),
     ("package-lock.json", include_str!("../../../../tests/clients/package-lock.json")),
     ("follow.mjs", include_str!("../../../../tests/clients/follow.mjs")),
@@ -26,6 +26,7 @@ const FILES: [(&str, &str); 17] = [
     ("package.mjs", include_str!("../../../../tests/clients/package.mjs")),
     ("package-page.mjs", include_str!("../../../../tests/clients/package-page.mjs")),
     ("package-restarts.mjs", include_str!("../../../../tests/clients/package-restarts.mjs")),
+    ("package-sharing.mjs", include_str!("../../../../tests/clients/package-sharing.mjs")),
     ("package-story.mjs", include_str!("../../../../tests/clients/package-story.mjs")),
     ("package-subsets.mjs", include_str!("../../../../tests/clients/package-subsets.mjs")),
     ("tutorial.mjs", include_str!("../../../../tests/clients/tutorial.mjs")),

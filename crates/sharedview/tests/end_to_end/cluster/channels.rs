@@ -102,6 +102,12 @@ fn known_issue_a_stream_that_starts_again_after_a_refusal_silences_the_default_l
 }
 
 #[test]
+#[should_panic(expected = "a new stream was told to refetch")]
+fn known_issue_the_second_stream_of_one_fetch_client_refetches_for_nothing() {
+    tell_known_issue("a function's second stream");
+}
+
+#[test]
 #[should_panic(expected = "a PGlite that has stopped is still absent")]
 fn known_issue_a_pglite_that_stops_syncing_in_a_hidden_page_silences_the_default_listener() {
     tell_known_issue("a PGlite that stops syncing");
