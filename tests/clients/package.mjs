@@ -242,12 +242,13 @@ story("an attached stream that gives up although `onError` asks for a retry is n
 story("a stream that starts again in silence after an error in its own code is told to refetch", async (page) => {
   let failures = 0
   const headers = { Authorization: () => (failures-- > 0 ? assert.fail("no token") : token("ada")) }
+  page.follow("a")
   const [b, controls] = [page.follow("b", { isOld: true, headers, onError: () => ({}) }), []]
   await page.agrees()
   b.stream.subscribe((messages) => messages.forEach(({ headers }) => controls.push(headers.control)))
   failures = 1
   await until("a refetch", () => (page.node.commit(), controls.includes("must-refetch")))
-}, { ways: ["attached", "own"] })
+})
 
 story("two streams of one URL that are at different pages do not refetch", async (page) => {
   const fetch = page.node.fetch.bind(page.node)

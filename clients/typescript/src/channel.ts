@@ -53,7 +53,7 @@ export class Channel {
   readonly #connection: Connection
   readonly #members = new Map<number, Member>()
   readonly #streams: Streams
-  readonly #callerOfMethod: Caller = { isShared: true }
+  readonly #callerOfMethod: Caller = {}
   readonly #listeners = new Set<{ listener: (checkpoint: Checkpoint) => void; partial: boolean }>()
   #lastId = 0
   /** The position of the last checkpoint, and the handle of one of its members. */

@@ -23,8 +23,6 @@ export interface Caller {
   made?: number
   /** The last listener that was added to their signal before it was made. */
   listener?: unknown
-  /** Whether it is known to be more than one stream. */
-  isShared?: boolean
   /** Its latest stream. */
   stream?: Stream
   /** For each shape, the subset that others of a first sync are waiting for. */
