@@ -41,7 +41,7 @@ Without `attach`, two things cannot be seen. Both have expected failures in `clu
 
 - A stream with `liveSse` holds up the channel for up to 0.6 s after each first sync, and Electric's client prints a warning. A client that never falls back to long polls gets a 400.
 - After a pause that ended no request, a delivery takes one more task and one more `up-to-date`: once if the stream is attached, and otherwise from then on. With slow listeners, or slow headers and no `attach`, it takes one for each such pause so far.
-- `attach` relies on how the libraries copy their options. If one stopped copying them, all its streams from one result would count as one. The stories run each of them.
+- `attach` relies on how the libraries copy their options and their `parser`. If one stopped copying either, its streams would not be attached. The stories run each of them.
 - An entry on a channel has a new field, `lifts`. An older node tells such a shape to refetch. A subset that is read ahead costs one more request.
 
 ## Tests
@@ -65,7 +65,7 @@ It broke streams that share a function in five ways, none of which the earlier p
 - **Old rows kept.** A PGlite that was refused twice, with other parameters each time, was not told to refetch.
 - **Two ways to wait for ever.** A new stream was taken for another's second loop, whose request was then never answered: after a pause during a page, and when both began with subsets at one position.
 - **A sync that never ended,** if `fetchClient` was read for each request and not called as a method.
-- **One copy of attached options for two shapes** left one unanswered, and not absent. They now count as streams that share a function. Two of one shape are not told from two loops.
+- **One copy of attached options for two shapes** left one unanswered, and not absent. They now count as streams that share a function.
 - **A collection that failed before its first request** ended another stream of its options, and so did its cleanup.
 
 An attached stream that gives up against its `onError`'s word now ends, since it tells its subscribers. `useShape` kept one stream for each shape through its renders.
@@ -75,3 +75,23 @@ Without `attach`, 27 to 39 of 200 ended silent, where the earlier package had 14
 That refetch could be kept to channels on which some stream has had a 409, since a PGlite saves a page's offset only then. It was not, because a PGlite from an earlier page could then lose rows beside another stream that is paused at its page.
 
 The changed tests are as strict, but for the refetch that a second loop is no longer spared without `attach`. "Leaves none absent" is now required only with `attach`, and is an expected failure without.
+
+## Second reading of `attach`
+
+Each of these is mended, and has a story that fails without that. Most are in `package-sharing.mjs`.
+
+- **Old rows kept.** Without `attach`, a PGlite that retried an error in the app's own code was not told to refetch if it had been paused, or if its function had another stream.
+  Now any stream of the table that is not asking may be the one that starts again.
+- **A torn checkpoint.** A second stream of one copy of attached options took the place of the first, if that was in a listener.
+- **Two streams of one shape from one copy** left one unanswered, and not absent.
+- **A copy that was given more headers** was never answered, since its stamps were another copy's.
+- **A sync that never ended,** if `fetchClient` was called as a method with an argument that was awaited. The reading before had caused that.
+
+The three faults of copies have one cure, which replaces the guess from their requests. Electric's clients copy `parser` once as they make a stream, so the package counts those copies.
+A stream is attached only if its options have been used once, and its own stamp is called. Any other is served like one that was given `fetchClient`, which is also so for a copy that is used again after its first stream has ended.
+
+**What is left is a needless refetch,** which the first mend makes more common. A function's new stream gets a `must-refetch` if another of its table is not asking.
+The restart of `pglite-sync` is the same call with the same URL and headers, and no call comes before it, so only `attach` can tell them apart. It has an expected failure.
+
+Narrowing "leaves none absent" to attached streams made that story looser, but rightly: the other choice tears a checkpoint, and the case that was dropped runs as an expected failure.
+The end of a stream that gives up its retries, and of a collection that fails early, were only read, and held. No random pages were run.

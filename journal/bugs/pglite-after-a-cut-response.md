@@ -72,7 +72,7 @@ Three readings mended and broke a guess at whether a request between two pages w
 A second reader broke it as the journal had foreseen: a pause was never forgotten, so one early pause let any later stream in beside another at its page. One that came while another's listener had the page before was taken for that one with no pause at all.
 
 The package [now knows each stream](package-announces-torn-checkpoints.md#fix). A stream whose first request is between pages gets a 409. So does one that is not attached and comes back there after a pause or a refusal, since a PGlite may be opened again with the function that it had.
-The 409 for a retry from `-1` now goes to that stream alone, unless it shares its function. It also follows an error that was no refusal, which had been missed. The stories are in `package-restarts.mjs`.
+The 409 for a retry from `-1` now goes to that stream alone, unless it shares its function. It also follows an error that was no refusal, even after a pause or with a shared function, which had been missed. The stories are in `package-restarts.mjs`.
 
 ## Marking the client
 

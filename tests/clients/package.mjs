@@ -250,6 +250,24 @@ story("a stream that starts again in silence after an error in its own code is t
   await until("a refetch", () => (page.node.commit(), controls.includes("must-refetch")))
 })
 
+story("so is one whose own code fails as it resumes", async (page) => {
+  let [failures, onChange] = [0]
+  const headers = { Authorization: () => (failures-- > 0 ? assert.fail("no token") : token("ada")) }
+  globalThis.document = { hidden: false, addEventListener: (_, listener) => (onChange = listener) }
+  const [b, controls] = [page.follow("b", { isOld: true, headers, onError: () => ({}) }), []]
+  const setHidden = (hidden) => ((document.hidden = hidden), onChange(), page.settle())
+  try {
+    await page.agrees()
+    b.stream.subscribe((messages) => messages.forEach(({ headers }) => controls.push(headers.control)))
+    await setHidden(true)
+    failures = 1
+    await setHidden(false)
+    await until("a refetch", () => controls.includes("must-refetch"))
+  } finally {
+    delete globalThis.document
+  }
+})
+
 story("two streams of one URL that are at different pages do not refetch", async (page) => {
   const fetch = page.node.fetch.bind(page.node)
   let pages = 0

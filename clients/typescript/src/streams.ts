@@ -77,8 +77,7 @@ export class Streams {
       unnamed.find((it) => isOfShape(it) && it.mayHaveLoopAt(request))
     if (known || place.handle !== undefined) return known
     // It may be one that starts again after an error. Or it is a new one, and the one that failed is yet to come back.
-    const mayHaveFailed = (it: Stream) => it.isRefused || (!it.request && !it.isPaused)
-    const failed = own.filter((it) => mayHaveFailed(it) && it.place.handle && tableOf(it.place.shape) === tableOf(place.shape))
+    const failed = own.filter((it) => !it.request && it.place.handle && tableOf(it.place.shape) === tableOf(place.shape))
     const former = failed.filter(isOfShape).at(-1) ?? failed.at(-1)
     return former && this.#add(caller, former.place)
   }
