@@ -53,9 +53,10 @@ LANGUAGE sql STABLE AS $$
     WHERE object = ANY (objects)
 $$;
 
--- For each of the objects, a value that changes whenever one of its watched rows does.
+-- For each of the objects, a value that changes whenever one of its watched rows does. Its callers have different
+-- plans, so it must not depend on the order of the rows.
 CREATE OR REPLACE FUNCTION @name@.object_versions(objects oid[]) RETURNS TABLE (object oid, version int8) LANGUAGE sql STABLE AS $$
-  SELECT object, hash_array_extended(array_agg(made), 0) FROM @name@.rows_of(objects) GROUP BY object
+  SELECT object, (sum(hash_array_extended(ARRAY[made], 0)) % 9223372036854775807)::int8 FROM @name@.rows_of(objects) GROUP BY object
 $$;
 
 -- Records the objects that the tables depend on, and their present versions.

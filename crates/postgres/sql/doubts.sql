@@ -103,9 +103,10 @@ BEGIN
   UPDATE @name@.followed SET files = @name@.with_file(files, NULL, relfilenode) FROM pg_class c
     WHERE c.oid = member AND relpersistence = 'p' AND member IN (SELECT member FROM @name@.followed JOIN pg_class ON oid = member
       WHERE root = ANY (roots) AND files[1] <> relfilenode AND (member <> root OR @name@.can_stop_logging()) FOR UPDATE OF followed SKIP LOCKED);
-  -- The same versions must not put a table in doubt again once it is back.
+  -- The same versions must not put a table in doubt again once it is back. A needless write would, since it counts as a change.
   UPDATE @name@.followed SET column_versions = @name@.current_column_versions(member) WHERE member IN (
-    SELECT member FROM @name@.followed WHERE member = ANY (found_now) AND column_versions IS NOT NULL FOR UPDATE SKIP LOCKED);
+    SELECT member FROM @name@.followed WHERE member = ANY (found_now) AND CASE WHEN column_versions IS NOT NULL
+      THEN column_versions IS DISTINCT FROM @name@.current_column_versions(member) END FOR UPDATE SKIP LOCKED);
   WITH noted AS (DELETE FROM @name@.lapses WHERE doubted IS NOT NULL RETURNING doubted)
   SELECT ARRAY(SELECT unnest(found_now) UNION SELECT doubted FROM noted ORDER BY 1) INTO found_now;
   RETURN found_now;

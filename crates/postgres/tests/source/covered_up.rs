@@ -26,6 +26,7 @@ on_each_version!(
     every_leader_makes_a_table_in_doubt_leave_at_the_same_position,
     a_doubt_ends_the_history_if_it_is_not_known_what_was_passed_on,
     nothing_that_comes_later_removes_a_doubt,
+    a_table_that_was_in_doubt_comes_back,
     an_announced_command_does_not_hide_renames_of_a_new_enum,
 );
 
@@ -420,6 +421,36 @@ async fn nothing_that_comes_later_removes_a_doubt(options: PostgresOptions) -> R
         client.batch_execute(later).await?;
         world.assert_gives_up(catalog, "s.parted").await?;
         client.batch_execute("ROLLBACK").await?;
+    }
+    Ok(())
+}
+
+/// The slot keeps the dead rows throughout, as it does behind a long transaction.
+async fn a_table_that_was_in_doubt_comes_back(options: PostgresOptions) -> Result<()> {
+    let world = World::start(options).await?;
+    let mut follower = world.follow().await?;
+    let tables = "CREATE TYPE e AS ENUM ('a'); CREATE TABLE p (id int PRIMARY KEY, n int, big text, k e) PARTITION BY RANGE (id);
+        CREATE TABLE p0 PARTITION OF p FOR VALUES FROM (0) TO (10);
+        CREATE TABLE q (id int PRIMARY KEY); ALTER TABLE q ADD n int DEFAULT 1; GRANT USAGE ON TYPE q TO PUBLIC";
+    let vacuum = "VACUUM FULL p0";
+    let renames = "ALTER TABLE q RENAME TO r; ALTER TABLE r RENAME TO q";
+    for step in [tables, vacuum, vacuum, renames, renames] {
+        world.postgres.execute(step).await?;
+    }
+    follower.join("p").await?;
+    world.postgres.execute(vacuum).await?;
+    for table in ["p", "q"] {
+        // The dead rows from before the table first joined may put it in doubt, but not at every join.
+        for joins in 0.. {
+            assert!(joins < 20, "{table} leaves whenever it joins");
+            follower.news().await?;
+            follower.opened.session.join(name(table)).await?;
+            follower.news().await?;
+            follower.news().await?;
+            if follower.catalog.table_named(&name(table)).is_some() {
+                break;
+            }
+        }
     }
     Ok(())
 }

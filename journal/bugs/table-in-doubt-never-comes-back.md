@@ -1,0 +1,27 @@
+# A table that had been in doubt left again at every join
+
+## How it showed
+
+A run of random migrations, judged against Postgres, ended with a partitioned table whose clients got a 503 for as long as anybody waited, while health said 200. It did so in 2 of 32 runs.
+With the event triggers, it takes two `VACUUM FULL`s of a partition before the table joins, and one after. It lasts for as long as Postgres keeps the dead catalog rows, which a long transaction or another idle slot can make for ever.
+
+A second way was found by reading, and then reproduced. A table never joined if its row type has privileges, it has a column that was added with a default, and it was lately renamed and renamed back.
+
+## Cause
+
+Dead rows put a table [in doubt](covered-up-migrations.md#fix) only if one of its objects has changed since the last check. In both cases an object seemed to have changed when it had not.
+
+- An object's version was a hash of its rows in the order in which the plan gave them. The check and a join have different plans, so each join found the partition changed.
+- A doubt wrote the table's row in `followed`, even if nothing in it differed. That row is one of the watched ones, so the next check found the same doubt.
+
+## Fix
+
+A version is a sum of the rows' hashes, which does not depend on their order. A doubt writes the row only if it differs.
+
+## Cost
+
+A hash for each watched row that a check compares, which has not been measured. After an upgrade every table is examined once, since its versions differ.
+
+## Tests
+
+`a_table_that_was_in_doubt_comes_back` in `crates/postgres/tests/source/covered_up.rs`.
