@@ -55,5 +55,13 @@ Such a transaction's first command reads `pg_locks` up to three times.
 Twenty orders of commands were run on Postgres 18, most with no access: with savepoints, `RESET ALL`, prepared transactions, partitions, types, the publication, writes after the migration, and a plain role that set `access` itself. None gave a wrong answer.
 Dropping a partition that was newer than the snapshot ended the history, since nothing said whose it had been. Now the lock on its parent does: `dropping_a_partition_that_the_snapshot_lacks_costs_only_its_table`.
 
-With no access, a table also leaves if a grant on it has committed since the snapshot, even if the command is on another table. Any role can cause that by setting `access`, but only together with such a grant or a migration.
+With no access, a table also left if a grant on it had committed since the snapshot, even if the command was on another table. Any table's owner could cause that by setting `access`.
 The two tests of overlaps fail with a 40001 on the earlier scripts. The third passes there, since it guards a gap that only these open.
+
+## Third reading
+
+The mend for a dropped partition was only read, and held. A role that only reads cannot take the lock that it goes by.
+
+A new row in `pg_class` no longer counts as a migration since the snapshot. A replaced column, a replaced row type or a new column does, since the table may then use a type or a schema that the command changes. The snapshot cannot see a new column, so it is looked up
+through Postgres's cache. A grant on a column still counts, as at `REPEATABLE READ`, since the triggers announce it as a migration. The tests are `a_grant_since_the_snapshot_costs_nothing`, in which four tables left before, and
+`a_table_that_has_begun_to_use_what_the_command_changes_leaves`.

@@ -49,14 +49,23 @@ CREATE OR REPLACE FUNCTION @name@.watched_with_written_columns() RETURNS oid[] L
     AND CASE WHEN age(a.xmin) <= 0 THEN @name@.transaction_status(a.xmin) = 'in progress' END)
 $$;
 
+-- Those of the watched relations that may use a type or a schema which the snapshot does not show. A new row in pg_class is no
+-- sign of that, since a GRANT writes one. A new column is looked up through the cache, which is not bound to the snapshot.
+CREATE OR REPLACE FUNCTION @name@.watched_and_since_migrated() RETURNS oid[] LANGUAGE sql AS $$
+  SELECT ARRAY(SELECT c.oid FROM pg_class c JOIN pg_type t ON t.oid = reltype WHERE c.oid IN (SELECT object FROM @name@.watched) AND (
+    CASE WHEN t.xmax <> '0' THEN @name@.is_replaced(t.xmax) END
+    OR CASE WHEN c.xmax <> '0' THEN pg_describe_object('pg_class'::regclass, c.oid, relnatts + 1) IS NOT NULL END
+    OR EXISTS (SELECT FROM pg_attribute a WHERE attrelid = c.oid AND attnum > 0 AND CASE WHEN a.xmax <> '0' THEN @name@.is_replaced(a.xmax) END)))
+$$;
+
 -- Takes the place of an announcement in a transaction with no access. Every table leaves but those that a check has seen, that
--- have not changed since the snapshot, and that are not among the `relations` or in a publication that it has changed.
+-- have not been migrated since the snapshot, and that are not among the `relations` or in a publication that it has changed.
 CREATE OR REPLACE FUNCTION @name@.depart_unannounced(relations oid[], publication bool) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   -- A partition that has been dropped may be newer than the snapshot. Then only the lock on its parent says whose it was.
   locked oid[] := ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock');
   changed oid[] := relations || ARRAY(SELECT pg_partition_root(relation)::oid FROM unnest(relations || locked) relation)
-    || ARRAY(SELECT object FROM @name@.invalidating_rows() WHERE CASE WHEN ended <> '0' THEN @name@.is_replaced(ended) END);
+    || @name@.watched_and_since_migrated();
 BEGIN
   PERFORM @name@.record_departure(NULL, ARRAY(SELECT root FROM @name@.watched GROUP BY root HAVING CASE
     WHEN bool_or(object = ANY (array_remove(changed, NULL))) THEN false

@@ -12,6 +12,8 @@ on_each_version!(
     so_do_those_that_begin_before_the_engine_has_seen_a_table_leave,
     a_migration_that_may_not_look_does_not_hide_an_unannounced_one,
     dropping_a_partition_that_the_snapshot_lacks_costs_only_its_table,
+    a_grant_since_the_snapshot_costs_nothing,
+    a_table_that_has_begun_to_use_what_the_command_changes_leaves,
 );
 
 const BEGIN: &str = "BEGIN ISOLATION LEVEL SERIALIZABLE";
@@ -127,5 +129,50 @@ async fn dropping_a_partition_that_the_snapshot_lacks_costs_only_its_table(
     dropper.batch_execute(&format!("DROP TABLE s.high; {WITNESS}; COMMIT")).await?;
     writer.batch_execute("ROLLBACK").await?;
     assert_eq!(follower.news().await?, ["left", "> 1"]);
+    Ok(())
+}
+
+/// What is passed on of a command with no access, whose snapshot is older than `meanwhile`.
+async fn news_from_old_snapshot(world: &World, meanwhile: &str, command: &str) -> Result<Vec<String>> {
+    let mut follower = world.follow().await?;
+    follower.rechecked(&world.postgres).await?;
+    follower.news().await?;
+    let client = world.postgres.connect().await?;
+    client.batch_execute(&format!("{BEGIN}; SET LOCAL sharedview.access = none; SELECT 1")).await?;
+    world.postgres.execute(meanwhile).await?;
+    follower.news().await?;
+    follower.join("s.narrow").await?;
+    client.batch_execute(&format!("{command}; {WITNESS}; COMMIT")).await?;
+    let news = follower.news().await?;
+    follower.stop(&world.postgres).await?;
+    Ok(news)
+}
+
+async fn a_grant_since_the_snapshot_costs_nothing(options: PostgresOptions) -> Result<()> {
+    let world = World::start(options).await?;
+    world.postgres.execute("CREATE TABLE own ()").await?;
+    let grant = "GRANT SELECT ON ALL TABLES IN SCHEMA s TO PUBLIC";
+    assert_eq!(news_from_old_snapshot(&world, grant, "ALTER TABLE own ADD a int").await?, ["> 1"]);
+    Ok(())
+}
+
+async fn a_table_that_has_begun_to_use_what_the_command_changes_leaves(
+    options: PostgresOptions,
+) -> Result<()> {
+    let world = World::start(options).await?;
+    world.postgres.execute("CREATE TYPE kind AS ENUM ('a', 'b', 'c')").await?;
+    for (meanwhile, command) in [
+        ("ALTER TABLE s.narrow ADD k kind", "ALTER TYPE kind RENAME VALUE 'a' TO 'x'"),
+        (
+            "ALTER TABLE s.narrow ADD j int, ADD k kind; ALTER TABLE s.narrow DROP j",
+            "ALTER TYPE kind RENAME VALUE 'b' TO 'y'",
+        ),
+        (
+            "ALTER TABLE s.narrow ALTER a DROP DEFAULT, ALTER a TYPE kind USING NULL",
+            "ALTER TYPE kind RENAME VALUE 'c' TO 'z'",
+        ),
+    ] {
+        assert_eq!(news_from_old_snapshot(&world, meanwhile, command).await?, ["left", "> 1"], "{meanwhile}");
+    }
     Ok(())
 }
