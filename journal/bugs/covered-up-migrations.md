@@ -88,6 +88,23 @@ and its undoing could take that place, and a change was passed on. `with_proofs`
 The tests are `nor_do_they_once_the_row_has_another_index_entry` and `nor_if_it_got_that_while_its_table_had_left`. They depend on the room in a page, and show the bug on Postgres 18 but not on 15.
 
 That the slot passes no catalog write which a check has not seen was only read. A session that polls checks even a batch that has only progress. One that skips gets a transaction's notice before its changes, and `own_slot` is never the copy.
-It is not strictly so after a promotion: a check commits locally, so a standby can have the slot's position and lack the check. A miss would still need a vacuum, a hidden change and its undoing before the new primary's first check. That was not run.
+It is not strictly so after a promotion: a check commits locally, so a standby can have the slot's position and lack the check. A miss would still need a vacuum, a hidden change and its undoing before the new primary's first check. The next reader ran it.
 
 `a_schema_that_is_renamed_and_renamed_back_costs_its_tables` always ended with a grant, which the expected failure that it replaced did not. It now runs both ways. `a_vacuum_or_a_new_owner_does_not_hide_an_undoing` has moved, and is as strict.
+
+## Sixth reading
+
+The mend of `first` was only read, and held: a row's new index entry always counts as a move, so the place that it leads to is added. `versions_that_have_just_been_removed_do_not_hide_it` is as strict as it was. With the count of places that could be new
+taken out, it and its two siblings fail.
+
+The miss after a promotion was real. A `REASSIGN OWNED` took a column's row to another page, the slot passed it, and the standby had not remembered it. A hidden change and its undoing stayed in that page, which nobody searched, and a second
+`REASSIGN OWNED` took the row out again. A change was passed on. The same happened with no promotion if the monitor could not look at the table meanwhile, as during an open migration of a type. So did a passing partition, in the place of a dead link that
+the listing lacked and that the slot had passed with no check.
+
+- What is remembered of a column names its timeline. On another, any unannounced write of that row puts the table in doubt. The monitor's first look there renews it, so a promotion with no such write costs nothing.
+- The check notes the first writer that it sees of such a row, in `watched`. Any later unannounced writer puts the table in doubt, until the monitor or a trigger has remembered the first.
+- In both cases `first` is dropped, if the row may have had an index entry that nobody saw.
+- A listing that lacks a link proves that none was removed only while the slot has not passed that link's remover. This needs no timeline.
+
+That costs a table's clients a refetch if a `VACUUM FULL` or a `REASSIGN OWNED` writes such a row within about a second of a promotion, or if a partition that has dead links of its own is attached. The tests are in `unchecked.rs`. The three that hide
+a migration passed a change on with the earlier scripts, the two of a column on both Postgres 15 and 18. They advance the slot by hand, and the test of links makes its listing by hand. No test shows that `first` has to be dropped.

@@ -1,6 +1,9 @@
 -- A vacuum writes the catalog row of a column that was added with a default, and REASSIGN OWNED that of one with privileges.
 -- Neither fires a trigger, so a baseline allows for one such write, and cannot tell it from the last of several. The slot
 -- keeps the versions in between. No query can read those, but `currtid2` follows a version to the one that is visible.
+--
+-- The slot may pass a write before the monitor has remembered it, so the check notes its writer. A standby can
+-- have the slot's position and lack that note, so what is remembered holds only on its `timeline`, unless the row is unchanged.
 
 -- The places in these pages of pg_attribute that hold a version of a row, with the place of its visible version.
 CREATE OR REPLACE FUNCTION @name@.attribute_versions(pages_of tid[], OUT place tid, OUT latest tid) RETURNS SETOF record
@@ -26,6 +29,7 @@ $$;
 -- Adds to a column's new `entry` what can be proved of its older versions, since hidden ones can take the place of any that
 -- Postgres removes. All but `loose` of them were replaced no earlier than the transaction `since`. The places `first` include
 -- the one that the row's index entry leads to. Postgres empties that before any other, and cannot use it again.
+-- They are dropped if the row may have had another entry unseen: `is_passed` says that the slot has passed a write since `earlier`.
 CREATE OR REPLACE FUNCTION @name@.with_proofs(entry jsonb, earlier jsonb, is_new_column bool) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   others tid[] := entry ->> 'others';
@@ -36,6 +40,7 @@ BEGIN
   IF is_new_column THEN
     RETURN entry || jsonb_build_object('since', pg_current_xact_id()::text, 'loose', 0, 'first', (others || place)::text);
   END IF;
+  IF earlier ->> 'timeline' <> @name@.current_timeline() OR (earlier ->> 'is_passed')::bool THEN first := NULL; END IF;
   -- If the row has a new index entry, the old one's place can be used again.
   IF first IS NOT NULL AND (entry ->> 'moves')::int > 0 THEN first := ARRAY(SELECT DISTINCT unnest(first || others || place) ORDER BY 1); END IF;
   -- A rewrite of pg_attribute gives an index entry to each version, including those that had not been found.
@@ -63,7 +68,9 @@ BEGIN
         WHERE attrelid = parent AND attnum > 0 AND NOT attisdropped AND (atthasmissing OR attacl IS NOT NULL OR known ? attnum::text)
       ), versions AS MATERIALIZED (SELECT * FROM @name@.attribute_versions(ARRAY(SELECT visible FROM exposed WHERE kept IS NULL)) WHERE place <> latest)
     SELECT jsonb_object_agg(attnum, coalesce(kept, @name@.with_proofs(entry || jsonb_build_object('moves', @name@.count_column_moves(parent, attnum),
-      'others', ARRAY(SELECT place FROM versions WHERE latest = visible)::text), known -> attnum::text, is_new))) FROM exposed);
+      'others', ARRAY(SELECT place FROM versions WHERE latest = visible)::text), (known -> attnum::text) || jsonb_build_object('is_passed',
+        (SELECT NOT @name@.is_kept_since(writer) FROM @name@.checked_writer(parent, attnum, known -> attnum::text ->> 'made') writer WHERE writer IS NOT NULL)), is_new))
+      || jsonb_build_object('timeline', @name@.current_timeline())) FROM exposed);
 END $$;
 
 -- The table's `column_versions` whose rows have been written since, with the place and the writer of the visible version.
@@ -73,6 +80,22 @@ CREATE OR REPLACE FUNCTION @name@.rewritten_columns(parent oid, OUT number int, 
       jsonb_to_record(value) known(made xid, file oid, place tid, others tid[], moves int), pg_attribute a
     WHERE member = parent AND premises IS NOT NULL AND attrelid = parent AND attnum = key::int2 AND a.xmin <> made
 $$;
+
+-- The first writer that a check has seen of the column's row, after the version that the transaction `made` wrote.
+CREATE OR REPLACE FUNCTION @name@.checked_writer(parent oid, number int, made text) RETURNS xid8 LANGUAGE sql STABLE AS $$
+  SELECT (checked_writers ->> concat_ws(' ', number, made))::xid8 FROM @name@.watched WHERE root = parent AND object = parent
+$$;
+
+-- The note is not in `followed`, where an open migration may have locked the table's row.
+CREATE OR REPLACE FUNCTION @name@.note_checked_writers(roots oid[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE @name@.watched SET checked_writers = writers FROM @name@.followed, LATERAL (
+      SELECT jsonb_object_agg(concat_ws(' ', number, made),
+        coalesce(@name@.checked_writer(member, number, made::text), @name@.full_xid(writer, pg_current_xact_id()))::text)
+      FROM @name@.rewritten_columns(member)) noted(writers)
+    WHERE member = ANY (roots) AND column_versions IS NOT NULL AND watched.root = member AND object = member
+      AND writers IS NOT NULL AND checked_writers IS DISTINCT FROM writers;
+END $$;
 
 -- The row's visible version, once for each of its older ones, for every row of pg_attribute. It is NULL if that catalog is too
 -- large to search.
@@ -94,8 +117,11 @@ DECLARE
   loose int;
 BEGIN
   FOR known IN SELECT rewritten.*, proofs.* FROM @name@.rewritten_columns(parent) rewritten JOIN @name@.followed ON member = parent,
-        jsonb_to_record(column_versions -> number::text) proofs(since xid8, loose int, first tid[])
+        jsonb_to_record(column_versions -> number::text) proofs(since xid8, loose int, first tid[], timeline text)
       WHERE @name@.transaction_status(writer) = 'committed' LOOP
+    IF known.timeline <> @name@.current_timeline() OR @name@.checked_writer(parent, known.number, known.made::text)::xid <> known.writer THEN
+      RETURN true;
+    END IF;
     loose := CASE WHEN @name@.is_kept_since(known.since) THEN known.loose ELSE cardinality(known.others) + known.moves END;
     moves := @name@.count_column_moves(parent, known.number);
     IF known.file = pg_relation_filenode('pg_attribute') THEN

@@ -221,7 +221,9 @@ BEGIN
         FROM @name@.followed WHERE member = suspect;
       CONTINUE suspects WHEN account.dead_links IS NULL;
       compared := @name@.compare_links(account.links_listing);
+      -- Postgres may remove a link that the listing lacks, if the slot passes it before a check has been kept, as on a standby.
       known := CASE WHEN compared.has_no_new OR compared.has_all_old
+            AND (NOT account.links_listing ? 'lacks_links' OR @name@.is_kept_since((account.links_listing ->> 'since')::xid8))
           OR age(account.links_since::xid) <= (SELECT age(catalog_xmin) FROM @name@.own_slot()) THEN account.dead_links ELSE 0 END;
       -- The listing is made again once a link has been removed, or the triggers have accounted for one that it lacks.
       CONTINUE suspects WHEN links <= known
@@ -280,7 +282,10 @@ BEGIN
   END IF;
   -- The slot keeps the links until it has passed the first transaction that removed one of them.
   UPDATE @name@.followed SET dead_links = least(links, explained),
-    links_listing = links_listing || CASE WHEN least(links, explained) > dead_links OR removed <> '{}' THEN '{"lacks_links": true}'::jsonb ELSE '{}' END,
+    links_listing = links_listing || CASE WHEN least(links, explained) > dead_links OR removed <> '{}'
+      THEN jsonb_build_object('lacks_links', true, 'since', least((links_listing ->> 'since')::xid8,
+        -- A new member brings its dead links with it, and who removed those is not known.
+        CASE WHEN least(links, explained) > dead_links + cardinality(removed) THEN '0' ELSE pg_current_xact_id() END)::text) ELSE '{}' END,
     links_since = CASE
       WHEN least(links, explained) <= cardinality(removed) THEN pg_current_xact_id()
       WHEN least(links, explained) <= dead_links + cardinality(removed) AND links_since IS NOT NULL

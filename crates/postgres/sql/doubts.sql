@@ -97,8 +97,10 @@ END $$;
 -- For the check, once it has compared the tables. It looks at the objects whose versions its `watch` has written.
 CREATE OR REPLACE FUNCTION @name@.find_doubts(roots oid[]) RETURNS oid[] LANGUAGE plpgsql AS $$
 DECLARE
-  found_now oid[] := @name@.tables_in_doubt((SELECT jsonb_agg(w) FROM @name@.watched w WHERE root = ANY (roots) AND xmin = pg_current_xact_id()::xid));
+  found_now oid[];
 BEGIN
+  IF roots <> '{}' THEN PERFORM @name@.note_checked_writers(roots); END IF;
+  found_now := @name@.tables_in_doubt((SELECT jsonb_agg(w) FROM @name@.watched w WHERE root = ANY (roots) AND xmin = pg_current_xact_id()::xid));
   -- The monitor would do this too, but the next rewrite may come sooner.
   UPDATE @name@.followed SET files = @name@.with_file(files, NULL, relfilenode) FROM pg_class c
     WHERE c.oid = member AND relpersistence = 'p' AND member IN (SELECT member FROM @name@.followed JOIN pg_class ON oid = member

@@ -61,6 +61,8 @@ INSERT INTO @name@.judged SELECT WHERE NOT EXISTS (SELECT FROM @name@.judged);
 
 -- The relations, types, schemas and publications that each table depends on, and their versions at the last check.
 CREATE TABLE IF NOT EXISTS @name@.watched (root oid, object oid, bucket int NOT NULL, version int8 NOT NULL, PRIMARY KEY (root, object));
+-- In a root's own row, see `note_checked_writers`.
+ALTER TABLE @name@.watched ADD IF NOT EXISTS checked_writers jsonb;
 CREATE INDEX IF NOT EXISTS watched_bucket ON @name@.watched (bucket);
 
 -- Each `inference::InferredMigration` that the slot has yet to pass, and how far the WAL had come when it was found.

@@ -54,5 +54,6 @@ mod slot;
 mod streamed;
 mod subscribers;
 mod switched_off;
+mod unchecked;
 mod unprintable;
 mod unseen;
