@@ -37,6 +37,30 @@ for (const [name, tables, more] of [["two shapes", "ab"], ["one shape twice", "b
   })
 }
 
+/** Each makes the options of two streams from one copy. */
+const PAIRS = {
+  "other headers": (copy) => [copy, { ...copy, headers: {} }],
+  "another parser": (copy) => [copy, { ...copy, parser: {} }],
+  "the same copy of the parser": (copy) => Array(2).fill({ ...copy, parser: { ...copy.parser } }),
+}
+
+/** Follows b, and then the table. Both must be given the next change. */
+async function followPair(page, name, table) {
+  const [first, second] = PAIRS[name]({ ...page.options("b") })
+  follow(page, first)
+  await page.agrees()
+  const later = follow(page, { ...second, params: { ...second.params, table } })
+  await until("its rows", () => later.version)
+  await page.agrees()
+  assert.deepEqual(page.torn, [], "the first stream was left behind")
+}
+
+for (const [name, table] of [["other headers", "b"], ["another parser", "a"], ["the same copy of the parser", "a"]]) {
+  story(`one copy of the options serves b, and then ${table} with ${name}`, (page) => followPair(page, name, table), { ways: ["attached"] })
+}
+
+story("known issue: one copy serves a shape twice", (page) => followPair(page, "another parser", "b"), { ways: ["attached"] })
+
 /** Makes a stream while a listener holds up another that has the same copy. Returns it, and the gate of that listener. */
 async function beginDuringListener(page, table) {
   const [copy, listener] = [{ ...page.options("b") }, new Gate()]

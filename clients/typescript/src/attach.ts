@@ -75,6 +75,8 @@ export function attach<Options extends StreamOptions>(
       return {
         ...parser,
         get [COUNTER]() {
+          // The new stream may have other headers, and then it would ask before any stamp had been made.
+          caller.attached = undefined
           return (caller.made = (caller.made ?? 0) + 1)
         },
       }

@@ -94,6 +94,12 @@ export class Stream {
     return this.request !== undefined || this.member !== undefined || now < this.expectedUntil || isWatched
   }
 
+  /** Whether the request is sure to be another stream's. A loop whose parameters have changed would have its handle. */
+  isBeside({ place }: ShapeRequest) {
+    const hasItsHandle = place.handle !== undefined && place.handle === this.place.handle
+    return this.request !== undefined && place.shape !== this.place.shape && !hasItsHandle
+  }
+
   /**
    * Whether the request may be from its second loop, in a sync. A wrong guess leaves it unanswered for good, so no request
    * counts with which another stream usually begins.

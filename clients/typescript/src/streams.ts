@@ -57,6 +57,8 @@ export class Streams {
 
   #find(caller: Caller, request: ShapeRequest) {
     const own = this.#streamsOf(caller)
+    // A second stream of one copy of attached options is not counted as it is made, if it has another `parser`.
+    if (caller.attached && own[0]?.isBeside(request)) Object.assign(caller, { attached: undefined, made: 2 })
     if (caller.attached) return own[0]
     // An app can give one function to several streams. Each names itself once it is up to date, and until then they are
     // counted by where they are. One that fits none is taken for a new one.

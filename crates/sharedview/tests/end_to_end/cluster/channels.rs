@@ -108,6 +108,13 @@ fn known_issue_the_second_stream_of_one_fetch_client_refetches_for_nothing() {
 }
 
 #[test]
+#[should_panic(expected = "the first stream was left behind")]
+fn known_issue_a_second_stream_of_one_copy_of_attached_options_displaces_the_first_if_it_has_another_parser()
+{
+    tell_known_issue("one copy serves a shape twice");
+}
+
+#[test]
 #[should_panic(expected = "a PGlite that has stopped is still absent")]
 fn known_issue_a_pglite_that_stops_syncing_in_a_hidden_page_silences_the_default_listener() {
     tell_known_issue("a PGlite that stops syncing");
