@@ -95,3 +95,21 @@ The restart of `pglite-sync` is the same call with the same URL and headers, and
 
 Narrowing "leaves none absent" to attached streams made that story looser, but rightly: the other choice tears a checkpoint, and the case that was dropped runs as an expected failure.
 The end of a stream that gives up its retries, and of a collection that fails early, were only read, and held. No random pages were run.
+
+## Third reading of `attach`
+
+**Counting copies of `parser` tore checkpoints in three cases that the guess before it had served.** In each, two streams of different shapes came from one copy of attached options. The second took the place of the first, which got no more changes and was not absent.
+
+- **Only the second had other headers.** It was counted, but only a stamp acted on the count, and it makes none. The count now acts at once, which mends this for one shape too.
+- **Only the second had another `parser`,** or **both had the app's one copy of it.** The count is then 1. The guess is back beside it: a request for another shape, while the stream is waiting for a response, is another stream's.
+
+Each has a story in `package-sharing.mjs` that fails without that.
+
+**What is left** is those last two when both streams have one shape, or when the first is not waiting. The package sees nothing as the second is made, and its first request is that of a second loop, or of a PGlite that starts again. The first has an expected failure.
+To stop attaching a stream at any such request would cure it, but would give every attached stream the faults of those that are not. That was not tried.
+
+**Ordinary uses held.** 24 random pages ran against a real node, which was killed once. They had both clients, `useShape` with remounts, and eager and progressive collections that were cleaned up and started again, all with a `parser`, a header that changed, and a page that was hidden.
+None was torn, wrong or behind at the end. The attached ones had no refetch and none absent. The others had only the two known faults. No real PGlite, browser or signed token was in that run.
+
+Pages of up to four streams also ran against the stand-in, with pauses, refusals, cuts, slow listeners and syncs of three pages: 150 in each way, before the second reading's mends and after. None was torn.
+No attached page ended silent, and 31 or 32 of the others did. Refetches rose from 191 to 274 with a shared function and from 169 to 183 with their own, and no page had more than 14.
