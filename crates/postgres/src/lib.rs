@@ -15,6 +15,7 @@
 //! relates a read's snapshot to log positions, and `locks` keeps a locked table from delaying the others.
 //!
 //! **Watching.** `monitor` polls for what the stream cannot show, and `symptoms` collects it for the health check.
+//! It also has `restart_points` written, from which the next leader's walsender can start.
 //! `skipping` gets past a change that Postgres cannot print, and `unsent` finds the tables that this costs a refetch.
 //! `stuck` decides when the slot must be replaced, `detours` when the stream can have its usual options again, and
 //! `money` notices a change of `lc_monetary`. `incarnations`
@@ -53,6 +54,7 @@ mod promotion;
 mod read;
 mod read_sql;
 mod replay;
+mod restart_points;
 mod restarts;
 mod savepoints;
 mod session;

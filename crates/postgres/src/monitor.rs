@@ -19,6 +19,7 @@ use crate::error::{Error, Result};
 use crate::installation::{INSTALLATION, Installation, log_repairs};
 use crate::money::{self, MoneyLocale};
 use crate::promotion::{self, REPLICATION, Replication};
+use crate::restart_points::{self, RestartPoints};
 use crate::session::SessionState;
 use crate::symptoms::Walsender;
 use crate::visibility::Snapshot;
@@ -76,6 +77,7 @@ pub fn spawn(connection: Connection, session: Arc<SessionState>) {
             checked: HashMap::new(),
             last_head: Position::default(),
             settled: None,
+            restart_points: RestartPoints::default(),
         };
         let Err(error) = session.during(monitor.run()).await;
         session.end(error);
@@ -106,6 +108,7 @@ struct Monitor<'a> {
     last_head: Position,
     /// The engine's catalog at the last round, if that left no table to be checked.
     settled: Option<Arc<Catalog>>,
+    restart_points: RestartPoints,
 }
 
 impl Monitor<'_> {
@@ -198,8 +201,8 @@ impl Monitor<'_> {
             return Err(Error::MoneyLocaleChanged);
         }
         self.session.pending_commits.lock().remove_visible(&survey.snapshot);
+        let unsent_bytes = survey.head.0.saturating_sub(self.session.decoded.borrow().0);
         if let Some(walsender) = &survey.walsender {
-            let unsent_bytes = survey.head.0.saturating_sub(self.session.decoded.borrow().0);
             self.session.symptoms.lock().note_walsender(walsender.state(unsent_bytes));
             // A walsender that is decoding a huge transaction can be silent for a long time, and is not lost.
             if walsender.is_working() {
@@ -208,6 +211,10 @@ impl Monitor<'_> {
         }
 
         self.note_standbys(&survey);
+        let retained_bytes = survey.retained_bytes.unwrap_or_default().max(0) as u64;
+        if self.restart_points.take_due(survey.head, retained_bytes, unsent_bytes) {
+            restart_points::write(&mut self.connection).await?;
+        }
 
         let is_new = |found: &(Arc<Table>, String)| self.checked.get(&found.0.id) != Some(found);
         Ok(tables.into_iter().zip(survey.fingerprints).filter(is_new).collect())

@@ -42,6 +42,7 @@ mod providers;
 mod publications;
 mod readers;
 mod reads;
+mod restart_points;
 mod restarts;
 mod restores;
 mod row_security;

@@ -1,0 +1,41 @@
+# A new leader read up to 30 s of WAL again
+
+This is fixed if the engine's role may call `pg_log_standby_snapshot`. It gave no wrong answer.
+
+## How it showed
+
+With an ingester paused or cut off from NATS, a change may take 5 s. Of eleven such faults under load (`promises/leader.mjs`, seed 630146), ten took 3.5 to 4.3 s, and one took 5.14 s for eight clients with subqueries.
+
+## Cause
+
+The logs of that fault account for the time:
+
+| step | time |
+|---|--:|
+| The standby waits: 2.5 to 3 s, counted in polls that each also ask Postgres. | 2.95 s |
+| It ends the walsender, checks the server and the schema, and starts its own walsender. | 0.35 s |
+| That walsender reads 120 MB from the slot's `restart_lsn`, and sends nothing. | 0.95 s |
+| The leader gets through what was committed meanwhile. A move's fill cannot be used until it has. | 0.9 s |
+
+Over the eleven faults, the third step took about 6.5 ms for each megabyte between `restart_lsn` and the confirmed position, from 0.16 s for 26 MB. No sleep or back-off was found in it.
+A walsender can start only at a record of running transactions. Postgres writes one every 15 s, and the slot is one or two of them behind. So this step grows with the load, and a killed leader's successor pays it too.
+
+## Fix
+
+The leader's monitor has such a record written after every 16 MB of WAL, at most once a second (`restart_points.rs`). It writes none while the walsender is behind, since that waits for the disk at each.
+The slot moves by the same rules as after a checkpoint, which may come at any time, so no proof changes. The time for which a leader is trusted is the same.
+
+## Cost
+
+For each record, the walsender saves a snapshot and the slot, which takes a few `fsync`s. Dead catalog rows are kept for less time, as with frequent checkpoints.
+
+## What is open
+
+The function came with Postgres 16, and is for superusers unless it is granted. The only other way for a role with `REPLICATION` to write the record is to begin making a logical slot. That waits for running transactions, and takes the spare slot
+that a transaction which cannot be streamed needs, so it was not built. `doctor` does not yet print the grant.
+
+A standby could open its connections while the leader is still only suspected. That would save part of the 0.35 s, and needs a second walsender. It was not built.
+
+## Tests
+
+`restart_points.rs` in the source's tests freezes Postgres's background writer, so that only the engine can move `restart_lsn`. Its `known_issue_…` is the role without the grant.
