@@ -12,7 +12,7 @@ use sv_serve::{
     Admitted, Changes, Channel, ChannelShape, Checkpoint, Config, Received, Refusal, Rejection, Resumption,
     Serve, Update, admit,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::stories::{TASKS, kestrel, pass_time, put};
 use crate::world::{World, shape};
@@ -135,24 +135,35 @@ async fn a_migration_does_not_end_a_shape_whose_changes_await_a_checkpoint() {
         let world = kestrel();
         let (mut channel, mut rows) = inside_a_transaction(&world).await;
         if is_migrated {
-            world.0.lock().set_omitted((TableId(TASKS), 2), true);
+            world.0.lock().rename_type_and_back((TableId(TASKS), 1));
         }
         pass_time(&world, 1).await;
+        let began = Instant::now();
         loop {
-            match next(&mut channel).await {
-                Update::Ended(_, Rejection { refusal, .. }) => {
-                    return assert!(is_migrated && matches!(refusal, Refusal::Refetch(_)), "{refusal}");
-                }
-                Update::Changes(changes, checkpoint) => {
-                    rows.extend(rows_of(&changes));
-                    if checkpoint.is_some() {
-                        break streams.push(rows);
-                    }
-                }
+            let Update::Changes(changes, checkpoint) = next(&mut channel).await else {
+                panic!("it has ended")
+            };
+            rows.extend(rows_of(&changes));
+            if checkpoint.is_some() {
+                break streams.push(rows);
             }
         }
+        assert_eq!(began.elapsed() >= Duration::from_secs(1), is_migrated, "whether it was admitted again");
     }
     assert!(streams[0].len() == 1000 && streams[0] == streams[1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_migration_that_changes_its_rows_gives_such_a_shape_a_refetch() {
+    let world = kestrel();
+    let (mut channel, _) = inside_a_transaction(&world).await;
+    world.0.lock().set_omitted((TableId(TASKS), 2), true);
+    pass_time(&world, 1).await;
+    loop {
+        if let Update::Ended(_, Rejection { refusal, .. }) = next(&mut channel).await {
+            return assert!(matches!(refusal, Refusal::Refetch(_)), "{refusal}");
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

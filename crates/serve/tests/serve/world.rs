@@ -96,6 +96,16 @@ impl Inner {
         })
     }
 
+    /// A migration that ends the subscriptions which read the column, and leaves their handles good.
+    pub fn rename_type_and_back(&mut self, (table, slot): ColumnId) -> Position {
+        self.publish(|database| {
+            let table = Arc::make_mut(Arc::make_mut(&mut database.catalog).tables.get_mut(&table).unwrap());
+            let name = table.columns[usize::from(slot)].ty.name.clone();
+            table.name_changes.enums.insert(name, Position(database.position.0 + 1));
+            database.publish(Vec::new(), Some(database.catalog.clone()), 1)
+        })
+    }
+
     pub fn begin_incarnation(&mut self, next: Incarnation) {
         self.begin_incarnation_after(self.database.position, next);
     }
