@@ -51,6 +51,9 @@ ignored and unassigned characters. None of the 11 million pairs differed, so the
 Other releases had only the trial at the start, whose accents prove nothing in a locale that has no rule for them. So the tables are now read only from 2.31 to 2.43, and other releases refuse costly texts as ICU does. To widen that, repeat the comparison.
 Ordinary long texts stay on this path, since finding out that one is ordinary would read all of it for each comparison.
 
+A second reader checked the range. It is applied to what `gnu_get_libc_version` returns, which is the library that is running, whichever one the binary was linked against. The source must have that same release.
+So a binary built for 2.17 reads the tables on 2.36, and a node on 2.28, as in RHEL 8, refuses such texts.
+
 In ICU a text must average runs of over 60 marks to be refused, which no language has. By reading, an older store node sorts such a text where a newer serve node expects a reserved key. That was not tried.
 
 ## What is open

@@ -61,12 +61,18 @@ impl SubsetAnswer<'_> {
     pub async fn reply(self) -> Result<SubsetReply, Problem> {
         let deadline = Instant::now() + self.shapes.page_timeout;
         let outcome = timeout_at(deadline, async {
+            let mut is_stale = false;
             loop {
-                let outcome = match self.reply_in_place().await {
-                    Err(Problem::Refetch(..)) => self.reply_to_stale_client().await,
-                    outcome => outcome,
+                let in_place = if is_stale { None } else { Some(self.reply_in_place().await) };
+                let outcome = match in_place {
+                    None | Some(Err(Problem::Refetch(..))) => {
+                        is_stale = true;
+                        self.reply_to_stale_client().await
+                    }
+                    Some(outcome) => outcome,
                 };
-                if !matches!(outcome, Err(Problem::Invalid(..))) || !self.divert().await? {
+                let at = self.synced_at().filter(|_| !is_stale);
+                if !matches!(outcome, Err(Problem::Invalid(..))) || !self.divert(at).await? {
                     return outcome;
                 }
             }
@@ -81,11 +87,10 @@ impl SubsetAnswer<'_> {
         }
     }
 
-    /// Returns whether the next attempt has other access paths to try.
-    async fn divert(&self) -> Result<bool, Problem> {
+    /// Returns whether the next attempt has other access paths to try. `at` is where it must be read, if that matters.
+    async fn divert(&self, at: Option<Position>) -> Result<bool, Problem> {
         let Some(failed) = self.attempts.lock().failed.take() else { return Ok(false) };
-        let other =
-            failed.divert(&self.shapes.serve, self.shape, &self.request.subset, self.synced_at()).await;
+        let other = failed.divert(&self.shapes.serve, self.shape, &self.request.subset, at).await;
         let attempts = &mut *self.attempts.lock();
         attempts.diverted = other.map_err(blame_subset)?;
         Ok(attempts.diverted.is_some())

@@ -183,3 +183,23 @@ async fn a_subset_of_a_full_log_is_not_diverted_to_a_key_that_is_newer_than_its_
         status => assert_eq!(status, 400, "{}", page.text()),
     }
 }
+
+/// It is read at the newest position in any case.
+#[tokio::test]
+async fn but_that_of_a_stale_client_is() {
+    let shapes = "shapes.notes = { table = 'notes', where = 'label = 0 AND folder = 7' }";
+    let (world, _file) = world_with(shapes, SKEWED, &["--jwt-secret", KEY, "--group-bytes", "200KiB"]).await;
+    let client = user(&world, json!({ "sub": "a" }));
+    let start = client.get("/v1/shapes/notes?offset=now").await;
+    world.sql("ALTER TABLE notes ADD COLUMN extra int").await;
+    let is_stale = async || {
+        let status = client.get(&format!("/v1/shapes/notes?{}", start.place())).await.status;
+        anyhow::ensure!(status == 409, "{status}");
+        Ok(())
+    };
+    sv_testbed::eventually("the migration", std::time::Duration::from_secs(60), is_stale).await.unwrap();
+    let subset = json!({ "where": "id < 700", "order_by": "id" });
+    let page = post(&client, &format!("/v1/shapes/notes?{}", start.place()), &subset).await;
+    assert_eq!(page.status, 200, "{}", page.text());
+    assert_eq!(page.column("id"), ["7", "307", "607"]);
+}
