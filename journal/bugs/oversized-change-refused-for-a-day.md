@@ -56,5 +56,14 @@ On a WebSocket such a frame is a fragmented message. The tests are `a_huge_chang
 ## Reading of the bounds
 
 By reading, no read waits for room while it holds some. Cursors and a seek's edges are copies, a window's pages give their room back when the engine takes them, and a read that is made again only asks for more if its page has grown. No format between nodes changed.
-A page that is dropped forgets what its fill read from Postgres, so a metered user is not charged for that fill. That takes a full room, and was left.
 Fragmented changes arrived whole in Node's own WebSocket and in `ws`, with compression and while it pinged. No browser or proxy was tried with one.
+
+A second reader found no deadlock or starvation in the seats. A read that has one waits only for store nodes, which never wait for a serve node's seat, since a call is dropped before its part waits. Seats are given in order, and a hedge that loses
+passes its place to the read's other parts. A read that waits for a seat does keep its turn at the serve node. So 128 first syncs of huge rows, behind eight that wait for a slow node, hold up ordinary first syncs too.
+
+## Pages that are dropped
+
+A dropped page forgot what its fill had read from Postgres, and the second read found the groups resident, so a metered user was not charged. A store node's reply and a read of several parts now add that to the page that they return.
+A serve node charges it at once, so it counts even if the wait for room ends with a 503. The tests are `a_part_that_is_dropped_is_charged_for` in `huge_rows.rs`, and those of the rooms in `network.rs` and `reads.rs`.
+
+Still open: a read that is given up after a store node has answered it, or a part of it, returns no page to carry the charge (`known_issue_…` in `huge_rows.rs`). The store would have to keep each bill until the serve node confirms it, which is a new call. That was not tried.

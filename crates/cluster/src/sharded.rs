@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -108,10 +109,11 @@ async fn read_page(cluster: &Cluster, read: Read, may_fill: bool) -> Result<Page
     for (index, group) in (0..).zip(&read.groups) {
         shards.entry(Shard::of(group)).or_default().push(index);
     }
-    let (placement, seat) = (cluster.roster.placement(), Seat::new());
+    let (placement, seat, dropped_fills) = (cluster.roster.placement(), Seat::new(), AtomicU64::new(0));
     let search = Search {
         cluster,
         seat: (shards.len() > 1).then_some(&seat),
+        dropped_fills: &dropped_fills,
         placement: &placement,
         read: &read,
         asked: Vec::new(),
@@ -128,7 +130,8 @@ async fn read_page(cluster: &Cluster, read: Read, may_fill: bool) -> Result<Page
         }
         parts => parts?,
     };
-    merge(&read, parts)
+    let page = merge(&read, parts)?;
+    Ok(Page { filled_bytes: page.filled_bytes.saturating_add(dropped_fills.into_inner()), ..page })
 }
 
 /// The state of getting one part of a read, from one holder after another.
@@ -137,6 +140,8 @@ struct Search<'a, 'c> {
     cluster: &'c Cluster,
     /// It is `None` if the read has only one part.
     seat: Option<&'a Seat<'c>>,
+    /// The `filled_bytes` of the parts that were dropped, for which the reader must still be charged.
+    dropped_fills: &'a AtomicU64,
     placement: &'a Placement,
     read: &'a Read,
     asked: Vec<NodeId>,
@@ -228,6 +233,7 @@ impl Search<'_, '_> {
         if seating.as_mut().now_or_never().is_some() {
             return Some(page);
         }
+        self.dropped_fills.fetch_add(page.filled_bytes, Relaxed);
         drop(page);
         seating.await.expect("it is never closed");
         None

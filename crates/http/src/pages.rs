@@ -204,7 +204,7 @@ impl PageReader {
         };
         let read = || self.read_page(after.clone(), patience);
         let wait = |reserving| self.memory.wait(reserving, patience);
-        let ((mut page, memory), room) = self.memory.large_rows.fit(read, large_bytes, wait).await?;
+        let ((mut page, memory), room) = self.memory.large_rows.fit(read, large_bytes, drop, wait).await?;
         // The engine's copy holds room that other reads are waiting for, and a slow client must not keep that.
         page.rows.iter_mut().filter(|row| is_large(row)).for_each(|row| *row = row.detached());
         metrics::counter!("sharedview_first_sync_rows_total").increment(page.rows.len() as u64);

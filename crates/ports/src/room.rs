@@ -24,12 +24,13 @@ impl Room {
         Room { free: Arc::new(Semaphore::new(total)), total }
     }
 
-    /// Returns what `read` gives, with room for its `size`. It may read more than once. Each wait for room is given to
-    /// `wait`, which may give up.
+    /// Returns what `read` gives, with room for its `size`. It may read more than once. What does not fit is given to
+    /// `discard`. Each wait for room is given to `wait`, which may give up.
     pub async fn fit<T, E, Read, Wait>(
         &self,
         read: impl Fn() -> Read,
         size: impl Fn(&T) -> usize,
+        discard: impl Fn(T),
         wait: impl Fn(Reserving) -> Wait,
     ) -> Result<(T, Reserved), E>
     where
@@ -47,7 +48,7 @@ impl Room {
             if let Ok(permits) = self.free.clone().try_acquire_many_owned(bytes as u32) {
                 return Ok((value, Some(permits)));
             }
-            drop(value);
+            discard(value);
             let permits = self.free.clone().acquire_many_owned(bytes as u32);
             reserved = wait(Box::pin(async { permits.await.ok() })).await?;
         }
@@ -70,7 +71,7 @@ mod tests {
         let (room, copies) = (Room::new(10), Arc::new(()));
         let fit = |bytes: usize| {
             let read = || async { Ok::<_, Infallible>(copies.clone()) };
-            room.fit(read, move |_| bytes, |reserving| reserving.map(Ok))
+            room.fit(read, move |_| bytes, drop, |reserving| reserving.map(Ok))
         };
         let larger_than_all = fit(25).await;
         let mut waiting = pin!(fit(6));

@@ -113,6 +113,8 @@ fn work(node: &Node, reads: &mut Reads) -> bool {
         state.work();
     }
     state.trim_tails(node.config.buffer_bytes);
-    state.orders.drain(..).for_each(|order| reads.carry_out(order, &state.engine));
+    for order in std::mem::take(&mut state.orders) {
+        reads.carry_out(order, &state.engine, |id| state.shared(id).map(Arc::downgrade));
+    }
     state.engine.has_work()
 }

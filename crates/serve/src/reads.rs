@@ -1,6 +1,7 @@
 //! Runs the engine's reads of the store. The engine decides whether and when a failed read is tried again.
 
-use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,6 +10,8 @@ use sv_model::{Page, Priority, Row, SourceHistory};
 use sv_ports::{Outage, Read, Reserved, Room, SharedReading, Store, StoreError, Turn, Turns};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
+
+use crate::shared::Shared;
 
 /// How long a first sync's read waits for its turn before the client is told to try again.
 const QUEUE_TIME: Duration = Duration::from_secs(10);
@@ -62,7 +65,12 @@ impl Reads {
         Reads { gateway, tasks: JoinSet::new(), running: Map::default() }
     }
 
-    pub fn carry_out(&mut self, order: Order, engine: &Engine) {
+    pub fn carry_out(
+        &mut self,
+        order: Order,
+        engine: &Engine,
+        shared: impl Fn(SubscriptionId) -> Option<Weak<Shared>>,
+    ) {
         let (id, request, delay) = match order {
             Order::Start { read, request, delay } => (read, request, delay),
             Order::Cancel(read) => {
@@ -76,6 +84,7 @@ impl Reads {
         let (gateway, began) =
             (self.gateway.clone(), self.running.get(&id).map_or(Instant::now(), |(_, began)| *began));
         let is_filtered_later = engine.is_first_syncs_own(id);
+        let payer = asker.and_then(shared).unwrap_or_default();
         let task = self.tasks.spawn(async move {
             if !delay.is_zero() {
                 sleep(delay).await;
@@ -90,7 +99,12 @@ impl Reads {
                 priority,
                 may_cut_copies: true,
             };
-            let (outcome, room) = match gateway.read_within_room(read).await {
+            let charge = |dropped: Page| {
+                if let Some(payer) = payer.upgrade() {
+                    payer.source_bytes.fetch_add(dropped.filled_bytes, Relaxed);
+                }
+            };
+            let (outcome, room) = match gateway.read_within_room(read, charge).await {
                 Ok((page, Some(room))) if is_filtered_later => {
                     (Ok(carrying(page, limit_bytes, Some(room))), None)
                 }
@@ -139,14 +153,19 @@ fn carrying(mut page: Page, limit_bytes: usize, room: Reserved) -> Page {
 
 impl Gateway {
     /// There can be any number of first syncs, each with its own copy of a row. Other readers share their reads.
-    async fn read_within_room(&self, read: Read) -> Result<(Page, Reserved), StoreError> {
+    /// A page that there is no room for is given to `discard`.
+    async fn read_within_room(
+        &self,
+        read: Read,
+        discard: impl Fn(Page),
+    ) -> Result<(Page, Reserved), StoreError> {
         if read.priority != Priority::FirstSync {
             return Ok((self.read(read).await?, None));
         }
         let large_bytes = |page: &Page| page.bytes_of_rows_over(LARGE_ROW_BYTES.max(read.limit_bytes));
         let wait =
             |reserving| async { timeout(QUEUE_TIME, reserving).await.map_err(|_| Outage::Overloaded.into()) };
-        self.large_rows.fit(|| self.read(read.clone()), large_bytes, wait).await
+        self.large_rows.fit(|| self.read(read.clone()), large_bytes, discard, wait).await
     }
 
     async fn read(&self, read: Read) -> Result<Page, StoreError> {
@@ -181,6 +200,8 @@ impl Gateway {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use sv_model::{Item, Position, Want};
 
     use super::*;
@@ -192,15 +213,16 @@ mod tests {
         async fn read(&self, _: Read) -> Result<Page, StoreError> {
             let new = Some(Row::from_encoded(vec![0; LARGE_ROWS_BYTES / 2 + 1].into()));
             let item = Item { position: Position(1), group: 0, xid: 0, old: None, new };
-            Ok(Page { items: vec![item], ..Page::default() })
+            Ok(Page { items: vec![item], filled_bytes: 1, ..Page::default() })
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_first_sync_gets_no_huge_row_while_those_of_others_fill_the_room() {
         let gateway = Reads::new(Arc::new(HugeRow)).gateway;
+        let charged = Cell::new(0);
         let read = |priority| {
-            gateway.read_within_room(Read {
+            let read = Read {
                 history: SourceHistory::default(),
                 groups: Vec::new(),
                 want: Want::Rows { at: Position(1) },
@@ -209,11 +231,13 @@ mod tests {
                 limit_bytes: 0,
                 priority,
                 may_cut_copies: true,
-            })
+            };
+            gateway.read_within_room(read, |dropped| charged.set(charged.get() + dropped.filled_bytes))
         };
         let (page, room) = read(Priority::FirstSync).await.unwrap();
         let row = carrying(page, 0, room).items.remove(0).new;
         assert_eq!(read(Priority::FirstSync).await.err(), Some(Outage::Overloaded.into()));
+        assert_eq!(charged.get(), 1, "the page that was dropped");
         assert!(read(Priority::Move).await.is_ok());
         drop(row);
         assert!(read(Priority::FirstSync).await.is_ok());

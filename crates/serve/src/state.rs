@@ -181,9 +181,13 @@ impl State {
         effects.into_iter().for_each(|effect| self.carry_out(effect, now, None));
     }
 
+    pub fn shared(&self, id: SubscriptionId) -> Option<&Arc<Shared>> {
+        self.subscriptions.get(id).map(|entry| &entry.shared)
+    }
+
     pub fn take_page(&mut self, read: ReadId, asker: Option<SubscriptionId>, page: Page) {
-        if let Some(entry) = asker.and_then(|id| self.subscriptions.get(id)) {
-            entry.shared.source_bytes.fetch_add(page.filled_bytes, Relaxed);
+        if let Some(shared) = asker.and_then(|id| self.shared(id)) {
+            shared.source_bytes.fetch_add(page.filled_bytes, Relaxed);
         }
         self.step(Input::Page { read, page });
     }

@@ -5,6 +5,8 @@ use std::convert::Infallible;
 use std::io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -174,8 +176,18 @@ fn frames(
     let reply = async move {
         let (room, answer) =
             (&rooms[request.priority() as usize], || node.answer_once(request.clone()).map(Ok));
-        let (reply, room) =
-            room.fit(answer, large_bytes, |reserving| reserving.map(Ok::<_, WireError>)).await?;
+        // The groups are resident when they are read again, but the caller must still be charged for them.
+        let filled_bytes = AtomicU64::new(0);
+        let discard = |reply| {
+            if let NodeReply::Page(page) = reply {
+                filled_bytes.fetch_add(page.filled_bytes, Relaxed);
+            }
+        };
+        let (mut reply, room) =
+            room.fit(answer, large_bytes, discard, |reserving| reserving.map(Ok::<_, WireError>)).await?;
+        if let NodeReply::Page(page) = &mut reply {
+            page.filled_bytes += filled_bytes.into_inner();
+        }
         Ok(Bytes::from_owner(Sending { frame: encode(reply)?, _room: room }))
     };
     reply.into_stream().boxed()

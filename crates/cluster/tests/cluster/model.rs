@@ -182,6 +182,8 @@ pub struct CopyState {
     pub fills: usize,
     /// If set, each row of over a megabyte that it has given has a clone.
     pub large_rows: Option<Arc<()>>,
+    /// What each page says was filled for it.
+    pub filled_bytes: u64,
 }
 
 pub struct ModelCopy {
@@ -219,6 +221,7 @@ impl Store for ModelCopy {
             return Err(StoreError::TooOld);
         }
         let mut page = self.history.lock().read(&read);
+        page.filled_bytes = self.state.lock().filled_bytes;
         if let Some(count) = &self.state.lock().large_rows {
             let rows = page.items.iter_mut().flat_map(|item| &mut item.new);
             for row in rows.filter(|row| row.encoded().len() > 1 << 20) {

@@ -227,6 +227,7 @@ async fn a_huge_reply_waits_until_another_has_been_sent_and_a_small_one_does_not
         let read = read_of(groups([0]), Want::Rows { at: Position(at) });
         dialer.call(&to, NodeRequest::Read(Read { priority: Priority::FirstSync, ..read }))
     };
+    copy.state.lock().filled_bytes = 1;
     let (mut unread, mut waiting) = (call(10), call(10));
     for (reads, replies) in [(1, &mut unread), (2, &mut waiting)] {
         while copy.state.lock().reads < reads {
@@ -236,6 +237,7 @@ async fn a_huge_reply_waits_until_another_has_been_sent_and_a_small_one_does_not
     }
     assert!(matches!(call(9).next().await, Some(Ok(NodeReply::Page(page))) if page.items.is_empty()));
     drop(unread);
-    assert!(matches!(waiting.next().await, Some(Ok(NodeReply::Page(page))) if page.items.len() == 1));
+    let Some(Ok(NodeReply::Page(page))) = waiting.next().await else { panic!("it is no page") };
+    assert_eq!((page.items.len(), page.filled_bytes), (1, 2), "the page that was dropped counts too");
     assert_eq!(copy.state.lock().reads, 4);
 }
