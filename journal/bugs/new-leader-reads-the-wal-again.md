@@ -25,6 +25,9 @@ A walsender can start only at a record of running transactions. Postgres writes 
 The leader's monitor has such a record written after every 16 MB of WAL, at most once a second (`restart_points.rs`). It writes none while the walsender is behind, since that waits for the disk at each.
 The slot moves by the same rules as after a checkpoint, which may come at any time, so no proof changes. The time for which a leader is trusted is the same.
 
+The script was run again with a debug build, on shared cores at a load average of 90 to 240. Its nine new leaders read 0 to 46 MB again, 15 on average, where the eleven had read 26 to 120 MB, and 72 on average.
+It had no wrong answer. It failed on lateness, with 143 late changes, of which those printed took 7 s, while the script itself stalled for 49 s and one walsender took 2.8 s to start. It has not been timed on idle cores.
+
 ## Cost
 
 For each record, the walsender saves a snapshot and the slot, which takes a few `fsync`s. Dead catalog rows are kept for less time, as with frequent checkpoints.
