@@ -40,6 +40,8 @@ A name such as `query/lower-of-a-final-sigma-differs` is one of the readers' scr
 - [The store believed files that it had not written](store-believes-foreign-files.md)
 - [A scalar subquery with two rows was answered as if it were `IN`](scalar-subquery-with-two-rows.md)
 - [`awaitTxId` succeeded before the commit, or timed out after a restart](await-txid-guessed.md)
+- [A migration with the triggers off could be covered up](covered-up-migrations.md)
+- [A migration that was undone between two checks gave wrong states](migration-that-comes-and-goes.md)
 
 **Wrong answers that a fix caused**
 
@@ -100,6 +102,9 @@ A name such as `query/lower-of-a-final-sigma-differs` is one of the readers' scr
 - [Each eviction made the next failover slower](evictions-slow-down-failovers.md)
 - [A store node was given up on when another took its address](reused-address-skips-patience.md)
 - [Health said nothing of a stalled subscription, and was late about a standby](stalls-that-health-did-not-show.md)
+- [A client that was being served got a 400](served-client-gets-a-400.md)
+- [A migration made waiting requests get a 503](migration-refuses-waiting-requests.md)
+- [A table that had been in doubt left again at every join](table-in-doubt-never-comes-back.md)
 
 **Lateness**
 
@@ -110,6 +115,9 @@ A name such as `query/lower-of-a-final-sigma-differs` is one of the readers' scr
 - [A vacuum held up the stream](vacuum-holds-up-the-stream.md)
 - [A live move waited in the store behind first syncs and sorts](moves-wait-behind-others.md)
 - [Live clients waited behind first syncs' views, storms and overflows](live-clients-wait-in-the-engine.md)
+- [A store that lagged was still asked first](lagging-store-is-asked-first.md)
+- [A window over a very large subquery stopped its node](window-over-a-million-values.md)
+- [A backfill that matched nobody made scans late](backfill-that-matches-nobody.md)
 
 ## Fixed in part
 
@@ -117,50 +125,53 @@ What is left has a test that is expected to fail, unless the README says otherwi
 
 | bug | what is left |
 |---|---|
-| [A migration with the triggers off could be covered up (partly open)](covered-up-migrations.md) | **A wrong answer** for a superuser who switches the triggers off and undoes a change to a column, if the row is written again and its older versions are gone. Three attempts have each narrowed it. |
-| [A restore with RAM is missed if only a client remembers what it undid](restore-with-memory.md) | **A wrong answer** unless the restore leaves a gap of a minute in the times of commits. One incarnation for each leader was tried, and failed. **Two ideas are left to try.** |
-| [A new client's first subsets missed a change for good](first-subsets-miss-a-change.md) | **A wrong answer** if another stream puts `expired_handle` back. A second reader agrees that no node can tell. |
+| [A restore with RAM is missed if only a client remembers what it undid](restore-with-memory.md) | **A wrong answer** if Postgres reuses a client's position before its clock shows the time that has passed. One incarnation for each leader was tried, and failed. |
+| [A new client's first subsets missed a change for good](first-subsets-miss-a-change.md) | **A wrong answer** without our package, if another stream puts `expired_handle` back. A second reader agrees that no node can tell. |
 | [A restore could go unseen after a subset was read ahead](provisional-mark-dropped-early.md) | **A wrong answer** for a stream of Electric's client that runs two loops, without our package. A client that never had a 409 still refetches at a promotion. |
-| [PGlite loses changes if it is told to retry a response that was cut short](pglite-after-a-cut-response.md) | **Lost rows** in `pglite-sync` itself. A fix in the server was tried, lost other rows, and was undone. Our package prevents two of the three ways, except beside a paused stream of the same shape, for which **a fix is left to try**. |
-| [TanStack DB's progressive mode failed with a duplicate key](progressive-duplicate-key.md) | A subset that is sent before the first page. A second reader agrees that no node can tell. |
-| [A copy of the database, or another database, took over the log](copy-takes-over-the-log.md) | Two mistakes that look exactly like deliberate operations. The promoted snapshot is fixed. |
-| [The package announced checkpoints that some stream was not at](package-announces-torn-checkpoints.md) | **An early checkpoint** if a stream has two stray loops. The exact fix was tried, and multiplied the responses without end. No timeout ends a stream any more, and the price is several silences. |
+| [PGlite loses changes if it is told to retry a response that was cut short](pglite-after-a-cut-response.md) | **Lost rows** in `pglite-sync` itself, without our package. Two fixes in the server were tried. Each lost other rows, and was undone. |
+| [TanStack DB's progressive mode failed with a duplicate key](progressive-duplicate-key.md) | Without our package, a subset that is sent before the first page. A second reader agrees that no node can tell. |
+| [A copy of the database, or another database, took over the log](copy-takes-over-the-log.md) | Two mistakes that look exactly like deliberate operations. |
+| [The package announced checkpoints that some stream was not at](package-announces-torn-checkpoints.md) | **An early checkpoint** for a stream that does not use `attach`. No timeout ends a stream any more, and the price is several silences. |
 | [One filter could freeze a node, or use up its memory](one-filter-freezes-a-node.md) | The bound refuses a row that has to test 200 MB of `jsonb`. |
-| [A subset's constants could keep glibc comparing for seconds](costly-constants-in-a-collation.md) | Crafted texts in a window's sort column. No fix was tried, since a safe bound would refuse ordinary text. |
-| [A value that never committed replaced the slot](uncommitted-value-replaces-the-slot.md) | The same value still makes everybody refetch if it is committed. |
-| [The application's updates failed for lack of a replica identity](published-without-a-replica-identity.md) | A new partition with a deferrable key, without event triggers. Refusing such tables was tried, and undone. |
-| [The triggers made the application's commands fail (two cases are open)](triggers-make-commands-fail.md) | One deadlock, and the 40001, whose fix was tried and caused others. `source/triggers-make-commands-fail` still fails. |
-| [A client that was being served got a 400](served-client-gets-a-400.md) | Subsets, and named shapes that are metered. |
-| [A check of the catalog that needed over 10 s never ended](large-migration-is-checked-for-ever.md) | It now ends, but every client waits for it. |
-| [A window over a very large subquery stopped its node](window-over-a-million-values.md) | A resume across a large transaction still lists a subquery's groups in one step. |
-| [A migration that was undone between two checks gave wrong states](migration-that-comes-and-goes.md) | The wrong answer is fixed. A change of leader soon after a partition has gone can cost its table a needless refetch. |
-| [A migration makes waiting requests get a 503](migration-refuses-waiting-requests.md) | A shape in a channel whose changes await a checkpoint. |
-| [A change of over 512 MiB was refused for a day](oversized-change-refused-for-a-day.md) | Nothing bounds the sum of many huge replies. |
-| [A locked table held up users who need nothing from Postgres](locked-table-holds-up-others.md) | A client that is catching up can wait 2 s with another, or for the whole lock once 256 reads are waiting. |
-| [A store that lagged was still asked first](lagging-store-is-asked-first.md) | A read that is sent on can wait for a lagging node's claim. |
-| [A burst of wide rows made its readers catch up from the store](burst-of-wide-rows-overflows-the-buffer.md) | Plans are charged separately for rows that they share. |
-| [A storm of large windows was late](storm-of-large-windows.md) | Windows whose rows differ. |
-| [Many shapes that scan fell behind in silence](many-scans-fall-behind.md) | They are now refused explicitly, but those that are kept can be 3 s late once. |
-| [After a promotion, changes are late while everybody resumes](resumes-after-a-promotion.md) | Shapes that order text are still rebuilt. |
-| [Windows that resumed lost ground to the log](resumed-windows-lose-ground.md) | Forty need 7 s on busy cores. |
-| [A resume across large transactions is late](resumes-across-large-transactions.md) | It takes 3 to 7 s, where it took 18. |
+| [A subset's constants could keep glibc comparing for seconds](costly-constants-in-a-collation.md) | Many very long texts in a window's sort column that differ only in accents or case. |
+| [A value that never committed replaced the slot](uncommitted-value-replaces-the-slot.md) | One that commits still makes everybody refetch, if the engine has no spare slot or may not read the WAL, or if its transaction also migrates. |
+| [The application's updates failed for lack of a replica identity](published-without-a-replica-identity.md) | A new partition with a deferrable key, without event triggers. Refusing such tables was tried, and undone. Publishing only the prepared partitions was not built, since a slip would be a wrong answer. |
+| [The triggers made the application's commands fail](triggers-make-commands-fail.md) | One deadlock, for which four more ideas were tried, and failed. |
+| [A check of the catalog that needed over 10 s never ended](large-migration-is-checked-for-ever.md) | Every client waits about 1 ms for each table that a harmless command touches. |
+| [A change of over 512 MiB was refused for a day](oversized-change-refused-for-a-day.md) | A read that is given up after the store has answered is charged to nobody. |
+| [A new leader read up to 30 s of WAL again](new-leader-reads-the-wal-again.md) | Postgres 15, and a role that may not call `pg_log_standby_snapshot`. |
+| [A locked table held up users who need nothing from Postgres](locked-table-holds-up-others.md) | In a cluster, a client that is catching up can wait 2 s with another. |
+| [A burst of wide rows made its readers catch up from the store](burst-of-wide-rows-overflows-the-buffer.md) | A transaction of 250,000 rows can still fill the buffer. |
+| [A storm of large windows was late](storm-of-large-windows.md) | Windows that each have rows of their own. |
+| [Many shapes that scan fell behind in silence](many-scans-fall-behind.md) | Most are now refused explicitly, and refetch. |
+| After a promotion, changes were late while [everybody resumed](resumes-after-a-promotion.md), and [a popular query was served last](popular-query-is-served-last.md) | The reconnections take most of the 2 s, and more on busy cores. |
+| [A long array was read for each of a few subscriptions](long-array-read-for-each-of-a-few.md) | Subqueries that read such arrays, on busy cores. |
+| [Windows that resumed lost ground to the log](resumed-windows-lose-ground.md) | Forty take 2 to 4 s each. |
+| [A resume across large transactions is late](resumes-across-large-transactions.md) | It takes 2.5 to 7 s, where it took 18. |
+| [Kestrel's rough mix is late](rough-mix.md) | Two causes are fixed. At full size on 20 cores it still falls ever further behind, and we do not know why. |
 
-## Examined, and not fixed
+## Tried and failed
 
 | bug | why |
 |---|---|
-| [Two live pages drift apart: no fix exists](two-live-pages-drift-apart.md) | Each page is its query's exact result. The proof has had a second reader. |
-| [A very large transaction delays everybody (open)](large-transaction-delays-everybody.md) | Tried and failed. Cutting its table loose spared the others, but made that table's clients refetch, and was undone. |
-| [Recovery from a pause is slow (open)](recovery-after-a-pause.md) | Traced, but no change was tried. Most of the time is Postgres's walsender's. |
+| [A very large transaction delays everybody](large-transaction-delays-everybody.md) | Cutting its table loose spared the others, but made that table's clients refetch. Spreading it over more cores was not enough. Both were undone. |
+| [Two live pages drift apart](two-live-pages-drift-apart.md) | No fix exists: each page is its query's exact result. The proof has had a second reader. |
+
+## Traced, with no fix tried
+
+| bug | why |
+|---|---|
+| [Recovery from a pause is slow](recovery-after-a-pause.md) | Most of the time is Postgres's walsender's. |
+| [A client that was away for minutes takes over 2 s to catch up](resume-after-minutes-away.md) | Two causes are known, and each has a test. |
+| [Updates beside a wide value are late on a busy machine](wide-values-on-a-busy-machine.md) | The store writes the value twice for each update, as it did at `6a90f99`. |
 
 ## Not reached
 
-- The lateness that the last check found: seed 8102's backfill, the `Awkward` round with its one `FalseHealth`, and the waits after a power cut. None has been traced.
-- A whole run of the rough mix, `make planted` and `make fuzz` on the latest code, Kestrel's `--faults all`, and `make demo-test` and `make dist-test`.
+- The lateness of the `Awkward` round that the arrays do not explain.
 - A node's panic after a restore of Postgres, which was seen once. A reading of every path that a new epoch takes found nothing.
-- A move through nested subqueries still lists its groups in one step. Nobody has timed that.
-- The last repair to the package, `ca0b639`, has had no second reader.
 - What readers suspected and nobody reproduced. Each is in its bug's further readings.
+
+The script `late/failover-of-windows` has always passed, at `6a90f99` too, so it has no file here.
 
 ## The checkers
 
@@ -206,7 +217,7 @@ Someone who did not make each change has judged it.
 | The simulation's clients | They send their [expired handle](expired-handle-issued-again.md) on streams and channels. | As strict. |
 | The store's golden test and reference database, `follower.rs`, the `like` test, and three planted patches | They follow a new field, arrays, empty parts of a fill, a new argument, and code that moved. | As strict. |
 | The campaign's checker, later | It again requires a first subset or one that was read ahead, and `judgement.rs` has its `NeedlessRefetch` back. E1 to E5 are gone. | Stricter. |
-| Over twenty `known_issue_` tests | They became ordinary tests, and those of what is left were narrowed. | As strict or stricter, but four in `covered_up.rs`, `printing.rs` and `ordinary_commands.rs` were not compared. |
+| Over twenty `known_issue_` tests | They became ordinary tests, and those of what is left were narrowed. | As strict or stricter, but for those below in `covered_up.rs` and `ordinary_commands.rs`. |
 | Two tests of partitions that were not seen | They accept that the table leaves, and not only a new history. | As strict: no change gets through. |
 | Two in `row_security.rs`, and one in `logical_messages.rs` | They expect rows where they expected a refusal, and only an earlier build's messages. | As strict or stricter. |
 | The package's stories | A stream is absent until it is forgotten, and handles have new endings. | As strict. |
@@ -220,6 +231,13 @@ Someone who did not make each change has judged it.
 | A window whose group grows too large | Its new arrangements lack history, as real ones do. | As strict. |
 | The checker's clients that rest | They record when they really woke, and not only when they meant to ([why](slow-readers-overslept.md)). | **Looser** only for time in which the client was not reading. The limits are the same. |
 | A standby's hold, in the ingester's test of health | It allows 5.5 s and not 5.1, on a paused clock. | **Slightly looser.** |
+| The former expected failures in `covered_up.rs` | They follow [their fixes](covered-up-migrations.md). | **Looser** in part, by design. A case without a grant had been lost, and was restored. |
+| That of a temporary type, in `ordinary_commands.rs` | It expects such a table to be refused, where it asked that it cost nothing. | **Looser.** |
+| Two of the package's stories | That a second loop costs no refetch, and that no stream is left absent, are now asserted only with `attach`. | **Looser** for a stream without it, which now has more silences and refetches: 27 to 39 of 200 random runs, against 14. |
+| `a_page_inside…`, in `large_views.rs` | It replaced an expected failure, and allows 100,000 groups in each read and not in all ([why](window-over-a-million-values.md#moves-in-pages)). | **Looser:** it shows that no step is long, and not that needless reads are gone. |
+| `a_partition_whose_maker_is_slow_to_release_it…` | It is new. | Weak: without its fix it fails only by never coming to its pause. |
+| Tests in `placement.rs`, `bystanders.rs`, `printing.rs`, `slot.rs`, `continuity.rs` and `passing.rs`, that of scans, and nginx's configuration | They follow their fixes. | As strict. |
+| The first of a channel's tests of migrations, in `serve` | It accepted a refetch, and now needs the new admission. | Stricter. |
 | The readers' `check` and `documents` | [Two adaptations](../promises.md#changes-to-the-reviewers-checkers), by the person who ran them. | The first verdicts are kept. Nobody else has judged these. |
 
 ## Failed runs
@@ -257,6 +275,11 @@ Someone who did not make each change has judged it.
 | Three overlap tests in `covered_up.rs`, once, in a stalled run | **Unexplained.** Freezing Postgres for 20 s fails two of them, by the engine's own timeouts. |
 | `a_fill_is_one_statement_on_an_index`, once | It counted a second statement, which was not identified. It now counts only the read's connection. |
 | The simulation with experimental settings; `random` seed 320 with tiny thresholds | The first was a gap shorter than the anchors' interval, which is not what runs. The second was a real bug in a fix, which was mended. |
+| `.ci/run` at `f9f0a92`, on 12 cores at a load of 100 to 150 | It was cut off, after three tests had failed: TanStack DB's progressive mode never had every row after a kill, a client did not catch up in an upgrade, and seed 1 of `deep` had 39 `Late`. |
+| `deep`, seeds 7710, 7720 and 7721, with lowered thresholds on busy cores | `Late` and `NoRecovery`, and no wrong state. Seeds 7721 and 7722 did not end in 150 s. |
+| Seed 620107, with a slower build on shared cores | 119 `Late` and one `FalseHealth`, and a recovery of 46 s. A first run on six cores never recovered. |
+| The runs that traced the campaign's lateness, and those of the rough mix | Most were late. [These](../results/faults/896fb5a.txt) and [these](rough-mix.md#the-runs) are all of them. |
+| The independent check of `f7c089b` | It was cut off, and its records were lost. One of its 11 faults of the leader took 5.14 s, where 5 are allowed, which led to [a fix](new-leader-reads-the-wal-again.md). |
 
 Three older suspects were looked into:
 
