@@ -65,7 +65,9 @@ DECLARE
   -- A partition that has been dropped may be newer than the snapshot. Then only the lock on its parent says whose it was.
   locked oid[] := ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock');
   changed oid[] := relations || ARRAY(SELECT pg_partition_root(relation)::oid FROM unnest(relations || locked) relation)
-    || @name@.watched_and_since_migrated();
+    || @name@.watched_and_since_migrated()
+    -- A command on a type also writes the columns of the tables that are made of it, which the snapshot may not show to be.
+    || @name@.watched_with_written_columns();
 BEGIN
   PERFORM @name@.record_departure(NULL, ARRAY(SELECT root FROM @name@.watched GROUP BY root HAVING CASE
     WHEN bool_or(object = ANY (array_remove(changed, NULL))) THEN false

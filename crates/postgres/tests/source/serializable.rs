@@ -14,6 +14,7 @@ on_each_version!(
     dropping_a_partition_that_the_snapshot_lacks_costs_only_its_table,
     a_grant_since_the_snapshot_costs_nothing,
     a_table_that_has_begun_to_use_what_the_command_changes_leaves,
+    so_does_one_that_has_been_made_of_the_type,
 );
 
 const BEGIN: &str = "BEGIN ISOLATION LEVEL SERIALIZABLE";
@@ -174,5 +175,15 @@ async fn a_table_that_has_begun_to_use_what_the_command_changes_leaves(
     ] {
         assert_eq!(news_from_old_snapshot(&world, meanwhile, command).await?, ["left", "> 1"], "{meanwhile}");
     }
+    Ok(())
+}
+
+/// That writes only the table's row in `pg_class`, as a grant does.
+async fn so_does_one_that_has_been_made_of_the_type(options: PostgresOptions) -> Result<()> {
+    let world = World::start(options).await?;
+    world.postgres.execute("CREATE TYPE form AS (id int, a int)").await?;
+    let command = "ALTER TYPE form RENAME ATTRIBUTE a TO b CASCADE";
+    let news = news_from_old_snapshot(&world, "ALTER TABLE s.narrow OF form", command).await?;
+    assert_eq!(news, ["left", "> 1"]);
     Ok(())
 }
