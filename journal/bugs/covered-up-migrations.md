@@ -106,5 +106,13 @@ the listing lacked and that the slot had passed with no check.
 - In both cases `first` is dropped, if the row may have had an index entry that nobody saw.
 - A listing that lacks a link proves that none was removed only while the slot has not passed that link's remover. This needs no timeline.
 
-That costs a table's clients a refetch if a `VACUUM FULL` or a `REASSIGN OWNED` writes such a row within about a second of a promotion, or if a partition that has dead links of its own is attached. The tests are in `unchecked.rs`. The three that hide
+That costs a table's clients a refetch if a partition that has dead links of its own is attached. It can cost every client one if a `VACUUM FULL` or a `REASSIGN OWNED` writes such a row around a promotion. The tests are in `unchecked.rs`. The three that hide
 a migration passed a change on with the earlier scripts, the two of a column on both Postgres 15 and 18. They advance the slot by hand, and the test of links makes its listing by hand. No test shows that `first` has to be dropped.
+
+## Seventh reading
+
+Those mends held. The three tests that hide a migration pass a change on with the earlier scripts, on Postgres 18. These were only read: a check that overlaps the monitor or a trigger, an entry from before it had a timeline, the dropping of `first`,
+and `since` in a listing. So were the fifth reading's mend and its changed test, again.
+
+The cost was understated. One `REASSIGN OWNED` just before a promotion, or after it and before the engine came, ended the history in both runs, since the first check on a new timeline cannot place a departure. The documents now say so.
+The monitor did renew the timeline by itself. Six more of those commands then cost nothing, with a look after each.

@@ -25,3 +25,10 @@ None that shows: the versions of 4,000 tables took at best 37 ms, against 42 ms 
 ## Tests
 
 `a_table_that_was_in_doubt_comes_back` in `crates/postgres/tests/source/covered_up.rs`.
+
+## Second reading
+
+Nothing was found. The test fails for `p` on the earlier scripts, and for `q` with only the needless write put back. The rest was only read.
+
+A sum cannot tell which row has which `xmin`. But a write that commits after a check brings an id that the check did not see, and a removal takes one away. `record_doubts` used to look at some objects that had not changed, and now does not.
+Each sign that it looks for comes with a new version of a watched row of the same object. A check looks for those signs in the transaction that records the version, so none falls between the two.

@@ -65,3 +65,11 @@ The mend for a dropped partition was only read, and held. A role that only reads
 A new row in `pg_class` no longer counts as a migration since the snapshot. A replaced column, a replaced row type or a new column does, since the table may then use a type or a schema that the command changes. The snapshot cannot see a new column, so it is looked up
 through Postgres's cache. A grant on a column still counts, as at `REPEATABLE READ`, since the triggers announce it as a migration. The tests are `a_grant_since_the_snapshot_costs_nothing`, in which four tables left before, and
 `a_table_that_has_begun_to_use_what_the_command_changes_leaves`.
+
+## Fourth reading
+
+That mend missed one way to begin using a type. `ALTER TABLE … OF` writes the table's row in `pg_class` and none of the others that it looks at. A command with no access and an older snapshot then renamed the type's attribute with `CASCADE`, and the table
+did not leave. The check found the migration, so no answer was wrong, but every client refetched. Now a table also leaves if the transaction has written one of its columns. `so_does_one_that_has_been_made_of_the_type` failed without that,
+and passes on the scripts from before the third reading. `a_grant_since_the_snapshot_costs_nothing` fails on those.
+
+Schemas, composites, new partitions and the mend for a dropped one were only read.
