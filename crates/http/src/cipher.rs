@@ -18,6 +18,8 @@ pub enum Purpose {
     /// The cursor in a page's offset. A page can end at a row that the filter rejected, or at a value of a subquery,
     /// and the client may have no right to see either.
     Cursor,
+    /// What a page's offset holds in place of a cursor that is too long.
+    PageStart,
     Ticket,
 }
 
@@ -25,6 +27,7 @@ impl Purpose {
     fn label(self) -> &'static [u8] {
         match self {
             Purpose::Cursor => b"",
+            Purpose::PageStart => b"page start",
             Purpose::Ticket => b"ticket",
         }
     }

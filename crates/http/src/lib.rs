@@ -5,7 +5,7 @@
 //! 1. `server` accepts the connection, and `callers` limits what it may use until it has authenticated.
 //! 2. `connection` speaks TLS, HTTP/1 or HTTP/2 on it.
 //! 3. `api` routes the request. `access` checks the secret or the token, and `request` parses the query string.
-//! 4. `shapes` asks the serve role for a page of rows (`pages`), for the changes since an offset, or for a stream
+//! 4. `shapes` asks the serve role for a page of rows (`page_start`, `pages`), for the changes since an offset, or for a stream
 //!    of them (`events`). `subsets` asks it for some of the rows.
 //! 5. `message` encodes each row as JSON, `framer` joins the messages into a `body`, `gzip` compresses it, and
 //!    `reply` adds the headers.
@@ -31,6 +31,7 @@ mod lift;
 mod message;
 mod misspellings;
 mod offset;
+mod page_start;
 mod pages;
 mod problem;
 mod reply;

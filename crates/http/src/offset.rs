@@ -31,7 +31,7 @@ pub enum Offset {
 pub struct PageToken {
     /// [`sv_serve::Handle::order`], since a cursor from another order would silently skip rows.
     pub order: u64,
-    /// The cursor at which the next page begins, [encrypted](crate::cipher).
+    /// [Where the next page begins](crate::page_start), [encrypted](crate::cipher).
     pub after: Vec<u8>,
 }
 

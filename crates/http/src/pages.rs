@@ -263,15 +263,16 @@ impl PageReader {
         }
     }
 
-    /// Encodes exactly the rows that [`PageReader::read`] gave. `finish` makes the last piece.
+    /// Encodes exactly the rows that [`PageReader::read`] gave, but for the first `skip`. `finish` makes the last piece.
     pub fn send(
         self,
         rows: BufferedRows,
+        skip: usize,
         mut framer: Framer,
         finish: impl FnOnce(Framer) -> Bytes + Send + 'static,
     ) -> Pieces {
         Box::pin(try_stream! {
-            for await piece in self.encode(rows, 0, &mut framer) {
+            for await piece in self.encode(rows, skip, &mut framer) {
                 yield piece?;
             }
             yield finish(framer);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use async_stream::try_stream;
 use futures::StreamExt;
 use hyper::StatusCode;
-use sv_model::{Cursor, Position};
+use sv_model::Position;
 use sv_query::Shape;
 use sv_serve::{
     Admitted, Chunk, Feed, Handle, Received, Refusal, Rejection, Resumption, Serve, Snapshot, Subscription,
@@ -17,11 +17,12 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::access::{Grant, Meter, OffsetAges};
 use crate::body::Body;
-use crate::cipher::{Cipher, Purpose};
+use crate::cipher::Cipher;
 use crate::events::{events, jittered};
 use crate::framer::{Dialect, Format, Framer};
 use crate::lift::Lift;
 use crate::offset::{Offset, PageToken, ReadAhead};
+use crate::page_start::{FoundPage, KnownCursors, PageStart};
 use crate::pages::{PageMemory, PageReader};
 use crate::problem::Problem;
 use crate::reply::Reply;
@@ -40,6 +41,7 @@ pub struct Shapes {
     /// How far back a start is offered, if another stream may disturb the choice.
     pub rewind: Duration,
     page_memory: Arc<PageMemory>,
+    known_cursors: KnownCursors,
     cipher: Cipher,
     draining: watch::Sender<bool>,
 }
@@ -58,6 +60,7 @@ impl Shapes {
                 .max_offset_age()
                 .map_or(config.subset_rewind, |age| config.subset_rewind.min(age / 2)),
             page_memory: PageMemory::new(config.first_sync_bytes, config.page_bytes),
+            known_cursors: KnownCursors::default(),
             cipher: access.cipher.clone(),
             draining,
         }
@@ -170,11 +173,10 @@ impl Shapes {
         &self,
         subscription: &Subscription,
         at: Position,
-        after: Option<Cursor>,
         grant: Option<&Grant>,
     ) -> PageReader {
         let (memory, user) = (self.page_memory.clone(), grant.map(|grant| grant.user.clone()));
-        PageReader { memory, subscription: subscription.clone(), at, after, subset: None, user }
+        PageReader { memory, subscription: subscription.clone(), at, after: None, subset: None, user }
     }
 
     /// Admits a shape to a channel, as [`Shapes::answer`] would admit its live request.
@@ -249,7 +251,7 @@ impl Shapes {
             _ => Position::default(),
         };
         let dialect = continuation.dialect();
-        let reader = |at, after| self.page_reader(subscription, at, after, grant);
+        let reader = |at| self.page_reader(subscription, at, grant);
         let (offset, up_to_date, body) = match &continuation.offset {
             Offset::Through(after) => {
                 self.changes(subscription, handle, [*after, exact_from], continuation, grant).await?
@@ -261,14 +263,12 @@ impl Shapes {
                 // that are sent.
                 Box::pin(self.serve.between_transactions()).await?;
                 let (at, snapshot) = subscription.start_with_snapshot(earliest);
-                Box::pin(self.page(handle, reader(at, None), snapshot, dialect, meter.clone())).await?
+                Box::pin(self.page(handle, reader(at), None, snapshot, dialect, meter.clone())).await?
             }
             Offset::Within(at, page) => {
-                let after = self
-                    .cipher
-                    .decrypt(Purpose::Cursor, &page.after)
+                let start = PageStart::decrypt(&self.cipher, &page.after)
                     .ok_or(Refusal::Refetch("unknown_handle"))?;
-                Box::pin(self.page(handle, reader(*at, Some(after)), None, dialect, meter.clone())).await?
+                Box::pin(self.page(handle, reader(*at), Some(start), None, dialect, meter.clone())).await?
             }
             Offset::Foreign => unreachable!("an offset of another engine is never admitted"),
             Offset::Now => {
@@ -291,20 +291,23 @@ impl Shapes {
     async fn page(
         &self,
         handle: Handle,
-        reader: PageReader,
+        mut reader: PageReader,
+        start: Option<PageStart>,
         snapshot: Option<Snapshot>,
         dialect: Dialect,
         meter: Option<Arc<Meter>>,
     ) -> Answer {
+        let is_first = start.is_none();
+        let FoundPage { rows, skip, next } =
+            start.unwrap_or_default().read(&mut reader, &self.known_cursors, meter).await?;
         let (subscription, at) = (&reader.subscription, reader.at);
-        let (rows, more) = reader.read(meter).await?;
-        let up_to_date = reader.after.is_none() && more.is_none();
-        let offset = match more.map(|cursor| self.cipher.encrypt(Purpose::Cursor, &cursor)) {
+        let up_to_date = is_first && reader.after.is_none() && next.is_none();
+        let offset = match next.map(|next| next.encrypt(&self.cipher)) {
             Some(after) => Offset::Within(at, Box::new(PageToken { order: handle.order(), after })),
             None => Offset::Through(at),
         };
         let framer = Framer::new(subscription.plan(), Format::Array).speaking(dialect);
-        let pieces = reader.send(rows, framer, move |mut framer| {
+        let pieces = reader.send(rows, skip, framer, move |mut framer| {
             if let Some(snapshot) = &snapshot {
                 framer.snapshot_end(snapshot);
             }

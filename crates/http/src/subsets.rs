@@ -251,7 +251,7 @@ impl SubsetAnswer<'_> {
         let wanted = subset.limit.map_or(u64::MAX, |limit| limit.saturating_add(subset.offset));
         let pages = PageReader {
             subset: Some((reader.clone(), wanted)),
-            ..self.shapes.page_reader(&reader.subscription(), at, None, self.grant)
+            ..self.shapes.page_reader(&reader.subscription(), at, self.grant)
         };
         let body = Body::from_pieces(rows(pages, subset.offset, meter.clone())).await.map_err(|refusal| {
             let attempts = &mut *self.attempts.lock();

@@ -11,6 +11,7 @@ mod flag_values;
 #[cfg(target_os = "linux")]
 mod installed;
 mod lifts;
+mod long_keys;
 mod messages;
 mod mistakes;
 mod operations;

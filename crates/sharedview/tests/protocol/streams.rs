@@ -37,18 +37,6 @@ async fn a_later_page_does_not_have_the_handle_that_its_client_has_given_up() {
     assert!(!second.messages().is_empty() && second.header("electric-handle") != expired);
 }
 
-/// Postgres compresses such a key, so it fits in an index. Most clients and proxies give up on far shorter offsets.
-#[tokio::test]
-#[should_panic(expected = "the offset of a page does not fit in a URL")]
-async fn known_issue_a_page_that_ends_at_a_long_key_has_no_next() {
-    let notes = "CREATE TABLE notes (id text PRIMARY KEY);
-                 INSERT INTO notes SELECT repeat('a', 60000) || n FROM generate_series(1, 3) n";
-    let world = World::new(notes, &["--page-bytes", "4KiB"]).await;
-    let page = world.shape("table=notes&offset=-1").await;
-    assert_eq!(page.status, 200);
-    assert!(page.place().len() < 64 << 10, "the offset of a page does not fit in a URL");
-}
-
 #[tokio::test]
 async fn no_response_ends_inside_a_transaction() {
     let world = World::new(TASKS, &["--page-bytes", "64KiB"]).await;

@@ -5,6 +5,7 @@ mod channels;
 mod ecosystem;
 mod large;
 mod log;
+mod long_keys;
 mod peers;
 mod serve;
 mod store;
