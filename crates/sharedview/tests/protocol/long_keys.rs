@@ -72,7 +72,7 @@ async fn every_kind_of_first_sync_gets_past_long_keys_and_long_lookup_values() {
     for shape in ["table=notes", followed, "table=notes&order_by=n+DESC&limit=200"] {
         assert!(Sync::of(shape).finish(&world).await.into_iter().eq(1..=120), "{shape}");
     }
-    let some = Sync::of("table=notes&where=n%2B0>110").finish(&world).await;
+    let some = Sync::of("table=notes&where=n%2B0%3E110").finish(&world).await;
     assert!(some.into_iter().eq(111..=120));
 }
 
@@ -102,7 +102,7 @@ async fn a_node_that_remembers_nothing_goes_on_at_the_same_position() {
 #[tokio::test]
 async fn first_syncs_of_other_rows_do_not_go_on_from_each_others_cursors() {
     let world = World::new(&notes(30, "repeat('a', 5000) || n + 100", "''"), SMALL_PAGES).await;
-    let mut syncs = vec![(Sync::of("table=notes"), 1), (Sync::of("table=notes&where=n%2B0>5"), 6)];
+    let mut syncs = vec![(Sync::of("table=notes"), 1), (Sync::of("table=notes&where=n%2B0%3E5"), 6)];
     for (sync, _) in &mut syncs {
         sync.step(&world).await;
     }

@@ -9,7 +9,7 @@ use crate::scene::Scene;
 
 const NOTES: &str = "
     CREATE TABLE notes (id text PRIMARY KEY, n int, topic text);
-    INSERT INTO notes SELECT repeat('a', n % 3 * 35000) || n, n, repeat('t', n % 4 / 2 * 70000) || n % 4
+    INSERT INTO notes SELECT repeat('a', n % 3 * 30000) || n, n, repeat('t', n % 4 / 2 * 70000) || n % 4
         FROM generate_series(1, 36) n;
     CREATE INDEX ON notes USING hash (topic);
     CREATE TABLE follows (id serial PRIMARY KEY, reader int, topic text);
