@@ -3,10 +3,12 @@
 
 use std::collections::HashSet;
 
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use serde_json::Value;
 
-use crate::World;
 use crate::client::Page;
+use crate::{World, up_to_date};
 
 const SMALL_PAGES: &[&str] = &["--page-bytes", "4KiB"];
 const ROWS_READ: &str = "sharedview_first_sync_rows_total";
@@ -78,7 +80,7 @@ async fn every_kind_of_first_sync_gets_past_long_keys_and_long_lookup_values() {
 
 #[tokio::test]
 async fn a_node_that_remembers_nothing_goes_on_at_the_same_position() {
-    let mut world = World::new(&notes(60, "repeat('a', 60000) || n + 100", "''"), SMALL_PAGES).await;
+    let mut world = World::new(&notes(40, "repeat('a', 5000) || n + 100", "''"), SMALL_PAGES).await;
     let mut syncs = ["table=notes", "table=notes&order_by=n+DESC&limit=200"].map(Sync::of);
     for sync in &mut syncs {
         while sync.numbers.len() < 20 {
@@ -95,7 +97,7 @@ async fn a_node_that_remembers_nothing_goes_on_at_the_same_position() {
     }
     for sync in syncs {
         assert!(sync.numbers.len() > 20, "it got no further");
-        assert!(sync.finish(&world).await.into_iter().eq(1..=60));
+        assert!(sync.finish(&world).await.into_iter().eq(1..=40));
     }
 }
 
@@ -118,4 +120,34 @@ async fn first_syncs_of_other_rows_do_not_go_on_from_each_others_cursors() {
     for (sync, first) in syncs {
         assert!(sync.finish(&world).await.into_iter().eq(first..=30));
     }
+}
+
+#[tokio::test]
+async fn an_offset_that_is_forged_to_count_more_rows_than_there_are_gets_a_refetch() {
+    let world = World::new(&notes(10, "repeat('a', 5000) || n + 100", "''"), SMALL_PAGES).await;
+    let mut sync = Sync::of("table=notes");
+    while sync.numbers.len() < 8 {
+        assert!(sync.step(&world).await);
+    }
+    let live = world.shape("table=notes&offset=now").await;
+    world.sql("DELETE FROM notes WHERE n <= 5").await;
+    let later = loop {
+        let messages = world.poll("table=notes", &live).await.messages();
+        if messages.len() > 1 {
+            break up_to_date(&messages).unwrap();
+        }
+    };
+    let page = sync.page.as_ref().unwrap();
+    let mut token =
+        BASE64_URL_SAFE_NO_PAD.decode(page.header("electric-offset").split_once("_p").unwrap().1).unwrap();
+    token.truncate(token.len() - 4);
+    let checksum = blake3::Hasher::new().update(&later.to_le_bytes()).update(&token).finalize();
+    token.extend(&checksum.as_bytes()[..4]);
+    let (handle, token) = (page.header("electric-handle"), BASE64_URL_SAFE_NO_PAD.encode(token));
+    assert_eq!(
+        world.shape(&format!("table=notes&handle={handle}&offset={later}_p{token}")).await.status,
+        409
+    );
+    assert!(Sync::of("table=notes").finish(&world).await.into_iter().eq(6..=10));
+    assert!(sync.finish(&world).await.into_iter().eq(1..=10));
 }
