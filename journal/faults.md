@@ -13,7 +13,7 @@
 | E2 | A storm of migrations has 2 s. No migration or wave of reconnects makes a second failure of the fault that it overlaps. | Any delay during two failures at once. |
 | E3 | A node's answers must include what was committed before its process started. A client may not begin in an abandoned history, nor go back to one. | The last 100 commits before the start, since a commit has its time before it is flushed. A node that was running has 12 s to notice that its history was abandoned. |
 | E4 | The rows that subsets leave with a client are compared at its next `up-to-date`, and its stream may not begin later than any of them. Some clients begin with three subsets at once. | The states before that `up-to-date`, which [are not promised](../docs/subsets.md#what-the-rules-do-not-give). |
-| E5 | A 429 or 5xx needs a failure. A first sync or a subset has 10 s. | Refusals in the small rounds of `make test`, whose first syncs have 60 s. The end-to-end tests judge neither, since they cause refusals on purpose. |
+| E5 | A 429 or 5xx needs a failure. A first sync or a subset has 10 s. | [A standby's 503](bugs/campaign-counts-a-standbys-503.md). Refusals in the small rounds of `make test`, whose first syncs have 60 s. The end-to-end tests judge neither, since they cause refusals on purpose. |
 
 The campaign also gained [the awkward round](../docs/guarantees.md#the-awkward-round) and [power cuts](../docs/guarantees.md#power-cuts). Both are rounds of their own, so every old seed has the faults and the load that it had.
 The times of the cuts in the first test on virtual machines were not kept, only their order, the 315 s and the 15 s. They are now spaced evenly.

@@ -112,6 +112,9 @@ pub struct Disturbance {
     /// The URL of each node whose process was started in it, with a time just before that.
     #[serde(default)]
     pub starts: Vec<(String, Micros)>,
+    /// The URL of the process that it leaves as a standby, which answers 503 until the next disturbance.
+    #[serde(default)]
+    pub standby: Option<String>,
 }
 
 /// Who may be told to refetch because of a disturbance, unless they have been served since it ended.

@@ -205,3 +205,24 @@ async fn only_a_failure_excuses_a_refusal_or_a_slow_first_sync() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn only_the_standby_of_the_moment_may_answer_503() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let history = history(&postgres).await?;
+    let at = history.ended_at;
+    let leaves = |node: &str, at| Disturbance { standby: Some(node.to_owned()), ..failure(at, at + 1) };
+    let cases = [
+        (503, vec![leaves("a", at - 4)], &[][..]),
+        (503, vec![leaves("b", at - 8), leaves("a", at - 4), leaves("b", at + 4)], &[]),
+        (500, vec![leaves("a", at - 4)], &[Kind::Refused]),
+        (503, vec![leaves("b", at - 4)], &[Kind::Refused]),
+        (503, vec![leaves("a", at - 8), leaves("b", at - 4), leaves("a", at + 4)], &[Kind::Refused]),
+    ];
+    for (index, (status, disturbances, expected)) in cases.into_iter().enumerate() {
+        let events = [vec![response(at, status)], first_sync(at + 1, &history, COMMITS)].concat();
+        let record = record(&[&history], events, disturbances);
+        assert_eq!(kinds(&postgres, &record).await?, expected, "case {index}");
+    }
+    Ok(())
+}

@@ -141,8 +141,9 @@ impl Pair {
         let starts = [take_starts(&mut self.active), take_starts(&mut self.standby)].concat();
         // An ingester begins an incarnation if its machine has restarted.
         let refetches = if self.disk.is_some() { Refetches::Provisional } else { Refetches::None };
+        let standby = Some(self.standby.url());
         let disturbance =
-            Disturbance { what, from, until: now(), refetches, starts, ..Disturbance::default() };
+            Disturbance { what, from, until: now(), refetches, starts, standby, ..Disturbance::default() };
         self.recorder.write(&Entry::Disturbance(disturbance));
         sleep(CALM).await;
         Ok(())

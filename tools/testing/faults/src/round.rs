@@ -219,6 +219,7 @@ impl Round {
             only_channels_are_timed,
             is_routine: allowance.is_some() && episode.is_routine(),
             starts: self.world.cluster.nodes().flat_map(|node| take_starts(node)).collect(),
+            standby: None,
         };
         let tables = episode.migrated_tables(self.world.role).into_iter();
         let provisional = episode.begins_an_incarnation().then_some(Refetches::Provisional);

@@ -19,12 +19,17 @@ impl Case<'_> {
             let mut failures = self.disturbances.iter().filter(|d| !d.is_routine);
             if !matches!(exchange.status, 429 | 500..)
                 || failures.any(|d| d.from <= *at && sent_at <= d.until)
+                || exchange.status == 503 && self.standby_at(*at) == Some(&exchange.node)
             {
                 return None;
             }
             let detail = format!("a {} though nothing had failed: {}", exchange.status, exchange.refusal);
             self.violation(Err((Kind::Refused, detail)), &events[..=index])
         })
+    }
+
+    fn standby_at(&self, at: Micros) -> Option<&String> {
+        self.disturbances.iter().filter(|d| d.from <= at).max_by_key(|d| d.from)?.standby.as_ref()
     }
 
     /// Times the session from `began_at` to its first up-to-date, and each of its subsets. `absences` are the client's.
