@@ -1,6 +1,6 @@
 # A restore with RAM is missed if only a client remembers what it undid
 
-This bug is partly fixed, and still open. No complete fix exists within the protocol. [The last section](#a-check-value-for-long-polls) has the one measure that could still narrow it.
+This bug is partly fixed, and still open. No complete fix exists within the protocol. [The last measure that could narrow it](#the-check-value-that-was-built) has been built, and nothing is left to try.
 
 ## How it showed
 
@@ -113,7 +113,25 @@ Checking it is the larger problem, and that part was only reasoned through.
 | The log's last commit at the offset. | This is exact. It needs the index of two billion commits a day, on a node that may have started after them. Channels would need it in each checkpoint, and our package in each offset that it makes up. |
 | The same, checked only against the commits that a node has in memory, or one commit of each second. | It is sound, and would catch most long polls. It misses a client that comes late or to a new node, or one whose offset is within a second after the snapshot. |
 
-**The last two are not built, and are all that is left.** Neither closes the bug, since SSE keeps it. Each changes every offset that a client, a cache or an earlier build sees, for a case that needs all machines restored with their RAM and their clocks left wrong.
+The last of these is built, as below. The one before it would also catch clients of a node that has just started, but it cannot close the bug either, since SSE keeps it.
+
+## The check value that was built
+
+A serve node keeps the position and the time of about one commit in each 100 ms, and at most 65,536 of them (`check_values.rs` in `sv-serve`). A position's check value is a hash of the last of those.
+Whether a commit is kept depends only on it and on the commit before, so nodes agree wherever they began, and through any change of leader. A node that does not remember that far back gives no value, and checks none.
+A client that brings another value than the node's gets a 409, `restored`. The value can only order a refetch, so it cannot make an answer wrong.
+
+**It is not in the offset.** `refetchUnfinished` compares PGlite's saved offset with `<lsn>_0`, so it would refetch at every start. An earlier build would answer such an offset with a 400.
+
+- A long poll has it in `electric-cursor`, which is still a number of 63 bits. A client can keep its cursor while its offset moves on, so the cursor also has a hash of the handle and offset that it is for.
+- A channel has it in each checkpoint, and the package sends it back in `open`. Earlier builds and packages ignore both fields.
+
+**It still misses** SSE, a client that has saved only its handle and offset, and one that has had no long poll or checkpoint at its offset. It misses a node that does not remember the position, an offset within 100 ms of the first commit after the snapshot,
+and one value in 32,768.
+
+**Cost.** A node keeps up to 1 MiB more, and a checkpoint is 14 bytes longer. A long poll takes four more hashes, which was not timed. Nodes that have just started give other cursors than the rest, so a cache merges fewer of their long polls until two commits have come.
+
+**Tests.** Two in `check_values.rs` of `sv-serve` compare two futures of a snapshot, and nodes of one history. Two in `protocol/check_values.rs` change the value that a long poll and a channel bring. No test restores a machine's memory.
 
 ## Reading of the clock
 

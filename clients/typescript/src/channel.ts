@@ -59,6 +59,7 @@ export class Channel {
   /** The position of the last checkpoint, and the handle of one of its members. */
   #cursor?: string
   #cursorHandle?: string
+  #cursorCheck?: number
   #isDelivered = true
   /** A checkpoint that the streams have been given, and the listeners have yet to hear of. */
   #unannounced?: string
@@ -132,7 +133,7 @@ export class Channel {
   }
 
   get #resumption(): Cursor {
-    return { cursor: this.#cursor, cursor_handle: this.#cursorHandle }
+    return { cursor: this.#cursor, cursor_handle: this.#cursorHandle, cursor_check: this.#cursorCheck }
   }
 
   async #handle(caller: Caller, input: RequestInfo | URL, init: RequestInit = {}): Promise<Response> {
@@ -311,7 +312,7 @@ export class Channel {
     for (const { id, handle } of frame.joined ?? []) this.#members.get(id)?.join(handle)
     for (const member of this.#all) if (member.hasJoined) member.confirm()
     this.#cursorHandle = this.#all.find((member) => member.hasJoined)?.handle ?? this.#cursorHandle
-    ;[this.#cursor, this.#isDelivered, this.#cures] = [frame.position, false, 0]
+    ;[this.#cursor, this.#cursorCheck, this.#isDelivered, this.#cures] = [frame.position, frame.check, false, 0]
     this.#advance()
   }
 

@@ -15,7 +15,7 @@ export interface ShapeEntry {
 }
 
 /** The position of a checkpoint, and the handle of one of its members, which names the history that it is in. */
-export type Cursor = { cursor?: string; cursor_handle?: string }
+export type Cursor = { cursor?: string; cursor_handle?: string; cursor_check?: number }
 
 export type OpenFrame = Cursor & { type: "open"; token?: string; shapes: ShapeEntry[]; more?: boolean }
 
@@ -30,7 +30,7 @@ export type EndedFrame = { type: "ended"; id: number; status: number; headers: R
 export type NodeFrame =
   | { type: "opened"; heartbeat: number }
   | { type: "changes"; id: number; messages: Message[] }
-  | { type: "checkpoint"; position: string; joined?: { id: number; handle: string }[] }
+  | { type: "checkpoint"; position: string; check?: number; joined?: { id: number; handle: string }[] }
   | EndedFrame
   | { type: "heartbeat" }
   | { type: "closed"; code: number; reason: string }

@@ -21,6 +21,7 @@ mod callers;
 mod channel;
 mod cipher;
 mod connection;
+mod cursor;
 mod events;
 mod framer;
 #[cfg(test)]

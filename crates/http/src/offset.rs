@@ -81,7 +81,7 @@ impl SubsetOffset {
     }
 }
 
-fn hash(handle: Handle) -> u64 {
+pub fn hash(handle: Handle) -> u64 {
     let hash = blake3::hash(handle::text(handle).as_bytes());
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"))
 }

@@ -6,7 +6,6 @@
 
 use std::fmt::Display;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use hyper::StatusCode;
 use hyper::header::{self, HeaderMap, HeaderName, HeaderValue};
@@ -15,6 +14,7 @@ use sv_serve::Handle;
 
 use crate::Config;
 use crate::body::Body;
+use crate::cursor::{self, Check};
 use crate::handle;
 use crate::offset::{Offset, SubsetOffset};
 use crate::request::{Continuation, Mode};
@@ -35,7 +35,6 @@ const BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering");
 pub const JSON: HeaderValue = HeaderValue::from_static("application/json");
 const NO_STORE: HeaderValue = HeaderValue::from_static("no-store");
 
-const CURSOR_SECONDS: u64 = 20;
 /// A longer `If-None-Match` is ignored, since it is copied before its sender has authenticated.
 const MAX_TAGS_BYTES: usize = 4096;
 
@@ -94,6 +93,8 @@ pub struct Reply {
     pub plan: Arc<Plan>,
     pub handle: Handle,
     pub offset: Offset,
+    /// It is set only for a long poll.
+    pub check: Option<Check>,
     pub up_to_date: bool,
     pub body: Body,
 }
@@ -175,16 +176,11 @@ impl Reply {
         format!("\"{}\"", &blake3::hash(stretch.as_bytes()).to_hex()[..32])
     }
 
-    /// The `electric-cursor`, which a client puts in its next URL. That URL must differ from this one, or a
-    /// cache would repeat this response. Otherwise the cursor is the coarse time, so that clients at one offset
-    /// share a URL.
     fn cursor(&self, continuation: &Continuation) -> u64 {
-        let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_secs() / CURSOR_SECONDS);
-        if shown(&self.offset, continuation) == shown(&continuation.offset, continuation) {
-            now.max(continuation.cursor.wrapping_add(1))
-        } else {
-            now
-        }
+        let has_stayed = shown(&self.offset, continuation) == shown(&continuation.offset, continuation);
+        let checked = self.offset.received().position().zip(self.check);
+        let checked = checked.map(|(position, check)| (self.handle, position, check));
+        cursor::next(checked, has_stayed.then_some(continuation.cursor))
     }
 }
 

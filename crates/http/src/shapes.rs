@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::access::{Grant, Meter, OffsetAges};
 use crate::body::Body;
 use crate::cipher::Cipher;
+use crate::cursor::Check;
 use crate::events::{events, jittered};
 use crate::framer::{Dialect, Format, Framer};
 use crate::lift::Lift;
@@ -169,6 +170,18 @@ impl Shapes {
         Ok(ahead.map_or(offset, |ahead| subscription.head().max(ahead.position).max(offset)))
     }
 
+    /// Orders a refetch if the client was given its offset in another history that has the same name.
+    fn compare(&self, handle: Handle, offset: Position, brought: Option<Check>) -> Result<(), Refusal> {
+        match brought.and_then(|brought| Some(brought == self.check(handle, offset)?)) {
+            Some(false) => Err(Refusal::Refetch("restored")),
+            _ => Ok(()),
+        }
+    }
+
+    fn check(&self, handle: Handle, position: Position) -> Option<Check> {
+        self.serve.check_value(handle.identity.epoch, position).map(Check::of)
+    }
+
     pub fn page_reader(
         &self,
         subscription: &Subscription,
@@ -185,7 +198,7 @@ impl Shapes {
         shape: &Shape,
         client: Resumption,
         (ahead, wants_only_changes): (Option<ReadAhead>, bool),
-        lift: Lift,
+        (lift, check): (Lift, Option<Check>),
         grant: Option<&Grant>,
     ) -> Result<Admitted, Problem> {
         let offset = client.received.position().unwrap_or_default();
@@ -193,6 +206,7 @@ impl Shapes {
             self.meter(shape, Offset::Through(offset), grant).await?;
         }
         let respond = |subscription, handle| async move {
+            self.compare(handle, offset, check)?;
             let exact_from = self.exact_from(&subscription, offset, ahead.as_ref(), grant).await?;
             let admitted = Admitted::new(subscription, shape, handle, offset).await?;
             Ok(admitted.joining_from(exact_from))
@@ -254,6 +268,9 @@ impl Shapes {
         let reader = |at| self.page_reader(subscription, at, grant);
         let (offset, up_to_date, body) = match &continuation.offset {
             Offset::Through(after) => {
+                let brought =
+                    continuation.handle.and_then(|it| Check::in_cursor(continuation.cursor, it, *after));
+                self.compare(handle, *after, brought)?;
                 self.changes(subscription, handle, [*after, exact_from], continuation, grant).await?
             }
             Offset::Start => {
@@ -283,7 +300,9 @@ impl Shapes {
                 (Offset::Through(at), true, Body::Whole(framer.finish(Some(at))))
             }
         };
-        Ok(Reply { plan: subscription.plan().clone(), handle, offset, up_to_date, body })
+        let polled = offset.received().position().filter(|_| continuation.mode == Mode::LongPoll);
+        let check = polled.and_then(|position| self.check(handle, position));
+        Ok(Reply { plan: subscription.plan().clone(), handle, offset, check, up_to_date, body })
     }
 
     /// Answers with one page of a first sync. If that is the only page, it is current and says `up-to-date`. A

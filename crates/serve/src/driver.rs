@@ -81,9 +81,13 @@ fn hear(node: &Node, event: LogEvent) {
         LogEvent::Start(checkpoint) => {
             node.recent.forget();
             node.stalls.lock().forget_positions();
+            *node.check_values.write() = Default::default();
             state.start(checkpoint);
         }
-        LogEvent::Batch(batch) => state.follow(batch),
+        LogEvent::Batch(batch) => {
+            node.check_values.write().note(&batch);
+            state.follow(batch);
+        }
     }
     node.progress.send_replace(Some((state.engine.epoch(), state.engine.mark())));
     node.hearing.note(is_batch);

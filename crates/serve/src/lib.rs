@@ -15,6 +15,7 @@
 
 mod admission;
 mod channel;
+mod check_values;
 mod client;
 mod collations;
 mod column_leases;

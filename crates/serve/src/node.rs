@@ -10,6 +10,7 @@ use sv_ports::{Ingest, Log, Store, watch};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
 
+use crate::check_values::CheckValues;
 use crate::column_leases::{ColumnLeases, LEASES_PER_RETENTION};
 use crate::config::Config;
 use crate::hearing::Hearing;
@@ -49,6 +50,7 @@ pub(crate) struct Node {
     pub overload: OverloadWatch,
     pub stalls: Mutex<StallWatch>,
     pub recent: RecentFrontiers,
+    pub check_values: RwLock<CheckValues>,
     /// The turns of clients that stay connected, and are being moved to better access paths.
     pub path_changes: Semaphore,
     pub dictionaries: Dictionaries,
@@ -71,6 +73,7 @@ impl Node {
             progress: watch::Sender::new(None),
             overload: OverloadWatch::new(),
             stalls: Mutex::default(),
+            check_values: RwLock::default(),
             dictionaries: Dictionaries::default(),
             column_leases: ColumnLeases::default(),
             path_changes: Semaphore::new(CONCURRENT_PATH_CHANGES),

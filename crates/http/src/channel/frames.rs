@@ -28,6 +28,8 @@ pub enum ClientFrame {
         cursor: Option<String>,
         /// The handle of one of that checkpoint's members, which names the history that the position is in.
         cursor_handle: Option<String>,
+        /// That checkpoint's `check`, if it had one.
+        cursor_check: Option<u16>,
         #[serde(default)]
         shapes: Vec<ShapeEntry>,
         /// Whether another `open` follows, with shapes that did not fit in this one.
@@ -153,11 +155,18 @@ impl NodeFrame {
     }
 
     /// It is written by hand, since there is one for nearly every delivery. Each shape that joins has a lift.
-    pub fn checkpoint(Checkpoint { position, joined, is_behind }: &Checkpoint, lifts: &[Lift]) -> NodeFrame {
-        let mut text = Vec::with_capacity(64);
+    pub fn checkpoint(
+        Checkpoint { position, check, joined, is_behind }: &Checkpoint,
+        lifts: &[Lift],
+    ) -> NodeFrame {
+        let mut text = Vec::with_capacity(80);
         text.extend_from_slice(br#"{"type":"checkpoint","position":""#);
         text.extend_from_slice(itoa::Buffer::new().format(position.0).as_bytes());
         text.push(b'"');
+        if let Some(check) = check {
+            text.extend_from_slice(br#","check":"#);
+            text.extend_from_slice(itoa::Buffer::new().format(*check).as_bytes());
+        }
         if *is_behind {
             text.extend_from_slice(br#","behind":true"#);
         }

@@ -13,6 +13,7 @@ use super::frames::ShapeEntry;
 use crate::access::Grant;
 use crate::api::{Api, Authorized};
 use crate::callers::Caller;
+use crate::cursor::Check;
 use crate::framer::{Dialect, Framer};
 use crate::handle;
 use crate::lift::Lift;
@@ -32,6 +33,8 @@ pub struct Member {
     pub ahead: Option<Box<ReadAhead>>,
     /// A checkpoint of an earlier connection, before which it may not join.
     pub not_before: Option<Arc<LastCheckpoint>>,
+    /// The checkpoint that it resumes from, if the client has its check value.
+    pub check: Option<(Position, Check)>,
     /// It exists from the shape's first change until a checkpoint ends the last transaction.
     pub framer: Option<Box<Framer>>,
     pub has_joined: bool,
@@ -76,6 +79,7 @@ impl Member {
             wants_only_changes,
             ahead: None,
             not_before: None,
+            check: None,
             framer: None,
             has_joined: false,
             dialect: Dialect::default(),
@@ -126,7 +130,9 @@ impl ChannelShape for Member {
     fn admit(&self, client: Resumption) -> BoxFuture<'static, Result<Admitted, Problem>> {
         let (api, shape, grant) = (self.api.clone(), self.shape.clone(), self.grant.clone());
         let subsets = (self.ahead.as_deref().copied().filter(|_| !self.has_joined), self.wants_only_changes);
-        let lift = self.dialect.lift;
+        // It may be admitted again when it has gone further.
+        let check = self.check.filter(|(position, _)| client.received.position() == Some(*position));
+        let place = (self.dialect.lift, check.map(|(_, check)| check));
         let not_before = self.not_before.clone().filter(|_| !self.has_joined);
         Box::pin(async move {
             let shapes = api.shapes()?;
@@ -134,7 +140,7 @@ impl ChannelShape for Member {
                 Some(checkpoint) => checkpoint.reach(&shapes.serve).await?,
                 None => Position::default(),
             };
-            let admit = || shapes.admit_to_channel(&shape, client, subsets, lift, grant.as_deref());
+            let admit = || shapes.admit_to_channel(&shape, client, subsets, place, grant.as_deref());
             Ok(shapes.serve.replanning(admit).await?.joining_from(earliest))
         })
     }

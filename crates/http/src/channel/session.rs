@@ -16,6 +16,7 @@ use super::frames::{ClientFrame, Close, NodeFrame, ShapeEntry, into_writes};
 use super::member::{LastCheckpoint, Member};
 use crate::api::{Api, NAMED_SHAPES};
 use crate::callers::Caller;
+use crate::cursor::Check;
 use crate::events::jittered;
 use crate::framer::{Format, Framer, PIECE_BYTES};
 use crate::problem::Problem;
@@ -128,24 +129,29 @@ impl Session {
 
     async fn carry_out(&mut self, frame: ClientFrame) -> Result<(), Close> {
         match (frame, self.is_open) {
-            (ClientFrame::Open { token, cursor, cursor_handle, shapes, more }, false) => {
+            (ClientFrame::Open { token, cursor, cursor_handle, cursor_check, shapes, more }, false) => {
                 self.last_checkpoint = LastCheckpoint::parse(cursor.as_deref(), cursor_handle.as_deref());
                 (self.token, self.is_open) = (token.map(Box::from), !more);
-                self.add(shapes, cursor.as_deref()).await?;
+                self.add(shapes, cursor.as_deref(), cursor_check.map(Check::of)).await?;
                 // A caller who has shown no credentials may not send any more, so it is told why now.
                 let is_anonymous = self.caller.is_anonymous() || self.stranger.is_some();
                 self.is_open |= self.channel.shapes().len() == 0 && is_anonymous;
             }
             (_, false) => return Err(Close::malformed("the first frame must be `open`")),
             (ClientFrame::Open { .. }, true) => return Err(Close::malformed("the channel is open already")),
-            (ClientFrame::Add(entry), true) => self.add(vec![entry], None).await?,
+            (ClientFrame::Add(entry), true) => self.add(vec![entry], None, None).await?,
             (ClientFrame::Remove { id }, true) => self.channel.remove(id),
             (ClientFrame::Token { token, ids }, true) => self.renew(&token, ids).await?,
         }
         Ok(())
     }
 
-    async fn add(&mut self, entries: Vec<ShapeEntry>, cursor: Option<&str>) -> Result<(), Close> {
+    async fn add(
+        &mut self,
+        entries: Vec<ShapeEntry>,
+        cursor: Option<&str>,
+        check: Option<Check>,
+    ) -> Result<(), Close> {
         let (default_token, mut tokens) = (self.token.clone(), BadTokens::default());
         for entry in &entries {
             self.count_frame()?;
@@ -161,7 +167,8 @@ impl Session {
             let member = Member::authorize(&self.api, &self.caller, url, token);
             let member = tokens.unless_refused(token.filter(|_| needs_token), member).await;
             match member.and_then(|member| member.going_on_from(entry, cursor)) {
-                Ok((member, continuation)) if entry.offset.is_none() => {
+                Ok((mut member, continuation)) if entry.offset.is_none() => {
+                    member.check = continuation.offset.received().position().zip(check);
                     self.channel.resume(entry.id, member, continuation.resumption());
                 }
                 Ok((mut member, mut continuation)) => {

@@ -42,6 +42,8 @@ pub enum Update<Error> {
 #[derive(Debug)]
 pub struct Checkpoint {
     pub position: Position,
+    /// [`Serve::check_value`] of the position.
+    pub check: Option<u16>,
     /// The shapes that are members from now on, and any member that has a new handle.
     pub joined: Vec<(ShapeId, Handle)>,
     /// Whether a member is still catching up with the node. If so, another checkpoint follows when all have.
@@ -238,7 +240,8 @@ impl<S: ChannelShape> Channel<S> {
             (self.floor, self.owes_checkpoint) = (position, false);
             let joined = self.slots.iter_mut().filter_map(|slot| slot.pass_checkpoint(position)).collect();
             self.was_behind = self.is_behind();
-            Checkpoint { position, joined, is_behind: self.was_behind }
+            let check = self.serve.check_value(self.history.epoch, position);
+            Checkpoint { position, check, joined, is_behind: self.was_behind }
         });
         (checkpoint.is_some() || !changes.is_empty()).then_some(Update::Changes(changes, checkpoint))
     }

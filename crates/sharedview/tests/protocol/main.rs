@@ -3,6 +3,7 @@
 mod attacks;
 mod channel;
 mod channels;
+mod check_values;
 mod client;
 mod connections;
 mod data_directory;
