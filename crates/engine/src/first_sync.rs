@@ -65,8 +65,8 @@ struct Reading {
 }
 
 enum Filtered {
-    /// The budget ran out.
-    Part,
+    /// The budget ran out, after this row if any has been filtered.
+    Part(Option<Cursor>),
     All,
     /// The client's page is full at this row.
     Enough(Cursor),
@@ -150,11 +150,13 @@ impl FirstSync {
             .filter(reader, self.subset.as_ref(), at, context.limits.page_bytes, budget)
             .map_err(Reason::of_filter)?
         {
-            Filtered::Part if reading.work > COSTLY_PAGE => {
+            // Otherwise it could take minutes over one of the store's pages, perhaps for a client that has gone.
+            Filtered::Part(Some(cursor)) if reading.work > COSTLY_PAGE && is_late => Some(cursor),
+            Filtered::Part(_) if reading.work > COSTLY_PAGE => {
                 context.scheduler.postpone(task);
                 return Ok(false);
             }
-            Filtered::Part => {
+            Filtered::Part(_) => {
                 context.scheduler.resume(task);
                 return Ok(false);
             }
@@ -284,7 +286,7 @@ impl Reading {
         };
         for item in &page.items[*done..] {
             if budget.is_spent() {
-                return Ok(Filtered::Part);
+                return Ok(Filtered::Part(page.items[..*done].last().map(cursor)));
             }
             *done += 1;
             let (group, row) =

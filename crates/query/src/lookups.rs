@@ -15,6 +15,11 @@ use crate::value::{Ty, Value, printed};
 /// Prefixes are cut to one of these lengths, since every length that is in use is an arrangement.
 const PREFIX_LENGTHS: [u8; 10] = [1, 2, 3, 4, 6, 8, 12, 16, 24, 32];
 
+/// A jsonb path is a key only if it has at most this many names, and bytes in them. A fill repeats the path for each of
+/// its keys, and Postgres takes each copy apart again for every row that it tests.
+const MOST_PATH_NAMES: usize = 16;
+const MOST_PATH_BYTES: usize = 256;
+
 /// One part of a key, with the values that the filter allows for it.
 #[derive(Clone)]
 pub struct Lookup {
@@ -144,7 +149,8 @@ impl Recognizer<'_> {
         let (Op::Call(function), [argument]) = (&operand.op, &operand.arguments[..]) else { return None };
         let (casing, form) = match function {
             Function::JsonToText => {
-                return self.json_steps(argument).map(|(slot, steps)| (slot, KeyForm::JsonText(steps)));
+                let (slot, steps) = self.json_steps(argument)?;
+                return is_short(&steps).then_some((slot, KeyForm::JsonText(steps)));
             }
             Function::Lower(casing) => (casing, KeyForm::Lower(*casing)),
             Function::Upper(casing) => (casing, KeyForm::Upper(*casing)),
@@ -262,6 +268,15 @@ fn column_under(expr: &Expr, is_harmless: impl Fn(&Ty, &Ty) -> bool) -> Option<(
         }
         _ => None,
     }
+}
+
+fn is_short(steps: &[JsonStep]) -> bool {
+    let lengths = Vec::from_iter(steps.iter().flat_map(|step| match step {
+        JsonStep::Field(name) => vec![name.len()],
+        JsonStep::Item(_) => vec![0],
+        JsonStep::Path(names) => names.iter().map(String::len).collect(),
+    }));
+    lengths.len() <= MOST_PATH_NAMES && lengths.iter().sum::<usize>() <= MOST_PATH_BYTES
 }
 
 fn is_varying_text(ty: &Ty) -> bool {

@@ -1,6 +1,7 @@
 //! The engine counts its work, so a test can see how that grows without a clock.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use sv_engine::{Effect, Input, Limits, Reason};
 use sv_model::value::TOO_MUCH_WORK;
@@ -68,6 +69,39 @@ fn a_costly_first_sync_does_not_keep_the_others_of_its_plan_waiting() {
     node.settle();
     let first = node.effects.iter().find(|effect| matches!(effect, Effect::Synced { .. }));
     assert!(matches!(first, Some(Effect::Synced { request, .. }) if *request == cheap));
+}
+
+/// The engine finishes a page even if its client has hung up.
+#[test]
+fn a_costly_page_ends_in_time_although_the_store_gave_all_its_rows_at_once() {
+    let mut node = Node::new(Database::new(&TABLES), LIMITS);
+    node.log.extend(node.database.commit(pairs(0, 1, 500), usize::MAX));
+    node.follow_all();
+    let long = Vec::from_iter((1000..11_000).map(|it| it.to_string())).join(",");
+    let subscription =
+        node.subscribe("tasks", &format!("project = 0 AND assignee % 7 * 1000 < ALL ('{{{long}}}')"));
+    let (at, mut next, mut found) = (node.engine.mark().frontier(), Some(None), Vec::new());
+    while let Some(after) = next {
+        let (request, began) = (node.new_request(), node.now);
+        node.step(Input::FirstSync { request, subscription, at, after, subset: None });
+        next = loop {
+            node.now += Duration::from_millis(100);
+            if node.reads.is_empty() {
+                node.step(Input::Work)
+            } else {
+                node.answer(0)
+            }
+            if let Some(Effect::Synced { rows, more, .. }) = node.effects.pop() {
+                found.extend(rows.iter().map(|row| row.cell(0).unwrap().to_vec()));
+                break more.map(Some);
+            }
+        };
+        assert!(node.now - began < LIMITS.lease / 4, "a page took {:?}", node.now - began);
+    }
+    let mut expected = Vec::from_iter((0..500).step_by(7).map(|id| id.to_string().into_bytes()));
+    found.sort();
+    expected.sort();
+    assert_eq!(found, expected);
 }
 
 #[test]

@@ -190,6 +190,22 @@ fn a_long_value_is_never_in_one_key_with_the_elements_of_an_array() {
     }
 }
 
+/// A fill would send Postgres the path once for each key.
+#[test]
+fn a_long_jsonb_path_is_never_a_key() {
+    let catalog =
+        altered(&schema::catalog([schema::table(1, "tasks", &["id int4", "doc jsonb"])]), 1, |tasks| {
+            tasks.columns[1].hints.expressions = vec![format!("(doc #>> '{}'::text[])", "a".repeat(300))];
+        });
+    let path = |names, bytes| format!("doc #>> '{{{}}}'", vec!["a".repeat(bytes); names].join(","));
+    for (text, is_key) in
+        [(path(16, 16), true), (path(17, 1), false), (path(1, 257), false), (path(100_000, 1), false)]
+    {
+        let (plan, _) = plan(&catalog, &format!("{text} IN ('x', 'y')"));
+        assert_eq!(plan.selects[0].paths[0].index.by.is_whole_table(), !is_key, "{text:.80}");
+    }
+}
+
 #[test]
 fn a_range_is_not_preferred_to_a_subquery_that_finds_fewer_rows() {
     let members = schema::table(1, "tasks", &["team_id int4", "user_id int4"]);
