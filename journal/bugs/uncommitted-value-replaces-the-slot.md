@@ -29,8 +29,10 @@ unsynced table or partition counts for all partitioned tables. Where the answer 
 |---|---|
 | There is no spare slot or walsender, or physical replication is refused. | Nothing else says what the rest of the transaction wrote. Row filters send nothing for a table, and a column list would make updates fail under `REPLICA IDENTITY FULL`. |
 | The rest of the transaction has a catalog event or a `TRUNCATE`, or a file that it wrote to is gone. | The event is lost, or the file's table is not known. This takes more than the right to write rows. |
+| Postgres runs out of stack, as for a `jsonpath` of 15,000 steps. | Another leader might print it. |
 
-A second leader might also print what the first could not, if `max_stack_depth` was raised in between. The two would then differ on that transaction, which matters only if the first had broadcast it and not saved it.
+That last case was at first skipped too. With `max_stack_depth` raised in between, one leader then truncated the table and the next sent the row, so a node that had heard the first would have had another log than the saved one.
+`a_change_that_another_leader_could_print_is_not_skipped` shows it. In the sizes that we tried, writing such a value took a higher `max_stack_depth` than the walsender's, which needs a superuser.
 
 A publication for each table would cover both, since a session could leave one out. It would have to exist beforehand, for every table of every database, and was not tried. Converting text in the engine would cure the encodings, but not a change of 1 GB.
 

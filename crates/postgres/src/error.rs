@@ -26,6 +26,7 @@ pub mod code {
     pub const TOO_MANY_CONNECTIONS: &str = "53300";
     /// The class of exceeded limits, which includes a message of over 1 GB.
     pub const LIMIT_EXCEEDED: &str = "54";
+    pub const STACK_TOO_DEEP: &str = "54001";
     pub const OBJECT_IN_USE: &str = "55006";
     pub const LOCK_NOT_AVAILABLE: &str = "55P03";
 }

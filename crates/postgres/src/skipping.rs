@@ -11,7 +11,7 @@ use sv_model::Position;
 
 use crate::catalog_check::Detection;
 use crate::client::{Connection, Reader, answered};
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, code};
 use crate::money::MoneyLocale;
 use crate::session::AcquiredSlot;
 use crate::source::first_row;
@@ -91,7 +91,9 @@ pub fn unprintable_change(error: &Error) -> Option<Position> {
     let mut words = context.rsplit(|letter: char| !letter.is_ascii_hexdigit() && letter != '/');
     let (high, low) = words.find_map(|word| word.split_once('/'))?;
     let position = u64::from_str_radix(high, 16).ok()? << 32 | u64::from_str_radix(low, 16).ok()?;
-    (error.is_unprintable() && context.contains("change")).then_some(Position(position))
+    // Every leader must skip the same changes, and another's walsender may have more stack.
+    let is_certain = error.is_unprintable() && !error.is(code::STACK_TOO_DEEP);
+    (is_certain && context.contains("change")).then_some(Position(position))
 }
 
 /// Providers refuse in many ways, so every failure to skip counts against the slot, unless the session has ended anyway.

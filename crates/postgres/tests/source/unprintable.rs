@@ -14,6 +14,7 @@ on_each_version!(
     a_failure_that_is_read_during_a_check_is_skipped_too,
     the_slot_moves_past_it_and_the_stream_is_then_the_usual_one,
     the_slot_is_replaced_if_the_tables_are_not_certain,
+    a_change_that_another_leader_could_print_is_not_skipped,
 );
 
 const TABLES: [&str; 4] = ["bad", "a", "b", "parted"];
@@ -189,6 +190,24 @@ async fn the_slot_is_replaced_if_the_tables_are_not_certain(options: PostgresOpt
     for (rest, afterwards) in [("ALTER TABLE a ADD m int", ""), ("INSERT INTO b VALUES (1)", "VACUUM FULL b")]
     {
         ensure!(is_slot_replaced(options.clone(), rest, afterwards).await?, "{rest}");
+    }
+    Ok(())
+}
+
+/// A node may have heard the first leader's version of the transaction, and the saved log get the second's.
+async fn a_change_that_another_leader_could_print_is_not_skipped(options: PostgresOptions) -> Result<()> {
+    let database = Database::new(options, "UTF8").await?;
+    let postgres = &database.postgres;
+    postgres.execute("ALTER TABLE b ADD path jsonpath").await?;
+    let deep = "('$' || repeat('.a', 18000))::jsonpath";
+    postgres.execute(&format!("SET LOCAL max_stack_depth = '6MB'; INSERT INTO b VALUES (1, {deep})")).await?;
+    let (mut first, _) = database.follow(&database.source()?).await?;
+    if first.opened.start == database.start {
+        let truncated = database.names(&mut first);
+        drop(first);
+        postgres.execute("ALTER DATABASE postgres SET max_stack_depth = '6MB'").await?;
+        let (mut second, _) = database.follow(&database.source()?).await?;
+        ensure!(database.names(&mut second) == truncated, "only the first leader truncated {truncated:?}");
     }
     Ok(())
 }
