@@ -22,7 +22,7 @@ The test is made while the log is read, which cannot be interrupted. It has at m
 With the fix, the same command's slowest delivery took 1.9 s, on ten cores that compilers were also using. Both figures are from the clients' record, which the checker did not judge. They leave out the first resume of a client that has been away since its first sync.
 
 **What it does not cover.** Rows that fail only a conjunct with more than four different constants, a costly one or one with a subquery are still kept, and so are rows that do match.
-If they exceed `--buffer-bytes`, their readers [catch up from the store](resumes-across-large-transactions.md).
+If they exceed `--buffer-bytes`, their readers [catch up from the store](resumes-across-large-transactions.md). The `known_issue_` test in `screens.rs` shows the first of those.
 
 ## Cost
 

@@ -10,7 +10,7 @@ The engine treated every negated subquery like `NOT IN`, where a value of severa
 
 ## Fix
 
-A term records that it was an `EXISTS`, which is never unknown. Its values then name their groups under a negation too, at any depth. `NOT IN` with several columns still considers all of the subscription's rows.
+A term records that it was an `EXISTS`, which is never unknown. Its values then name their groups under a negation too, at any depth. `NOT IN` with several columns still considers all of the subscription's rows (`known_issue_not_in_on_two_columns_reads_all_the_rows`).
 
 ## Cost
 

@@ -38,7 +38,7 @@ Evicting the groups instead of sharing the row would also have bounded the write
 
 A group that refers to a shared row is filled again after a restart, and is not copied to a peer in the background. That keeps the disk's format as it was.
 A query that combines an array with a constant of over 256 bytes reads a larger group, and its clients refetch once after the upgrade.
-A read of many groups still gets the row once for each of them, a page at a time. A filter that gives the whole array and a constant of its own to some other operator, or that has both an `OR` with a subquery and a further parameter, still reads it once for each member, so those members can be late.
+A read of many groups still gets the row once for each of them, a page at a time. A filter that gives the whole array and a constant of its own to some other operator, or that has both an `OR` with a subquery and a further parameter, still reads it once for each member, so those members can be late. A `known_issue_` test in `long_arrays.rs` shows the first of those.
 
 ## Tests
 

@@ -60,7 +60,7 @@ A subquery that only filters another's rows still walks that one's values in one
 (but for those of overload), and four seeds of both end-to-end tests in `random`. By reading, a place inside a transaction never reaches a client's offset, so neither another node nor an older build can be given one.
 
 With such bounds the end-to-end test `deep` had no wrong state, but on busy cores it failed with `Late` and `NoRecovery`. Each commit that moves through too many values takes pages of its own, so a shape of that size
-falls behind if such commits are frequent.
+falls behind if such commits are frequent. `known_issue_frequent_moves_through_too_many_groups_share_no_work` counts those reads. A cure would have to keep the groups' rows from one transaction's pages to the next, which is too large a change to be sure of.
 
 The test of a page inside a transaction is looser than the expected failure that it replaced. That allowed 100,000 groups in all for a move that reaches none. This allows as many in each read, and each of the shape's groups once.
 So it shows that no step is long, and not that the needless reads are gone.

@@ -197,6 +197,20 @@ fn any_other_client_is_given_such_a_move_a_part_of_its_groups_at_a_time() {
     assert!(groups_of_moves(&node).all(|groups| groups < 100_000));
 }
 
+/// Each of the commits moves nine rows. A client falls behind if they come faster than all its groups can be read.
+#[test]
+#[should_panic(expected = "each move has read all the groups again")]
+fn known_issue_frequent_moves_through_too_many_groups_share_no_work() {
+    let (mut node, subscription, [before, _]) = open_guard(270_000, "");
+    for _ in 0..2 {
+        commit(&mut node, [(2, 0, None)]);
+        commit(&mut node, [put(2, 0, 0, 7)]);
+    }
+    assert_eq!(catch_up(&mut node, subscription, before).1, 5 * 9);
+    let groups: usize = groups_of_moves(&node).sum();
+    assert!(groups < 3 * 270_000, "each move has read all the groups again: {groups} in all");
+}
+
 #[test]
 fn so_is_a_user_who_joins_a_team_of_too_many_projects() {
     let mut node = Node::new(Database::new(&TABLES), LIMITS);

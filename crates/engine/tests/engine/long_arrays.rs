@@ -357,6 +357,12 @@ fn a_long_array_is_not_read_for_each_of_a_few_members_either() {
 
 #[test]
 #[should_panic(expected = "the array is read for each member")]
+fn known_issue_an_order_among_the_items_and_a_member_s_own_constant_reads_it_for_each_member() {
+    assert_the_array_is_read_once("'?' = ANY (members) AND '?' <= ANY (members)");
+}
+
+#[test]
+#[should_panic(expected = "the array is read for each member")]
 fn known_issue_a_subquery_with_several_tests_of_a_long_array_reads_it_for_each_member() {
     assert_the_array_is_read_once(
         "id IN (SELECT id FROM teams WHERE '?' = ANY (members) OR (members && '{?,150}' AND status = 1))",

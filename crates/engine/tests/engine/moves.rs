@@ -34,11 +34,10 @@ fn delivered(node: &Node) -> usize {
     node.effects.iter().map(count).sum()
 }
 
-#[test]
-fn not_exists_on_two_columns_reads_only_the_rows_that_it_hides() {
+/// Hides three of 2,000 rows, one at a time. Returns how many rows are delivered, and how many are read.
+fn hide_three_rows(condition: &str) -> (usize, usize) {
     let node = &mut node_with((0..2000).map(|id| row(0, id, [1, id])));
-    let hidden = "SELECT 1 FROM members m WHERE m.team = tasks.project AND m.member = tasks.assignee";
-    follow(node, &format!("project = 1 AND NOT EXISTS ({hidden} AND m.id IN (1, 2, 3))"));
+    follow(node, &format!("project = 1 AND {condition}"));
     for id in 1..=3 {
         node.log.extend(node.database.commit([row(2, id, [1, id])], usize::MAX));
         node.follow_all();
@@ -50,7 +49,22 @@ fn not_exists_on_two_columns_reads_only_the_rows_that_it_hides() {
         }
         _ => 0,
     };
-    assert_eq!((delivered(node), node.effects.iter().map(rows).sum()), (3, 3));
+    (delivered(node), node.effects.iter().map(rows).sum())
+}
+
+#[test]
+fn not_exists_on_two_columns_reads_only_the_rows_that_it_hides() {
+    let hidden = "SELECT 1 FROM members m WHERE m.team = tasks.project AND m.member = tasks.assignee";
+    assert_eq!(hide_three_rows(&format!("NOT EXISTS ({hidden} AND m.id IN (1, 2, 3))")), (3, 3));
+}
+
+#[test]
+#[should_panic(expected = "the whole shape was read")]
+fn known_issue_not_in_on_two_columns_reads_all_the_rows() {
+    let hidden = "SELECT team, member FROM members WHERE id IN (1, 2, 3)";
+    let (delivered, read) = hide_three_rows(&format!("(project, assignee) NOT IN ({hidden})"));
+    assert_eq!(delivered, 3);
+    assert!(read < 1000, "the whole shape was read: {read} rows");
 }
 
 const PROJECTS: i64 = 8000;

@@ -43,6 +43,14 @@ fn a_backfill_that_matches_nobody_leaves_everybody_live() {
 }
 
 #[test]
+#[should_panic(expected = "a subscription has to catch up")]
+fn known_issue_it_does_not_if_they_have_many_constants_in_the_condition_that_it_fails() {
+    let node = &mut small_node();
+    let readers = Vec::from_iter((0..8).map(|it| follow(node, &format!("assignee % 100 = {it}"))));
+    assert_eq!(commit(node, (0..20_000).map(|id| row(0, id, [1, 99])), &readers), [0; 8]);
+}
+
+#[test]
 fn every_subscription_s_constants_count_for_as_long_as_it_lasts() {
     let node = &mut small_node();
     let mut readers = Vec::from_iter((0..8).map(|it| follow(node, &format!("assignee % 100 = {it}"))));
