@@ -70,7 +70,7 @@ class Link {
       if (!shape.isMember) joined.push({ id, handle: shape.handle })
       Object.assign(shape, { through: version, isMember: true })
     }
-    if (this.shapes.size > 0) this.send({ type: "checkpoint", position: `${version}`, joined })
+    if (this.shapes.size > 0) this.send({ type: "checkpoint", position: `${version}`, check: version + 100, joined })
   }
 }
 

@@ -371,6 +371,7 @@ story("a resume names the last checkpoint and its history, although no member is
   page.follow("b")
   await page.agrees()
   assert.deepEqual([page.node.opened.at(-1).cursor, page.node.opened.at(-1).cursor_handle], [cursor, "a"])
+  assert.equal(page.node.opened.at(-1).cursor_check, Number(cursor) + 100)
 })
 
 story("a stream that is aborted is not absent, even if its request never ends", async (page) => {
