@@ -29,7 +29,9 @@ async fn slot_keeps_up(version: u32, grant: &str, patience: Duration) -> Result<
     let writer = eventually("the background writer", LIMIT, find).await?;
     ensure!(Command::new("sh").args(["-c", &format!("kill -STOP {writer}")]).status()?.success());
 
-    let start = postgres.end_of_log().await?;
+    // Its last restart point may still be in Postgres's buffers, and must not count.
+    let inserted = "SELECT (pg_current_wal_insert_lsn() - '0/0')::int8";
+    let start: i64 = client.query_one(inserted, &[]).await?.get(0);
     let has_passed = format!("SELECT restart_lsn - '0/0' >= {start} FROM pg_replication_slots");
     // One restart point is not enough if a transaction is open at it.
     let follow = async {
