@@ -37,6 +37,7 @@ The refusals have lost their separate texts.
 
 `a_migration_refuses_no_request_that_is_waiting` in `end_to_end/migrations.rs`, which fails without the fix, and `crates/serve/tests/serve/replanning.rs`.
 The last four tests in `crates/serve/tests/serve/channels.rs` are of channels. The first of them used to accept a refetch, which its migration always caused. It now has one that causes none, and checks that the shape was admitted again.
+A reader found it stricter than before, and saw it fail when the new admission was made to refuse. The next test now requires the refetch that it used to accept.
 
 ## Second reading
 

@@ -42,3 +42,12 @@ A standby could open its connections while the leader is still only suspected. T
 ## Tests
 
 `restart_points.rs` in the source's tests freezes Postgres's background writer, so that only the engine can move `restart_lsn`. Its `known_issue_…` is the role without the grant.
+
+## Second reading
+
+No harm was found. The monitor's statements were counted on Postgres 15 and 18, as a superuser and as a role that owns nothing, while an open transaction held the slot back. Only the superuser on 18 wrote records:
+three in six switches of the WAL, and none once the database was idle. The other three sessions went on. Without the fix, the first test fails.
+
+Standbys, other slots and a provider's refusal were only read. Postgres writes the same record at each checkpoint. The engine's SQL compares `restart_lsn` and `catalog_xmin` with positions and transactions, and relies on no delay.
+
+The tests took their start from the WAL that had been written, so a record that was still in Postgres's buffers could have made the expected failure pass. That was not seen. They now start from the WAL that has been inserted.

@@ -59,5 +59,7 @@ twice, and the simulation 500 fresh seeds.
 
 The sweep counted blocks and not their size, though a large row makes a block of its own. So each page inside a transaction of large rows read and held up to 65 of them. A block now counts by the size of its rows
 (`a_page_of_many_groups_changes_does_not_read_all_the_large_rows_of_a_transaction`, which read all 15 MB before).
+A sixth reader saw that test fail without the fix. The size only makes a sweep go back to the index sooner, by the two ways that it already had. In twelve random histories with rows of up to 1.4 MB, moves and deletions,
+pages of 100 KB and of 3 MB gave exactly the model's changes, and each page advanced.
 
 With `SHORT_LAG` at 4, the engine's `random` tests fail with "a client never caught up". Their last phase has no ticks, and only a tick ends the wait for members who do not come back. With ticks added, they passed 200 seeds.

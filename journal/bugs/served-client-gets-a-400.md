@@ -65,6 +65,7 @@ A reader found that this broke the rule for `log=full`, by which a subset is rea
 Such a subset now gets the 400 unless the other paths have history from that offset (`a_subset_of_a_full_log_is_not_diverted_to_a_key_that_is_newer_than_its_offset`).
 A second reader found that this also refused a client with a stale handle, whose subset is read at the newest position in any case. That one is diverted again (`but_that_of_a_stale_client_is`).
 The 400 comes at the first paths that are too new, so a third key with a longer history is not tried. That refuses more than it must, and gives no wrong answer.
+A third reader saw that test fail without the fix. By reading, a request that has once been found stale stays so, and a key that was chosen for it is never read at the client's offset.
 By reading, a diverted subset has the same shape and parameters, and its identity is checked again, so it has nobody else's rows.
 
 ## Nodes that disagree
