@@ -26,4 +26,6 @@ A costly first sync has more pages, and each reads again what is left of the sto
 
 ## Tests
 
-`a_costly_page_ends_in_time_although_the_store_gave_all_its_rows_at_once` in the engine's `cost.rs`, and `a_long_jsonb_path_is_never_a_key` in the planner's tests.
+`a_costly_page_ends_in_time_although_the_store_gave_all_its_rows_at_once` in the engine's `cost.rs`, and `a_long_jsonb_path_is_never_a_key` in the planner's tests. Both fail without their fixes.
+
+With real processes, the node was idle again about half a second after each of those clients had hung up, and no backend was left busy.
