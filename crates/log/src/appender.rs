@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use metrics::{counter, gauge, histogram};
+use metrics::{counter, histogram};
 use parking_lot::Mutex;
 use serde::Serialize;
 use sv_model::{Catalog, Epoch, Mark, Position, format};
@@ -184,7 +184,6 @@ impl Appender {
         let group = {
             let mut backlog = backlog.lock();
             backlog.settle(tip.to);
-            gauge!("sharedview_log_unsaved_bytes").set(backlog.unsaved_bytes() as f64);
             backlog.after(tip.to, limit_bytes)
         };
         if group.as_ref().map_or(self.saved, |(envelopes, _)| envelopes[0].from) > tip.to {

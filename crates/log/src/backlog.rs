@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use metrics::gauge;
 use sv_model::{Catalog, Mark};
 use tokio::time::Instant;
 
@@ -37,6 +38,7 @@ impl Backlog {
         let offset = self.published;
         self.published += envelope.bytes() as u64;
         self.entries.push_back(BacklogEntry { envelope, catalog, offset });
+        report(self.unsaved_bytes());
     }
 
     pub fn unsaved_bytes(&self) -> usize {
@@ -60,6 +62,7 @@ impl Backlog {
         while self.entries.front().is_some_and(|entry| self.durable - entry.offset > kept as u64) {
             self.entries.pop_front();
         }
+        report(self.unsaved_bytes());
     }
 
     /// The first envelope that reaches past `mark`, as many more as fit in the limit, and the catalog at the end of
@@ -76,4 +79,15 @@ impl Backlog {
     fn index_after(&self, mark: Mark) -> usize {
         self.entries.partition_point(|entry| entry.envelope.tip.to <= mark)
     }
+}
+
+/// What is left is the next leader's to save.
+impl Drop for Backlog {
+    fn drop(&mut self) {
+        report(0);
+    }
+}
+
+fn report(unsaved_bytes: usize) {
+    gauge!("sharedview_log_unsaved_bytes").set(unsaved_bytes as f64);
 }

@@ -2,6 +2,7 @@
 
 mod before;
 mod disk;
+mod gauge;
 mod repair;
 mod saving;
 mod script;
