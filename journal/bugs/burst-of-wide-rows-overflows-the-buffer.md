@@ -19,7 +19,7 @@ Slow resumes are in the README's known issues.
 
 Each plan also had its own copy of every changed row, and its own encoding of it in the tails. Now the plans share them (`Router::candidates`). Those that reach the row by the same key and send the same columns have the very same candidate.
 Any other has a candidate of its own, of about 300 bytes, which points to the first one's rows, and to its encoding if the columns are the same. The node counts each thing once, for as long as any plan holds it (`engine/src/meter.rs`).
-The batches that plans keep while views load are counted once too, and messages only by the tails, since they are made after delivery.
+The batches that plans keep while views load are counted once too.
 
 Bundling a large transaction's rows by key was then the engine's largest cost, since the sort compared rows that lie all over memory. It now sorts the keys, and finds each key's rows in order already.
 
@@ -51,3 +51,12 @@ Ten new seeds of each random end-to-end test passed, which have column lists, ol
 
 From reading only: a row that one plan delivers late is in its tail without a charge, once the first plan's delivery has been trimmed. The buffer counted it until then, so the excess is bounded by that.
 A window's sort keys are not counted, and the estimate of three times the row no longer leaves room for them.
+
+## The sharing broke the bound on memory
+
+It also charged a row only its own size, where it had been three times that. The buffer then really filled with the wide rows of a large transaction, before it gave them up.
+`large::a_million_rows_pass_in_bounded_memory_and_nobody_sees_half` took 417 to 484 MiB in seven runs of seven, and its limit is 400 MiB.
+
+A row counts three times its size again, which leaves room for its message and its sort keys. It still counts once for all plans. The test then took 358 to 381 MiB in five runs, four of them at once on six cores.
+The cost is what it was before the sharing: those who read over about 40 MB of one transaction's rows catch up from the store.
+The test is `wide_rows_leave_room_in_the_buffer_for_their_messages`, in `crates/engine/tests/engine/long_arrays.rs`.

@@ -215,15 +215,22 @@ impl Candidate {
         size_of::<Candidate>() + ALLOCATION_BYTES + in_spread + rows.sum::<usize>()
     }
 
+    /// What it takes of the buffer while live delivery has it. Its rows count as in [`Candidate::bytes`], which leaves
+    /// room for their messages and sort keys.
+    fn held_bytes(&self) -> usize {
+        let spare = if self.original.is_none() { 3 * self.row_bytes() } else { 0 };
+        self.own_bytes() + spare.saturating_sub(self.rows().map(|row| row.encoded().len()).sum())
+    }
+
     /// Counts one more holder, and returns the memory that nobody was holding.
     pub(crate) fn hold(&self) -> usize {
         let unheld = self.with_originals().take_while(|it| it.holders.fetch_add(1, Ordering::Relaxed) == 0);
-        unheld.map(Candidate::own_bytes).sum()
+        unheld.map(Candidate::held_bytes).sum()
     }
 
     /// Counts one holder less, and returns the memory that nobody holds any more.
     pub(crate) fn release(&self) -> usize {
         let unheld = self.with_originals().take_while(|it| it.holders.fetch_sub(1, Ordering::Relaxed) == 1);
-        unheld.map(Candidate::own_bytes).sum()
+        unheld.map(Candidate::held_bytes).sum()
     }
 }

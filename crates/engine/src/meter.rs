@@ -55,7 +55,7 @@ impl Drop for Charge {
     }
 }
 
-/// A list of candidates that live delivery has in hand. They have no messages yet, and the tails pay for those.
+/// A list of candidates that live delivery has in hand.
 pub struct HeldRows {
     rows: SmallVec<[Arc<Candidate>; 1]>,
     charge: Charge,

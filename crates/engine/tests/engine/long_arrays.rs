@@ -84,6 +84,24 @@ fn a_row_counts_once_among_the_buffered_bytes_however_many_members_follow_it() {
     }
 }
 
+/// Once they are encoded they take far more than their own size, and the node's memory would pass its bound.
+#[test]
+fn wide_rows_leave_room_in_the_buffer_for_their_messages() {
+    // Each row has 24 KB.
+    let is_given_live = |rows: u32| {
+        let node = &mut node(Limits { buffer_bytes: 1 << 20, ..LIMITS });
+        let reader = follow(node, "owner = 0");
+        let members = format!("{{{}}}", Vec::from_iter((0..5000).map(|it| it.to_string())).join(","));
+        let insert = |id: u32| {
+            let cells = [&id.to_string(), "0", "1", &members];
+            Change { table: TEAMS, old: None, new: Some(Row::new(cells.map(|it| Some(it.as_bytes())))) }
+        };
+        node.log.extend(node.database.publish((0..rows).map(insert).collect(), None, 1));
+        follow_log(node).contains_key(&reader)
+    };
+    assert_eq!([10, 30].map(is_given_live), [true, false]);
+}
+
 #[test]
 fn each_member_is_given_exactly_what_happened_to_the_row() {
     type Test = fn(&Team, u32) -> bool;
