@@ -30,12 +30,12 @@ A little of that remains for streams that share one function, as when an app wra
 
 ## What is left
 
-Without `attach`, two things cannot be seen. Both have expected failures in `cluster/channels.rs`.
+**No fix is left to try,** for these or for [the sharing of one copy](#fourth-reading-of-attach). Without `attach`, two things cannot be seen. Both have expected failures in `cluster/channels.rs`.
 
 - **An end with no sign.** After a refusal, its first `up-to-date` or a pause, a stream can stop or come back after any time, and up to any moment both give the same calls. It stays absent until the app calls `forget`.
   With `attach` that is left for a collection whose `onError` asks for a retry when the client stops all the same, and for a PGlite that is unsubscribed while it is paused. Neither library tells its options.
-- **A pause while a sync's next request is making its headers.** It aborts nothing, and the new loop's request is the one that the old would have made. The old loop is then not counted, or is taken for a new stream.
-  Counting every page as a stray would cure the first, but an app with slow headers would then pay one call for each page of its first sync at every change. That is all that is left to try, and `attach` has neither fault.
+- **A pause while a sync's next request is making its headers.** It aborts nothing, and the new loop's request is the one that the old would have made. The old loop can then be taken for a new stream, and both are answered.
+  It [no longer makes a checkpoint early](#fourth-reading-of-attach), and `attach` has neither fault.
 
 ## Cost
 
@@ -106,10 +106,44 @@ The end of a stream that gives up its retries, and of a collection that fails ea
 Each has a story in `package-sharing.mjs` that fails without that.
 
 **What is left** is those last two when both streams have one shape, or when the first is not waiting. The package sees nothing as the second is made, and its first request is that of a second loop, or of a PGlite that starts again. The first has an expected failure.
-To stop attaching a stream at any such request would cure it, but would give every attached stream the faults of those that are not. That was not tried.
+To stop attaching a stream at any such request would cure it, but would give every attached stream the faults of those that are not. [The next reading tried it](#fourth-reading-of-attach).
 
 **Ordinary uses held.** 24 random pages ran against a real node, which was killed once. They had both clients, `useShape` with remounts, and eager and progressive collections that were cleaned up and started again, all with a `parser`, a header that changed, and a page that was hidden.
 None was torn, wrong or behind at the end. The attached ones had no refetch and none absent. The others had only the two known faults. No real PGlite, browser or signed token was in that run.
 
 Pages of up to four streams also ran against the stand-in, with pauses, refusals, cuts, slow listeners and syncs of three pages: 150 in each way, before the second reading's mends and after. None was torn.
 No attached page ended silent, and 31 or 32 of the others did. Refetches rose from 191 to 274 with a shared function and from 169 to 183 with their own, and no page had more than 14.
+
+## Fourth reading of `attach`
+
+**The third reading's mends held.** They were read beside both clients, and their stories were run. No stream that is used as documented lost its attachment in the random pages below.
+
+**An early checkpoint without `attach` is mended.** A loop that was begun by a resume shows itself, since its request is not live. So only one loop can hide behind each request that has no `cursor`.
+A stream that is not attached now needs a check for each such request that it has made. The expected failure is now a story, for the first request of a sync and for the second.
+It costs such a stream one task and one empty `up-to-date` after each change. If its listeners or headers are slow, it costs one for each request of all its syncs so far. An attached stream pays nothing.
+
+**A second stream of one copy is told apart in one more case:** it has no handle, and the first is waiting for a live response. That was the expected failure, and is now a story.
+
+**What is left has one cause, and no fix.** One stream that is paused and resumed while it makes its first headers calls them twice, and makes the same request twice. So do two streams that share its options.
+A stream's constructor touches nothing that an app cannot replace, so the package cannot count them. There are three things to do with the second request, and each was run on both histories:
+
+| | one stream | two streams |
+|---|---|---|
+| Answer only the latest, as with `attach` | right | **the first gets nothing, and is not absent** |
+| Answer both, as without it | **has its rows twice** | right |
+| Refuse the second | **ends with a 400** | the error also ends the first, since they share an `onError` |
+
+So `attach` is right for the use that is documented, and `fetchClient` for streams that share it, which they may. Each of the two wrong answers has an expected failure.
+
+Random pages of up to four streams ran against the stand-in. They had both clients, syncs of three pages, pauses, refusals, refetches, cuts, slow listeners, and headers that took up to 0.9 s, which is rougher than the earlier runs.
+
+| | pages | early or torn | a change twice | silent at the end |
+|---|---|---|---|---|
+| attached | 500 | 0 | 0 | 0 |
+| own function, before | 200 | 3 | 11 | 84 |
+| own function | 400 | 0 | 32 | 158 |
+| shared function, before | 200 | 4 | 22 | 78 |
+| shared function | 200 | 0 | 27 | 76 |
+
+The pages with a change twice were not traced one by one. In earlier runs about 1 attached page in 200 ended silent, before and after. In those that were traced the stand-in had issued an expired handle again, which a node does not, and none did once it stopped.
+No subsets, collections or browser were in these pages.

@@ -63,8 +63,24 @@ That is so for two ordinary changes (`operations/pglite-loses-a-change-if-closed
 Only a refetch at every opening would be safe, and the request at an opening is that of any client which resumes.
 
 **An app can tell, since the position that was written is saved beside the offset.** The package's `refetchUnfinished` gives each shape whose two differ a handle that a node refuses. That covers a PGlite that was closed between pages too, and needs no channel.
-It misses one order of events: a transaction waits, a whole refetch is read at that transaction's own position, and the PGlite is closed just after it. Nothing that is saved shows that.
+By itself it misses one order of events, which [a channel now prevents](#a-transaction-that-waits-through-a-refetch): a transaction waits, a whole refetch is read at that transaction's own position, and the PGlite is closed just after it. Nothing that is saved shows that.
 `syncShapesToTables` commits up to its slowest shape and saves the latest offset of each, so off a channel its shapes often refetch at an opening.
+
+## A transaction that waits through a refetch
+
+**That order of events was one case of a wider fault, which needs no closing.** A `must-refetch` only sets a flag, and the next transaction to run empties the table. If that one was queued earlier, it then writes its own changes.
+A row that they insert outlasts the refetch. If the refetch has that row too, its whole transaction fails with a duplicate key, and later ones go on without its rows.
+
+**Fix.** `refetchUnfinished` remembers the PGlite. When the old client begins a refetch on a channel, the package waits for all that the PGlite has queued, and puts another `must-refetch` before the first page.
+After the first `must-refetch` no transaction with changes can be queued, for any shape of the subscription. Those that were queued before it save the offset `-1`, which `refetchUnfinished` finds.
+
+**Cost.** The package cannot tell which PGlite a stream feeds, so it waits for every one that is open. `onMustRefetch` may be called twice. Between the two, the table can show only the old transaction's rows, where it would be empty.
+
+**Tests.** `package-pglite.mjs` has three stories that fail without it. The stand-in's `ended` frame now has a node's content type and body, without which the old client drops a 409's message.
+A real PGlite also ran against a real node, with one shape or two, and with random writes, truncations, busy spells and reopenings. It ended with wrong rows in 14 rounds of 24 before, and in none of 72 after. With no channel it did in 7 of 24.
+
+**Without the package no fix is left to try.** A node can repeat the `must-refetch`, but cannot wait: the library's requests are the same whether or not its transactions have run. The package with the repeat and no wait failed all three stories.
+The expected failure is a PGlite that the package was not given.
 
 ## Which stream a request is
 
@@ -113,7 +129,9 @@ A check for `cache-buster` would spare 1.5 in the last two columns, but not the 
 
 ## What is left to try
 
-Nothing that we know of, while a node must be able to run beside today's builds. A retry can be told from a new client only by a mark, and only a 409 leaves one. Before the first rows, that stops newer clients behind some proxies. After them, it loses changes at an earlier build.
+No fix is left to try for any fault in this file. With `refetchUnfinished` and a channel we know of none that remains.
+
+For a cut response there is nothing that we know of, while a node must be able to run beside today's builds. A retry can be told from a new client only by a mark, and only a 409 leaves one. Before the first rows, that stops newer clients behind some proxies. After them, it loses changes at an earlier build.
 
 If no build that misreads a `-next` handle were supported any more, the form with no handle in its 409 could be used. It would cost every first sync of Electric's clients a second request, and would mend only a cut that comes after the stream's first `up-to-date`:
 

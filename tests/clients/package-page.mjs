@@ -63,7 +63,8 @@ class Link {
     for (const [id, shape] of this.shapes) {
       if (refusals[shape.table]) {
         this.shapes.delete(id)
-        this.send({ type: "ended", id, status: refusals[shape.table], headers: {}, body: {} })
+        const [status, headers] = [refusals[shape.table], { "content-type": "application/json" }]
+        this.send({ type: "ended", id, status, headers, body: status === 409 ? [{ headers: { control: "must-refetch" } }] : {} })
         continue
       }
       if (shape.through < version) this.send({ type: "changes", id, messages: [this.node.row(shape.user, { lsn: `${version}` })] })

@@ -145,12 +145,12 @@ for (const count of [1, 2, 5]) {
 }
 
 /** No request is under way at the pause, and none has a cursor, so only a stamp shows that there are two loops. */
-async function outlastFirstSync(page) {
+async function outlastFirstSync(page, isFirstRequest) {
   const { headers, hold } = slowHeaders()
-  let gate
+  let gate = isFirstRequest ? hold() : undefined
   servePages(page, () => void (gate ??= hold()))
   const b = followVisibly(page, "b", { headers })
-  await until("its second request", () => gate)
+  await until("its headers", () => gate)
   await gate.reached
   b.setVisibility("hidden")
   b.setVisibility("visible")
@@ -158,9 +158,10 @@ async function outlastFirstSync(page) {
   await askDuringListener(page, b, [gate])
 }
 
-story("a loop that outlasts a first sync does not answer for another", outlastFirstSync, { patience: HOUR, ways: ["attached"] })
-
-story("known issue: a loop that outlasts a first sync answers for another", outlastFirstSync, { patience: HOUR, ways: ["own"] })
+for (const request of ["first", "second"]) {
+  const name = `a loop whose ${request} request outlasts a first sync does not answer for another`
+  story(name, (page) => outlastFirstSync(page, request === "first"), { patience: HOUR })
+}
 
 for (const [isSlow, ways] of [[false, undefined], [true, ["attached"]]]) {
   story(`many pauses cost a change no more than one check, if its headers are ${isSlow ? "slow" : "quick"}`, async (page) => {

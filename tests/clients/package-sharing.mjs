@@ -3,7 +3,7 @@
 import assert from "node:assert/strict"
 import { Shape, ShapeStream } from "@electric-sql/client"
 import { Gate } from "./package-page.mjs"
-import { assertPresent, controlsOf, servePages, story } from "./package-story.mjs"
+import { assertPresent, controlsOf, followVisibly, servePages, slowHeaders, story } from "./package-story.mjs"
 import { until } from "./until.mjs"
 
 /** Follows a stream that is made from exactly these options. */
@@ -55,11 +55,41 @@ async function followPair(page, name, table) {
   assert.deepEqual(page.torn, [], "the first stream was left behind")
 }
 
-for (const [name, table] of [["other headers", "b"], ["another parser", "a"], ["the same copy of the parser", "a"]]) {
+for (const [name, table] of Object.keys(PAIRS).flatMap((name) => [[name, "a"], [name, "b"]])) {
   story(`one copy of the options serves b, and then ${table} with ${name}`, (page) => followPair(page, name, table), { ways: ["attached"] })
 }
 
-story("known issue: one copy serves a shape twice", (page) => followPair(page, "another parser", "b"), { ways: ["attached"] })
+// Its requests are those of one stream that was paused and resumed while it made its first headers.
+story("known issue: one copy serves a shape twice", async (page) => {
+  const pair = PAIRS["another parser"]({ ...page.options("b") }).map((options) => follow(page, options))
+  const announced = new Promise((resolve) => page.channel.onCheckpoint(resolve))
+  await announced
+  assert(pair.every(({ version }) => version), "the first stream was left behind")
+}, { ways: ["attached"] })
+
+/** Both of a stream's loops ask for its first sync, as two streams would that share its function. */
+async function splitFirstRequest(page) {
+  const [{ headers, hold }, versions] = [slowHeaders(), []]
+  const [gate, b] = [hold(), followVisibly(page, "b", { headers })]
+  b.stream.subscribe((messages) => messages.forEach(({ value }) => value && versions.push(value.version)))
+  page.node.holdFrames()
+  await gate.reached
+  b.setVisibility("hidden")
+  b.setVisibility("visible")
+  await until("the new loop's request", () => page.node.requests.length === 1)
+  gate.open()
+  await until("the old loop's", () => page.node.requests.length === 2)
+  await page.settle()
+  while (page.node.releaseCheckpoint());
+  await until("its rows", () => b.version)
+  page.node.commit()
+  await until("the change", () => b.version === "2")
+  assert.deepEqual(versions, ["1", "2"], "it was given a row twice")
+}
+
+story("a stream whose two loops both ask for its first sync is given it once", splitFirstRequest, { ways: ["attached"] })
+
+story("known issue: two loops are both given a first sync", splitFirstRequest, { ways: ["own"] })
 
 /** Makes a stream while a listener holds up another that has the same copy. Returns it, and the gate of that listener. */
 async function beginDuringListener(page, table) {

@@ -11,6 +11,7 @@ import { openFrames } from "./frames.js"
 import type { Cursor, EndedFrame, Message, NodeFrame } from "./frames.js"
 import { Member } from "./member.js"
 import type { Start } from "./member.js"
+import { finishTransactions } from "./pglite.js"
 import { ShapeRequest, emptyEvents, refetchResponse } from "./request.js"
 import type { Caller, Stream } from "./stream.js"
 import { Streams } from "./streams.js"
@@ -166,7 +167,7 @@ export class Channel {
     if (member?.isContinuedBy(request) && !stream.refetchFrom) {
       const isSameShape = request.credentials === member.request.credentials || (await this.#probe(member, request))
       // The first check has a task of its own.
-      if (request.isLive && stream.checks > 0 && stream.checks >= stream.strays) await new Promise((next) => setTimeout(next))
+      if (request.isLive && stream.checks > 0 && stream.checks >= stream.checksNeeded) await new Promise((next) => setTimeout(next))
       throwUnlessLatest(stream, request)
       if (isSameShape && stream.member === member) return this.#continue(member, request)
     }
@@ -207,7 +208,9 @@ export class Channel {
   /** Answers a stream that is not a member. */
   async #sync(stream: Stream, request: ShapeRequest): Promise<Response> {
     if (stream.refetchFrom) return this.#orderRefetch(request.from(stream.refetchFrom.handle, stream.refetchFrom.offset))
-    const outcome = await this.#catchUp(request)
+    // A PGlite's earlier transactions may have used up its `must-refetch`, so it is given another when they have ended.
+    const repeats = request.isOldRefetch && (await Promise.race([finishTransactions(), untilAborted(request.init.signal)]))
+    const outcome = await this.#catchUp(request, repeats ? [{ headers: { control: "must-refetch" } }] : [])
     if (outcome instanceof Response) return outcome
     throwUnlessLatest(stream, request)
     if (this.#isClosed) return failure("the channel has been closed")
@@ -230,10 +233,10 @@ export class Channel {
     return refetchResponse(response.headers.get("electric-handle") ?? "")
   }
 
-  /** Returns the response to pass on, unless the stream is up to date with it. */
-  async #catchUp(request: ShapeRequest): Promise<Response | Start> {
+  /** Returns the response to pass on, unless the stream is up to date with it. `earlier` is put before its messages. */
+  async #catchUp(request: ShapeRequest, earlier: Message[]): Promise<Response | Start> {
     let next = request.isLive ? request.from(request.parameter("handle")!, request.parameter("offset")!) : request
-    for (let earlier: Message[] = []; ; ) {
+    for (;;) {
       const { response, messages } = await next.fetchWhole(this.#fetch)
       const header = (name: string) => response.headers.get(name) ?? undefined
       const [handle, offset, schema] = ["handle", "offset", "schema"].map((name) => header(`electric-${name}`))
@@ -249,7 +252,7 @@ export class Channel {
       if (!request.isLive) {
         // The header only stops the client from fetching ahead, which would add shapes that nobody is waiting for.
         response.headers.set("electric-up-to-date", "true")
-        return response
+        return earlier.length > 0 ? new Response(JSON.stringify(earlier.concat(messages)), response) : response
       }
       // A live stream would show each page as it came.
       earlier = earlier.concat(messages)
@@ -269,7 +272,7 @@ export class Channel {
     if (member.wantsToken) this.#sendToken(member)
     const { stream } = member
     if (request.isLive && stream.checks > 0) {
-      if (stream.checks-- >= stream.strays) stream.watchForQuickReturn()
+      if (stream.checks-- >= stream.checksNeeded) stream.watchForQuickReturn()
       member.prompt()
     }
     // A request that is not live asks where the shape is now.

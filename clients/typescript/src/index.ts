@@ -9,7 +9,7 @@
 //   member.ts       one shape: its pending request, its changes and its token
 //   request.ts      reads Electric's requests, makes them over HTTP, and writes the responses
 //   connection.ts   keeps a connection to some node, by one of transports.ts
-//   pglite.ts       mends what `pglite-sync` has saved
+//   pglite.ts       mends what `pglite-sync` has saved, and waits for its transactions
 
 import { Channel } from "./channel.js"
 import type { ChannelOptions } from "./channel.js"

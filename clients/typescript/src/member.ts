@@ -129,7 +129,7 @@ export class Member {
     const given = { handle: this.handle, position: shownTo(this.handle, position) }
     const changes = this.#confirmed.flat()
     const response = this.#responseAt(given, changes)
-    if (changes.length > 0 || !this.isShown) this.stream.checks = this.stream.strays
+    if (changes.length > 0 || !this.isShown) this.stream.checks = this.stream.checksNeeded
     ;[this.#given, this.#confirmed] = [given, []]
     this.#respond(response)
   }

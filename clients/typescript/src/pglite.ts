@@ -1,11 +1,34 @@
 // `pglite-sync` saves the offset that its stream has when a transaction runs, which can be past what that transaction
 // writes. It saves the position that it has really reached too, and never compares the two.
+//
+// It also leaves emptying a table after a `must-refetch` to whichever transaction runs next. If that was queued earlier,
+// it then writes its own changes, which outlast the refetch or make its transaction fail.
+
+interface PGlite {
+  readonly closed?: boolean
+  exec(sql: string): Promise<unknown>
+}
+
+/** Those that `refetchUnfinished` has been given. */
+const known = new Set<WeakRef<PGlite>>()
+
+function openPGlites() {
+  for (const reference of known) if (!reference.deref() || reference.deref()!.closed) known.delete(reference)
+  return [...known].map((reference) => reference.deref()!)
+}
+
+/** Waits for every transaction that a PGlite has queued, since it runs them in order. Returns whether any PGlite is open. */
+export async function finishTransactions() {
+  return (await Promise.allSettled(openPGlites().map((pglite) => pglite.exec("SELECT")))).length > 0
+}
 
 /**
  * Call it before the first `syncShapeToTable` or `syncShapesToTables`. A shape whose saved offset is not that of its rows,
- * because the PGlite was closed between two transactions, is then refetched.
+ * because the PGlite was closed between two transactions, is then refetched. From then on, a refetch on a channel waits
+ * for the transactions that were queued before it.
  */
-export async function refetchUnfinished(pglite: { exec(sql: string): Promise<unknown> }, { metadataSchema = "electric" } = {}) {
+export async function refetchUnfinished(pglite: PGlite, { metadataSchema = "electric" } = {}) {
+  if (!openPGlites().includes(pglite)) known.add(new WeakRef(pglite))
   const table = `"${metadataSchema}".subscriptions_metadata`
   // A node refuses this handle. The offset tells it whether the next needs a lift.
   await pglite.exec(`DO $$ BEGIN

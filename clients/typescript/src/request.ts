@@ -84,6 +84,11 @@ export class ShapeRequest {
     return /^\d+_p/.test(this.parameter("offset") ?? "")
   }
 
+  /** Whether it begins a refetch as the client in `pglite-sync` does. Later ones add a `cache-buster`. */
+  get isOldRefetch() {
+    return this.parameter("offset") === "-1" && this.parameter("handle") !== undefined && !this.parameter("cache-buster")
+  }
+
   get wantsEvents() {
     return this.isLive && (this.parameter("live_sse") ?? this.parameter("experimental_live_sse")) === "true"
   }

@@ -73,6 +73,8 @@ export class Stream {
   /** How many stray loops it may have, and how many checks it is yet to be given. */
   strays = 0
   checks = 0
+  /** Each request of a sync may be a new loop's, while the old one is still making its headers. Only a stamp would show that. */
+  #syncRequests = 0
   /** Whether another loop was answered while its latest request was being made. That loop will ask, or else a new one. */
   awaitsOtherLoop = false
   #isQuick = false
@@ -80,6 +82,11 @@ export class Stream {
   constructor(caller: Caller, place: Place) {
     this.caller = caller
     this.place = place
+  }
+
+  /** How many checks it needs after a delivery. */
+  get checksNeeded() {
+    return this.strays + (this.caller.attached ? 0 : this.#syncRequests)
   }
 
   isAt(position: string) {
@@ -96,6 +103,8 @@ export class Stream {
 
   /** Whether the request is sure to be another stream's. A loop whose parameters have changed would have its handle. */
   isBeside({ place }: ShapeRequest) {
+    // No loop of a live stream loses its handle unless it is answered, and only the latest request is.
+    if (this.request?.isLive && place.handle === undefined) return true
     const hasItsHandle = place.handle !== undefined && place.handle === this.place.handle
     return this.request !== undefined && place.shape !== this.place.shape && !hasItsHandle
   }
@@ -121,6 +130,7 @@ export class Stream {
     const isResumed = !request.isLive && (this.isPaused || request.parameter("cursor") !== undefined)
     const isLate = this.caller.attached !== undefined && request.stamp !== undefined && request.stamp < this.responses
     if (!isRetry && (isLate || (isResumed && !this.leftNoLoop))) this.addStray()
+    if (!isRetry && request.parameter("cursor") === undefined) this.#syncRequests++
     this.awaitsOtherLoop = isLate && !isRetry && !this.request
     if (this.request) this.strays = Math.max(0, this.strays - 1)
     if (this.#isQuick) this.checks = 0

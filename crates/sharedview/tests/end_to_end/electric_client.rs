@@ -12,7 +12,7 @@ use sv_testbed::{Process, Scratch, eventually, install};
 
 use crate::scene::{PATIENCE, Processes, Scene, TEAMS, tiny_pages, visible_to};
 
-const FILES: [(&str, &str); 18] = [
+const FILES: [(&str, &str); 19] = [
     ("package.json", include_str!("../../../../tests/clients/package.json")),
     ("package-lock.json", include_str!("../../../../tests/clients/package-lock.json")),
     ("follow.mjs", include_str!("../../../../tests/clients/follow.mjs")),
@@ -25,6 +25,7 @@ const FILES: [(&str, &str); 18] = [
     ("channel-page.mjs", include_str!("../../../../tests/clients/channel-page.mjs")),
     ("package.mjs", include_str!("../../../../tests/clients/package.mjs")),
     ("package-page.mjs", include_str!("../../../../tests/clients/package-page.mjs")),
+    ("package-pglite.mjs", include_str!("../../../../tests/clients/package-pglite.mjs")),
     ("package-restarts.mjs", include_str!("../../../../tests/clients/package-restarts.mjs")),
     ("package-sharing.mjs", include_str!("../../../../tests/clients/package-sharing.mjs")),
     ("package-story.mjs", include_str!("../../../../tests/clients/package-story.mjs")),

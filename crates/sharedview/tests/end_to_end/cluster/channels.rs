@@ -127,9 +127,15 @@ fn known_issue_a_collection_that_gives_up_its_retries_silences_the_default_liste
 }
 
 #[test]
-#[should_panic(expected = "a checkpoint was announced while a listener ran")]
-fn known_issue_a_loop_that_outlasts_a_first_sync_tears_a_checkpoint_unless_the_stream_is_attached() {
-    tell_known_issue("a loop that outlasts a first sync");
+#[should_panic(expected = "it was given a row twice")]
+fn known_issue_two_loops_of_a_stream_are_both_given_its_first_sync_unless_it_is_attached() {
+    tell_known_issue("two loops are both given");
+}
+
+#[test]
+#[should_panic(expected = "a row from before the refetch was kept")]
+fn known_issue_a_busy_pglite_keeps_a_row_from_before_a_refetch_unless_the_package_knows_of_it() {
+    tell_known_issue("a busy PGlite keeps a row");
 }
 
 #[test]
