@@ -57,6 +57,10 @@ A window's sort keys are not counted, and the estimate of three times the row no
 It also charged a row only its own size, where it had been three times that. The buffer then really filled with the wide rows of a large transaction, before it gave them up.
 `large::a_million_rows_pass_in_bounded_memory_and_nobody_sees_half` took 417 to 484 MiB in seven runs of seven, and its limit is 400 MiB.
 
-A row counts three times its size again, which leaves room for its message and its sort keys. It still counts once for all plans. The test then took 358 to 381 MiB in five runs, four of them at once on six cores.
+A row counts three times its size again, which leaves room for its message and its sort keys. It still counts once for all plans. The test then took 329 to 457 MiB in nine runs, mostly four at once on six cores. At `3c7e024` it took 316 to 366 MiB in four.
 The cost is what it was before the sharing: those who read over about 40 MB of one transaction's rows catch up from the store.
 The test is `wide_rows_leave_room_in_the_buffer_for_their_messages`, in `crates/engine/tests/engine/long_arrays.rs`.
+
+That was not enough. After it had given up a transaction's rows, a plan went on to keep the later ones, although no subscription was left to send them to. So the buffer was filled and emptied a dozen times, and the allocator gave the memory back only later.
+A plan now keeps no more of a transaction once all its subscriptions have fallen behind in it. None can be live again before the commit, so this costs nothing. The test then took 270 to 293 MiB in eight runs, four at once.
+The test is `the_rest_of_a_transaction_is_kept_only_if_somebody_is_still_live`, in `bystanders.rs`.

@@ -83,6 +83,8 @@ impl Unlocated {
 struct Uncommitted {
     changes: HeldRows,
     views: BTreeSet<ViewKey>,
+    /// Whether every subscription has fallen behind. None can be live again before the commit, so no more rows are kept.
+    is_unwanted: bool,
 }
 
 /// It exists only while the plan has work in hand.
@@ -109,7 +111,7 @@ impl Pipeline {
         let (unlocated, batches, moves, locked, awaits_move) = Default::default();
         Pipeline {
             plan,
-            uncommitted: Uncommitted { changes: meter.hold([]), views: BTreeSet::new() },
+            uncommitted: Uncommitted { changes: meter.hold([]), views: BTreeSet::new(), is_unwanted: false },
             unlocated,
             batches,
             moves,
@@ -125,7 +127,8 @@ impl Pipeline {
     pub fn is_waiting(&self) -> bool {
         !(self.unlocated.is_empty()
             && self.uncommitted.changes.is_empty()
-            && self.uncommitted.views.is_empty())
+            && self.uncommitted.views.is_empty()
+            && !self.uncommitted.is_unwanted)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -194,8 +197,11 @@ impl Pipeline {
             true => (self.uncommitted.changes.take(), std::mem::take(&mut self.uncommitted.views)),
             false => Default::default(),
         };
+        self.uncommitted.is_unwanted &= span.after == span.through && !context.mark.is_whole();
         if !context.mark.is_whole() {
-            self.uncommitted.changes.extend(later);
+            if !self.uncommitted.is_unwanted {
+                self.uncommitted.changes.extend(later);
+            }
             self.uncommitted.views.extend(views.iter().cloned());
         }
         whole.extend(changes);
@@ -446,7 +452,13 @@ impl Pipeline {
             // Routing can miss those who are waiting for views.
             self.abandon_unlocated(context, CAUSE);
             let posts = context.router(self.plan).route(&changes, None, &self.meter);
-            posts.into_iter().for_each(|(id, _)| self.deliveries.fall_behind(context, id, CAUSE));
+            let mut behind = Set::default();
+            for (id, _) in posts {
+                self.deliveries.fall_behind(context, id, CAUSE);
+                behind.extend(context.subscriptions.get(id).map(|_| id));
+            }
+            self.uncommitted.is_unwanted =
+                !context.mark.is_whole() && behind.len() == context.plans.subscriptions_of(self.plan);
         } else if let Some((_, id)) = largest.filter(|(bytes, _)| *bytes > quarter) {
             self.abandon_move(context, id, CAUSE);
         } else {

@@ -400,6 +400,28 @@ fn a_change_is_kept_and_encoded_once_for_all_plans_and_counts_until_the_last_has
     assert_eq!((events.clone().count(), BTreeSet::from_iter(events.map(places)).len()), (400, 100));
 }
 
+/// To fill the buffer and empty it again and again would leave the allocator with several times as much.
+#[test]
+fn the_rest_of_a_transaction_is_kept_only_if_somebody_is_still_live() {
+    for has_bystander in [false, true] {
+        let mut node = Node::new(Database::new(&TABLES), Limits { buffer_bytes: 100_000, ..LIMITS });
+        follow(&mut node, "project = 1");
+        let bystander = has_bystander.then(|| follow(&mut node, "project = 2"));
+        let rows = (0..1000).map(|id| row(0, id, [if id == 980 { 2 } else { 1 }, 1]));
+        node.log.extend(node.database.commit(rows, 10));
+        let mut held = Vec::new();
+        while !node.log.is_empty() {
+            node.follow(1);
+            node.settle();
+            held.push(node.engine.buffered_bytes());
+        }
+        match bystander {
+            None => assert!(held[0] > 0 && held[50..].iter().all(|bytes| *bytes == 0), "{held:?}"),
+            Some(bystander) => assert_eq!(events_of(&node, bystander), 1),
+        }
+    }
+}
+
 /// The rows and the buffer are a 128th of the largest transaction that is promised in time, and of the default.
 #[test]
 #[should_panic(expected = "has to catch up")]
