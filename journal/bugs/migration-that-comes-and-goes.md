@@ -79,6 +79,10 @@ A third reader read the new order of the check and the count of open links, foun
 
 The failure itself did not come back in 1,700 random rounds, so it is not known which of the two it was.
 
+There was a third way. `what_came_and_went_costs_its_table` once saw a table leave at a new partition, on three overloaded cores. The monitor locked the table with its partitions, and then waited for its row in `followed`. The check held that
+row and wanted the new partition, and gave up first. The monitor now takes the row first, so a check can wait 50 ms or so for a monitor that meets a locked table. `a_new_partition_that_the_monitor_has_locked_costs_nothing`, in `inferred.rs`, forces it.
+With a recheck sent just after each new partition, 8 of 320 left before, and none of 288 after. The failure did not come back by itself in 741 rounds, so it is only likely that this was its cause.
+
 ## A needless refetch after a change of leader
 
 In the campaign's seed 620107, as an owner, a table's clients refetched after a concurrent detach, and again after each of two losses of the ingesters: 66 `NeedlessRefetch`. Without event triggers, no dead link counted as known after a time with

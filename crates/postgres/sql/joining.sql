@@ -219,6 +219,9 @@ END $$;
 -- Writes the table's current definition to the log, where the decoder compares it with the last one that it saw.
 CREATE OR REPLACE FUNCTION @name@.recheck(root oid) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
+  -- A check locks this row and then any new partition, which it does not wait long for. So take them in the same order.
+  PERFORM set_config('lock_timeout', '50ms', true);
+  PERFORM FROM @name@.followed WHERE member = recheck.root AND row_versions IS NOT NULL FOR SHARE;
   PERFORM @name@.block_migrations(root);
   -- The next check deals with such a table. A doubt from here could come after that, and make it leave a second time.
   IF EXISTS (SELECT FROM @name@.lapses WHERE root <> ALL (kept)) THEN RETURN; END IF;

@@ -24,6 +24,7 @@ on_each_version!(
     a_table_that_another_publication_makes_unfit_stays_writable,
     a_stalled_reader_keeps_a_stream_with_notices,
     without_notices_a_migration_ends_the_history,
+    a_new_partition_that_the_monitor_has_locked_costs_nothing,
 );
 
 const TABLES: &str = "SET ROLE app; DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s; SET search_path = s;
@@ -441,5 +442,34 @@ async fn without_notices_a_migration_ends_the_history(options: PostgresOptions) 
         drop(follower);
         assert_ne!(owner.resume(Catalog::default()).await?.opened.identity, identity);
     }
+    Ok(())
+}
+
+/// The check has to lock a new partition to adopt it, and gives up soon.
+async fn a_new_partition_that_the_monitor_has_locked_costs_nothing(options: PostgresOptions) -> Result<()> {
+    let owner = Owner::start(options).await?;
+    let mut follower = owner.follow().await?;
+    let (holder, monitor) = (owner.postgres.connect().await?, owner.postgres.connect().await?);
+    // This holds a recheck just after it has locked the table.
+    let held = "CREATE OR REPLACE FUNCTION sharedview.record_unannounced_migration(roots oid[]) RETURNS void
+        LANGUAGE sql SET lock_timeout = 0 AS $$ SELECT pg_advisory_xact_lock(1) WHERE current_query() ~ 'paused' $$";
+    holder
+        .batch_execute("SELECT pg_advisory_lock(1); BEGIN; SELECT FROM sharedview.judged FOR UPDATE")
+        .await?;
+    owner.run(&format!("{held}; {HIGH}")).await?;
+    let check = async {
+        until(&owner.postgres, "SELECT bool_or(wait_event = 'advisory') IS TRUE FROM pg_stat_activity")
+            .await?;
+        holder.batch_execute("COMMIT").await?;
+        let has_ended_or_waits = "SELECT EXISTS (TABLE sharedview.inferred) OR EXISTS (
+            SELECT FROM pg_stat_activity checker, pg_stat_activity recheck WHERE recheck.wait_event = 'advisory'
+                AND checker.wait_event = 'transactionid' AND recheck.pid = ANY (pg_blocking_pids(checker.pid)))";
+        until(&owner.postgres, has_ended_or_waits).await?;
+        anyhow::Ok(holder.batch_execute("SELECT pg_advisory_unlock(1)").await?)
+    };
+    // The recheck fails if it sees a partition that the check has yet to adopt.
+    let recheck = monitor.batch_execute("SELECT sharedview.recheck('s.parted'::regclass) -- paused");
+    tokio::join!(recheck, check).1?;
+    assert_eq!(follower.news().await?, [""; 0]);
     Ok(())
 }
