@@ -220,3 +220,15 @@ async fn known_issue_a_value_that_cannot_be_streamed_or_skipped_replaces_the_slo
     let is_replaced = is_slot_replaced(options, "", "").await.unwrap();
     assert!(!is_replaced, "one table's value cost every client a refetch");
 }
+
+/// Postgres takes less stack to read such a value than to print it, so any role can write one.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "one table's deep value cost every client a refetch")]
+async fn known_issue_a_value_that_is_too_deep_to_print_replaces_the_slot() {
+    let database = Database::new(PostgresOptions::default(), "UTF8").await.unwrap();
+    let postgres = &database.postgres;
+    postgres.execute("CREATE EXTENSION ltree; ALTER TABLE b ADD query ltxtquery").await.unwrap();
+    postgres.execute("INSERT INTO b VALUES (1, ('a' || repeat('&a', 32000))::ltxtquery)").await.unwrap();
+    let (follower, _) = database.follow(&database.source().unwrap()).await.unwrap();
+    assert!(follower.opened.start == database.start, "one table's deep value cost every client a refetch");
+}
