@@ -29,3 +29,11 @@ A costly first sync has more pages, and each reads again what is left of the sto
 `a_costly_page_ends_in_time_although_the_store_gave_all_its_rows_at_once` in the engine's `cost.rs`, and `a_long_jsonb_path_is_never_a_key` in the planner's tests. Both fail without their fixes.
 
 With real processes, the node was idle again about half a second after each of those clients had hung up, and no backend was left busy.
+
+## Second reading
+
+It broke neither change, and each test fails without its own. A real node with a lease of 2 s gave three costly first syncs in 8 to 55 pages, with most keys too long for an offset.
+They had exactly Postgres's rows, and so did nine costly subsets, some with an order, a limit and an offset.
+
+By reading alone: a page that ends in time has the cursor that a full page would have at that row, and offsets count rows, not pages. A key is part of the paths that a handle names, so no page goes on in another order.
+While two builds share a cluster, a client with a long path may refetch more than once.

@@ -139,3 +139,16 @@ It only read the code and ran the existing tests, and found no false jump. A rea
 So no campaign covers a jump of Postgres's own clock, at which every client reconnects, and one with a provisional subset refetches.
 
 A jump counts from the highest that the clock has ever stood against the leader's count. So a clock that has been put back, or has run slower than the leader's, hides a jump of that much more until the leader changes. So does a slow answer to the first question.
+
+## Reading of the check value
+
+It looked for two healthy nodes that differ at one position, and found none. So the check value stays.
+
+**Run.** A cluster had two ingesters and four serve nodes, one of them of the build before. The load had prepared, streamed and split transactions, ones that net to nothing, truncations and migrations.
+Leaders were killed, paused and wiped, serve nodes and NATS were restarted, and Postgres was restarted and crashed. Meanwhile new and old cursors were sent to nodes at random.
+In two runs none of 32,800 got a 409, and with one bit changed 22,600 of them did. The rest met a node that had no value. No long poll was given the URL that it had come with.
+In the second run none of 1,600 resumes of channels was refused. In the first 23 were, while the probe dropped the new handle of a first checkpoint. The tests with Electric's client, TanStack DB, PGlite, the package and nginx's cache passed.
+The two tests in `protocol` fail without the comparison.
+
+**Only read.** A promotion keeps the positions and times of the commits that it keeps. A lost log, or a node that starts afresh, empties the list. A forged cursor changes no state, and its 409 has a URL of its own.
+A cursor from another place is taken for this one's once in 2³² times, and then costs one refetch. The value relies on every leader making the same log, as the store does.

@@ -32,9 +32,9 @@ unsynced table or partition counts for all partitioned tables. Where the answer 
 | Postgres runs out of stack, as for a `jsonpath` of 15,000 steps. | Another leader might print it. |
 
 That last case was at first skipped too. With `max_stack_depth` raised in between, one leader then truncated the table and the next sent the row, so a node that had heard the first would have had another log than the saved one.
-`a_change_that_another_leader_could_print_is_not_skipped` shows it. In the sizes that we tried, writing such a value took a higher `max_stack_depth` than the walsender's, which needs a superuser.
+`a_change_that_another_leader_could_print_is_not_skipped` shows it. Writing such a value [needs no privilege](#reading-of-the-stack-depth).
 
-A publication for each table would cover both, since a session could leave one out. It would have to exist beforehand, for every table of every database, and was not tried. Converting text in the engine would cure the encodings, but not a change of 1 GB.
+A publication for each table would cover the first two, since a session could leave one out. It would have to exist beforehand, for every table of every database, and was not tried. Converting text in the engine would cure the encodings, but not a change of 1 GB.
 
 ## Cost
 
@@ -44,7 +44,7 @@ On a very busy machine, 24 such transactions in about 10 s made another table's 
 
 ## Tests
 
-- `postgres`: `a_value_that_cannot_be_streamed_costs_the_slot_only_if_it_commits` in `slot.rs`, and all of `unprintable.rs`, whose last test is expected to fail.
+- `postgres`: `a_value_that_cannot_be_streamed_costs_the_slot_only_if_it_commits` in `slot.rs`, and all of `unprintable.rs`, whose last two tests are expected to fail.
 - `protocol`: `a_value_that_postgres_cannot_stream_costs_a_refetch_and_not_the_engine`, which now has a bystander.
 
 With real processes, the other tables' clients kept their rows and ended up right: with that array, without event triggers, and with two ingesters that were killed in turn.
@@ -68,3 +68,11 @@ On Postgres 17 and 18 the copy did not pass a standby that had stopped, and afte
 The three tests in `slot.rs` are as strict as before, since they need only some reason to replace the slot. LZ4 and Zstandard images were only read, and so was a prepared transaction that spans a promotion, which may cost the slot.
 
 A second reader only read these two mends, and found no fault. Decoding empties the buffer of whole messages, so the loop cannot spin, and a confirmation can only add a table that the transaction wrote to.
+
+## Reading of the stack depth
+
+The change is right, and its test fails without it. But we had written that only a superuser can write such a value, and that was false. Postgres takes less stack to read some values than to print them.
+With default settings, a role that could only insert made another table's client refetch on Postgres 15 and 18, with a `jsonpath` of 14,000 steps. One of 12,500 was streamed, and 18 refused one of 16,000.
+An `ltxtquery` of 32,000 words can be written and not printed too. The deepest `jsonb` that could be written was printed.
+
+The change stays, since a refetch is better than two logs. `known_issue_a_value_that_is_too_deep_to_print_replaces_the_slot` shows what it costs.
