@@ -3,11 +3,13 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use sv_model::{Position, one_line};
 use sv_ports::{IngestError, Kinship, OpenedSource, Outage, Source, SourceHealth, SourceServer};
+use tokio::time::timeout;
 
 use crate::catalog_check::Detection;
 use crate::client::{Address, Connection, answered};
@@ -16,7 +18,7 @@ use crate::detours::{self, Options};
 use crate::doctor::{Finding, Severity, examine};
 use crate::error::{Error, Result, code};
 use crate::hosts::{Primary, START_TIME};
-use crate::installation::{Condition, Installation, install};
+use crate::installation::{Condition, Installation, SchemaState, install};
 use crate::money::MoneyLocale;
 use crate::pool::Pool;
 use crate::session::{AcquiredSlot, Session, SessionState};
@@ -25,6 +27,10 @@ use crate::skipping::{Holder, NEVER};
 use crate::spool::Spools;
 use crate::stuck::Stuck;
 use crate::{monitor, promotion, restarts, stream};
+
+/// The scripts have some 500 commands, and each fires every event trigger in the database, such as another engine's. An
+/// attempt that is given up is undone, so the next would take as long.
+const INSTALL_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// The walsender sends a block when it holds this much, and no commit passes while it does. The default of 64 MB takes
 /// about a second. A smaller setting is left as it is.
@@ -130,7 +136,12 @@ impl PostgresSource {
             tracing::warn!(holder, "ending the walsender that holds the slot");
             answered(setup::evict(&mut control, &server.slot_name, holder)).await?;
         }
-        let installation = answered(self.prepare(&mut control, &server)).await?;
+        let found = answered(Condition::inspect(&mut control, &server, &self.target)).await?;
+        let preparing = self.prepare(&mut control, &server, &found);
+        let installation = match found.schema {
+            SchemaState::Current => answered(preparing).await?,
+            _ => timeout(INSTALL_TIMEOUT, preparing).await.map_err(|_| Error::Timeout)??,
+        };
         if answered(Server::inspect(&mut control, &self.target)).await?.slot.is_none() {
             *self.stage.lock() = Stage::CreatingSlot;
             setup::create_slot(&mut control, &server).await?;
@@ -180,13 +191,17 @@ impl PostgresSource {
         Ok(())
     }
 
-    async fn prepare(&self, control: &mut Connection, server: &Server) -> Result<Installation> {
-        let found = Condition::inspect(control, server, &self.target).await?;
+    async fn prepare(
+        &self,
+        control: &mut Connection,
+        server: &Server,
+        found: &Condition,
+    ) -> Result<Installation> {
         // The restore would fail on each object that we made before it did.
         if server.is_restoring && !found.is_complete(server) {
             return Err(Error::Restoring);
         }
-        let findings = examine(server, &found, &self.target);
+        let findings = examine(server, found, &self.target);
         refuse_errors(&findings)?;
         findings.iter().for_each(|warning| tracing::warn!("{}", summary(warning)));
         let start = server.slot.as_ref().map(Slot::start).unwrap_or_default();
@@ -194,7 +209,7 @@ impl PostgresSource {
             tracing::warn!(slot = server.slot_name, "replacing a slot that cannot go on");
             setup::drop_slot(control, &server.slot_name).await?;
         }
-        install(control, server, &found, &self.target).await
+        install(control, server, found, &self.target).await
     }
 
     async fn start(

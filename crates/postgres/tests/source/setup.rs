@@ -282,3 +282,15 @@ async fn uninstall_leaves_nothing(options: PostgresOptions) -> Result<()> {
         UNION ALL SELECT FROM pg_roles WHERE rolname ~ 'sharedview')";
     until(&postgres, nothing).await
 }
+
+/// It stands for the triggers of many other engines, or of one that follows many tables. The limit was once 10 s.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_installation_outlasts_somebody_elses_slow_event_trigger() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let schema = "CREATE TABLE t (id int PRIMARY KEY);
+        CREATE FUNCTION dawdle() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(11); END';
+        CREATE EVENT TRIGGER dawdle ON ddl_command_end WHEN TAG IN ('CREATE SCHEMA') EXECUTE FUNCTION dawdle()";
+    postgres.execute(schema).await?;
+    let opened = PostgresSource::new(Config::new(postgres.url()))?.open(false).await?;
+    Follower::of(opened, Catalog::default()).join("t").await
+}
