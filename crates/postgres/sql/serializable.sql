@@ -49,13 +49,16 @@ CREATE OR REPLACE FUNCTION @name@.watched_with_written_columns() RETURNS oid[] L
     AND CASE WHEN age(a.xmin) <= 0 THEN @name@.transaction_status(a.xmin) = 'in progress' END)
 $$;
 
--- Those of the watched relations that may use a type or a schema which the snapshot does not show. A new row in pg_class is no
--- sign of that, since a GRANT writes one. A new column is looked up through the cache, which is not bound to the snapshot.
+-- Those of the watched relations and enums that may use a type or a schema which the snapshot does not show. A new row in pg_class
+-- or pg_type is no sign of that, since a GRANT writes one. A new column and an enum's schema are looked up through the cache,
+-- which is not bound to the snapshot.
 CREATE OR REPLACE FUNCTION @name@.watched_and_since_migrated() RETURNS oid[] LANGUAGE sql AS $$
   SELECT ARRAY(SELECT c.oid FROM pg_class c JOIN pg_type t ON t.oid = reltype WHERE c.oid IN (SELECT object FROM @name@.watched) AND (
     CASE WHEN t.xmax <> '0' THEN @name@.is_replaced(t.xmax) END
     OR CASE WHEN c.xmax <> '0' THEN pg_describe_object('pg_class'::regclass, c.oid, relnatts + 1) IS NOT NULL END
-    OR EXISTS (SELECT FROM pg_attribute a WHERE attrelid = c.oid AND attnum > 0 AND CASE WHEN a.xmax <> '0' THEN @name@.is_replaced(a.xmax) END)))
+    OR EXISTS (SELECT FROM pg_attribute a WHERE attrelid = c.oid AND attnum > 0 AND CASE WHEN a.xmax <> '0' THEN @name@.is_replaced(a.xmax) END))
+    UNION ALL SELECT oid FROM pg_type WHERE oid IN (SELECT object FROM @name@.watched) AND CASE WHEN typtype = 'e' AND xmax <> '0'
+      THEN (pg_identify_object('pg_type'::regclass, oid, 0)).schema IS DISTINCT FROM typnamespace::regnamespace::text END)
 $$;
 
 -- Takes the place of an announcement in a transaction with no access. Every table leaves but those that a check has seen, that

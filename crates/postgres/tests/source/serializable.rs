@@ -15,6 +15,7 @@ on_each_version!(
     a_grant_since_the_snapshot_costs_nothing,
     a_table_that_has_begun_to_use_what_the_command_changes_leaves,
     so_does_one_that_has_been_made_of_the_type,
+    so_does_one_whose_enum_has_moved_to_the_schema,
 );
 
 const BEGIN: &str = "BEGIN ISOLATION LEVEL SERIALIZABLE";
@@ -185,5 +186,16 @@ async fn so_does_one_that_has_been_made_of_the_type(options: PostgresOptions) ->
     let command = "ALTER TYPE form RENAME ATTRIBUTE a TO b CASCADE";
     let news = news_from_old_snapshot(&world, "ALTER TABLE s.narrow OF form", command).await?;
     assert_eq!(news, ["left", "> 1"]);
+    Ok(())
+}
+
+/// That writes only the enum's row in `pg_type`, as a grant does.
+async fn so_does_one_whose_enum_has_moved_to_the_schema(options: PostgresOptions) -> Result<()> {
+    let world = World::start(options).await?;
+    world.postgres.execute("CREATE SCHEMA x").await?;
+    let grant = "GRANT USAGE ON TYPE s.mood TO PUBLIC";
+    assert_eq!(news_from_old_snapshot(&world, grant, "ALTER SCHEMA x RENAME TO y").await?, ["> 1"]);
+    let moved = "ALTER TYPE s.mood SET SCHEMA y";
+    assert_eq!(news_from_old_snapshot(&world, moved, "ALTER SCHEMA y RENAME TO z").await?, ["left", "> 1"]);
     Ok(())
 }
