@@ -32,3 +32,5 @@ A slow upgrade keeps its locks on the engine's tables until it ends.
 ## Tests
 
 `an_installation_outlasts_somebody_elses_slow_event_trigger`, in `crates/postgres/tests/source/setup.rs`. Without the fix it fails with "Postgres did not answer in time".
+
+With real processes on one core, beside six busy loops, a fifth engine had not started after a minute, and kept logging that message. With the fix it started in 28 s.

@@ -15,3 +15,8 @@ The backlog sets it at each change, and clears it when it is dropped, as the spo
 ## Tests
 
 `unsaved_bytes_grow_while_nothing_can_be_saved_and_go_with_the_leadership`, in `crates/log/tests/log/gauge.rs`.
+
+## Second reading
+
+It held. The test fails without the fix. The rest was only read: the publisher and its two tasks are all that hold the backlog, so it goes with the lead. Those tasks end a moment after the publisher.
+If that were after the same process had published as leader again, the gauge would be 0 only until its next batch or save.
