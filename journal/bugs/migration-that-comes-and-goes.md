@@ -83,6 +83,8 @@ There was a third way. `what_came_and_went_costs_its_table` once saw a table lea
 row and wanted the new partition, and gave up first. The monitor now takes the row first, so a check can wait 50 ms or so for a monitor that meets a locked table. `a_new_partition_that_the_monitor_has_locked_costs_nothing`, in `inferred.rs`, forces it.
 With a recheck sent just after each new partition, 8 of 320 left before, and none of 288 after. The failure did not come back by itself in 741 rounds, so it is only likely that this was its cause.
 
+A reader ran that test, read the rest, and found nothing. The monitor already took that lock later in the same transaction, no trigger is there to wait for it, and the check's own 50 ms apply only inside `adopt_partitions`.
+
 ## A needless refetch after a change of leader
 
 In the campaign's seed 620107, as an owner, a table's clients refetched after a concurrent detach, and again after each of two losses of the ingesters: 66 `NeedlessRefetch`. Without event triggers, no dead link counted as known after a time with
