@@ -31,3 +31,14 @@ If `--page-bytes` is under its default, a page of missed changes can be larger t
 
 The larger pages and the set of decided rows were read for a row that is skipped wrongly. Rows count as the same only with the same place and both sides equal.
 Nothing broke in 800 new seeds of the simulation, or in 1,500 of each `random` test. The starved runs of `deep` were not repeated.
+
+## Three tests that failed on a starved machine
+
+One run of `make test`, on 12 cores at a load of 100 to 150, failed `deep`, the test of TanStack DB and an upgrade. None was a stall. All three passed in two runs of all the end-to-end tests on six cores.
+
+- **TanStack DB.** Eight copies and 30 busy loops on six cores failed seven times, as that run did. The clients' process had an eighth of a core, and no idle time. A first sync has about 50 pages, and each then took over a second, although the nodes answered in a fraction of that.
+- **The upgrade.** Five copies with 30 busy loops passed. Six with 80 all failed, and one as that run did. In the three that were traced, a client was resuming, and every one of its 170 to 340 requests was answered. The earlier builds are not optimised, and its pages have 2,000 bytes.
+- **Seed 7721 of `deep`** has a buffer of 2 KiB. It ends in under a minute on two cores, with no wrong state, but its slowest change takes 30 s. It does the same at `3c7e024`.
+
+A request without `live` gets one page of missed changes. So with pages as small as these, a client whose round trips take a second gains little on the log.
+Gathering several pages, as a long poll does, was not tried, since it would change when a client is told that it is too far behind.
