@@ -71,6 +71,7 @@ A name such as `query/lower-of-a-final-sigma-differs` is one of the readers' scr
 - [The cache of sort keys passed its bound, and emptied itself](sort-keys-pass-their-bound.md)
 - [The store could open more files than were reserved for it](store-takes-the-reserved-descriptors.md)
 - [Five suspicions about the `postgres` crate](suspicions-about-postgres.md)
+- [A long `jsonb` path burnt processor time after its client had gone](long-path-burns-the-processor.md)
 
 **Stalls and needless refetches**
 
@@ -105,6 +106,9 @@ A name such as `query/lower-of-a-final-sigma-differs` is one of the readers' scr
 - [A client that was being served got a 400](served-client-gets-a-400.md)
 - [A migration made waiting requests get a 503](migration-refuses-waiting-requests.md)
 - [A table that had been in doubt left again at every join](table-in-doubt-never-comes-back.md)
+- [A first sync never ended if a page ended at a long key](long-key-in-an-offset.md)
+- [An installation that took over 10 s never ended](installation-never-ends.md)
+- [The metric of unsaved bytes stood still](unsaved-bytes-stand-still.md)
 
 **Lateness**
 
@@ -125,16 +129,16 @@ What is left has a test that is expected to fail, unless the README says otherwi
 
 | bug | what is left |
 |---|---|
-| [A restore with RAM is missed if only a client remembers what it undid](restore-with-memory.md) | **A wrong answer** if Postgres reuses a client's position before its clock shows the time that has passed. One incarnation for each leader was tried, and failed. |
+| [A restore with RAM is missed if only a client remembers what it undid](restore-with-memory.md) | **A wrong answer** if Postgres reuses a client's position before its clock shows the time that has passed. Long polls and channels now usually notice it by a check value, and SSE and saved offsets cannot. One incarnation for each leader was tried, and failed. |
 | [A new client's first subsets missed a change for good](first-subsets-miss-a-change.md) | **A wrong answer** without our package, if another stream puts `expired_handle` back. A second reader agrees that no node can tell. |
 | [A restore could go unseen after a subset was read ahead](provisional-mark-dropped-early.md) | **A wrong answer** for a stream of Electric's client that runs two loops, without our package. A client that never had a 409 still refetches at a promotion. |
-| [PGlite loses changes if it is told to retry a response that was cut short](pglite-after-a-cut-response.md) | **Lost rows** in `pglite-sync` itself, without our package. Two fixes in the server were tried. Each lost other rows, and was undone. |
+| [PGlite loses changes if it is told to retry a response that was cut short](pglite-after-a-cut-response.md) | **Lost or stale rows** in `pglite-sync` itself, without our package and `refetchUnfinished`. Two fixes in the server were tried. Each lost other rows, and was undone. |
 | [TanStack DB's progressive mode failed with a duplicate key](progressive-duplicate-key.md) | Without our package, a subset that is sent before the first page. A second reader agrees that no node can tell. |
 | [A copy of the database, or another database, took over the log](copy-takes-over-the-log.md) | Two mistakes that look exactly like deliberate operations. |
-| [The package announced checkpoints that some stream was not at](package-announces-torn-checkpoints.md) | **An early checkpoint** for a stream that does not use `attach`. No timeout ends a stream any more, and the price is several silences. |
+| [The package announced checkpoints that some stream was not at](package-announces-torn-checkpoints.md) | **A wrong answer** if two streams share one copy of attached options, or if streams that are not attached share a function. Each answer that the package could give was tried, and breaks another case. No timeout ends a stream any more, and the price is several silences. |
 | [One filter could freeze a node, or use up its memory](one-filter-freezes-a-node.md) | The bound refuses a row that has to test 200 MB of `jsonb`. |
 | [A subset's constants could keep glibc comparing for seconds](costly-constants-in-a-collation.md) | Many very long texts in a window's sort column that differ only in accents or case. |
-| [A value that never committed replaced the slot](uncommitted-value-replaces-the-slot.md) | One that commits still makes everybody refetch, if the engine has no spare slot or may not read the WAL, or if its transaction also migrates. |
+| [A value that never committed replaced the slot](uncommitted-value-replaces-the-slot.md) | One that commits still makes everybody refetch, if the engine has no spare slot or may not read the WAL, if its transaction also migrates, or if it is too deep to print. |
 | [The application's updates failed for lack of a replica identity](published-without-a-replica-identity.md) | A new partition with a deferrable key, without event triggers. Refusing such tables was tried, and undone. Publishing only the prepared partitions was not built, since a slip would be a wrong answer. |
 | [The triggers made the application's commands fail](triggers-make-commands-fail.md) | One deadlock, for which four more ideas were tried, and failed. |
 | [A check of the catalog that needed over 10 s never ended](large-migration-is-checked-for-ever.md) | Every client waits about 1 ms for each table that a harmless command touches. |

@@ -34,3 +34,7 @@ A slow upgrade keeps its locks on the engine's tables until it ends.
 `an_installation_outlasts_somebody_elses_slow_event_trigger`, in `crates/postgres/tests/source/setup.rs`. Without the fix it fails with "Postgres did not answer in time".
 
 With real processes on one core, beside six busy loops, a fifth engine had not started after a minute, and kept logging that message. With the fix it started in 28 s.
+
+## Second reading
+
+It ran nothing, and found no fault. With a schema that is current, few commands are left to fire other triggers, so a failover keeps its short limit. A slow trigger that outlasts 5 minutes still has the old effect.
