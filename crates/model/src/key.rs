@@ -14,7 +14,7 @@ use crate::{ArrangementId, Cell, Cells};
 pub struct Key(SmallVec<[u8; 16]>);
 
 impl Key {
-    /// Makes a key of cells that are already in their [canonical form](KeyForm::canonical).
+    /// Makes a key of cells that are already in their [canonical form](crate::KeyForm::canonical).
     pub fn new<'a>(cells: impl IntoIterator<Item = Cell<'a>>) -> Key {
         let mut key = Key::default();
         for cell in cells {

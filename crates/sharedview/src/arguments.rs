@@ -179,7 +179,7 @@ pub struct AccessArguments {
     /// Let a proxy that has the secret ask for tickets, which put its shapes on channels for this long.
     #[arg(long, env = "SHAREDVIEW_TICKET_LIFETIME", value_name = "TIME", value_parser = period)]
     pub ticket_lifetime: Option<Duration>,
-    /// Let only pages of these origins open channels, as in https://app.example.com.
+    /// Let only pages of these origins open channels, as in `https://app.example.com`.
     #[arg(long, env = "SHAREDVIEW_CHANNEL_ORIGIN", value_name = "ORIGINS", value_delimiter = ',')]
     pub channel_origin: Vec<String>,
     /// The key that signs tokens, for HS256, HS384 or HS512.

@@ -7,7 +7,7 @@
 //! ```
 //!
 //! Changed rows are routed at once. While the upper branch waits for the store, the readers of the changed views
-//! wait behind [barriers](barriers), and everybody else goes on. Hydration is done in log order, since a view
+//! wait behind [barriers], and everybody else goes on. Hydration is done in log order, since a view
 //! that is being loaded may be what connects a later change to its subscriptions. Reads of moved rows are
 //! independent of one another. Work that [stalls] is taken out of the others' way.
 

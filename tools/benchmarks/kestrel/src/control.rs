@@ -72,7 +72,7 @@ impl Peer {
         Ok((part, peer))
     }
 
-    /// The other end of [`Peer::compare_clocks`].
+    /// The other end of `Peer::compare_clocks`.
     pub async fn tell_time(&mut self) -> Result<()> {
         for _ in 0..PINGS {
             self.receive::<()>().await?;
