@@ -79,4 +79,4 @@ Schemas, composites, new partitions and the mend for a dropped one were only rea
 Fifteen pairs of a migration and a command with no access and an older snapshot were run on Postgres 15 and 18, with typed tables, savepoints, inheritance, nested types, schemas and an attached partition. No command failed, and no migration was missed.
 
 One pair made every client refetch: an enum moved to another schema, and the command renamed that schema. Now a table also leaves if one of its enums is in another schema than the snapshot shows. A grant on the enum costs nothing.
-The test is `so_does_one_whose_enum_has_moved_to_the_schema`. This mend has had no reader.
+The test is `so_does_one_whose_enum_has_moved_to_the_schema`. Another reader ran nothing, and found no fault in this mend: it can only make more tables leave.
