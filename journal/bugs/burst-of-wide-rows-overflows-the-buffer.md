@@ -50,7 +50,7 @@ The sharing of rows between plans held. `plans_that_share_a_change_are_each_sent
 Ten new seeds of each random end-to-end test passed, which have column lists, old values and values that are stored out of line.
 
 From reading only: a row that one plan delivers late is in its tail without a charge, once the first plan's delivery has been trimmed. The buffer counted it until then, so the excess is bounded by that.
-A window's sort keys are not counted, and the estimate of three times the row no longer leaves room for them.
+A window's sort keys are not counted. The estimate of three times the row, which came back as told below, leaves room for them.
 
 ## The sharing broke the bound on memory
 
@@ -58,9 +58,35 @@ It also charged a row only its own size, where it had been three times that. The
 `large::a_million_rows_pass_in_bounded_memory_and_nobody_sees_half` took 417 to 484 MiB in seven runs of seven, and its limit is 400 MiB.
 
 A row counts three times its size again, which leaves room for its message and its sort keys. It still counts once for all plans. The test then took 329 to 457 MiB in nine runs, mostly four at once on six cores. At `3c7e024` it took 316 to 366 MiB in four.
-The cost is what it was before the sharing: those who read over about 40 MB of one transaction's rows catch up from the store.
+The cost is what it was before the sharing: those who read over 30 to 44 MB of one transaction's rows, or less if the rows are narrow, catch up from the store.
 The test is `wide_rows_leave_room_in_the_buffer_for_their_messages`, in `crates/engine/tests/engine/long_arrays.rs`.
 
 That was not enough. After it had given up a transaction's rows, a plan went on to keep the later ones, although no subscription was left to send them to. So the buffer was filled and emptied a dozen times, and the allocator gave the memory back only later.
 A plan now keeps no more of a transaction once all its subscriptions have fallen behind in it. None can be live again before the commit, so this costs nothing. The test then took 270 to 293 MiB in eight runs, four at once.
 The test is `the_rest_of_a_transaction_is_kept_only_if_somebody_is_still_live`, in `bystanders.rs`.
+
+## A reading of those two changes
+
+No subscription missed a row that was not kept. Only `Pipelines::hydrate` makes one live, and it waits for a commit. A plan that keeps nothing is shown every batch, so it sees that commit first. Views take in every part as before.
+
+These ran with an assertion that no subscription of such a plan is live, and passed:
+
+- 2,400 seeds of the new `every_state_is_right_if_most_transactions_overflow_the_buffer`, in the engine's `random.rs`. Half are of windows. Plans dropped 37,904 parts.
+- 600 seeds of the simulation, with buffers of at most 8 KiB, batches of at most 1 KiB and larger transactions. Plans dropped 65,316 parts.
+
+The new random test fails if a plan never keeps rows again, if it is not shown the commit, if it stops while somebody is live, or if a subscription goes live inside a transaction. The older random tests missed the third.
+`whoever_comes_during_a_transaction_that_is_not_kept_has_all_of_it_and_of_the_next` is the story of a resume and a new subscription. Each change's own test fails without it.
+
+The first fix holds. Twelve transactions in a row, each of up to 30 MB of rows of 10 KB, reached four plans with the default buffer and no read of the store. That was the driver on a paused clock. The campaign's command was not run again.
+
+This is how much of one transaction's inserts stays live for one key, measured with a buffer of 4 MiB and scaled to the default:
+
+| Value | A row counts once | A row counts three times |
+|---|---|---|
+| 10 bytes | 391,000 rows | 345,000 rows |
+| 100 bytes | 310,000 rows | 204,000 rows, 23 MB |
+| 200 bytes | 251,000 rows | 140,000 rows, 30 MB |
+| 1 KB | 102 MB | 40 MB |
+| 20 KB | 131 MB | 44 MB |
+
+So a transaction within the limits of 250,000 rows and 50 MB can make its readers catch up even with one key. The README's known issue now says so.

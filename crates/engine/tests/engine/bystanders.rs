@@ -422,6 +422,43 @@ fn the_rest_of_a_transaction_is_kept_only_if_somebody_is_still_live() {
     }
 }
 
+#[test]
+fn whoever_comes_during_a_transaction_that_is_not_kept_has_all_of_it_and_of_the_next() {
+    // The commit comes in a batch of its own, or with the next transaction's first part.
+    for (last_batch, filter) in
+        [1, 2].into_iter().flat_map(|it| ["project = 1".into(), visible(0)].map(|f| (it, f)))
+    {
+        let mut node = Node::new(Database::new(&TABLES), Limits { buffer_bytes: 100_000, ..LIMITS });
+        commit(&mut node, [row(1, 0, [0, 1]), row(2, 0, [0, 0]), row(2, 1, [0, 2])]);
+        let (first, from) = (follow(&mut node, &filter), node.engine.mark().frontier());
+        node.log.extend(node.database.commit((0..1000).map(|id| row(0, id, [1, 1])), 10));
+        (0..90).for_each(|_| node.follow(1));
+        assert_eq!(node.engine.position_of(first), None);
+        let readers = [first, node.subscribe("tasks", &filter)];
+        let requests = resume_all(&mut node, &readers, from);
+        while node.log.len() > 1 {
+            node.follow(1);
+            node.settle();
+            node.step(Input::Tick);
+            assert_eq!(readers.map(|id| node.engine.position_of(id)), [None; 2], "live in a transaction");
+        }
+        for ids in [1000..1030, 1030..1060] {
+            node.log.extend(node.database.commit(ids.map(|id| row(0, id, [1, 1])), 10));
+        }
+        node.follow(last_batch);
+        while !node.log.is_empty() {
+            node.settle();
+            node.follow(1);
+        }
+        node.settle();
+        for (reader, request) in readers.into_iter().zip(requests) {
+            let caught_up = answer_to(&node, request).unwrap();
+            assert_eq!(caught_up + events_of(&node, reader), 1060, "{last_batch} {filter}");
+            assert!(events_of(&node, reader) >= 30);
+        }
+    }
+}
+
 /// The rows and the buffer are a 128th of the largest transaction that is promised in time, and of the default.
 #[test]
 #[should_panic(expected = "has to catch up")]

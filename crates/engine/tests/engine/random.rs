@@ -2,6 +2,7 @@
 //! query at that position, and every client of a subscription must be given the same events in the same order.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::prelude::*;
@@ -56,6 +57,8 @@ struct Run {
     requests: HashMap<RequestId, usize>,
     /// Whether half of the reads meet a locked table.
     has_locks: bool,
+    /// How many times as many writes each transaction has.
+    scale: usize,
 }
 
 /// Subqueries inside one another that lead from key to key, so that a flip leads to views that are not loaded.
@@ -79,10 +82,14 @@ fn chain(rng: &mut StdRng, depth: u32) -> Predicate {
 
 impl Run {
     fn new(seed: u64, has_windows: bool) -> Run {
+        Run::with_buffer(seed, has_windows, 11..24)
+    }
+
+    fn with_buffer(seed: u64, has_windows: bool, buffer_bits: Range<i32>) -> Run {
         let mut rng = StdRng::seed_from_u64(seed);
         let limits = Limits {
             page_bytes: 1 << rng.random_range(3..12),
-            buffer_bytes: 1 << rng.random_range(11..24),
+            buffer_bytes: 1 << rng.random_range(buffer_bits),
             lease: Duration::from_secs(1 << rng.random_range(0..7)),
             window_bytes: if has_windows { 1 << rng.random_range(10..19) } else { 0 },
             ..LIMITS
@@ -112,6 +119,7 @@ impl Run {
             clients,
             requests,
             has_locks: false,
+            scale: 1,
         }
     }
 
@@ -343,7 +351,7 @@ impl Run {
         match (choice, read) {
             (0, _) if self.node.log.len() < 8 => {
                 let count = *[1, 1, 1, 2, 3, 8, 30].choose(&mut self.rng).unwrap();
-                self.commit(count);
+                self.commit(count * self.scale);
             }
             (1, _) => self.node.follow(self.rng.random_range(1..5)),
             (2, Some(read)) if self.has_locks && self.rng.random() => {
@@ -421,6 +429,12 @@ fn a_window_is_right_if_pages_end_among_the_copies_of_a_row() {
 #[test]
 fn every_state_is_right_if_reads_meet_locked_tables() {
     run_seeds(|seed| Run { has_locks: true, ..Run::new(seed, seed % 2 == 1) });
+}
+
+/// With few clients, all of a plan's subscriptions often fall behind in one transaction.
+#[test]
+fn every_state_is_right_if_most_transactions_overflow_the_buffer() {
+    run_seeds(|seed| Run { scale: 8, ..Run::with_buffer(seed, seed % 2 == 1, 9..14) });
 }
 
 fn run_seeds(begin: fn(u64) -> Run) {
