@@ -281,7 +281,7 @@ impl Client {
     fn has_cause(&self, Offset { handle, position, .. }: &Offset, reason: &str) -> bool {
         let (database, mut audience) = (self.world.database.lock(), self.audience.lock());
         if reason == "restored" {
-            return database.has_undone(*position);
+            return database.has_undone(*position) || database.has_lost(handle.incarnation);
         }
         let since = database.histories().flat_map(|it| &it.commits[it.count_through(*position)..]);
         if since.filter_map(|commit| commit.upheaval).any(|upheaval| self.query.can_see(upheaval))

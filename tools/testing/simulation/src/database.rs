@@ -66,6 +66,10 @@ pub struct Database {
     /// The positions that each restore or failover took back. If it took back an incarnation they are all the earlier
     /// ones too, since a client that is catching up is given the newest incarnation with an old position.
     pub undone: Vec<RangeInclusive<Position>>,
+    /// The incarnations that this server has named. An old primary has only those since it was replaced.
+    pub named: Vec<Incarnation>,
+    /// Those that an old primary named after its successor was promoted, and may have served.
+    pub lost_incarnations: Vec<Incarnation>,
     /// Commits that are in the log, and may have been streamed, but that no snapshot sees until a time.
     pub invisible: Vec<(Arc<Commit>, Duration)>,
     pub broadcast_limit: BroadcastLimit,
@@ -133,6 +137,8 @@ impl Database {
             random,
             timelines,
             undone: Vec::new(),
+            named: Vec::new(),
+            lost_incarnations: Vec::new(),
             invisible,
             broadcast_limit: BroadcastLimit::default(),
             exposed_through: None,

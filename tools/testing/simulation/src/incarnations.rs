@@ -56,6 +56,7 @@ impl Database {
         starts.push(Noted { epoch, start: IncarnationStart { after, incarnation }, at: *head });
         starts.sort_by_key(|it| it.start.after);
         head.0 += 1;
+        self.named.push(incarnation);
         incarnation
     }
 

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use rand::prelude::*;
-use sv_model::Position;
+use sv_model::{Incarnation, Position};
 
 use crate::database::{Database, Timeline};
 use crate::world::Place;
@@ -25,6 +25,11 @@ impl OldPrimary {
     fn lost_positions(&self) -> Option<RangeInclusive<Position>> {
         let positions = Position(self.replaced_at.0 + 1)..=self.database.timeline().head;
         self.database.stream_limit.is_none().then_some(positions)
+    }
+
+    /// What it has named since, and may have served. It serves none of them if it waits for the promoted standby.
+    fn lost_incarnations(&self) -> &[Incarnation] {
+        if self.database.stream_limit.is_none() { &self.database.named } else { &[] }
     }
 }
 
@@ -50,6 +55,7 @@ impl Database {
         self.breaks += if self.lists_servers { 0 } else { 1000 };
         (old.serial, old.random) =
             (self.serial + self.server.timeline * 1_000_000, StdRng::from_rng(&mut self.random));
+        old.named.clear();
         let replaced_at = old.timeline().head;
         self.old_primary = Some(Box::new(OldPrimary { database: old, left_behind, timeline, replaced_at }));
     }
@@ -58,6 +64,7 @@ impl Database {
         if let Some(old) = self.old_primary.take() {
             self.timelines[old.timeline] = old.database.timeline().clone();
             self.undone.extend(old.lost_positions());
+            self.lost_incarnations.extend(old.lost_incarnations());
         }
     }
 
@@ -65,6 +72,12 @@ impl Database {
     pub fn has_undone(&self, position: Position) -> bool {
         let lost = self.old_primary.as_ref().and_then(|old| old.lost_positions());
         self.undone.iter().chain(&lost).any(|undone| undone.contains(&position))
+    }
+
+    /// Whether only a replaced primary named the incarnation. No engine can tell which history its positions are in.
+    pub fn has_lost(&self, incarnation: Incarnation) -> bool {
+        self.lost_incarnations.contains(&incarnation)
+            || self.old_primary.as_ref().is_some_and(|old| old.lost_incarnations().contains(&incarnation))
     }
 
     /// The server that a node takes for the primary.
@@ -80,5 +93,31 @@ impl Database {
     /// Every history that a client may have been served from, beginning with the present one.
     pub fn histories(&self) -> impl Iterator<Item = &Timeline> {
         self.timelines.iter().rev().chain(self.old_primary.iter().map(|old| old.database.timeline()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sv_model::Epoch;
+
+    use super::*;
+
+    #[test]
+    fn only_what_an_old_primary_names_without_waiting_for_its_successor_is_lost() {
+        for is_synchronized in [false, true] {
+            let mut database = Database::new(StdRng::seed_from_u64(0));
+            let begin = |it: &mut Database| it.begin_incarnation(Epoch::default(), it.timeline().head);
+            (0..20).for_each(|_| _ = database.migrate(false));
+            let before = begin(&mut database);
+            database.promote(is_synchronized, Some(vec![Place::Node(0)]));
+            let [old, new] = [0, 1].map(|node| begin(database.primary_for(Place::Node(node))));
+            for _ in 0..2 {
+                assert_eq!(
+                    [before, old, new].map(|it| database.has_lost(it)),
+                    [false, !is_synchronized, false]
+                );
+                database.stop_old_primary();
+            }
+        }
     }
 }
