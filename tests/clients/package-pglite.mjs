@@ -74,3 +74,40 @@ story("a PGlite that is closed after a refetch at the position of a waiting tran
   assert.deepEqual(await versions(), [0, 2, 3])
   await local.close()
 }, { patience: HOUR, ways: ["attached"] })
+
+/** Has two streams of the old client begin a refetch while a PGlite is in a transaction. */
+async function refetchBesideTransaction(page) {
+  const [local, streams] = [await PGlite.create(), ["a", "b"].map((table) => page.follow(table, { isOld: true }))]
+  await refetchUnfinished(local)
+  await page.agrees()
+  let ended
+  const release = await new Promise((begun) => (ended = local.transaction(() => new Promise(begun))))
+  page.node.refusals = { a: 409, b: 409 }
+  page.node.commit()
+  page.node.refusals = {}
+  await until("they are told", () => streams.every(({ version }) => version === undefined))
+  await page.settle()
+  return { local, streams, release, ended }
+}
+
+story("a PGlite can be closed after a transaction for which refetches wait", async (page) => {
+  const { local, release, ended } = await refetchBesideTransaction(page)
+  release()
+  await ended
+  await local.close()
+  await page.agrees()
+}, { patience: HOUR, ways: ["attached"] })
+
+story("one that is closed during it holds up no refetch", async (page) => {
+  const { local } = await refetchBesideTransaction(page)
+  await local.close()
+  await page.agrees()
+}, { patience: HOUR, ways: ["attached"] })
+
+// The library's own transactions may be queued behind it, and must run before it is given the rows.
+story("known issue: a transaction that waits for a refetch never ends", async (page) => {
+  const { streams } = await refetchBesideTransaction(page)
+  page.follow("c")
+  await until("a later stream is up to date", () => page.last.shapes.length > 0 && page.last.position >= page.node.version)
+  assert(streams.every(({ version }) => version), "the refetch waits for the transaction")
+}, { patience: HOUR, ways: ["attached"] })

@@ -7,7 +7,13 @@
 interface PGlite {
   readonly closed?: boolean
   exec(sql: string): Promise<unknown>
+  /** With these, `exec` and `transaction` wait for their turn. */
+  _checkReady?(): Promise<void>
+  _runExclusiveTransaction?(run: () => Promise<void>): Promise<unknown>
 }
+
+/** In milliseconds. A PGlite does not say when it is closed, and may then never reach the end of its queue. */
+const CLOSED_CHECK_INTERVAL = 100
 
 /** Those that `refetchUnfinished` has been given. */
 const known = new Set<WeakRef<PGlite>>()
@@ -17,9 +23,23 @@ function openPGlites() {
   return [...known].map((reference) => reference.deref()!)
 }
 
+/** It runs no statement if it can help it, since one that is still queued when a PGlite is closed can loop for ever. */
+async function takeTurn(pglite: PGlite) {
+  await pglite._checkReady?.()
+  await (pglite._runExclusiveTransaction?.(async () => {}) ?? pglite.exec("SELECT"))
+}
+
+function takeTurnUnlessClosed(pglite: PGlite) {
+  return new Promise<void>((resolve) => {
+    const end = () => (clearInterval(timer), resolve())
+    const timer = setInterval(() => pglite.closed && end(), CLOSED_CHECK_INTERVAL)
+    takeTurn(pglite).then(end, end)
+  })
+}
+
 /** Waits for every transaction that a PGlite has queued, since it runs them in order. Returns whether any PGlite is open. */
 export async function finishTransactions() {
-  return (await Promise.allSettled(openPGlites().map((pglite) => pglite.exec("SELECT")))).length > 0
+  return (await Promise.all(openPGlites().map(takeTurnUnlessClosed))).length > 0
 }
 
 /**

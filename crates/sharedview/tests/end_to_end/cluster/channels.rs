@@ -139,6 +139,12 @@ fn known_issue_a_busy_pglite_keeps_a_row_from_before_a_refetch_unless_the_packag
 }
 
 #[test]
+#[should_panic(expected = "the refetch waits for the transaction")]
+fn known_issue_a_transaction_of_a_pglite_that_waits_for_a_refetch_never_ends() {
+    tell_known_issue("a transaction that waits for a refetch");
+}
+
+#[test]
 #[should_panic(expected = "rows from before a refetch were kept")]
 fn known_issue_without_the_package_a_subset_that_a_refetch_overtakes_is_kept() {
     tell_known_issue("a subset that a refetch overtakes");
