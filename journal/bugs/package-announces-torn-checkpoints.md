@@ -147,3 +147,11 @@ Random pages of up to four streams ran against the stand-in. They had both clien
 
 The pages with a change twice were not traced one by one. In earlier runs about 1 attached page in 200 ended silent, before and after. In those that were traced the stand-in had issued an expired handle again, which a node does not, and none did once it stopped.
 No subsets, collections or browser were in these pages.
+
+## Reading of the fourth reading's mends
+
+Both held, and nothing in them was changed. Without the checks four stories fail, and without the new case of `isBeside` two do. The two expected failures that became stories have the same assertions, and now cover more cases.
+
+- **The checks end,** since an empty response starts no more of them. But their number never falls, and `pglite-sync` waits for a timer at each and runs a transaction.
+  Against a real node, a PGlite that was not attached had a first sync of about six responses. Each change then cost it 7 transactions where it had cost 1, and its checkpoint came after about 30 ms where it had taken 7 to 17. An attached one still ran 1.
+- **`isBeside` was read beside both clients.** No way was found for one stream to ask with no handle while its live request waits.

@@ -82,6 +82,24 @@ A real PGlite also ran against a real node, with one shape or two, and with rand
 **Without the package no fix is left to try.** A node can repeat the `must-refetch`, but cannot wait: the library's requests are the same whether or not its transactions have run. The package with the repeat and no wait failed all three stories.
 The expected failure is a PGlite that the package was not given.
 
+### Reading of the wait
+
+No wrong answer was found. Two stalls are mended, and each has a story in `package-pglite.mjs` that does not end without that.
+
+- **A program that froze.** The wait was a `SELECT`, and PGlite loops for ever on a statement that runs after it is closed. That took two refetches behind one transaction, and a `close` right after it.
+  The package now takes a turn in the queue and runs nothing. That relies on two of PGlite's methods whose names begin with `_`. Without them it runs the `SELECT`.
+- **A PGlite that was closed during a transaction held up the others' refetches for good.** The wait now ends within 0.1 s of the closing.
+
+**One deadlock is left, as the cost of the fix.** A transaction that waits for the rows of a refetch never ends. Before the fix it ended. The library's own transactions may be behind it, so the rows cannot be given sooner without the wrong answer. It has an expected failure.
+
+These ran against a real node:
+
+- Two PGlites on one channel, each with two shapes, through random writes, truncations, busy spells and reopenings. All 24 rounds ended with the right rows.
+- A stream of the newer client refetched while a PGlite was busy. If it is paused during the first request of a refetch, it drops its `cache-buster`, and is then taken for the old one and given a second `must-refetch`. A `Shape`, an eager collection and a progressive one were right after that.
+- A closed PGlite was collected.
+
+The fix's three stories fail without it. The stand-in's `ended` frame is now a node's, in its content type and its body. `PGliteWorker` was only read: it has both methods, and answers no call once it is closed.
+
 ## Which stream a request is
 
 Three readings mended and broke a guess at whether a request between two pages was a new stream's, a paused one's or a second loop's. The last spared a request if any stream of its shape had been paused and one was at that offset.
