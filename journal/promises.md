@@ -8,51 +8,52 @@ or if a checker gains an excuse for it. Only the verdicts may change. An excepti
 |---|--:|--:|--:|--:|
 | `6a90f99` | 44 | 62 | 8 | 3 |
 | `193cabf` | 70 | 39 | 5 | 100 |
-| `a36fd77` | **79** | **33** | **2** | **121** |
+| `a36fd77` | 79 | 33 | 2 | 121 |
+| `a2b0756` | **81** | **33** | **0** | **123** |
 
-33 promises that were broken at `6a90f99` now hold. 3 that held are now counted as broken (D2, D60, D62), by changes to the protocol for subsets or by known issues that no check had tried.
-The check of `a36fd77` was made by someone who wrote none of the changes. [Its runs](#the-runs-at-a36fd77) found no lost change and no wrong answer that was not known, but [needless refetches, a stall and late changes](#what-the-check-found).
-Later commits change the check of the catalog and our package. Only 44 of the scripts were run on those, at `6827617`.
+Four promises that were broken at `a36fd77` now hold (B9, D1, D52, D99), and so does D84, which had not been checked. D43, D46, D80 and D100 are now counted as broken, by issues that have come to light since.
+The check of `a2b0756` was made by someone who wrote none of the changes. [Its runs](#the-runs-at-a2b0756) found no lost change, no crash and no wrong answer that was not known, but [some late changes and a false alarm](#what-the-check-found).
+Later commits change the engine and our package, and are not covered by these runs.
 
 - `check PROFILE` is the reviewers' `check.mjs PROFILE SEED`, and `documents` is their `documents.mjs`. Neither shares code with the project, and both are kept outside it.
 - The campaign is `make faults`. Other names are the project's own tests, which were not run for these verdicts. A page is a file in `docs/`.
-- **Held** means that the named check found nothing, at the size that it says. **BROKEN** names the reviewers' scripts that fail, without `.mjs`, and [the known issues](#known-issues) K1 to K33.
-  One known issue breaks a promise, however rare it is. A script is listed under the promises that it breaks most directly. [The raw summaries](results/promises/a36fd77.txt) have every script's verdict.
+- **Held** means that the named check found nothing, at the size that it says. **BROKEN** names the reviewers' scripts that fail, without `.mjs`, and [the known issues](#known-issues) K1 to K39.
+  One known issue breaks a promise, however rare it is. A script is listed under the promises that it breaks most directly. [The raw summaries](results/promises/a2b0756.txt) have every script's verdict.
 
 ## The customer's promises
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `a36fd77` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `a2b0756` |
 |---|---|---|---|---|---|
-| B1 | A change that is committed in Postgres is never lost, whatever engine nodes crash or restart. | requirements; guarantees | `check nodes`, `check mixed` (`Gap`, `NoRecovery`); campaign | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration` (held in both checkers) | held: no gap in `check` or the campaign; its script passes |
-| B2 | Each client sees its subset change in log order, with no gap or duplicate, and every state equals its query at one log position, moves included. | requirements; guarantees | `check` with any profile (`WrongState`, `Gap`, `OutOfOrder`); campaign | **BROKEN**: `query/shared-plan-skips-a-subquerys-condition`, `source/restored-dump-misses-migrations`, `source/partition-emptied-in-its-own-transaction`, `source/truncation-from-an-old-snapshot-is-lost`, `promises/hidden-partition-leaves-phantom-rows`, `promises/late-subset-reply-loses-a-change`, `sharing/shared-plan-has-another-users-paths`, `sharing/subset-during-a-migration-spoils-others-windows`, `store/flipped-bit-in-manifest-gives-old-rows`, `access/huge-transaction-is-dropped-silently-by-the-package` (held in both checkers) | **BROKEN**: K1, K5, K8 (its 10 scripts pass) |
-| B3 | A client that reconnects with its last offset gets exactly what it missed or an explicit refetch, and never a silently wrong subset. | requirements; guarantees | `check` (clients resume on random nodes and from old offsets); campaign | **BROKEN**: `engine/first-subsets-across-truncate-keep-old-rows`, `promises/late-subset-reply-loses-a-change`, `source/oversized-change-is-refused-for-a-day`, `engine/long-read-is-restarted-for-ever`, `store/foreign-history-file-is-believed`, `access/new-token-is-served-the-old-users-changes`, `operations/pglite-keeps-rows-that-a-restore-removed` (held in both checkers) | **BROKEN**: `operations/pglite-loses-changes-after-a-cut-response`; K1, K2, K3, K4, K5, K9 (its 7 scripts pass) |
-| B4 | While a client's serve node is up and reachable, a committed change reaches it within **2 s**. | requirements; guarantees | `check` (`Late`); campaign, on idle cores | **BROKEN**: the campaign's seeds 9101, 9102, 30 and 8102 (below); `late/large-transaction-delays-everybody`, `late/joins-to-a-large-team-stop-the-node`, `late/many-scans-fall-behind`, `source/vacuum-holds-up-the-stream`, `engine/guard-flip-freezes-the-node`, `engine/two-column-not-exists-rereads-the-shape`, `query/change-to-a-long-array-is-late` | **BROKEN**: `late/large-transaction-delays-everybody`, `late/many-scans-fall-behind`, `late/resumes-across-large-transactions`, `late/wide-values-delay-everybody`, `late/recovery-after-a-pause`; K19, K22, K23, K24, K25, K26, K27, K28, K29, K30, K31, K32, K33; five seeds of the campaign (5 of its 7 scripts pass) |
+| B1 | A change that is committed in Postgres is never lost, whatever engine nodes crash or restart. | requirements; guarantees | `check nodes`, `check mixed` (`Gap`, `NoRecovery`); campaign | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration` (held in both checkers) | held: no gap in `check`, the campaign or Kestrel; its script passes |
+| B2 | Each client sees its subset change in log order, with no gap or duplicate, and every state equals its query at one log position, moves included. | requirements; guarantees | `check` with any profile (`WrongState`, `Gap`, `OutOfOrder`); campaign | **BROKEN**: `query/shared-plan-skips-a-subquerys-condition`, `source/restored-dump-misses-migrations`, `source/partition-emptied-in-its-own-transaction`, `source/truncation-from-an-old-snapshot-is-lost`, `promises/hidden-partition-leaves-phantom-rows`, `promises/late-subset-reply-loses-a-change`, `sharing/shared-plan-has-another-users-paths`, `sharing/subset-during-a-migration-spoils-others-windows`, `store/flipped-bit-in-manifest-gives-old-rows`, `access/huge-transaction-is-dropped-silently-by-the-package` (held in both checkers) | **BROKEN**: K1, K4, K7 (its 10 scripts pass) |
+| B3 | A client that reconnects with its last offset gets exactly what it missed or an explicit refetch, and never a silently wrong subset. | requirements; guarantees | `check` (clients resume on random nodes and from old offsets); campaign | **BROKEN**: `engine/first-subsets-across-truncate-keep-old-rows`, `promises/late-subset-reply-loses-a-change`, `source/oversized-change-is-refused-for-a-day`, `engine/long-read-is-restarted-for-ever`, `store/foreign-history-file-is-believed`, `access/new-token-is-served-the-old-users-changes`, `operations/pglite-keeps-rows-that-a-restore-removed` (held in both checkers) | **BROKEN**: `operations/pglite-loses-changes-after-a-cut-response`; K1, K2, K3, K4, K9 (its 7 scripts pass) |
+| B4 | While a client's serve node is up and reachable, a committed change reaches it within **2 s**. | requirements; guarantees | `check` (`Late`); campaign, on idle cores | **BROKEN**: the campaign's seeds 9101, 9102, 30 and 8102 (below); `late/large-transaction-delays-everybody`, `late/joins-to-a-large-team-stop-the-node`, `late/many-scans-fall-behind`, `source/vacuum-holds-up-the-stream`, `engine/guard-flip-freezes-the-node`, `engine/two-column-not-exists-rereads-the-shape`, `query/change-to-a-long-array-is-late` | **BROKEN**: `late/large-transaction-delays-everybody`, `late/many-scans-fall-behind`, `late/recovery-after-a-pause`, `late/resumes-across-large-transactions`, `late/wide-values-delay-everybody`; K5, K18, K21, K22, K23, K24, K25, K26, K27, K28, K29, K30, K31, K32, K33, K34, K35, K36, K37, K38, K39; seed 9102 (5 of its 7 scripts pass) |
 | B5 | In failures and partitions, updates may be late or refused, but are never wrong. | requirements; guarantees | `check network`, `check history`, `check mixed`; campaign | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/failing-back-decodes-with-an-old-definition` (held in both checkers) | **BROKEN**: K9 (its 2 scripts pass) |
 | B6 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. | requirements | `check nodes`, `check network`, `check single+nodes`; campaign | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration`, `failover/cut-off-node-serves-the-old-primary` (held in both checkers) | held: `check nodes`, `network` and `single+nodes`; the campaign; its 2 scripts pass |
 | B7 | A node that comes back with an old or empty disk catches up before it votes or answers. | requirements | `check nodes` (`StaleAfterRestart`, `WrongState`) | **BROKEN**: `promises/restarted-node-answers-before-catching-up` (held in `check`) | held: `check nodes`; the campaign; its script passes |
-| B8 | Data that was confirmed as saved, or that cannot be replaced, is never lost. | requirements | as B1; `check history` (a lost log must give a 409) | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration`, `operations/engine-drops-the-applications-table`, `operations/data-directory-destroys-other-files` (held in both checkers; no power cut was tried) | held: `check history`; the imitated power cuts of a cluster; its 3 scripts pass |
-| B9 | Other data may be recomputed, so the system carries on without it and does not wait. | requirements | kill two of three store nodes for good, and time first syncs, moves and resumes | **BROKEN**: `source/oversized-change-is-refused-for-a-day`, `store/full-stores-keep-their-shards` (held in that test, after waits of 6 s, or of 30 s for a refetch) | **BROKEN**: K25 (its 2 scripts pass) |
+| B8 | Data that was confirmed as saved, or that cannot be replaced, is never lost. | requirements | as B1; `check history` (a lost log must give a 409) | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration`, `operations/engine-drops-the-applications-table`, `operations/data-directory-destroys-other-files` (held in both checkers; no power cut was tried) | held: `check history`; the imitated power cuts of a cluster and of a single process; its 3 scripts pass |
+| B9 | Other data may be recomputed, so the system carries on without it and does not wait. | requirements | kill two of three store nodes for good, and time first syncs, moves and resumes | **BROKEN**: `source/oversized-change-is-refused-for-a-day`, `store/full-stores-keep-their-shards` (held in that test, after waits of 6 s, or of 30 s for a refetch) | held: with two of three store nodes lost, after a wait of 4.9 s; its 2 scripts pass |
 | B10 | Nothing is copied for each subscriber, and removing a subscription does not scan its view. | requirements; architecture | `cargo bench -p sv-serve --bench subscriptions`; Kestrel's `memory` gate | not checked | held: the benchmark, in which ending a subscription costs the same on 50 and on 50,000 values |
-| B11 | A stalled subscriber cannot pin history without bound: it is cut loose. | requirements; protocol | `documents`; Kestrel's `stalled` gate | **BROKEN**: `late/slow-readers-pin-catch-up-pages` (held for one stalled stream) | held: `documents`; its script passes |
-| B12 | One change to a dependency does not swamp the source with catch-up queries, even for 30,000 subscriptions. | requirements; guarantees | `documents`; Kestrel's `source` gate | held for 500 subscriptions | held: `documents`, for 500 subscriptions |
-| B13 | All of that holds for 1.5 million clients, 400,000 subscriptions, 300 million rows, 25,000 commits a second and teams of 40,000. | requirements; README | Kestrel's `fleet` profile | **BROKEN**: `query/row-with-a-long-array-exhausts-memory`, `late/joins-to-a-large-team-stop-the-node` | **BROKEN**: K18, K27, K33 (its 2 scripts pass) |
+| B11 | A stalled subscriber cannot pin history without bound: it is cut loose. | requirements; protocol | `documents`; Kestrel's `stalled` gate | **BROKEN**: `late/slow-readers-pin-catch-up-pages` (held for one stalled stream) | held: `documents`; its script passes. Kestrel's memory did not grow, but its count of disconnected readers was 0, after it had killed every node |
+| B12 | One change to a dependency does not swamp the source with catch-up queries, even for 30,000 subscriptions. | requirements; guarantees | `documents`; Kestrel's `source` gate | held for 500 subscriptions | held: `documents`, for 500 subscriptions; Kestrel's `source` gate, for 4,000 |
+| B13 | All of that holds for 1.5 million clients, 400,000 subscriptions, 300 million rows, 25,000 commits a second and teams of 40,000. | requirements; README | Kestrel's `fleet` profile | **BROKEN**: `query/row-with-a-long-array-exhausts-memory`, `late/joins-to-a-large-team-stop-the-node` | **BROKEN**: K17, K28, K39 (its 2 scripts pass) |
 
 ## The documents' promises
 
 ### Streams
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `a36fd77` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `a2b0756` |
 |---|---|---|---|---|---|
-| D1 | At `up-to-date` the rows are the query's at `global_last_seen_lsn`, and every later change has a greater `lsn`. | protocol | `check` | **BROKEN**: `sharing/shared-plan-has-another-users-paths`, `promises/hidden-partition-leaves-phantom-rows` (held in both checkers) | **BROKEN**: K8 (its 2 scripts pass) |
-| D2 | No insert of a held key, no update or delete of an absent one, and no key twice in a transaction. | protocol | `check` | held | **BROKEN**: by design, a client of subsets is sent each update as an insert, even of a key that it holds (held for all others in `check`) |
+| D1 | At `up-to-date` the rows are the query's at `global_last_seen_lsn`, and every later change has a greater `lsn`. | protocol | `check` | **BROKEN**: `sharing/shared-plan-has-another-users-paths`, `promises/hidden-partition-leaves-phantom-rows` (held in both checkers) | held: `check`; the campaign; its 2 scripts pass |
+| D2 | No insert of a held key, no update or delete of an absent one, and no key twice in a transaction. | protocol | `check` | held | **BROKEN**: K7; by design, a client of subsets is sent each update as an insert, even of a key that it holds |
 | D3 | Every change, a move's too, has its transaction's `txids`, and `old_value` is what the client held. | protocol; writes | `check` | held | held: `check` |
 | D4 | A transaction arrives whole, in one response, and a rolled-back one or a rolled-back savepoint never arrives. | protocol; writes | `check` (streamed, prepared and aborted transactions) | held | held: `check` |
 | D5 | The same handle and offset give the same messages in the same order on every node. | architecture | campaign (`Unrepeatable`) | held | held: the campaign |
 | D6 | In a reply that is not live, `up-to-date` means that the client has all that the node has. | protocol | campaign (`Stale`) | held | held: the campaign |
-| D7 | All pages of a first sync are at one position, across writes, nodes and restarts. | guarantees | `check`, `check tight` | held | held: `check`, without `tight` |
-| D8 | A client can resume on any node from any offset that it was given, and `<lsn>_0` is always valid. | guarantees; protocol | `check` | **BROKEN**: `store/resume-gets-400-for-a-group-it-left`, `engine/move-reads-an-oversized-group-and-ends-the-client` | **BROKEN**: K17 (its 2 scripts pass) |
-| D9 | Nobody refetches while one copy of their history survives, but for the causes in X20 to X26. | guarantees | `check`, campaign (`NeedlessRefetch`) | **BROKEN**: `store/restarts-multiply-the-history`, `source/rolled-back-message-begins-an-epoch`, `source/uncommitted-value-replaces-the-slot` (held in both checkers) | **BROKEN**: K15, K16; seed 620107 (its 3 scripts pass) |
-| D10 | History lasts **24 h** or **8 GiB**. `too_far_behind` needs a request that is not live, **30 s** away, and over **8 MiB + 8 times** the rows. | guarantees; limits | campaign; `check tight` | **BROKEN**: `store/restarts-multiply-the-history` (held at 30 s of retention) | held: no early refetch in the campaign, whose rounds last minutes; its script passes |
+| D7 | All pages of a first sync are at one position, across writes, nodes and restarts. | guarantees | `check`, `check tight` | held | held: `check`, `check nodes+tight` |
+| D8 | A client can resume on any node from any offset that it was given, and `<lsn>_0` is always valid. | guarantees; protocol | `check` | **BROKEN**: `store/resume-gets-400-for-a-group-it-left`, `engine/move-reads-an-oversized-group-and-ends-the-client` | **BROKEN**: K15 (its 2 scripts pass) |
+| D9 | Nobody refetches while one copy of their history survives, but for the causes in X20 to X26. | guarantees | `check`, campaign (`NeedlessRefetch`) | **BROKEN**: `store/restarts-multiply-the-history`, `source/rolled-back-message-begins-an-epoch`, `source/uncommitted-value-replaces-the-slot` (held in both checkers) | **BROKEN**: K14, K19 (its 3 scripts pass) |
+| D10 | History lasts **24 h** or **8 GiB**. `too_far_behind` needs a request that is not live, **30 s** away, and over **8 MiB + 8 times** the rows. | guarantees; limits | campaign; `check tight` | **BROKEN**: `store/restarts-multiply-the-history` (held at 30 s of retention) | held: no early refetch in the campaign, whose rounds last minutes, or in `check nodes+tight`; its script passes |
 | D11 | A 409 has `must-refetch`, a documented reason and another handle, and disturbs no other client. | protocol | `documents`; `check` | held | held: `documents`; `check` |
 | D12 | A client that names a handle as expired is not given it again, and keeps its rows. | guarantees; protocol | `check` (`ExpiredHandle`) | **BROKEN**: `promises/expired-handle-is-issued-again` | held: `check`; its script passes |
 | D13 | An idle client gets `up-to-date` at least every **20 s**, and its offset and the slot advance. | protocol | `documents` | held for the client | held: `documents`, for the client |
@@ -63,82 +64,82 @@ Later commits change the check of the catalog and our package. Only 44 of the sc
 | D18 | A misspelt or repeated parameter gets a 400. Bad input gets a 4xx and disturbs nobody. | protocol; guarantees | `documents` | **BROKEN**: `query/search-for-an-emoji-fails-other-clients`, `query/ordering-in-canadian-french-panics` (held for the parameters) | held: `documents`; its 2 scripts pass |
 | D19 | A client that reads nothing for **20 s** (`--lease`) is disconnected, and can resume. | protocol | `documents` | held | held: `documents` |
 | D20 | A transaction of any size passes in bounded memory: a million rows in under **400 MiB**. | guarantees | the test `large` | **BROKEN**: `source/wide-transaction-is-merged-in-memory`, `store/row-in-many-groups-exhausts-memory` | held: its 2 scripts pass, and nothing else tried it |
-| D21 | Electric's client, `useShape`, TanStack DB and `pglite-sync` work unmodified, given the listed options. | compatibility | `cluster/ecosystem`; `check` with `CLIENT` | **BROKEN**: `operations/pglite-keeps-rows-that-a-restore-removed`, `operations/tanstack-progressive-fails-with-a-duplicate-key` (held for Electric's client) | **BROKEN**: K2, K3, K4, K5, K7 (its 2 scripts pass) |
+| D21 | Electric's client, `useShape`, TanStack DB and `pglite-sync` work unmodified, given the listed options. | compatibility | `cluster/ecosystem`; `check` with `CLIENT` | **BROKEN**: `operations/pglite-keeps-rows-that-a-restore-removed`, `operations/tanstack-progressive-fails-with-a-duplicate-key` (held for Electric's client) | **BROKEN**: `operations/pglite-loses-changes-after-a-cut-response`; K2, K3, K4, K8 (its 2 scripts pass) |
 | D22 | `awaitTxId` resolves only once the write is in the client's rows. | guarantees | `cluster/ecosystem` | **BROKEN**: `engine/await-txid-succeeds-before-the-commit`, `engine/await-txid-times-out-after-a-restart` | held: its 2 scripts pass, and nothing else tried it |
 | D23 | `DELETE /v1/shape` makes that shape's clients refetch, and no others. | protocol | `documents` | held in one process | held: `documents`, in one process |
 
 ### Filters, windows and subsets
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `a36fd77` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `a2b0756` |
 |---|---|---|---|---|---|
 | D24 | A filter gives Postgres's answer, or a 400 that names the problem. | queries | `check`; `cargo test -p sv-query` | **BROKEN**: `query/shared-plan-skips-a-subquerys-condition`, `query/seek-by-unordered-primary-key-loses-rows`, `query/lower-of-a-final-sigma-differs`, `query/search-for-an-emoji-fails-other-clients`, `sharing/shared-plan-has-another-users-paths` (held in `check`) | held: `check`; its 5 scripts pass |
 | D25 | A row that makes a filter fail ends only that subscription, with a 400. | queries | `documents` | **BROKEN**: `query/strangers-row-fails-a-guarded-subquery` | held: `documents`, adapted: the 400 follows one 409; its script passes |
 | D26 | Text is ordered exactly as the database does, or the query is refused. The order never changes under a client. | queries | campaign (libc and ICU windows) | **BROKEN**: `query/ordering-in-canadian-french-panics` (held in the campaign) | held: the campaign; its script passes |
 | D27 | New or dropped indexes and new statistics cause no refetch and no break in a stream. | queries | `check` (indexes come and go) | **BROKEN**: `engine/revision-of-paths-ends-served-clients` | held: `check`; its script passes |
 | D28 | A filter beyond the limits (**64** levels, **16** subqueries, **4,000** operators, **256 KiB**) is refused with a message. | limits | `documents` | held | held: `documents` |
-| D29 | A window equals Postgres's `ORDER BY … LIMIT` at every position, with ties, NULLs and moves, and has B1 to B4. | windows | `check`; campaign | **BROKEN**: `query/seek-by-unordered-primary-key-loses-rows`, `late/storm-holds-up-other-teams`, `sharing/subset-during-a-migration-spoils-others-windows` (held in both checkers) | **BROKEN**: K19, K23, K27 (its 3 scripts pass) |
+| D29 | A window equals Postgres's `ORDER BY … LIMIT` at every position, with ties, NULLs and moves, and has B1 to B4. | windows | `check`; campaign | **BROKEN**: `query/seek-by-unordered-primary-key-loses-rows`, `late/storm-holds-up-other-teams`, `sharing/subset-during-a-migration-spoils-others-windows` (held in both checkers) | **BROKEN**: K18, K21, K28 (its 3 scripts pass) |
 | D30 | `OFFSET`, a limit over **1,000**, an order by a hidden column, and a subset of a window get a 400. | windows | `documents` | held | held: `documents` |
 | D31 | Pages by key range give every row once. | windows | `documents` | held | held: `documents` |
 | D32 | A subset's rows are the shape's matching rows at the position that its reply names. | subsets | `check` (`WrongSubset`); campaign | **BROKEN**: `query/seek-by-unordered-primary-key-loses-rows` (held in both checkers) | held: `check`; the campaign; its script passes |
-| D33 | Once its stream has passed every reply's position, a client of subsets has exact rows. | subsets | `tests/clients/subset-rules.mjs` | **BROKEN**: `engine/first-subsets-across-truncate-keep-old-rows`, `promises/late-subset-reply-loses-a-change` | **BROKEN**: K1, K5 (its 2 scripts pass) |
+| D33 | Once its stream has passed every reply's position, a client of subsets has exact rows. | subsets | `tests/clients/subset-rules.mjs` | **BROKEN**: `engine/first-subsets-across-truncate-keep-old-rows`, `promises/late-subset-reply-loses-a-change` | **BROKEN**: K1, K4 (its 2 scripts pass) |
 | D34 | A subset can only narrow its shape. No error reveals another row or column, and a client cannot override a proxy's part. | subsets | `documents` | **BROKEN**: `access/subset-reads-other-users-rows-by-key` | held: `documents`; its script passes |
 
 ### Channels
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `a36fd77` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `a2b0756` |
 |---|---|---|---|---|---|
 | D35 | At every checkpoint all members equal their queries at one position, across resumes, joins, removals and refetches. | guarantees; channels | `check` (`Torn`); campaign | held on the wire | held: `check`, on the wire |
 | D36 | A checkpoint's position never decreases. | guarantees | `check` | **BROKEN**: `access/checkpoint-goes-back-on-a-lagging-node` (held in `check`) | held: `check`; its script passes |
-| D37 | The package calls `onCheckpoint` only when every shape is at that position, and resumes on any node with no error or refetch. | client's README | `check` with `CLIENT` | **BROKEN**: `access/checkpoint-announced-before-sse-stream-has-it`, `access/checkpoint-announced-while-a-shape-is-left-behind`, `access/aborted-stream-silences-checkpoints-for-ever`, `access/channel-never-passes-a-large-row-on-a-slow-link`, `access/subset-stays-ahead-of-later-checkpoints`, `access/huge-transaction-is-dropped-silently-by-the-package`, `access/new-token-is-served-the-old-users-changes` (held in `check`) | **BROKEN**: K3, K6, K20 (its 7 scripts pass) |
+| D37 | The package calls `onCheckpoint` only when every shape is at that position, and resumes on any node with no error or refetch. | client's README | `check` with `CLIENT` | **BROKEN**: `access/checkpoint-announced-before-sse-stream-has-it`, `access/checkpoint-announced-while-a-shape-is-left-behind`, `access/aborted-stream-silences-checkpoints-for-ever`, `access/channel-never-passes-a-large-row-on-a-slow-link`, `access/subset-stays-ahead-of-later-checkpoints`, `access/huge-transaction-is-dropped-silently-by-the-package`, `access/new-token-is-served-the-old-users-changes` (held in `check`) | **BROKEN**: K5, K6, K7, K19, K20 (its 7 scripts pass) |
 | D38 | A channel hears something every **4 s**, and its client is current elsewhere within **10 s** of a node's silent death. | channels | `documents`; campaign (`Pause Serve`) | held for the 4 s; the 10 s was not timed | held: `documents`, for the 4 s; the 10 s was not timed |
-| D39 | A channel carries up to **1,000** shapes, and each has B1 to B4. | channels; guarantees | `check` | **BROKEN**: `access/channel-over-its-limit-stalls-every-shape` (held for 12 shapes) | **BROKEN**: K21 (its script passes) |
+| D39 | A channel carries up to **1,000** shapes, and each has B1 to B4. | channels; guarantees | `check` | **BROKEN**: `access/channel-over-its-limit-stalls-every-shape` (held for 12 shapes) | **BROKEN**: K5, K7 (its script passes) |
 | D40 | A channel grants nothing: each shape is authorised by itself, and another origin's handshake with cookies is refused. | channels | `documents` | held | held: `documents` |
 | D41 | A ticket opens one shape, and a user whom the proxy refuses loses it within the ticket's lifetime. | channels | `documents` | held for the first half | held: `documents`, for the first half |
 
 ### Time
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `a36fd77` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `a2b0756` |
 |---|---|---|---|---|---|
-| D42 | Clock jumps, stalled or reconnecting clients, migrations, vacuums, dumps and partition maintenance leave the limit at **2 s**. | guarantees | campaign (`--only Everyday`) | **BROKEN**: `source/vacuum-holds-up-the-stream` (held for steady clients in seed 8102, but for backfills) | **BROKEN**: K21, K29 (its script passes) |
-| D43 | With any node restarted by SIGTERM, or an ingester or a NATS server killed or wiped, a change takes at most **2 s**. | guarantees | `check nodes` (`LateInFault`); campaign | held | held: `check nodes`, in two such faults: 1.0 s at most |
-| D44 | With one store node killed, paused, cut off, added or with a bad disk, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: `store/lagging-store-is-still-asked-first` | **BROKEN**: K25 (its script passes) |
-| D45 | With a serve node killed, or the engine's sessions terminated, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: in Kestrel's rough mix on an idle machine, the last client of a killed node was current after 22.7 s (held in `check` and in `late/failover-of-windows`) | **BROKEN**: K33 (its script passes) |
-| D46 | With an ingester paused or cut off from NATS, at most **5 s**. | guarantees | `check nodes`, `check network`; campaign | held in 6 faults aimed at the leader: 3.3 to 4.7 s | not checked: no judged fault stopped the leader for long enough. It was paused for 2 s at most in seed 620110 |
-| D47 | A transaction of up to **250,000 rows or 50 MB** keeps every delivery within **2 s**. A million narrow rows delay others by at most **1 s** on a quiet engine. | limits; postgres | campaign (`backfill`), read without its allowance | **BROKEN**: 12 steady clients took up to 2.9 s behind two transactions of 100,000 rows (seed 8102); `late/large-transaction-delays-everybody` | **BROKEN**: `late/large-transaction-delays-everybody`; K26, K30; seed 8102 |
-| D48 | Within **60 s** of a fault's healing every node is healthy, every shard has two copies and 97% of busy clients are current. A node or client that is behind gains on the log. | guarantees; architecture | `check` (`NoRecovery`, which requires 100%); campaign | **BROKEN**: `failover/dead-read-connection-stalls-a-move`, `failover/full-disk-is-never-trimmed`, `late/recovery-after-a-pause`, `late/resumed-windows-lose-ground`, `failover/long-search-for-a-crash-never-ends` (held in both checkers) | **BROKEN**: `late/recovery-after-a-pause`; K28, K31 (4 of its 5 scripts pass) |
-| D49 | Only the clients that need it wait for a move, a locked table or a first sync. Clients that come back delay nobody. | guarantees; architecture; postgres | campaign | **BROKEN**: `late/locked-table-holds-up-other-users`, `late/first-syncs-take-the-moves-connections`, `store/move-waits-for-anothers-first-sync`, `engine/subquery-with-a-range-freezes-the-node`, `late/sorts-for-subsets-hold-up-windows`, `store/move-queues-behind-first-syncs-sorts`, `late/windows-over-a-large-subquery-stop-the-node` | **BROKEN**: K22, K24, K25 (its 7 scripts pass) |
+| D42 | Clock jumps, stalled or reconnecting clients, migrations, vacuums, dumps and partition maintenance leave the limit at **2 s**. | guarantees | campaign (`--only Everyday`) | **BROKEN**: `source/vacuum-holds-up-the-stream` (held for steady clients in seed 8102, but for backfills) | **BROKEN**: K31 (its script passes) |
+| D43 | With any node restarted by SIGTERM, or an ingester or a NATS server killed or wiped, a change takes at most **2 s**. | guarantees | `check nodes` (`LateInFault`); campaign | held | **BROKEN**: K32, K37 |
+| D44 | With one store node killed, paused, cut off, added or with a bad disk, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: `store/lagging-store-is-still-asked-first` | **BROKEN**: Kestrel, with a paused store node (its script passes) |
+| D45 | With a serve node killed, or the engine's sessions terminated, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: in Kestrel's rough mix on an idle machine, the last client of a killed node was current after 22.7 s (held in `check` and in `late/failover-of-windows`) | **BROKEN**: K39 (its script passes) |
+| D46 | With an ingester paused or cut off from NATS, at most **5 s**. | guarantees | `check nodes`, `check network`; campaign | held in 6 faults aimed at the leader: 3.3 to 4.7 s | **BROKEN**: K32; Kestrel, with a paused ingester |
+| D47 | A transaction of up to **250,000 rows or 50 MB** keeps every delivery within **2 s**. A million narrow rows delay others by at most **1 s** on a quiet engine. | limits; postgres | campaign (`backfill`), read without its allowance | **BROKEN**: 12 steady clients took up to 2.9 s behind two transactions of 100,000 rows (seed 8102); `late/large-transaction-delays-everybody` | **BROKEN**: `late/large-transaction-delays-everybody`; K24, K26, K33 |
+| D48 | Within **60 s** of a fault's healing every node is healthy, every shard has two copies and 97% of busy clients are current. A node or client that is behind gains on the log. | guarantees; architecture | `check` (`NoRecovery`, which requires 100%); campaign | **BROKEN**: `failover/dead-read-connection-stalls-a-move`, `failover/full-disk-is-never-trimmed`, `late/recovery-after-a-pause`, `late/resumed-windows-lose-ground`, `failover/long-search-for-a-crash-never-ends` (held in both checkers) | **BROKEN**: `late/recovery-after-a-pause`; K22, K29, K30, K34; `check history` (4 of its 5 scripts pass) |
+| D49 | Only the clients that need it wait for a move, a locked table or a first sync. Clients that come back delay nobody. | guarantees; architecture; postgres | campaign | **BROKEN**: `late/locked-table-holds-up-other-users`, `late/first-syncs-take-the-moves-connections`, `store/move-waits-for-anothers-first-sync`, `engine/subquery-with-a-range-freezes-the-node`, `late/sorts-for-subsets-hold-up-windows`, `store/move-queues-behind-first-syncs-sorts`, `late/windows-over-a-large-subquery-stop-the-node` | **BROKEN**: K27 (its 7 scripts pass) |
 
 ### Postgres
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `a36fd77` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `a2b0756` |
 |---|---|---|---|---|---|
-| D50 | Postgres 15 to 18 work, and releases before 15.13, 16.9 and 17.5 are refused. | postgres | `check` with each `PG_BIN` | held on 15 and 18; no old release was tried | held: on 18; no other version was given a checker |
+| D50 | Postgres 15 to 18 work, and releases before 15.13, 16.9 and 17.5 are refused. | postgres | `check` with each `PG_BIN` | held on 15 and 18; no old release was tried | held: `check` on 15, 17 and 18, and `documents` on 15 and 18; 16 and the old releases were not tried |
 | D51 | A harmless migration (index, constraint, default, grant, `VACUUM FULL`, empty partition) causes no refetch. | postgres | `documents`; campaign | **BROKEN**: `source/ordinary-commands-begin-an-epoch` | held: `documents`; its script passes |
-| D52 | Every other migration is noticed, and makes just the listed shapes refetch, even if it is undone or a writer is open across it. | postgres | `documents`; campaign | **BROKEN**: `source/truncation-from-an-old-snapshot-is-lost`, `source/drop-during-a-type-change-stops-the-engine`, `source/ordinary-commands-begin-an-epoch` (held in both) | **BROKEN**: K8 (its 3 scripts pass) |
-| D53 | Without event triggers answers are as exact, and a migration costs only its own table. | postgres; managed-postgres | campaign (`--role owner`) | **BROKEN**: `source/restored-dump-misses-migrations`, `source/partition-emptied-in-its-own-transaction`, `source/undone-migration-gives-wrong-states`, `source/dropping-a-swapped-table-stops-the-engine`, `source/large-migration-is-checked-for-ever` | **BROKEN**: `source/large-migration-is-checked-for-ever`; K8, K16, K29 (4 of its 5 scripts pass) |
+| D52 | Every other migration is noticed, and makes just the listed shapes refetch, even if it is undone or a writer is open across it. | postgres | `documents`; campaign | **BROKEN**: `source/truncation-from-an-old-snapshot-is-lost`, `source/drop-during-a-type-change-stops-the-engine`, `source/ordinary-commands-begin-an-epoch` (held in both) | held: `documents`; the campaign; its 3 scripts pass |
+| D53 | Without event triggers answers are as exact, and a migration costs only its own table. | postgres; managed-postgres | campaign (`--role owner`) | **BROKEN**: `source/restored-dump-misses-migrations`, `source/partition-emptied-in-its-own-transaction`, `source/undone-migration-gives-wrong-states`, `source/dropping-a-swapped-table-stops-the-engine`, `source/large-migration-is-checked-for-ever` | **BROKEN**: K31 (its 5 scripts pass) |
 | D54 | A migration that bypasses the triggers is found before any later change passes, but for X1. | postgres | `documents`; campaign | held | held: `documents` |
-| D55 | The engine's triggers make no command fail, and syncing a table makes no write fail. | guarantees | `crates/postgres/tests` | **BROKEN**: `source/triggers-make-commands-fail`, `source/new-partition-cannot-be-updated` | **BROKEN**: `source/triggers-make-commands-fail`; K12, K13, K14 (1 of its 2 scripts passes) |
+| D55 | The engine's triggers make no command fail, and syncing a table makes no write fail. | guarantees | `crates/postgres/tests` | **BROKEN**: `source/triggers-make-commands-fail`, `source/new-partition-cannot-be-updated` | **BROKEN**: K11, K13 (its 2 scripts pass) |
 | D56 | Beginning to follow a table holds the application's queries up for at most **500 ms**. | postgres | `documents` | held | held: `documents` |
 | D57 | A commit that is visible but not yet streamed, or the reverse, gives no wrong answer. | guarantees | the test `source`; `check promotions` | held in `check` | held: `check promotions` |
 | D58 | A transaction that is streamed while open gives the same result as a small one. | postgres | `check` (odd seeds stream from 64 kB) | **BROKEN**: `source/uncommitted-value-replaces-the-slot`, `source/rolled-back-message-begins-an-epoch` (held in `check`) | held: `check`; its 2 scripts pass |
 | D59 | A value that Postgres cannot stream does not stop the engine. | guarantees | `tests/protocol/operations.rs` | **BROKEN**: `source/unprintable-label-begins-epochs-for-ever`, `failover/unstreamable-value-after-a-catalog-write-stalls`, `failover/unstreamable-value-before-a-crash-stalls` | held: its 3 scripts pass, and nothing else tried it |
 | D60 | After a dropped slot, a restore or a lossy failover, every client that saw what was lost gets a 409. | guarantees; log | `check history`; campaign | held | **BROKEN**: K9 |
-| D61 | A restart or crash of Postgres, or of all ingesters, costs no refetch. | guarantees; postgres | `check promotions`; campaign | **BROKEN**: `source/rolled-back-message-begins-an-epoch` (held in both checkers) | **BROKEN**: K15, K16 (its script passes) |
-| D62 | On Postgres 17 and 18 a prepared promotion costs no refetch, and `promotion_is_free` says truly whether it would. | promotions | `check promotions`; campaign | held on 18 | **BROKEN**: K15 |
-| D63 | After a free promotion, 4,000 clients get changes within **2.1 s** (a measured figure; the campaign requires 2 s), if there is CPU to spare. | promotions | campaign (`--only Promote`) | **BROKEN**: up to 3.4 s in seed 9101 and 5.9 s in 9102, with the cores at most 87% busy | **BROKEN**: K32; seed 9101 |
+| D61 | A restart or crash of Postgres, or of all ingesters, costs no refetch. | guarantees; postgres | `check promotions`; campaign | **BROKEN**: `source/rolled-back-message-begins-an-epoch` (held in both checkers) | **BROKEN**: K14 (its script passes) |
+| D62 | On Postgres 17 and 18 a prepared promotion costs no refetch, and `promotion_is_free` says truly whether it would. | promotions | `check promotions`; campaign | held on 18 | **BROKEN**: K14 |
+| D63 | After a free promotion, 4,000 clients get changes within **2.1 s** (a measured figure; the campaign requires 2 s), if there is CPU to spare. | promotions | campaign (`--only Promote`) | **BROKEN**: up to 3.4 s in seed 9101 and 5.9 s in 9102, with the cores at most 87% busy | **BROKEN**: K36; seed 9102 |
 | D64 | No promotion gives a wrong answer. The engine follows the primary on the latest timeline, and the first in the URL if two tie. | promotions | `check promotions`, `check history` | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/failing-back-decodes-with-an-old-definition`, `failover/two-standbys-promoted-to-one-timeline`, `failover/ingesters-take-the-log-from-each-other` (held in `check`) | held: `check promotions`, `check history`; the campaign; its 4 scripts pass |
-| D65 | A standby that holds the stream back is logged within **2 s**, and fails every health check after **5 s**. | promotions | stop a standby named in `synchronized_standby_slots` | not checked | held: logged after 0.4 s, and unhealthy after 4.7 s |
+| D65 | A standby that holds the stream back is logged within **2 s**, and fails every health check after **5 s**. | promotions | stop a standby named in `synchronized_standby_slots` | not checked | held: logged after 0.9 s, and unhealthy after 4.9 s |
 | D66 | A wide column that was left out of the log is right once a query uses it, and nobody refetches. | postgres | `check` (late clients); campaign | held | held: `check` (late clients) |
 | D67 | Rows that the store has are served without a query to Postgres. | guarantees | `documents` | held | held: `documents` |
-| D68 | One change moves rows into **30,000** subscriptions for **one** query to Postgres, or none. | README; guarantees | `documents`; Kestrel's `source` gate | held for 500 | held: `documents`, for 500 |
-| D69 | Postgres's load does not grow with clients or nodes: the leader has **3 + 8** connections, and a standby one. | postgres | `documents`; Kestrel's `source` gate | held in one process | held: `documents`, in one process; the leader now opens one more for a moment every 5 s |
-| D70 | Dumps, restores, role settings and new credentials cause no wrong answer, needless refetch or lasting stall. | guarantees; postgres | campaign (`--only Everyday`) | **BROKEN**: `source/restored-dump-misses-migrations` (held in the campaign) | held: seed 8102, at half its load; its script passes |
+| D68 | One change moves rows into **30,000** subscriptions for **one** query to Postgres, or none. | README; guarantees | `documents`; Kestrel's `source` gate | held for 500 | held: `documents`, for 500; Kestrel's `source` gate, for 4,000, but for one storm that took two queries while every node restarted |
+| D69 | Postgres's load does not grow with clients or nodes: the leader has **3 + 8** connections, and a standby one. | postgres | `documents`; Kestrel's `source` gate | held in one process | held: `documents`, in one process; Kestrel's `source` gate. The leader now opens one more for a moment every 5 s |
+| D70 | Dumps, restores, role settings and new credentials cause no wrong answer, needless refetch or lasting stall. | guarantees; postgres | campaign (`--only Everyday`) | **BROKEN**: `source/restored-dump-misses-migrations` (held in the campaign) | held: seed 8102; its script passes |
 | D71 | A table that cannot be synced exactly (no key, a view, row-level security, …) is refused, with the fix. | postgres | `documents` | held for two kinds | held: `documents`, for two kinds |
 | D72 | `doctor`'s SQL is enough, `doctor` and `explain` change nothing, and `uninstall` removes what the engine made. | guarantees | `documents`; campaign (`--role reader`) | **BROKEN**: `operations/doctor-prints-a-table-owners-commands`, `operations/doctors-script-makes-the-applications-writes-fail` (held in both) | held: `documents`; its 2 scripts pass |
 
 ### Security
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `a36fd77` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `a2b0756` |
 |---|---|---|---|---|---|
 | D73 | A node does not start without `--insecure` or a secret of **16** bytes. A stranger gets no rows. No secret, token or URL is logged. | SECURITY | `documents` | **BROKEN**: `access/post-channel-body-smuggles-a-request` (held in `documents`) | held: `documents`; its script passes |
 | D74 | No text from a client reaches Postgres as SQL, and catalogs cannot be synced. | guarantees | `documents` | held by example | held: `documents`, by example |
@@ -147,32 +148,32 @@ Later commits change the check of the catalog and our package. Only 44 of the sc
 | D77 | A token needs a right signature, `sub` and `exp`, and `nbf`, `iss`, `aud` and `require` are enforced. | permissions | `documents` | held but for `iss` and JWKS, which were not tried | held: `documents`, but for `iss` and JWKS |
 | D78 | No response lasts over **5 s** past its token's expiry, and a channel's shape ends with a 401. | permissions; channels | `documents` | held | held: `documents` |
 | D79 | Deleting a membership takes effect as soon as it commits. `max_offset_age` bounds how far back a token reads. | permissions | `documents` | **BROKEN**: `engine/slow-first-subsets-miss-a-revocation`, `promises/restarted-node-answers-before-catching-up` (held for the first half) | **BROKEN**: K1 (its 2 scripts pass) |
-| D80 | A user gets a 429 beyond **100** open requests, **100** shapes a minute or **64 MiB** a minute read from Postgres. | permissions | `documents` | **BROKEN**: `access/abandoned-requests-escape-every-limit` (held for open requests) | held: `documents`; its script passes |
-| D81 | No one user can use up a node's memory, connections or time. | SECURITY | `tests/protocol/attacks` | **BROKEN**: `query/one-subset-request-freezes-the-node`, `query/one-request-allocates-gigabytes-while-planning`, `access/one-user-fills-memory-with-unopened-channels`, `store/keys-of-empty-groups-are-unbounded` | **BROKEN**: K11, K19 (its 4 scripts pass) |
+| D80 | A user gets a 429 beyond **100** open requests, **100** shapes a minute or **64 MiB** a minute read from Postgres. | permissions | `documents` | **BROKEN**: `access/abandoned-requests-escape-every-limit` (held for open requests) | **BROKEN**: K12 (its script passes) |
+| D81 | No one user can use up a node's memory, connections or time. | SECURITY | `tests/protocol/attacks` | **BROKEN**: `query/one-subset-request-freezes-the-node`, `query/one-request-allocates-gigabytes-while-planning`, `access/one-user-fills-memory-with-unopened-channels`, `store/keys-of-empty-groups-are-unbounded` | **BROKEN**: K18 (its 4 scripts pass) |
 | D82 | A stranger holds at most **256 KiB** on a connection and **256 MiB** in all, guesses once a second, and keeps nobody out. | SECURITY | `tests/protocol/attacks` | **BROKEN**: `access/stranger-holds-memory-with-compressed-frames`, `access/wrong-secrets-cut-off-large-post-channels` | held: its 2 scripts pass, and nothing else tried it |
 | D83 | A role that can only connect or read cannot cause a refetch or a wrong answer. A table's owner gains no privilege, and harms only that table's clients. | SECURITY; postgres | `crates/postgres/tests` | **BROKEN**: `source/message-prefix-replaces-the-slot`, `source/statistics-make-an-unreadable-event`, `source/logical-message-is-held-in-memory`, `access/table-owner-gains-bypassrls`, `operations/doctor-prints-a-table-owners-commands` | **BROKEN**: K10 (its 5 scripts pass) |
-| D84 | Only a holder of `--peer-secret` can join, and links between nodes and to NATS can be encrypted. | SECURITY; deployment | the test `cluster` | not checked | not checked: only the project's tests cover it, and they were no part of this check |
+| D84 | Only a holder of `--peer-secret` can join, and links between nodes and to NATS can be encrypted. | SECURITY; deployment | the test `cluster` | not checked | held: a serve node with another secret got no rows; encryption was not tried |
 | D85 | An operator's mistake is a 503 with no detail, never a 400, and no client learns the database role. | guarantees | `documents`; campaign (`Leak`) | held | held: `documents` |
 | D86 | `sharedview dev` listens only on loopback, and answers only pages on localhost. | install | `tests/protocol/installed.rs` | **BROKEN**: `access/dev-database-readable-through-browser-cache` | held: its script passes, and nothing else tried it |
 
 ### Failures and resources
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `a36fd77` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `a2b0756` |
 |---|---|---|---|---|---|
 | D87 | After `kill -9` a single process's clients resume with the same handle. An empty or old directory gives a 409, never a gap. | guarantees | `documents`; `check single+nodes` | held | held: `documents`; `check single+nodes` |
-| D88 | A second process on the same directory takes over with no refetch, and answers 202 only if it could lead. | deployment | `documents`; campaign (`Handover`) | **BROKEN**: `failover/standby-that-cannot-lead-says-ready` (held for the takeover) | held: `documents`; its script passes |
-| D89 | The cluster recovers by itself after losing every NATS server, store node or ingester, or everything. | guarantees | `check nodes`, `check mixed`; campaign | held | held: `check nodes`; the campaign. In `check mixed` [one NATS server stayed unhealthy](#what-the-check-found) |
-| D90 | A node that has stopped delivering says so within **10 s**, with a reason, and none raises a false alarm. | guarantees; configuration | `documents`; campaign (`FalseHealth`) | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/dead-read-connection-stalls-a-move` (held in both) | held: `documents`; the campaign, but for one node that called itself overloaded on cores that were 95% busy; its 2 scripts pass |
+| D88 | A second process on the same directory takes over with no refetch, and answers 202 only if it could lead. | deployment | `documents`; campaign (`Handover`) | **BROKEN**: `failover/standby-that-cannot-lead-says-ready` (held for the takeover) | held: `documents`; the campaign's handovers, once [its checker was mended](#changes-to-the-reviewers-checkers); its script passes |
+| D89 | The cluster recovers by itself after losing every NATS server, store node or ingester, or everything. | guarantees | `check nodes`, `check mixed`; campaign | held | held: `check nodes`, `check mixed`; the campaign. In `check history` [one NATS server stayed unhealthy](#what-the-check-found) |
+| D90 | A node that has stopped delivering says so within **10 s**, with a reason, and none raises a false alarm. | guarantees; configuration | `documents`; campaign (`FalseHealth`) | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/dead-read-connection-stalls-a-move` (held in both) | held: `documents`; the campaign; its 2 scripts pass. [One gauge raised a false alarm](#what-the-check-found), but no health check |
 | D91 | Clients keep their connections while no node hears the log, and for **90 s** while the store is away. | guarantees | campaign (`Disconnected`) | not checked; no round had such an outage alone | held: for 100 s without the ingester or NATS, and 85 s without the store. [They are closed when the ingester returns](#what-the-check-found) |
 | D92 | A full or overloaded node answers 503 with `Retry-After`. | guarantees; limits | `tests/protocol/connections.rs` | not checked | held: at `--max-subscriptions`; overload was not tried |
 | D93 | History that both copies lost is read back from the saved log, with no refetch. A store node that is down is waited for **30 s**. | guarantees; store | `check nodes` (`empty disks`); campaign | held | held: `check nodes` (`empty disks`) |
 | D94 | A store node with an old, empty, corrupt or full disk gives no wrong answer, and recovers by itself. | guarantees | `check nodes`; campaign (`--only Disk`) | **BROKEN**: `store/flipped-bit-in-manifest-gives-old-rows`, `store/foreign-table-file-loses-rows`, `store/restart-on-full-disk-never-makes-room`, `store/unreadable-history-is-never-replaced` | held: `check nodes`; its 4 scripts pass |
 | D95 | SIGTERM stops a node cleanly, and a rolling restart fails no request. | guarantees | `check nodes`; `cluster/serve` | held for clean stops | held: `check nodes`, for clean stops |
 | D96 | A cluster is upgraded or rolled back a node at a time with no refetch, from `c37e495` on. A node refuses a format that it cannot read. | upgrading; formats | `cluster/upgrade` | not checked | **BROKEN**: by design, a client of subsets refetches when it passes from a new serve node to an old one. `cluster/upgrade` was not run |
-| D97 | Clocks affect speed, and never an answer. | guarantees | campaign (`ClockJump`) | not checked | held: seed 620111, at a light load, with four jumps |
+| D97 | Clocks affect speed, and never an answer. | guarantees | campaign (`ClockJump`) | not checked | held: seed 740120, with one jump |
 | D98 | A subscription or a window takes at most **2 KiB** beyond what it shares. | guarantees; windows | Kestrel's `memory` gate | not checked | held: the benchmark, for a subscription; a window was not measured |
-| D99 | Every queue, cache and history has a bound, and a node exits by itself only if its disk is full or corrupt. | guarantees; architecture | `check` (`Crash`); Kestrel's `memory` gate | **BROKEN**: `query/row-with-a-long-array-exhausts-memory`, `store/evicted-rows-stay-on-disk`, `store/page-copies-a-row-for-each-group`, `late/slow-readers-pin-catch-up-pages`, `query/ordering-in-canadian-french-panics`, `query/one-row-has-gigabytes-of-composite-keys`, `operations/huge-flag-value-panics` (held no crash in either checker) | **BROKEN**: K11 (its 7 scripts pass) |
-| D100 | Engines with different names keep apart. An ingester exits, or stands by, if another engine has its name or its slot. | deployment; configuration; operations | start two engines | **BROKEN**: `operations/copy-of-the-database-takes-over-the-log`, `operations/wrong-database-url-steals-productions-slot`, `operations/names-of-two-engines-collide` | held: its 3 scripts pass, and nothing else tried it |
+| D99 | Every queue, cache and history has a bound, and a node exits by itself only if its disk is full or corrupt. | guarantees; architecture | `check` (`Crash`); Kestrel's `memory` gate | **BROKEN**: `query/row-with-a-long-array-exhausts-memory`, `store/evicted-rows-stay-on-disk`, `store/page-copies-a-row-for-each-group`, `late/slow-readers-pin-catch-up-pages`, `query/ordering-in-canadian-french-panics`, `query/one-row-has-gigabytes-of-composite-keys`, `operations/huge-flag-value-panics` (held no crash in either checker) | held: no crash in any run; Kestrel's peak was 8.1 GiB; its 7 scripts pass |
+| D100 | Engines with different names keep apart. An ingester exits, or stands by, if another engine has its name or its slot. | deployment; configuration; operations | start two engines | **BROKEN**: `operations/copy-of-the-database-takes-over-the-log`, `operations/wrong-database-url-steals-productions-slot`, `operations/names-of-two-engines-collide` | **BROKEN**: K16 (its 3 scripts pass) |
 | D101 | The HAProxy and nginx configurations that the documents give pass every shape on, and the URL's TLS settings mean what they do in libpq. | deployment; postgres | `cluster/ecosystem` | **BROKEN**: `operations/one-503-takes-every-node-out-of-nginx`, `operations/wide-table-cannot-pass-the-shipped-proxies`, `operations/unknown-url-parameters-switch-tls-off` | held: its 3 scripts pass, and nothing else tried it |
 
 ## Exceptions in the documents
@@ -236,75 +237,83 @@ All five have since been [replaced by rules](faults.md), which still allow any d
 
 ## What the check found
 
-**Needless refetches without event triggers.** In seed 620107 a partition was detached. Its table's clients then refetched again after each of two outages of the ingesters, 66 times in all.
-It has since been given a test, and is K16.
+**A paused store node made a delivery take 3.015 s,** where D44 allows 3 s. That was in Kestrel at half its size, on cores that were 42% busy, and about one client waited. At the full size it took 2.8 s, and at a fifth 0.5 s.
+The README of that build does not list it, and it has not been traced. The time matches the 3 s for which a node waits for a peer in bulk work.
 
-**A large migration without event triggers stalled every client.** `source/large-migration-is-checked-for-ever` failed in every run on busy cores, on `88bb3b8` too. The monitor's `recheck` held rows that the stream's check needed, so that check
-timed out and began again. `4f13500` came later, and at `6827617` the script passed in its one run. K29 is what is left.
+**A paused ingester made deliveries take 5.7 s,** where D46 allows 5 s. That was in Kestrel at its full size, on half the cores that it asks for, and as a superuser on Postgres 18, which the known issue of new leaders does not cover. At the smaller sizes it took at most 3.6 s.
 
-**A backfill of two transactions of 100,000 rows made changes up to 6.6 s late,** in seed 8102 at half its load. The three of the 11 that the report names were of shapes that scan. K30 speaks only of millions of rows.
+**A former leader's gauge stayed stuck.** After a promotion, `check history` reported for 60 s that the log was not being saved. It sums `sharedview_log_unsaved_bytes` over the ingesters, and the lead had just passed from one to the other.
+The new leader logged no failure to save. Only a leader set that gauge, and nothing cleared it. That cause comes from reading the code: the run did not keep each node's value. `e3a7464` has since changed that.
 
-**Promotions are still late.** Seed 9101 had 538 late deliveries, of up to 4.9 s, on eight cores that were 88% busy. At `6a90f99` it had 523, on ten. Nobody refetched.
+**The campaign's round of handovers could not pass.** It counted a standby's 503 as a needless refusal. [The checker was wrong](bugs/campaign-counts-a-standbys-503.md), and the engine was right.
 
-**`late/wide-values-delay-everybody` failed,** with 2.1 s for an edit and 3.0 s for a move, and under one core of eight idle. `88bb3b8` failed it in the same way, with none idle. It passed at `6a90f99`, on more cores. The README does not list it.
+**One NATS server stayed unhealthy** for over 60 s in `check history`, after all three had been put back to old copies, as at `a36fd77`. That is by its own health check, and every node of the engine was healthy.
+The checker then allows only 5 s at the end, in which one client of wide rows did not catch up. That client goes back to old offsets on purpose. In the second run, which was recorded, such resumes took up to 6.8 s (K35).
 
-**The awkward round and the power cuts were late too,** on four busy cores each. After the cut of the serve nodes, some clients of one query waited 34 to 77 s for a change, although most of that time was excused.
+**Seed 9102 had one late delivery,** of a window of 300 rows. 2.3 s of its delay was not excused. No other round of the campaign had any. At `a36fd77` five were late, on fewer and busier cores, and that build was not run again as a control.
 
-**One NATS server stayed unhealthy** for over 60 s in `check mixed`, after all three had been put back to old copies. That is by its own health check. Every node of the engine was healthy and every client current.
+**Five scripts in `late/` fail on idle cores,** the same five as at `a36fd77`. Four are late by less. `wide-values-delay-everybody` missed 2 s by under 0.05 s, with half of its cores idle, although the README speaks of busy cores or a busy disk. Other work was using the disk.
 
-**After over a minute without an ingester,** streams and channels are closed when it returns, since it begins an incarnation. They stay open until then, and a stream resumed with no refetch. At `193cabf` they stayed open throughout.
+**After over a minute without an ingester,** streams and channels are closed when it returns, since it begins an incarnation. They stay open until then, and a client resumed with no refetch.
 
-**`store/flipped-bit-in-manifest-gives-old-rows` can fail a right engine.** It reads only a first page, and on a starved machine a slow page ends early. It did so once. A copy that follows every page passed, also with pages forced to end early.
+**With two of three store nodes lost for good,** first syncs and resumes waited 4.9 s on busy cores, and nobody refetched.
 
 ### Known issues
 
-These are [the README's](../README.md#known-issues), in its order, and it links to their tests. Those marked † were written down after `a36fd77`, and are counted against it.
+These are [the README's](../README.md#known-issues), in its order, and it links to their tests. Those marked † were written down after `a2b0756`, and those marked ‡ were fixed after it and have left the README. Both are counted against it.
 
 | | issue | breaks |
 |---|---|---|
-| K1 | Another stream of a shape puts its `expired_handle` back | B2, B3, D33, D79 |
+| K1 | Without our package, another stream of a shape puts its `expired_handle` back | B2, B3, D33, D79 |
 | K2 | `pglite-sync` after a cut response, or closed between the pages of a refetch | B3, D21 |
-| K3 | The same with our package, if it is opened again on the same channel † | B3, D21, D37 |
-| K4 | `pglite-sync` saves an offset before its rows | B3, D21 |
-| K5 | Electric's client keeps a subset that a refetch overtakes | B2, B3, D21, D33 |
-| K6 | Our package announces a checkpoint before a listener has finished † | D37 |
-| K7 | A duplicate key in TanStack DB's progressive mode | D21 |
-| K8 | A hidden change to a column, undone before a vacuum of the catalog | B2, D1, D52, D53 |
+| K3 | `pglite-sync` saves an offset before its rows, or is busy at a refetch | B3, D21 |
+| K4 | Electric's client keeps a subset that a refetch overtakes | B2, B3, D21, D33 |
+| K5 | A stream takes the place of another that was made from the same copy of `attach`'s result | B4, D37, D39 |
+| K6 | Without `attach`, our package announces a checkpoint before a listener has finished ‡ | D37 |
+| K7 | Without `attach`, a stream gets rows and changes twice † | B2, D2, D37, D39 |
+| K8 | Without our package, a duplicate key in TanStack DB's progressive mode | D21 |
 | K9 | A restore from a snapshot of memory that everything has forgotten | B3, B5, D60 |
-| K10 | A value that Postgres cannot stream makes every client refetch | D83 |
-| K11 | First syncs of one huge row exhaust memory | D81, D99 |
-| K12 | The triggers deadlock with a migration | D55 |
-| K13 | The triggers make a `SERIALIZABLE` migration fail | D55 |
-| K14 | Without triggers, updates of a new partition with a deferrable key fail | D55 |
-| K15 | A client that has had no 409 refetches at a restart after any subset | D9, D61, D62 |
-| K16 | Without triggers, a change of leader after a partition has gone costs a refetch † | D9, D53, D61 |
-| K17 | A subset or a live request gets a 400 that another key would avoid | D8 |
-| K18 | A subquery on 200 MB of `jsonb` gets a 400 | B13 |
-| K19 | Texts with long runs of symbols stop a node that sorts them | B4, D29, D81 |
+| K10 | A value that Postgres cannot stream can make every client refetch | D83 |
+| K11 | The triggers deadlock with a migration | D55 |
+| K12 | A read that is given up is charged to nobody | D80 |
+| K13 | Without triggers, updates of a new partition with a deferrable key fail | D55 |
+| K14 | A client that has had no 409 refetches at a restart after any subset | D9, D61, D62 |
+| K15 | A first sync never ends if a page ends at a very long key ‡ | D8 |
+| K16 | Other engines in a database slow an engine's first start, or stop it † ‡ | D100 |
+| K17 | A subquery on 200 MB of `jsonb` gets a 400 | B13 |
+| K18 | Long texts that differ only in accents hold up a node that sorts them | B4, D29, D81 |
+| K19 | Streams that share a `fetchClient` begin with a needless refetch | D9, D37 |
 | K20 | The default `onCheckpoint` falls silent | D37 |
-| K21 | A migration ends a channel's shape with a 503 | D39, D42 |
-| K22 | A page inside a transaction lists all of a shape's groups | B4, D49 |
-| K23 | One commit replaces thousands of different windows | B4, D29 |
-| K24 | A client that catches up waits for another's locked table | B4, D49 |
-| K25 | A read waits for the fill of a store node that lags | B4, B9, D44, D49 |
-| K26 | A changed row is charged once for each form of query | B4, D47 |
-| K27 | Windows that resume together over a large team | B4, B13, D29 |
-| K28 | A resume across large transactions, and the recovery from a pause | B4, D48 |
-| K29 | Without triggers, every client waits for the check of a large migration † | B4, D42, D53 |
-| K30 | A transaction of millions of rows | B4, D47 |
-| K31 | More scans than a node can keep up with | B4, D48 |
-| K32 | Shapes that order text are rebuilt after a promotion | B4, D63 |
-| K33 | Kestrel's rough mix at 150,000 clients | B4, B13, D45 |
+| K21 | One commit replaces thousands of different windows | B4, D29 |
+| K22 | Commits that move rows through over 262,144 values † | B4, D48 |
+| K23 | `NOT IN` with several columns reads the whole shape for each change † | B4 |
+| K24 | A backfill that fails only a costly condition † | B4, D47 |
+| K25 | A row that lists thousands of members, under `< ANY` † | B4 |
+| K26 | A changed row is charged once for each key by which it is read | B4, D47 |
+| K27 | A client that catches up waits for another's locked table | B4, D49 |
+| K28 | Windows that resume together over a large team | B4, B13, D29 |
+| K29 | A resume across large transactions | B4, D48 |
+| K30 | The recovery from a pause | B4, D48 |
+| K31 | Without triggers, every client waits for the check of thousands of tables | B4, D42, D53 |
+| K32 | A new leader's walsender reads up to 30 s of WAL again | B4, D43, D46 |
+| K33 | A transaction of millions of rows | B4, D47 |
+| K34 | More scans than a node can keep up with | B4, D48 |
+| K35 | A resume of wide rows or a window, after a minute away | B4 |
+| K36 | Every client reconnects after a promotion | B4, D63 |
+| K37 | Rolling restarts on busy cores | B4, D43 |
+| K38 | Many updates beside a value of 100 KB | B4 |
+| K39 | Kestrel's rough mix | B4, B13, D45 |
 
 ### Whether anything promises less
 
-This compares the documents and the checkers of `6a90f99` with those of `a36fd77`. No promise was dropped, and the numbers 2 s and 60 s are unchanged. X19 is gone, and X1 to X7, X9 and X17 are narrower. These promise less than the list:
+This compares the documents and the checkers of `6a90f99` with those of `a2b0756` and the commits just after it. No promise was dropped, and the numbers 2 s and 60 s are unchanged. X19 is gone, and X2 to X7, X9 and X17 are narrower. So is X25, where a value cannot be streamed.
+X1 is no longer claimed to give a wrong answer. These promise less than the list, and those marked \* are new since `a36fd77`:
 
 | against | what is new | page |
 |---|---|---|
 | D1 | After a restore, a client that looks like PGlite is shown positions that are not Postgres's. | protocol |
 | D2 | A client of subsets can get an insert for a key that it has. | protocol; subsets |
-| D9, D10, D25 | A row that fails the filter, or a move of a group over `--group-bytes`, gives a 409 (`unreadable`), where it gave a 400. A commit that opens a guard over 262,144 values gives `too_far_behind`, even to a live client. | guarantees; protocol |
+| D9, D10, D25 | A row that fails the filter, or a move of a group over `--group-bytes`, gives a 409 (`unreadable`), where it gave a 400. | guarantees; protocol |
 | D9, D37 | A client that sends no `expired_handle` refetches after its first subset. Our package refetches after a refusal, after a checkpoint of over 512 MiB, and if a stream begins between two pages. | subsets; client's README |
 | D9, D61, D62 | X22 is wider. It covers any subset that is read ahead, and every subset of a client that has had no 409. A minute without a leader counts as a restart. | guarantees; subsets; log |
 | D9, D51, D53 | Without event triggers, harmless commands can put a table in doubt, and its clients refetch. After a crash or a promotion, a doubt can make every client refetch. | postgres |
@@ -314,20 +323,84 @@ This compares the documents and the checkers of `6a90f99` with those of `a36fd77
 | D38 | The package waits twice as long each time that a WebSocket falls silent again, which can pass 10 s. | channels |
 | D69 | The leader opens a twelfth connection for a moment every 5 s. | postgres |
 | D96 | A client of subsets refetches when it passes from a new serve node to an old one. A rollback can make every client refetch if the application commits only logical messages. | upgrading |
-| B4 | Shapes that scan get a 503 once they are 1.5 s behind. X10 let them be late, but not refused. | limits |
+| B4 | Shapes that scan get a 503 once they are a second behind \* (1.5 s at `a36fd77`). X10 let them be late, but not refused. | limits |
+| D9, D10 \* | A client whose scan was refused can get `too_far_behind` without having been 30 s away or 8 MiB behind. | guarantees |
+| D9, D51, D52 \* | Without event triggers, a `VACUUM FULL` or a `REASSIGN OWNED` can put a table in doubt, and near a promotion it can make every client refetch. A migration of over a hundred tables or so makes every shape on the unchecked ones refetch. | postgres; promotions; managed-postgres |
+| D9, D52 \* | A `SERIALIZABLE` migration makes its tables leave if it overlaps any other transaction at that level which has run DDL. | postgres |
+| D9, D83 \* | SECURITY now admits that a writer can make other tables' clients refetch, and sometimes all, with a value that Postgres cannot stream. | SECURITY; postgres |
+| D9, D37 \* | The package's full promises need `attach`, which is new. With `fetchClient` alone, a stream that is paused during a sync begins it again. | client's README |
+| D21 \* | `pglite-sync` needs our package if it can be closed while it writes, or is busy at a refetch. | compatibility; guarantees |
+| D26 \* | In ICU, or with a glibc outside 2.31 to 2.43, a text with many long runs is refused, which can be a few paragraphs of Korean. | queries |
+| D32 \* | A subset with `log=full` gets a 400 if its key is newer than the client's offset and the shape's group is too large. | subsets |
+| D43, D46 \* | A new leader is quick only from Postgres 16, and with one more grant. | postgres |
+| D61 \* | A clock of Postgres that jumps ahead by over 2 s begins an incarnation, as a restart does. | log; protocol |
+| D99 \* | First syncs may take twice `--first-sync-bytes`, and rows of over 4 MiB have further bounds of their own. | limits |
 | B9, D67 | First subsets, and a stream's first request from a provisional offset, get a 503 while Postgres is down. A group with a shared row is read again after a restart. | subsets; store |
 
 **The campaign's checker is stricter than it was,** since E1 to E5 are gone, and so is Kestrel's gate for a backfill. It accepts two things that it did not. One is an insert of a held key for a client of subsets, although it now rejects an update to one.
 The other is a subset's reply with an empty offset. Its excuse for a `restored` refetch again needs a subset that was read ahead, but now dates from the stream's last answer. The small rounds of `make test` allow refusals, as all rounds used to.
+Since `a36fd77`, a client that rests on purpose is excused for as long as it really slept, and a standby may answer 503. Neither hides anything that a node owed.
 
 ### Changes to the reviewers' checkers
 
-Both were made for `193cabf`, and are in [its raw summaries](results/promises/193cabf.txt), with the verdicts from before them. No script was changed for the verdicts at `a36fd77`.
+Both were made for `193cabf`, and are in [its raw summaries](results/promises/193cabf.txt), with the verdicts from before them. No script was changed for the verdicts at `a36fd77` or `a2b0756`.
 
 - `check` took the cluster for recovered from "lose JetStream" before the leader had noticed the loss, and so called the refetches of X23 needless when they came 2 s later. That fault now lasts until a new epoch has begun, or for 10 s.
 - `documents` wanted a 400 at once for D25. It now also accepts one 409 with the reason `unreadable`, if the request that follows it gets the 400.
 
-## The runs at `a36fd77`
+The checker of `a2b0756` read both, and used them. **The first is sound.** It lengthens a fault by 10 s at most, and only one in which all three NATS servers lose their disks. That excuses delays and refetches in that time, and never a wrong state or a gap.
+**The second is looser than D25 as it was written,** and is [listed above](#whether-anything-promises-less) as such. It still requires that the subscription ends with a 400 and that another is undisturbed, and B3 allows an explicit refetch. So D25 is counted as held.
+
+That checker also [mended a rule of the campaign](bugs/campaign-counts-a-standbys-503.md), which someone else then read. The verdicts from before and after are both below.
+
+## The runs at `a2b0756`
+
+The machine has 32 cores, of which 16 were kept for these runs. Other work filled the rest, and shared the disk. Every node was its own process, and each run had a network namespace. The campaign and Kestrel kept their data in memory.
+For the campaign the load is that of the faults, without the judging. Every `check` ran with `CLIENT`. Postgres was 18 unless another is named.
+
+| run | cores, and how busy: median and peak | result |
+|---|---|---|
+| the 114 scripts outside `late/`, seven at a time | 8: 37%, 82% | **1 fails:** `operations/pglite-loses-changes-after-a-cut-response` |
+| the 15 scripts in `late/`, one at a time | 8: 18%, 70% | **5 fail:** `large-transaction-delays-everybody` (4.0 s), `many-scans-fall-behind` (100 s), `recovery-after-a-pause` (5.1 s), `resumes-across-large-transactions` (3.2 s) and `wide-values-delay-everybody` (2.0 s) |
+| `check mixed 740101`, `nodes 740102`, `network 740103`, `promotions 740106` and `single+nodes 740107` | 4: 42 to 70%, 93% | ok |
+| `check nodes+tight 740108` | 4: 87%, 93% | ok |
+| `check nodes+network 740104` on Postgres 15, and `mixed 740109` on 17 | 4: 63%, 82% | ok |
+| `check history 740105` | 4: 64%, 84% | **failed:** 2 `NoRecovery`, of a NATS server and of a client that was resuming |
+| the same again, to record that client | 4: 71%, 90%, beside Kestrel | **failed:** 1 `NoRecovery`, of the gauge |
+| `documents`, on Postgres 18 and 15 | 4: 4%, 27% | ok |
+| a script for D65, D84, D91 and D92 | 6, beside judging | **failed** D65, because it looked for a warning where an error is promised. It passed when it looked for the error. |
+| a script for B9 | 10, beside judging | ok |
+| seed 9101, as a superuser | 10: 55%, 76% | ok: 17 promotions and 5.3 million states. The slowest delivery took 1.6 s. |
+| seed 9102, as a reader | 10: 57%, 82% | **failed:** 1 `Late`. Nothing else in 17 promotions and 5.4 million states. |
+| seed 30, as a reader | 10: 51%, 82% | ok: 18 faults and 2.5 million states |
+| seed 8102, as a superuser | 10: 46%, 72% | ok: 14 faults and 3.3 million states. The backfill delayed nobody by over 0.5 s. |
+| seed 740120, a fresh one, as an owner | 10: 60%, 94%, beside Kestrel at first | ok: 20 faults and 4.1 million states |
+| the awkward round, seed 620109, as a reader, at a tenth of the load | 6: 52%, 97% | ok: 20 faults and 0.8 million states |
+| `--power-cuts`, seed 620108, at a tenth of the load | 4: 52%, 97% | ok: 11 faults and 1.7 million states |
+| four power cuts of a single process, seed 740110, and four handovers, seed 740111, at a tenth of the load | 4: 40%, 76% | **failed:** 583 and 581 `Refused`, all from the standby. Both were ok with the mended rule. |
+| Kestrel's `machine` with `--faults all`, at [a fifth of its size](../docs/kestrel.md#experiments) | 16: 47%, 94%, beside other runs for part of the time | Exact, with no refetch, and every fault within its limit. A paused ingester cost 3.5 s, killing everything 11.4 s, and no other fault over 0.6 s. |
+| the same at half its size | 16: 42%, 100% | Exact, with no refetch. **A paused store node cost 3.0 s.** A paused ingester cost 3.6 s, killing everything 15.1 s, and no other fault over 0.4 s. |
+| the same at its full size: 150,000 clients and 25,000 commits a second | 16: 74%, 100% | Exact, with no refetch. **A paused ingester cost 5.7 s,** a paused store node 2.8 s, killing everything 26.6 s, and no other fault over 1.3 s. Three faults failed Kestrel's own rule, which wants 2 s and no group read again for a store node. |
+| the benchmark `subscriptions`, without LTO | beside judging | 1,920 bytes a subscription, and 4.0 µs to end one on either view. A first build with overflow checks **panicked,** on the benchmark's own page size of `usize::MAX`. |
+
+Kestrel's gates on time make no allowance for faults, and failed. So did those that it did not measure, `stalled`, which counted no disconnected reader, and in the two larger runs `load`, at 95% and 92%. All three had three store nodes.
+
+**Not run:** Kestrel without faults, and its rough mix; Postgres 16; and `cluster/upgrade`. The project's tests, the simulation, fuzzing and planted bugs were no part of this check.
+
+## Earlier runs
+
+**At `6a90f99`** the campaign had ten cores of its own. Its only violation in 110 faults and 24 million states was `Late`: 523 in seed 9101 (up to 3.4 s), 2,056 in 9102 (5.9 s), 11 in 30 and 7 in 8102. Seeds 9103, 9070 and 47211 were clean.
+Seven runs of `check` found only `ExpiredHandle` (D12). Its load is light: about 30 judged commits a second, large ones among them, and 1,000 on a table of counters. It names all ten damages of its `selftest`, and caught three planted bugs.
+
+**At `193cabf`** the cores were starved. [The raw summaries](results/promises/193cabf.txt) have every run. Three runs of `check` had wrong states, because a channel lifted the positions of a client that was not PGlite, which `51dbd60` fixed.
+Seed 9102 had 2,708 `Late` and 291 refetches of provisional offsets, seed 8102 had 8 `Late`, and seed 47310 and `check nodes+tight` did not recover in time. D65 took 6.6 s.
+
+### The runs at `61b2d8a`
+
+113 scripts passed. So did `documents`, `make simulate`, `make fuzz` and eight runs of `check`, among them the three that had shown the lifted position.
+`check promotions 517912` **failed** with 1 `Late`, of 2,038 ms, on cores that were 74% busy. The checker itself stalled for 3.5 s in that run.
+
+### The runs at `a36fd77`
 
 The machine has 32 cores. Each run had four or eight to itself, but for the overlaps that are noted, and the campaign kept its data in memory. For the campaign, the load is that of the round without its judging, but for the last two seeds.
 
@@ -353,20 +426,11 @@ The machine has 32 cores. Each run had four or eight to itself, but for the over
 | the benchmark `subscriptions` | beside a compiler | 1,920 bytes a subscription, and 3.7 µs to end one on either view |
 | `source/`, `access/` and `promises/` at `6827617` | 8: 95%, 99% | 43 pass, and `source/triggers-make-commands-fail` **fails** |
 
+**What they found.** In seed 620107 a table's clients refetched 66 times after a partition was detached, and a large migration without event triggers stalled every client. The first has since left the known issues, and the script of the second passes.
+Promotions made changes up to 4.9 s late, and a backfill of two transactions of 100,000 rows up to 6.6 s. After the power cut of the serve nodes, some clients of one query waited 34 to 77 s, most of it excused.
+`store/flipped-bit-in-manifest-gives-old-rows` once failed a right engine, since it reads only a first page, which can end early on a starved machine. [The raw summaries](results/promises/a36fd77.txt) have every run.
+
 **Before that,** builds from near `e744843` ran on five starved cores. `check mixed 8200` with `CLIENT` was ok. Four scripts **failed:** the three above that are outside `late/`, and the one that reads only a first page.
 `documents` **failed** D72, since `explain` lacked a function, and passed after `925d0c4`. The awkward round of seed 62001 **failed** with 136 `Late` and 80 `NoRecovery`, while its nodes called themselves overloaded.
 
 **Not run, for lack of time:** seed 9102; seeds 30 and 8102 at their full load; the campaign's handovers and power cuts of a single process; `check tight`; any checker on Postgres 15 to 17; and Kestrel. The project's tests, the simulation, fuzzing and planted bugs were no part of this check.
-
-## Earlier runs
-
-**At `6a90f99`** the campaign had ten cores of its own. Its only violation in 110 faults and 24 million states was `Late`: 523 in seed 9101 (up to 3.4 s), 2,056 in 9102 (5.9 s), 11 in 30 and 7 in 8102. Seeds 9103, 9070 and 47211 were clean.
-Seven runs of `check` found only `ExpiredHandle` (D12). Its load is light: about 30 judged commits a second, large ones among them, and 1,000 on a table of counters. It names all ten damages of its `selftest`, and caught three planted bugs.
-
-**At `193cabf`** the cores were starved. [The raw summaries](results/promises/193cabf.txt) have every run. Three runs of `check` had wrong states, because a channel lifted the positions of a client that was not PGlite, which `51dbd60` fixed.
-Seed 9102 had 2,708 `Late` and 291 refetches of provisional offsets, seed 8102 had 8 `Late`, and seed 47310 and `check nodes+tight` did not recover in time. D65 took 6.6 s.
-
-### The runs at `61b2d8a`
-
-113 scripts passed. So did `documents`, `make simulate`, `make fuzz` and eight runs of `check`, among them the three that had shown the lifted position.
-`check promotions 517912` **failed** with 1 `Late`, of 2,038 ms, on cores that were 74% busy. The checker itself stalled for 3.5 s in that run.
