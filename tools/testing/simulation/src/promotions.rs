@@ -64,6 +64,10 @@ impl Database {
         if let Some(old) = self.old_primary.take() {
             self.timelines[old.timeline] = old.database.timeline().clone();
             self.undone.extend(old.lost_positions());
+            // The next synchronized standby must also have what the old primary streamed after it was replaced.
+            if old.database.stream_limit.is_some() {
+                self.streamed = self.streamed.max(old.database.streamed);
+            }
             self.lost_incarnations.extend(old.lost_incarnations());
         }
     }
