@@ -3,6 +3,25 @@
 [Guarantees](../docs/guarantees.md) says what is done and what is checked. The first four campaigns ran on one shared
 32-core machine. That is good for shaking out races and poor for judging speed.
 
+## The Makefile's long checks
+
+| check | build | outcome |
+|---|---|---|
+| `make planted` | `a2b0756` | All 47 were caught. The latest was `migration-unheard`, at seed 1403 of 3,000. |
+| `make fuzz` | `a2b0756` | Passed. |
+| simulation seeds 0 to 9,999 | `a2b0756` | 65 million states, and none was wrong. **Seed 4469 failed.** |
+| simulation seeds 20,000 to 27,499 | `b0a027b` | No wrong state. **Seed 26,024 failed.** |
+| `make doc` | `2fdbd66` | **Failed** on four links in comments. It passes on `76bbbb2`. |
+| `make dist-test` | `2fdbd66` | Passed. |
+| the check of `make demo-test` | `a2b0756`, `2fdbd66` | Passed in Chromium, with binaries that were already built. |
+
+Both seeds had a `NeedlessRefetch` with the reason `restored`, after two split brains. In both the simulation was wrong, and both now pass.
+
+- **Seed 4469.** A standby that was not synchronized was promoted. The old primary then named an incarnation, which neither its successor nor the saved log had.
+  No engine can tell which history that incarnation's positions are in. Its clients, and no others, may now refetch.
+- **Seed 26,024.** The second "synchronized" standby lacked two positions that the first primary had streamed after it was replaced, and a client was at one of them.
+  Such a standby now has them. That adds no excuse, but it moves the second fork in such seeds.
+
 ## The checkers' excuses, removed
 
 [The list of promises](promises.md) names five excuses, E1 to E5. Someone who wrote none of the engine removed them. Each has cases that must fail, in [`answers.rs`](../tools/testing/checker/tests/answers.rs) or beside `Episode::allowance`.
