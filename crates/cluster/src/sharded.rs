@@ -195,7 +195,7 @@ impl Search<'_, '_> {
         let reply = tokio::select! {
             biased;
             reply = replies.next() => reply,
-            Some(parts) = others.hedge(&shards), if self.may_fill => {
+            Some(parts) = others.hedge(member.id, &shards), if self.may_fill => {
                 metrics::counter!("sharedview_hedges_won_total").increment(1);
                 self.cluster.roster.suspect(member.id);
                 return Ok(parts);
@@ -240,8 +240,8 @@ impl Search<'_, '_> {
     }
 
     /// Returns the pages of the other copies, or `None` if they fail. Their errors are ignored, since the first copy
-    /// may still answer.
-    async fn hedge(&self, shards: &Shards) -> Option<Vec<PartialPage>> {
+    /// may still answer. They may fill the groups once the first has gone silent, or is stuck.
+    async fn hedge(&self, first: NodeId, shards: &Shards) -> Option<Vec<PartialPage>> {
         sleep(HEDGE_AFTER).await;
         let held = async {
             self.cluster
@@ -251,9 +251,17 @@ impl Search<'_, '_> {
             metrics::counter!("sharedview_hedges_total").increment(1);
             Search { may_fill: false, ..self.clone() }.gather(shards.clone()).await.ok()
         };
+        // The pings of bulk work take seconds to fail. A node that was silent already was asked as a last resort, and its
+        // reads must not all be doubled.
+        let was_awake = shards
+            .keys()
+            .map(|shard| self.placement.of(*shard))
+            .any(|shard| shard.holders[..shard.awake].iter().any(|member| member.id == first));
+        let once_silent = self.cluster.roster.silenced(first).then(|()| self.gather(shards.clone()));
         tokio::select! {
             biased;
             Some(parts) = held => Some(parts),
+            Ok(parts) = once_silent, if was_awake => Some(parts),
             parts = sleep(STUCK_AFTER).then(|()| self.gather(shards.clone())) => parts.ok(),
         }
     }

@@ -8,3 +8,4 @@ mod huge_rows;
 mod model;
 mod network;
 mod placement;
+mod silent_nodes;

@@ -28,7 +28,7 @@ pub const SECOND: Duration = Duration::from_secs(1);
 struct Network {
     nodes: BTreeMap<u64, Arc<ClusterNode>>,
     rosters: Vec<Arc<Roster>>,
-    /// They announce nothing, and a call to one fails after a second.
+    /// They announce nothing, and a new call to one fails after a second, or three if it is bulk work.
     paused: Vec<u64>,
     nats_is_down: bool,
     calls_fail: bool,
@@ -47,7 +47,8 @@ impl PeerTransport for World {
     fn call(&self, to: &Announcement, request: NodeRequest) -> Replies {
         let network = self.network.lock();
         if network.calls_fail || network.paused.contains(&to.id.0) {
-            return sleep(SECOND).map(|()| Err(Unreachable("paused".into()))).into_stream().boxed();
+            let patience = if request.priority() >= Priority::FirstSync { 3 * SECOND } else { SECOND };
+            return sleep(patience).map(|()| Err(Unreachable("paused".into()))).into_stream().boxed();
         }
         match network.nodes.get(&to.id.0) {
             Some(node) => node.clone().answer(request).map(Ok).boxed(),
@@ -140,7 +141,7 @@ impl World {
         self.network.lock().tasks.push(running.abort_handle());
     }
 
-    fn pause(&self, ids: &[u64]) {
+    pub fn pause(&self, ids: &[u64]) {
         self.network.lock().paused = ids.to_vec();
     }
 
