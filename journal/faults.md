@@ -629,3 +629,10 @@ Most second reads turned out to need [no fault at all](claims.md).
 
 Three of them were afterwards read by someone who had not written them. `77be255` still excuses fewer `restored` refetches than the rule that it replaced. `140537d` still fails
 a client that ends on a 409, under the right name. `6ee8d37` reuses answers only for transactions with the same position and commit time. None was found weaker.
+
+`b0a027b`, which excuses the refetch of the simulation's seed 4469, was also read by someone who had not written it. **The judge was wrong.** The seed was replayed with the new excuse logged, and one refetch needed it.
+That client's position, 236, was not undone. But its handle had an incarnation that the old primary named after an unsynchronized promotion, and that the new primary never had.
+A node that does not know an incarnation cannot tell where it forked, so it must refuse all its positions. The judge already allowed that when a restore takes an incarnation back.
+
+The excuse holds only for the reason `restored`, for names that the old primary gave after it was replaced, and if the standby was not synchronized. Its test checks the last two, and no other server gives the same name.
+It does not ask whether the refusing node had heard of the incarnation, and nor does the rule for the old primary's positions. It excuses no wrong row.
