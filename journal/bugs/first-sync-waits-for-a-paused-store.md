@@ -37,3 +37,5 @@ A store node that one serve node cannot reach, but that still announces itself, 
 
 [`silent_nodes.rs`](../../crates/cluster/tests/cluster/silent_nodes.rs), on a paused clock. Without the fix all three fail, and the first takes 3 s where it allows 1.5.
 The model network's calls of bulk work to a paused node now take 3 s to fail, as real ones do, where they took 1 s.
+
+With real processes, each of three store nodes was paused in turn, just before 15 first syncs of unread groups. The slowest took 3.15 to 3.17 s without the fix, and 1.0 to 1.2 s with it. Kestrel has not been run again.
