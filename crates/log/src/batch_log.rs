@@ -81,7 +81,7 @@ pub struct LogContext {
 impl LogContext {
     fn new(records: Arc<dyn Records>, network: Option<Arc<dyn Network>>, config: Config) -> LogContext {
         let (heard, keepalives) =
-            (watch::Sender::new(RecentBroadcasts::default()), Arc::<AtomicU64>::default());
+            (watch::Sender::new(RecentBroadcasts::new(network.is_none())), Arc::<AtomicU64>::default());
         let (bookmark, mut listener) = (Arc::<OnceLock<Bookmark>>::default(), JoinSet::new());
         let last_message = Arc::new(Mutex::new(Instant::now()));
         if let Some(network) = &network {

@@ -77,11 +77,7 @@ pub struct Follower {
 impl Follower {
     pub fn new(shared: Arc<LogContext>, from: Option<ResumePoint>) -> Follower {
         let reported = Arc::new(AtomicU64::new(u64::MAX));
-        // In a single process, a follower that falls behind replays from the local disk. That is cheaper than keeping
-        // a huge transaction in memory for it.
-        if shared.network.is_some() {
-            shared.heard.send_modify(|heard| heard.add_reader(&reported));
-        }
+        shared.heard.send_modify(|heard| heard.add_reader(&reported));
         let heard = shared.heard.subscribe();
         let repaired = VecDeque::new();
         let place = from.as_ref().map(|from| (from.epoch, from.mark));

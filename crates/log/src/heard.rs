@@ -19,6 +19,9 @@ const MAX_ARRIVALS: usize = 4096;
 /// has only its original gap to repair. Otherwise it would have to chase the saved log, and a hundred followers that
 /// do so at once never catch up.
 const WHILE_UNREAD: usize = 16;
+/// In a single process the higher bounds hold only while the oldest broadcast is younger than this. Wide values fill
+/// the usual ones in 50 ms, and a follower that turned to the saved log after so short a stall might never catch up.
+const UNREAD_MAX_AGE_ALONE: Duration = Duration::from_secs(1);
 /// An empty batch shows that the source is alive, but only for this long.
 const HEARTBEAT_MAX_AGE: Duration = Duration::from_secs(1);
 
@@ -65,6 +68,8 @@ pub struct RecentBroadcasts {
     bytes: usize,
     /// How many arrivals each follower has seen.
     readers: Vec<Weak<AtomicU64>>,
+    /// Whether this is a single process, whose saved log is on its own disk.
+    is_alone: bool,
     /// The furthest tip of each of the last few epochs, with the newest epoch last.
     tips: VecDeque<Tip>,
     /// The last epoch in which some reader found two different histories.
@@ -75,22 +80,34 @@ pub struct RecentBroadcasts {
 }
 
 impl RecentBroadcasts {
+    pub fn new(is_alone: bool) -> RecentBroadcasts {
+        RecentBroadcasts { is_alone, ..RecentBroadcasts::default() }
+    }
+
     pub fn add_reader(&mut self, seen: &Arc<AtomicU64>) {
         self.readers.retain(|reader| reader.strong_count() > 0);
         self.readers.push(Arc::downgrade(seen));
     }
 
-    fn has_room(&self, bytes: usize) -> bool {
+    /// Whether the higher bounds may hold. A single process replays a huge transaction from its disk, which is cheaper
+    /// than keeping it in memory.
+    fn waits_for_readers(&self, next: &Envelope) -> bool {
+        let is_inside_transaction = next.from.position == next.tip.to.position && !next.tip.to.is_whole();
+        let is_recent = |oldest: &Arc<Arrival>| oldest.at.elapsed() < UNREAD_MAX_AGE_ALONE;
+        !self.is_alone || !is_inside_transaction && self.arrivals.front().is_some_and(is_recent)
+    }
+
+    fn has_room(&self, next: &Arrival) -> bool {
         let mut readers = self.readers.iter().filter_map(Weak::upgrade);
         let oldest_is_unread = readers.any(|seen| seen.load(Ordering::Relaxed) <= self.dropped);
-        let times = if oldest_is_unread { WHILE_UNREAD } else { 1 };
-        self.arrivals.len() < MAX_ARRIVALS * times && self.bytes + bytes <= MAX_BYTES * times
+        let times = if oldest_is_unread && self.waits_for_readers(&next.envelope) { WHILE_UNREAD } else { 1 };
+        self.arrivals.len() < MAX_ARRIVALS * times && self.bytes + next.bytes() <= MAX_BYTES * times
     }
 
     pub fn push(&mut self, arrival: Arc<Arrival>) {
         self.note(arrival.envelope.tip);
         self.repairs.expire();
-        while !self.has_room(arrival.bytes()) {
+        while !self.has_room(&arrival) {
             let Some(oldest) = self.arrivals.pop_front() else { break };
             self.bytes -= oldest.bytes();
             self.dropped += 1;
@@ -184,5 +201,41 @@ mod tests {
         let lineage = Lineage::default().followed_by(Position(10), new);
         let lookup = heard.lookup(&mut 0, Some((epoch, from)), &lineage);
         assert!(matches!(lookup, BroadcastLookup::Next(next) if next.envelope.incarnation == new));
+    }
+
+    /// Broadcasts 100 batches of 8 MiB that end at these marks, past a reader that reads none. Returns the MiB kept.
+    fn kept_mebibytes(heard: &mut RecentBroadcasts, end: impl Fn(u32) -> Mark) -> usize {
+        let (epoch, anchor) = (Epoch::default(), Anchor { position: Position(1), xid: 1, committed_at: 0 });
+        for number in 1..=100 {
+            let batch = Batch { epoch, from: end(number), to: end(number + 1), transactions: Vec::new() };
+            let envelope =
+                Envelope::new(&batch, None, anchor, Incarnation::default(), Position(1), Default::default());
+            let decoded_bytes = ((8 << 20) - envelope.bytes()) as u32;
+            heard.push(Arrival::new(Envelope { decoded_bytes, ..envelope }, None));
+        }
+        heard.bytes >> 20
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_single_process_keeps_more_only_of_what_is_unread_recent_and_not_a_huge_transaction() {
+        let whole = |number| Mark::whole(Position(u64::from(number)));
+        let part = |changes| Mark { position: Position(500), changes };
+        let (stalled, current) = (Arc::new(AtomicU64::new(0)), Arc::new(AtomicU64::new(u64::MAX)));
+        let with_reader = |is_alone, seen| {
+            let mut heard = RecentBroadcasts::new(is_alone);
+            heard.add_reader(seen);
+            heard
+        };
+        assert_eq!(kept_mebibytes(&mut with_reader(true, &current), whole), 32);
+        assert_eq!(kept_mebibytes(&mut with_reader(true, &stalled), part), 32);
+        assert_eq!(kept_mebibytes(&mut with_reader(false, &stalled), part), 512);
+        for (is_alone, kept_later) in [(true, 32), (false, 512)] {
+            let mut heard = with_reader(is_alone, &stalled);
+            assert_eq!(kept_mebibytes(&mut heard, whole), 512);
+            tokio::time::advance(UNREAD_MAX_AGE_ALONE).await;
+            let last = heard.arrivals.back().unwrap().envelope.clone();
+            heard.push(Arrival::new(Envelope { decoded_bytes: 0, ..last }, None));
+            assert_eq!((heard.bytes >> 20).next_multiple_of(32), kept_later);
+        }
     }
 }

@@ -3,6 +3,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use sv_log::{BatchLog, Config};
 use sv_model::Position;
 use sv_ports::LogWriter;
@@ -151,4 +152,18 @@ async fn old_records_are_dropped_from_a_log_that_is_far_below_its_bound() {
     let sizes = segments(directory.path()).into_iter().filter_map(|path| Some(path.metadata().ok()?.len()));
     let bytes: u64 = sizes.sum();
     assert!(bytes < 10_000_000, "{bytes}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_that_stalls_for_a_moment_among_wide_values_does_not_wait_for_the_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    let log = open(directory.path()).await;
+    let mut writer = Writer::take_over(&*log).await.unwrap();
+    let mut reader = Reader::new(&*log, writer.place());
+    writer.publish(1);
+    reader.reach(writer.position).await;
+    // Nothing yields from here on, so none of these 60 MB is saved.
+    writer.row_bytes = 100_000;
+    (0..120).for_each(|_| writer.publish(5));
+    assert!(reader.reach(writer.position).now_or_never().is_some(), "the reader turned to the saved log");
 }

@@ -39,6 +39,7 @@ impl ChangeRecord {
     }
 
     pub fn encode(&self, block: &mut Vec<u8>) {
+        block.reserve(self.change.bytes());
         postcard::to_io(self, block).expect("plain data encodes");
     }
 
