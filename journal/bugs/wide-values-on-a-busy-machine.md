@@ -1,8 +1,9 @@
-# Updates beside a wide value are late on a busy machine (open)
+# Updates beside a wide value are late on a busy machine (partly fixed)
 
 ## How it showed
 
 `late/wide-values-delay-everybody` makes 2,000 updates a second beside a value of 100 KB that one client selects. It passed at `6a90f99`, and later failed on eight busy cores, with 2.1 s for an edit and 3.0 s for a move.
+It also failed on idle cores, with 0.2 s for an edit and 2.0 s for a move.
 
 ## Cause
 
@@ -12,10 +13,35 @@ All four runs passed. The engine took 12.9 and 13.0 s of processor time at `6a90
 The load is simply near what one node can take. Postgres sends 200 MB a second, and the script writes about 4 GB. The engine's time goes on copying, compressing and checksumming those bytes, and the store does its part on one thread.
 When compilers took two thirds of the same cores, a move took 2.9 and 3.4 s, since it waits for the store, and an edit 0.6 and 1.3 s. On a disk that others were using too, they took 7.2 and 5.9 s.
 
+A second cause made a short stall into a long one. A single process kept 32 MiB of broadcasts, which is 55 ms of this load. A store that stalled for longer had to replay the saved log.
+It then waited for the log's disk, and checked and decoded each batch besides applying it. It could not return to the broadcasts while more than about 10 MB were unsaved, and up to 128 MiB may be.
+In each run below in which a move was over 0.1 s later than an edit, the log had been replayed, or we had stalled the store.
+
 ## Fix
 
-None. The store's history has the unchanged value twice for each update, in the old row and in the new, and LZ4 cannot see that far back. Keeping it once would halve the store's work, and needs a new format of history. We did not try it.
+A single process now keeps unread broadcasts as a cluster's node does, up to 512 MiB, but only those of the last second. A huge transaction is still replayed from the disk. The store also makes room for a record of history before it encodes it. No format changed.
+
+We ran the script on six busy cores and a shared disk, with the two builds in turn.
+
+| | before | after |
+|---|---|---|
+| runs that replayed the log, of 9 | 2 | 0 |
+| the slowest move in those 9 | 2.03 s | 0.53 s |
+| the slowest edit in those 9 | 0.92 s | 0.53 s |
+| the slowest move of each run, with two writes of history held for 0.3 s | 1.14, 0.67, 0.81 and 0.43 s | 0.32, 0.30, 0.30 and 0.40 s |
+
+## Cost
+
+A single process can take up to 480 MiB more while one of its readers lags, and no more than one second of the log. The highest peak in these runs was 574 MB, against 557 MB before.
+
+## What is still open
+
+The load still writes 600 MB a second. A disk or cores that cannot take that delay everybody, and a store that lags by about a second still replays the log.
+
+The store's history has the unchanged value twice for each update, in the old row and in the new, and LZ4 cannot see that far back. Keeping it once would halve the store's work, and needs a new format of history, which would prevent going back to an earlier build. We did not try it.
 
 ## Tests
+
+`a_reader_that_stalls_for_a_moment_among_wide_values_does_not_wait_for_the_disk` in the log's tests fails without the fix. A test in `heard.rs` checks the bounds on memory.
 
 `wide_values.rs` in the store's tests is expected to fail: each update adds twice the value's size to the history. The delay itself needs a busy machine and 4 GB of writes, so CI does not show it.
