@@ -39,7 +39,7 @@ pub fn most_deltas(page_bytes: usize) -> usize {
 
 /// The memory for moved rows.
 pub fn candidate_bytes(page_bytes: usize) -> usize {
-    FEWEST_CANDIDATE_BYTES.max(CANDIDATE_OVERHEAD * page_bytes)
+    FEWEST_CANDIDATE_BYTES.max(CANDIDATE_OVERHEAD.saturating_mul(page_bytes))
 }
 
 /// Keeps those of some ascending groups that a page has room for, if it goes on from a cursor. Returns where the page
