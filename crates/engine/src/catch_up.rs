@@ -14,11 +14,12 @@ use slotmap::SlotMap;
 use sv_model::Priority;
 
 use crate::budget::Budget;
-use crate::cohort::{Cohort, Member};
+use crate::cohort::Cohort;
 use crate::context::Context;
 use crate::ids::{CohortId, PlanId, SubscriptionId};
 use crate::interface::Reason;
 use crate::loads::PARTS;
+use crate::member::Member;
 use crate::page_size::pages_for;
 use crate::pipelines::Pipelines;
 use crate::scheduler::{Job, Task};

@@ -19,11 +19,11 @@ use crate::changed_rows::ChangedRows;
 use crate::context::{ATTEMPTS, Context};
 use crate::evaluation::Evaluation;
 use crate::event::{Candidate, Event};
-use crate::ids::{RequestId, SubscriptionId};
+use crate::ids::SubscriptionId;
 use crate::interface::{Effect, ReadRequest, Reason};
 use crate::listing::Listing;
 use crate::loads::Asker;
-use crate::margins::margin::Margin;
+use crate::member::Member;
 use crate::meter::Meter;
 use crate::moved_rows::{MovedRows, Writes};
 use crate::moves::{Failures, Locator, Unlisted};
@@ -41,17 +41,6 @@ use crate::window::stage::Stages;
 /// Windows that reach fewer values than this are each opened at their own position.
 const MANY_VALUES: usize = 1024;
 
-/// One client's request.
-pub struct Member {
-    pub request: RequestId,
-    pub subscription: SubscriptionId,
-    pub from: Progress,
-    /// A window's margin from the end of the client's last page. It waits here for however long the request does.
-    pub margin: Option<Box<Margin>>,
-    /// Whether its filter has failed in a cohort that may have opened its window before `from`.
-    pub opens_alone: bool,
-}
-
 pub struct Cohort {
     task: Task,
     priority: Priority,
@@ -68,6 +57,8 @@ pub struct Cohort {
     continuing: usize,
     /// Whether the members are windows that reach many values.
     opens_together: bool,
+    /// Whether the page has cut a move short of its whole quota. A window that is then refused tries again.
+    has_skimmed: bool,
     /// It is `None` until the members' views are hydrated.
     reading: Option<Reading>,
 }
@@ -123,6 +114,7 @@ impl Cohort {
             attempts: 0,
             continuing: 0,
             opens_together: false,
+            has_skimmed: false,
             reading: None,
         }
     }
@@ -349,12 +341,13 @@ impl Cohort {
         budget.charge(4 * changes.len());
         let writes = Writes::of(if located.is_empty() { &[] } else { &changes });
         let limit = page_size::candidate_bytes(reading.page_bytes);
+        let may_skim = !self.members.values().flatten().any(|it| it.needs_whole_quotas);
         let moved = MovedRows::new(
             router,
             (self.start.clone(), reading.end.clone()),
             located,
             (&changes, writes),
-            limit,
+            (limit, may_skim),
         );
         of_filters.into_iter().for_each(|(id, error)| self.refuse(context, id, Reason::of_filter(error)));
         let params = Vec::from_iter(
@@ -370,7 +363,7 @@ impl Cohort {
         else {
             unreachable!("the moved rows have just been read")
         };
-        reading.end = moved.end().clone();
+        (reading.end, self.has_skimmed) = (moved.end().clone(), moved.has_skimmed());
         let unfinished = reading.end.cursor().and_then(|cursor| {
             let (position, span) = (cursor.position, Span::of(cursor.position));
             let mut deltas =
@@ -419,9 +412,12 @@ impl Cohort {
             let own = first.from.complete();
             let margin = first.margin.take().or_else(|| context.windows.take_between_pages(id, own));
             let after = if margin.is_some() { own } else { self.start_of(&self.members[&id][0]) };
+            if self.has_skimmed {
+                self.members.get_mut(&id).expect("it was just seen")[0].margin = margin.clone();
+            }
             let bundles = routed.remove(&id).into_iter().flatten().chain(unfinished.clone()).collect();
             let start = (Span { after, through }, margin);
-            if let Err(reason) = stages.add(context, (self.asker(), id), start, bundles) {
+            if let Err(reason) = stages.add(context, (self.asker(), id), start, bundles, self.has_skimmed) {
                 self.refuse(context, id, reason);
             }
         }
@@ -473,8 +469,11 @@ impl Cohort {
 
     fn refuse(&mut self, context: &mut Context, id: SubscriptionId, reason: Reason) {
         for member in self.members.remove(&id).into_iter().flatten() {
-            // The row that failed may have gone by the member's own position.
-            if matches!(reason, Reason::FilterFailed(_)) && self.start_of(&member) < member.from.complete() {
+            let opened_early = self.start_of(&member) < member.from.complete();
+            if self.has_skimmed {
+                self.passed_over.push(Member { needs_whole_quotas: true, ..member });
+            } else if matches!(reason, Reason::FilterFailed(_)) && opened_early {
+                // The row that failed may have gone by the member's own position.
                 self.passed_over.push(Member { opens_alone: true, ..member });
             } else {
                 context.refuse(member.request, reason);

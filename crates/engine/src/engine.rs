@@ -9,11 +9,11 @@ use sv_query::{Params, Plan};
 
 use crate::budget::Budget;
 use crate::catch_up::CatchUps;
-use crate::cohort::Member;
 use crate::context::Context;
 use crate::first_sync::FirstSync;
 use crate::ids::{LoadId, Map, ReadId, RequestId, SubscriptionId};
 use crate::interface::{Effect, Ending, Input, Limits, ReadFailure, Reason, Statistics};
+use crate::member::Member;
 use crate::pipelines::Pipelines;
 use crate::probe::Memo;
 use crate::progress::{Progress, Span};
@@ -79,18 +79,12 @@ impl Engine {
                     }
                 }
             }
-            Input::CatchUp { request, subscription, from } => self.catch_ups.request(
-                context,
-                Member { request, subscription, from, margin: None, opens_alone: false },
-                None,
-            ),
+            Input::CatchUp { request, subscription, from } => {
+                self.catch_ups.request(context, Member::new(request, subscription, from), None)
+            }
             Input::Hydrate { request, subscription } => {
                 let from = Progress::Through(context.frontier());
-                self.catch_ups.request(
-                    context,
-                    Member { request, subscription, from, margin: None, opens_alone: false },
-                    Some(subscription),
-                )
+                self.catch_ups.request(context, Member::new(request, subscription, from), Some(subscription))
             }
             Input::Await(id) => {
                 if let Some(plan) =

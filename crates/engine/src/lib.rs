@@ -50,6 +50,7 @@ mod listing;
 mod live;
 mod loads;
 mod margins;
+mod member;
 mod meter;
 mod move_quotas;
 mod moved_rows;

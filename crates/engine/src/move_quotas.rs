@@ -4,37 +4,55 @@
 //! are read in the plan's order, and only until there are more than any window has room for. The rest of the move
 //! reaches its readers as a [`Cut`](crate::bundle::Cut) at the last key that was read. To nearly all of them that is
 //! beyond the fence, or so near the front that the rows before it fill the window.
+//!
+//! A page of catch-up can span hundreds of transactions, and their quotas together would cover every moved row. So it
+//! first *skims*: each move gets the quota of only a few transactions. A window that would lose a part of its margin to
+//! such a cut could need a read for each transaction. It tries the page again instead, with the whole quotas.
 
 use sv_model::{Edge, Order, OrderedRange};
 
 use crate::margins::rows_outside;
 
-/// The rows that are still wanted for each of the moves that share a read.
-pub struct MoveQuotas(Vec<usize>);
+/// A move that is skimmed has the quota of this many transactions.
+const SKIMMED_TRANSACTIONS: usize = 4;
+
+pub struct MoveQuotas {
+    /// The rows that are still wanted for each of the moves that share a read.
+    rows: Vec<usize>,
+    are_skimming: bool,
+}
 
 impl MoveQuotas {
     /// `transactions` says for each move in how many transactions it happened.
-    pub fn new(greatest_limit: usize, transactions: impl Iterator<Item = usize>) -> MoveQuotas {
+    pub fn new(greatest_limit: usize, transactions: &[usize], may_skim: bool) -> MoveQuotas {
         let rows = greatest_limit + rows_outside(greatest_limit);
-        MoveQuotas(transactions.map(|count| count.saturating_mul(rows)).collect())
+        let most = if may_skim { SKIMMED_TRANSACTIONS } else { usize::MAX };
+        MoveQuotas {
+            rows: transactions.iter().map(|count| most.min(*count).saturating_mul(rows)).collect(),
+            are_skimming: transactions.iter().any(|count| *count > most),
+        }
+    }
+
+    pub fn are_skimming(&self) -> bool {
+        self.are_skimming
     }
 
     /// The range of the first read.
     pub fn range(&self, order: &Order) -> OrderedRange {
         let [from, to] = Edge::outermost();
-        OrderedRange { order: order.clone(), from, to, rows: self.0.iter().sum() }
+        OrderedRange { order: order.clone(), from, to, rows: self.rows.iter().sum() }
     }
 
     /// Keeps the first moves, and returns the quotas of the others.
     pub fn split_off(&mut self, first_other: usize) -> MoveQuotas {
-        MoveQuotas(self.0.split_off(first_other))
+        MoveQuotas { rows: self.rows.split_off(first_other), ..*self }
     }
 
     pub fn count_row(&mut self, cause: usize) {
-        self.0[cause] = self.0[cause].saturating_sub(1);
+        self.rows[cause] = self.rows[cause].saturating_sub(1);
     }
 
     pub fn is_met(&self, cause: usize) -> bool {
-        self.0[cause] == 0
+        self.rows[cause] == 0
     }
 }

@@ -78,7 +78,7 @@ impl MovedRows {
         (start, end): (Progress, Progress),
         located: Vec<Located>,
         (changes, writes): (&[Arc<Candidate>], Arc<Writes>),
-        limit_bytes: usize,
+        (limit_bytes, may_skim): (usize, bool),
     ) -> MovedRows {
         let span = Span { after: start.complete(), through: end.begun() };
         let (is_window, mut trails, mut counts) = (router.plan.plan.window.is_some(), Vec::new(), Vec::new());
@@ -92,7 +92,7 @@ impl MovedRows {
             views.extend(changed);
             needs.extend(own.into_iter().map(|need| (need, cause)));
         }
-        let quotas = is_window.then(|| MoveQuotas::new(router.plan.greatest_limit, counts.into_iter()));
+        let quotas = is_window.then(|| MoveQuotas::new(router.plan.greatest_limit, &counts, may_skim));
         needs.sort_by(|(a, _), (b, _)| a.group.cmp(&b.group));
         let groups = needs.chunk_by(|(a, _), (b, _)| a.group == b.group).map(|same| same[0].0.group.clone());
         let scan = match quotas.as_ref().zip(router.plan.plan.window.as_ref()) {
@@ -168,6 +168,11 @@ impl MovedRows {
 
     pub fn end(&self) -> &Progress {
         &self.end
+    }
+
+    /// Whether a move may have been cut short of its whole quota.
+    pub fn has_skimmed(&self) -> bool {
+        !self.cuts.is_empty() && self.quotas.as_ref().is_some_and(MoveQuotas::are_skimming)
     }
 
     pub fn bytes(&self) -> usize {

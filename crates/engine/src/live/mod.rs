@@ -353,8 +353,13 @@ impl Pipeline {
         while !located.is_empty() {
             let own = located.split_off(located.len().saturating_sub(share));
             let ends = (Progress::Through(span.after), Progress::Through(span.through));
-            let rows =
-                MovedRows::new(router, ends, own, (changes, writes.clone()), context.limits.buffer_bytes);
+            let rows = MovedRows::new(
+                router,
+                ends,
+                own,
+                (changes, writes.clone()),
+                (context.limits.buffer_bytes, false),
+            );
             rows.views().iter().for_each(|view| self.deliveries.raise(view, span.after));
             started.push(self.moves.insert((span, rows)));
         }

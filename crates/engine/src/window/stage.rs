@@ -59,6 +59,8 @@ pub struct WindowStage {
     reads: u32,
     /// The furthest that the margin reached before any cut.
     furthest: SortKey,
+    /// Whether its moves were [skimmed](crate::move_quotas). It then gives up at a cut that is inside its margin.
+    is_skimmed: bool,
     events: Vec<Event>,
 }
 
@@ -93,6 +95,7 @@ impl WindowStage {
             reading,
             reads,
             furthest,
+            is_skimmed: false,
             events,
         })
     }
@@ -201,6 +204,10 @@ impl WindowStage {
         (position, Transaction { xid, events, cut }): (Position, Transaction),
         budget: &mut Budget,
     ) -> Result<(), Reason> {
+        if self.is_skimmed && cut.as_ref().is_some_and(|key| key < self.margin.watched().end) {
+            return Err(Reason::TooSlow);
+        }
+        budget.charge(usize::from(self.is_skimmed));
         let mut crossings = Crossings::default();
         if let Some(key) = cut {
             // The client must be told which rows leave, so those that are not cached are read as they were.
@@ -297,13 +304,15 @@ impl Stages {
         (asker, id): (Asker, SubscriptionId),
         (mut span, margin): (Span, Option<Box<Margin>>),
         bundles: Vec<Arc<Bundle>>,
+        is_skimmed: bool,
     ) -> Result<(), Reason> {
         // With no rows to decide, the window is read only to learn that it can be. At the end of the span that is
         // usually the same read as the one with which it goes live.
         if bundles.is_empty() && margin.is_none() {
             span.after = span.through;
         }
-        self.0.push_back(WindowStage::new(context, (asker, id), (span, margin), bundles)?);
+        let stage = WindowStage::new(context, (asker, id), (span, margin), bundles)?;
+        self.0.push_back(WindowStage { is_skimmed, ..stage });
         Ok(())
     }
 

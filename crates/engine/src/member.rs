@@ -1,0 +1,23 @@
+//! One client's request for a page of catch-up.
+
+use crate::ids::{RequestId, SubscriptionId};
+use crate::margins::margin::Margin;
+use crate::progress::Progress;
+
+pub struct Member {
+    pub request: RequestId,
+    pub subscription: SubscriptionId,
+    pub from: Progress,
+    /// A window's margin from the end of the client's last page. It waits here for however long the request does.
+    pub margin: Option<Box<Margin>>,
+    /// Whether its filter has failed in a cohort that may have opened its window before `from`.
+    pub opens_alone: bool,
+    /// Whether a cohort that [skimmed](crate::move_quotas) its moves has not been enough for its window.
+    pub needs_whole_quotas: bool,
+}
+
+impl Member {
+    pub fn new(request: RequestId, subscription: SubscriptionId, from: Progress) -> Member {
+        Member { request, subscription, from, margin: None, opens_alone: false, needs_whole_quotas: false }
+    }
+}
