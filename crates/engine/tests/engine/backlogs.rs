@@ -261,3 +261,57 @@ fn the_first_page_of_a_large_transaction_is_not_thrown_away_if_nothing_came_befo
         node.effects.iter().any(|it| matches!(it, Effect::CaughtUp { events, .. } if !events.is_empty()))
     );
 }
+
+/// Twenty users are live under three levels of subqueries, and each commit changes every level. Those who fall behind
+/// catch up one after another, before the next. Returns how many events they got, and how many reads that took.
+fn reads_under_three_levels(buffer_bytes: usize) -> (usize, usize) {
+    let mut node = Node::new(Database::new(&TABLES), Limits { buffer_bytes, ..LIMITS });
+    commit(&mut node, (0..400).map(|id| put(0, id, id % 20, 0)));
+    let colleagues = VISIBLE.replace("= ?", "IN (SELECT member FROM members WHERE team = ?)");
+    for user in 0..20 {
+        let subscription = node.subscribe("tasks", &colleagues.replace('?', &(100 + user).to_string()));
+        let request = node.new_request();
+        node.step(Input::Hydrate { request, subscription });
+        node.settle();
+    }
+    let (mut events, mut reads) = (0, 0);
+    node.effects.clear();
+    for round in 0..10 {
+        let before = node.engine.mark().frontier();
+        let of_user = |user| {
+            let (colleague, team) = (20 * round + user, (round + user) % 20);
+            [
+                put(2, user, 100 + user, colleague),
+                put(2, 20 + user, team, colleague),
+                put(1, user, user, user),
+            ]
+        };
+        commit(&mut node, (0..20).flat_map(of_user));
+        node.settle();
+        while !node.effects.is_empty() {
+            for effect in std::mem::take(&mut node.effects) {
+                match effect {
+                    Effect::Read { .. } => reads += 1,
+                    Effect::Deliver { events: some, .. } | Effect::CaughtUp { events: some, .. } => {
+                        events += some.len()
+                    }
+                    Effect::FellBehind { subscription, .. } => {
+                        let request = node.new_request();
+                        node.step(Input::CatchUp { request, subscription, from: Progress::Through(before) });
+                        node.settle();
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+    (events, reads)
+}
+
+#[test]
+#[should_panic(expected = "its clients must catch up")]
+fn known_issue_a_tiny_buffer_multiplies_the_reads_of_a_deep_plan() {
+    let [usual, tiny] = [LIMITS.buffer_bytes, 2048].map(reads_under_three_levels);
+    assert_eq!(usual.0, tiny.0);
+    assert!(tiny.1 <= 2 * usual.1, "its clients must catch up: {} reads against {}", tiny.1, usual.1);
+}

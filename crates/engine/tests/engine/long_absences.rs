@@ -95,11 +95,12 @@ fn known_issue_a_small_window_s_resume_takes_work_in_proportion_to_its_absence()
     );
 }
 
-/// A window's team gains 100 projects, each in its own transaction and with so many tasks. All are beyond the window.
-fn resume_window_across_projects_of(tasks: i64) -> Cost {
+/// A window's team gains 100 projects, each in its own transaction and with so many tasks. The window begins with the
+/// tasks from 0 on. `first_id` gives the first of a project's.
+fn resume_window_across_projects_of(tasks: i64, first_id: fn(i64) -> i64) -> Cost {
     let own = (0..200).map(|id| row(0, id, [0, 0])).chain([row(1, 0, [1, 0]), row(2, 0, [1, 7])]);
-    let others = (0..100 * tasks).map(|id| row(0, 1000 + id, [1 + id % 100, 0]));
-    let node = &mut node_with(own.chain(others));
+    let tasks_of = |project| (0..tasks).map(move |id| row(0, first_id(project) + id, [project, 0]));
+    let node = &mut node_with(own.chain((1..=100).flat_map(tasks_of)));
     let subscription =
         node.subscribe("tasks", &format!("{} ORDER BY id LIMIT 50", VISIBLE.replace('?', "7")));
     let from = node.engine.mark().frontier();
@@ -110,12 +111,18 @@ fn resume_window_across_projects_of(tasks: i64) -> Cost {
 }
 
 #[test]
-#[should_panic(expected = "it reads the moved rows that are beyond its fence")]
-fn known_issue_a_window_that_catches_up_reads_every_row_of_the_projects_that_came() {
-    let [few, many] = [1, 40].map(resume_window_across_projects_of);
+fn a_window_that_catches_up_reads_few_rows_of_the_projects_that_came_beyond_it() {
+    let [few, many] = [1, 40].map(|tasks| resume_window_across_projects_of(tasks, |project| 1000 * project));
     assert_eq!([few.events, many.events], [0; 2]);
     assert!(
         many.ordered_rows <= 4 * few.ordered_rows,
         "it reads the moved rows that are beyond its fence: {many:?} against {few:?}"
     );
+}
+
+#[test]
+fn a_window_that_each_of_those_projects_enters_is_not_read_again_for_each() {
+    let cost = resume_window_across_projects_of(40, |project| -1000 * project);
+    assert_eq!(cost.events, 100 * 2 * 40);
+    assert!(cost.ordered_rows <= 5000, "4,000 rows have moved: {cost:?}");
 }
