@@ -35,6 +35,8 @@ pub struct Decisions {
     /// The window already has every transaction up to here.
     after: Position,
     most_events: usize,
+    /// Skimmed moves are cut in each of many transactions. Like a row, such a cut counts only if its key is watched.
+    is_skimmed: bool,
     /// The bundles that are left, and the place that has been reached in the last.
     todo: Vec<Arc<Bundle>>,
     place: usize,
@@ -47,7 +49,7 @@ impl Decisions {
         order: &Order,
         after: Position,
         bundles: &[Arc<Bundle>],
-        most_events: usize,
+        (most_events, is_skimmed): (usize, bool),
         memo: Memo,
     ) -> Decisions {
         let (mut todo, mut opened) = (Vec::new(), Set::default());
@@ -57,7 +59,7 @@ impl Decisions {
                 false
             });
         }
-        Decisions { after, most_events, todo, place: 0, memo, transactions: BTreeMap::new() }
+        Decisions { after, most_events, is_skimmed, todo, place: 0, memo, transactions: BTreeMap::new() }
     }
 
     /// Returns whether every watched candidate has been decided. `watched` must be the same in every call.
@@ -73,7 +75,9 @@ impl Decisions {
             if let Bundle::Cuts(cuts) = &*bundle {
                 let after = self.after;
                 for Cut { position, xid, key } in cuts.iter().filter(|cut| cut.position > after) {
-                    self.transaction(*position, *xid).cut_at(key);
+                    if !self.is_skimmed || key < watched.end {
+                        self.transaction(*position, *xid).cut_at(key);
+                    }
                 }
             } else if !self.run_sorted(
                 reader,

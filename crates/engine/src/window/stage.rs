@@ -173,7 +173,7 @@ impl WindowStage {
                             order,
                             self.span.after,
                             &self.bundles,
-                            most_events,
+                            (most_events, self.is_skimmed),
                             Memo::for_window(limit),
                         ));
                     }
@@ -207,7 +207,6 @@ impl WindowStage {
         if self.is_skimmed && cut.as_ref().is_some_and(|key| key < self.margin.watched().end) {
             return Err(Reason::TooSlow);
         }
-        budget.charge(usize::from(self.is_skimmed));
         let mut crossings = Crossings::default();
         if let Some(key) = cut {
             // The client must be told which rows leave, so those that are not cached are read as they were.
