@@ -16,8 +16,24 @@ A resume takes time in proportion to the history that it has missed:
 
 ## Fix
 
-There is none yet. Left to try: let a read of changes name the columns that it needs, which changes the call between nodes, and give a lone client that is far behind larger pages.
-A refetch would be quicker for a small window, but the promise allows one only where the changes outweigh the rows.
+A window no longer reads [all the rows of the moves that it has missed](rough-mix.md#fix). Both causes above remain.
+
+**Tried for wide rows: larger pages.** A client of three narrow columns missed 6,000 updates of rows of 9 KB. The engine was a release build in one process, on two cores, with refetches switched off.
+
+| `--page-bytes` | resumes | each took |
+|---|--:|--:|
+| 1 MiB, the default | 6 | 0.19 to 0.24 s |
+| 4 MiB, the most that a cohort has now | 3 | 0.17 to 0.20 s |
+| 16 MiB | 3 | 0.13 to 0.14 s |
+| 256 MiB, which holds it all | 3 | 0.13 to 0.15 s |
+
+So most of the time goes on the bytes and not on the pages, and we left the pages as they are. A cluster was not measured.
+We did not build a read that names its columns. The store would still read both whole rows from its history, and the call between nodes would change.
+The rule for a refetch also weighs the rows of the events. With narrowed rows, a client that now refetches would have to wait for all that history instead.
+
+**Windows have no fix that keeps the stream as it is.** No transaction is merged or skipped, and the window of the test below is owed 31,996 events for its 16,000 edits. Its work is already in proportion to those.
+In the same runs such a window took 0.09 to 0.14 s for 5.7 MB of messages, and a plain shape of the same rows 0.03 to 0.06 s for 3 MB. So the long delays need a busy node.
+A refetch would be quicker, but the promise allows one only where the changes outweigh the rows by `--resume-bytes`. An operator can lower that. A larger share for catch-up was not tried, since live delivery would pay for it.
 
 ## Tests
 

@@ -47,17 +47,22 @@ The store now scans a group once if an ordered read wants a quarter of it or mor
 
 **Tried: the tree's own lookup by key,** in place of a scan of one key. `disks::damage_to_any_file_is_never_served` then failed once in 15 runs, and we did not keep its message. A lookup stops at the newest level that has the key, where a scan takes the highest sequence number. The two might differ after damage to a journal, so we took it out.
 
-**Not tried: a smaller quota for moves.** Nearly all of those rows are far beyond every fence. But if they are not, each transaction that is cut short makes its windows read their first rows again.
+**A page of catch-up now skims its moves.** Nearly all of those rows are far beyond every fence. So each move first gets the quota of four transactions, and is cut there as any large move is. A cut beyond a window's margin changes nothing.
+A cut inside it would make the window read its first rows again for each transaction: the smaller quota alone read 193,690 rows where 4,000 had moved. So such a window gives up, and has the page again with the whole quotas.
+The rough mix has not been run since.
+
+The `random` tests and the simulation have too few rows to reach that quota. So they were also run on a build that skimmed every move of a catch-up, with a quota of 1 or 6 rows. RESULTS
 
 ## Cost
 
 An ordered read may scan four times the rows that it returns, and holds them until its page is made.
+A window that gives up has its page of changes read twice, and its first rows too if it had no margin yet. It tries again apart from the rest of its cohort, and skims again on its next page.
 
 ## Tests
 
-`groups_are_scanned_only_if_many_of_their_rows_are_wanted` and `a_resume_shares_the_fill_of_a_large_team_unless_it_wants_only_a_part`, in `crates/store/tests/store`. Two of the engine's tests are expected to fail:
+`groups_are_scanned_only_if_many_of_their_rows_are_wanted` and `a_resume_shares_the_fill_of_a_large_team_unless_it_wants_only_a_part`, in `crates/store/tests/store`.
+In the engine's `long_absences.rs`, `a_window_that_catches_up_reads_few_rows_of_the_projects_that_came_beyond_it` read 4,164 rows before the skimming. The test after it fails if a window does not give up.
 
-- `known_issue_a_window_that_catches_up_reads_every_row_of_the_projects_that_came`, in `long_absences.rs`, reads 4,164 rows and delivers none.
-- `known_issue_joins_of_a_large_team_multiply_a_slow_store_s_delay_for_its_windows`, in `moves.rs`, has the reads of 0.9 s, in simulated time.
+`known_issue_joins_of_a_large_team_multiply_a_slow_store_s_delay_for_its_windows`, in `moves.rs`, is expected to fail. It has the reads of 0.9 s, in simulated time.
 
 No test shows the shortage of processor time, or the delay that keeps growing.

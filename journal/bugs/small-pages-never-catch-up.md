@@ -42,3 +42,8 @@ One run of `make test`, on 12 cores at a load of 100 to 150, failed `deep`, the 
 
 A request without `live` gets one page of missed changes. So with pages as small as these, a client whose round trips take a second gains little on the log.
 Gathering several pages, as a long poll does, was not tried, since it would change when a client is told that it is too far behind.
+
+## A tiny buffer (open)
+
+Runs like that of seed 7721 (`SV_SEEDS=7721..7722`) are still late. A buffer of 2 KiB cannot hold a commit that changes several levels, so its subscriptions fall behind, and those that come back apart share no reads.
+`known_issue_a_tiny_buffer_multiplies_the_reads_of_a_deep_plan`, in `backlogs.rs`, is expected to fail: twenty users need 460 reads of the store, and 102 with a buffer of 128 MiB. We have not traced how much of the seed's delay that explains.
