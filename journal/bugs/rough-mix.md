@@ -51,7 +51,8 @@ The store now scans a group once if an ordered read wants a quarter of it or mor
 A cut inside it would make the window read its first rows again for each transaction: the smaller quota alone read 193,690 rows where 4,000 had moved. So such a window gives up, and has the page again with the whole quotas.
 The rough mix has not been run since.
 
-The `random` tests and the simulation have too few rows to reach that quota. So they were also run on a build that skimmed every move of a catch-up, with a quota of 1 or 6 rows. RESULTS
+The `random` tests and the simulation have too few rows to reach that quota. So they were also run on a build that skimmed every move of a catch-up, with a quota of 1 or 6 rows.
+All five `random` tests passed 800 fresh seeds, the two of windows 1,200 more, and the simulation 400. Those had about 66,000 cuts beyond a margin and 640,000 inside one. With the real quota, the simulation passed 300 more.
 
 ## Cost
 
