@@ -39,3 +39,19 @@ A store node that one serve node cannot reach, but that still announces itself, 
 The model network's calls of bulk work to a paused node now take 3 s to fail, as real ones do, where they took 1 s.
 
 With real processes, each of three store nodes was paused in turn, just before 15 first syncs of unread groups. The slowest took 3.15 to 3.17 s without the fix, and 1.0 to 1.2 s with it. Kestrel has not been run again.
+
+## Second reading
+
+It found no wrong page and no stall, and changed no code. What was run was on the model cluster, with a paused clock, and those trials were not kept.
+
+- **Pages.** 1,600 reads of every kind were checked, on two to five store nodes that were slow, paused or unheard at random. Half the clusters had rows of 5 MiB. All the reads ended, and all were exact.
+- **Load.** With every store node unheard for two seconds in every four, each group was asked for exactly twice, however often that happened. A read of over 20 s asks three times, where it asked twice.
+- **A charge can be lost.** The second read may be split between two nodes. If one has answered when the first call fails, its page is dropped and asked for again, and its fill does not count towards `source_bytes_per_user`.
+  In the model a node answered three times and two were charged, where without the fix both of two were. It takes a paused node, so no user can cause it. It is one more way into the known issue of reads that are given up.
+- **The tests.** All three fail without the fix. No older test makes a bulk call to a paused node, so the model's 3 s changes none of them.
+
+The rest was only read.
+
+- A refusal from the other copy is ignored only while the first call lasts. If that fails, the other copy is asked again and its refusal stands. A fill goes on when its reader gives up, so asking again reads Postgres no more.
+- Both reads share one seat, and neither waits for it while it holds it.
+- The roster's clock gains at most 0.5 s for each announcement, so one stall of a serve node makes nobody silent. A serve node has at most 544 reads under way, which bounds what is doubled at one moment.

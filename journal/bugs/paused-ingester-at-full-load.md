@@ -30,3 +30,4 @@ There is none, and no change was tried. Only the standby's wait is a constant. I
 ## Tests
 
 The run is too large for CI, and no test shows the 5.7 s. [`late/recovery-after-a-pause`](../../tests/known-issues/late/recovery-after-a-pause.mjs) is expected to fail, and shows changes and moves that wait for a backlog.
+A test of the ingester alone would not show it either. By the table, its own steps end at 4.8 s, so its model would pass 5 s only with rates that were chosen to make it.
