@@ -32,7 +32,8 @@ We ran the script on six busy cores and a shared disk, with the two builds in tu
 
 ## Cost
 
-A single process can take up to 480 MiB more while one of its readers lags, and no more than one second of the log. The highest peak in these runs was 574 MB, against 557 MB before.
+A single process can keep up to 480 MiB more of broadcasts while one of its readers lags, and no more than one second of the log. The highest peak in these runs was 574 MB, against 557 MB before.
+The process can grow by more than it keeps. With a stalled store and a backlog of wide values, the second reading below saw a peak of 901 MiB, against 236 MiB before.
 
 ## What is still open
 
@@ -45,3 +46,30 @@ The store's history has the unchanged value twice for each update, in the old ro
 `a_reader_that_stalls_for_a_moment_among_wide_values_does_not_wait_for_the_disk` in the log's tests fails without the fix. A test in `heard.rs` checks the bounds on memory.
 
 `wide_values.rs` in the store's tests is expected to fail: each update adds twice the value's size to the history. The delay itself needs a busy machine and 4 GB of writes, so CI does not show it.
+
+## A second reading
+
+It found no missed or repeated batch and no unbounded memory, and changed no code. It corrected the cost above.
+
+We started release builds on a backlog, with the fix and without (`a2b0756`), once each. The table has the peak of resident memory, in MiB. To stall the store, we stopped the thread that writes its disk.
+
+| backlog | store | before | after |
+|---|---|---|---|
+| a million rows of 430 bytes, 2,500 to a transaction | running | 152 | 160 |
+| two million such rows, 4,000 to a transaction | running | 150 | 159 |
+| four million narrow rows, 10,000 to a transaction | running | 187 | 194 |
+| 8,000 updates beside a value of 100 KB, 8 to a transaction | running | 198 | 214 |
+| two million rows of 430 bytes, 4,000 to a transaction | stalled for 4 s | 158 | 357 |
+| 10,000 updates beside a value of 100 KB | stalled for 4 s | 226 | 841 |
+| the same | stalled six times for 0.9 s | 236 | 901 |
+
+In each run the live clients ended with Postgres's rows, without a refetch. After the stalls, so did a new client. Three seconds after the last run the process still had its 901 MiB, and after the one before it had 208 MiB. We did not find out why they differ.
+
+The test of a million rows passed seven times of seven, with 271 to 298 MiB of its 400, and with up to three runs at once on six cores. Six of the reviewers' scripts that measure memory passed. So did 400 seeds of the simulation, but its nodes all have a network, so it does not reach the new rule.
+
+We only read the following.
+
+- The change decides only when the oldest broadcast is dropped. A follower checks each batch against its own mark as before, however it came.
+- The bound counts a batch's decoded size as well as its encoded size.
+- Broadcasts are dropped only when another arrives. A heartbeat does that four times a second, but while Postgres is away the process holds on to what it had kept.
+- A transaction counts as huge once it has a middle part, which takes about 2 MiB. That part cuts what is kept to 32 MiB, so a store that is stalled just then replays the log, as it did before.
