@@ -15,12 +15,29 @@
 | `make dist-test` | `2fdbd66` | Passed. |
 | the check of `make demo-test` | `a2b0756`, `2fdbd66` | Passed in Chromium, with binaries that were already built. |
 
-Both seeds had a `NeedlessRefetch` with the reason `restored`, after two split brains. In both the simulation was wrong, and both now pass.
+Both seeds had a `NeedlessRefetch` with the reason `restored`, after two split brains. In both the judge was wrong, and both now pass.
 
 - **Seed 4469.** A standby that was not synchronized was promoted. The old primary then named an incarnation, which neither its successor nor the saved log had.
   No engine can tell which history that incarnation's positions are in. Its clients, and no others, may now refetch.
 - **Seed 26,024.** The second "synchronized" standby lacked two positions that the first primary had streamed after it was replaced, and a client was at one of them.
-  Such a standby now has them. That adds no excuse, but it moves the second fork in such seeds.
+  `eccc2b1` gave such a standby those positions, so the seed played another history. That was undone, as follows.
+
+### Seed 26,024, read by someone else
+
+**The engine was right, the judge was wrong, and the fault should not have been changed.** The old fault is back, with the same random draws.
+
+- **The history.** A is replaced by B at position 146, when it has streamed through 144. It then streams through 146. B is replaced by C at 144, and a client is at 146.
+- **Postgres can do that.** A waits only for B, and B only for C. Neither setting makes C have what A streamed. This was reasoned, and not run against Postgres.
+- **The refetch is needed.** C lacks WAL that the engine was sent, so [its promotion is not free](../docs/promotions.md). It uses 145 and 146 again, and may commit there.
+- **Check values play no part.** Only `sv-http` compares them, and the simulation does not use that crate.
+- **The change hid wrong answers.** For a trial, seven faults in eight were synchronized split brains, and the rest slow streams. With `restored-source-continued` planted, 31 of 600 seeds gave a wrong answer under the old fault.
+  Under the changed one, 8 of those 31 passed, and no other failed. `undone-offset-accepted` was not caught in 1,200 such seeds under either.
+
+The judge now treats such a promotion as one that is not free. It excuses `restored` at exactly the positions that were streamed and lost, and the end of one epoch. It excuses no wrong row, and nothing more in any other history.
+A first version excused the epoch only if a commit was lost, and failed 3 of the trial's 600 seeds. In each, the new primary had committed where readers had been told that there was nothing, so the epoch had to end.
+
+Seed 26,024 fails under the old judge. It now passes with the same two forks and six refetches. With nothing planted, 1,200 seeds of the trial passed, and 111 of them had such a promotion.
+The test is `a_synchronized_promotion_excuses_only_the_loss_of_what_a_replaced_primary_streamed`.
 
 ## The checkers' excuses, removed
 

@@ -86,6 +86,9 @@ pub struct Database {
     pub lists_servers: bool,
     /// The furthest that the engine has been streamed, and so the least that a synchronized standby has.
     pub streamed: Position,
+    /// The furthest that an earlier primary streamed of this history after it was replaced. It waited only for its own
+    /// successor, so the next synchronized standby may lack some of that.
+    pub streamed_by_replaced: Position,
     /// Nothing after this is streamed, because the standby that it waits for has been promoted.
     pub stream_limit: Option<Position>,
     pub old_primary: Option<Box<OldPrimary>>,
@@ -132,6 +135,7 @@ impl Database {
             lists_servers: random.random_ratio(3, 4),
             server: SourceServer::default(),
             streamed: Position::default(),
+            streamed_by_replaced: Position::default(),
             stream_limit: None,
             old_primary: None,
             random,

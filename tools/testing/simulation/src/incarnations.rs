@@ -145,7 +145,7 @@ impl Database {
 
     fn put_back(&mut self, Backup { timeline, identity, slot, broadcast_limit }: Backup) {
         self.stop_old_primary();
-        self.streamed = timeline.head;
+        (self.streamed, self.streamed_by_replaced) = (timeline.head, Position::default());
         (self.identity, self.slot, self.broadcast_limit) = (identity, slot, broadcast_limit);
         self.acknowledged = self.acknowledged.min(timeline.head);
         let is_kept = |it: &Noted| timeline.starts.contains(it) && timeline.last().anchor.position > it.at;

@@ -34,8 +34,8 @@ impl OldPrimary {
 }
 
 impl Database {
-    /// A synchronized standby has all that was streamed, so its promotion excuses no refetch. Any other may lack the
-    /// last few commits. With `left_behind`, the old primary goes on.
+    /// A synchronized standby has all that its primary streamed, so its promotion excuses no refetch unless it lacks
+    /// what an earlier one did. Any other may lack the last few commits. With `left_behind`, the old primary goes on.
     pub fn promote(&mut self, is_synchronized: bool, left_behind: Option<Vec<Place>>) {
         self.stop_old_primary();
         let (mut old, timeline) = (self.clone(), self.timelines.len() - 1);
@@ -43,6 +43,7 @@ impl Database {
         if is_synchronized {
             let least = self.streamed.max(self.slot).min(self.timeline().head);
             let fork = Position(self.random.random_range(least.0..=self.timeline().head.0));
+            self.excuse_what_was_streamed_after(fork);
             self.timelines.push(self.timeline().through(fork));
             self.restart(false);
             old.stream_limit = Some(fork);
@@ -60,13 +61,23 @@ impl Database {
         self.old_primary = Some(Box::new(OldPrimary { database: old, left_behind, timeline, replaced_at }));
     }
 
+    /// A standby that lacks something that the engine was sent is not promoted for free.
+    fn excuse_what_was_streamed_after(&mut self, fork: Position) {
+        let streamed = self.streamed_by_replaced;
+        if fork < streamed {
+            self.undone.push(Position(fork.0 + 1)..=streamed);
+            // Even if no commit is lost, the successor may commit where readers were told that there is nothing.
+            self.breaks += 1;
+            self.streamed_by_replaced = fork;
+        }
+    }
+
     pub fn stop_old_primary(&mut self) {
         if let Some(old) = self.old_primary.take() {
             self.timelines[old.timeline] = old.database.timeline().clone();
             self.undone.extend(old.lost_positions());
-            // The next synchronized standby must also have what the old primary streamed after it was replaced.
             if old.database.stream_limit.is_some() {
-                self.streamed = self.streamed.max(old.database.streamed);
+                self.streamed_by_replaced = self.streamed_by_replaced.max(old.database.streamed);
             }
             self.lost_incarnations.extend(old.lost_incarnations());
         }
@@ -105,6 +116,28 @@ mod tests {
     use sv_model::Epoch;
 
     use super::*;
+
+    #[test]
+    fn a_synchronized_promotion_excuses_only_the_loss_of_what_a_replaced_primary_streamed() {
+        let mut losses = 0;
+        for (seed, streams) in (0..40).zip([false, true].into_iter().cycle()) {
+            let mut database = Database::new(StdRng::seed_from_u64(seed));
+            (database.lists_servers, database.hides_restarts) = (true, false);
+            (0..20).for_each(|_| _ = database.migrate(false));
+            database.promote(true, Some(vec![Place::Node(0)]));
+            let old = database.primary_for(Place::Node(0));
+            if streams {
+                old.streamed = old.stream_limit.unwrap();
+            }
+            let streamed = old.streamed.0;
+            database.promote(true, None);
+            let lost = Vec::from_iter(database.timeline().restarts.last().unwrap().0 + 1..=streamed);
+            assert_eq!(Vec::from_iter((0..200).filter(|it| database.has_undone(Position(*it)))), lost);
+            assert_eq!(database.breaks, usize::from(!lost.is_empty()));
+            losses += database.breaks;
+        }
+        assert!(losses > 0);
+    }
 
     #[test]
     fn only_what_an_old_primary_names_without_waiting_for_its_successor_is_lost() {
