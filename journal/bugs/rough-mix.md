@@ -67,3 +67,20 @@ In the engine's `long_absences.rs`, `a_window_that_catches_up_reads_few_rows_of_
 `known_issue_joins_of_a_large_team_multiply_a_slow_store_s_delay_for_its_windows`, in `moves.rs`, is expected to fail. It has the reads of 0.9 s, in simulated time.
 
 No test shows the shortage of processor time, or the delay that keeps growing.
+
+## A second reading of the skimming
+
+Someone who did not write it found no wrong window, no message that differs from live delivery's, and no retry that does not end. Nothing was changed in the engine.
+
+**Added:** `skimming.rs`, in the engine's tests. It reaches the real quota. Six windows resume together, also from inside a transaction, and each page must be just what was delivered live.
+It fails if a window that skims ignores the cuts inside its margin. It passed 100 more seeds, in which windows finished 5,682 skimmed pages and gave up 4,031.
+
+**Run:**
+
+- The engine's five `random` tests passed 200 fresh seeds with quotas of 1 to 9 rows. The end-to-end `windows` and `random` tests passed with the real quota.
+- Without skimming the former expected failure reads 4,164 rows, with its old ids and with its new. It passes with both. Without the retry, the test after it reads 193,690.
+- The simulation catches the planted `window-cut-ignored` at seed 0.
+- The reviewers' `window-resume-is-quadratic` and `resumed-windows-lose-ground` pass, on two cores of a busy machine. The second ran twice more on each of two builds. Its forty windows took 3.0 and 3.5 s at `41c6ea59`, and 3.3 and 3.4 s with skimming. One alone took 0.49 and 0.51 s, and then 0.61 and 0.65 s. That difference was not traced.
+
+**Only read:** a retry never skims, so a request is tried again once at most for this reason. Any cut inside the margin causes it, also that of a large transaction, and so does any refusal.
+Two builds were not run in one cluster. No format changed, and a transaction's messages depend only on the window before and after it.

@@ -15,5 +15,6 @@ mod random;
 mod screens;
 mod shares;
 mod sharing;
+mod skimming;
 mod stories;
 mod twins;
