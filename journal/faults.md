@@ -14,6 +14,9 @@
 | `make doc` | `2fdbd66` | **Failed** on four links in comments. It passes on `76bbbb2`. |
 | `make dist-test` | `2fdbd66` | Passed. |
 | the check of `make demo-test` | `a2b0756`, `2fdbd66` | Passed in Chromium, with binaries that were already built. |
+| `make simulate` | `1f25e5a` | Seeds 0 to 9,999 passed, with 65 million states. |
+| `make planted`, in three parts | `1f25e5a` | All 47 were caught, the latest again at seed 1403. |
+| `make fuzz`, `make dist-test`, `make demo-test` | `1f25e5a` | Passed. |
 
 Both seeds had a `NeedlessRefetch` with the reason `restored`, after two split brains. In both the judge was wrong, and both now pass.
 
@@ -38,6 +41,12 @@ A first version excused the epoch only if a commit was lost, and failed 3 of the
 
 Seed 26,024 fails under the old judge. It now passes with the same two forks and six refetches. With nothing planted, 1,200 seeds of the trial passed, and 111 of them had such a promotion.
 The test is `a_synchronized_promotion_excuses_only_the_loss_of_what_a_replaced_primary_streamed`.
+
+**A third person read that change, `e427354`, and it stays.** The old judge was wrong: it asked for a free promotion where the documents promise none.
+
+- **Both halves are needed.** Seed 26,024 fails without the positions. Without the epoch, 7 of 400 new seeds of a like trial failed, and with both none did. The excuse arose in 49 of them, and never went beyond the first fork.
+- **It is narrow, but not the narrowest.** As after a restore, it goes by position alone, so it also covers a client that reaches those positions in the new history. And the one epoch may end at any time, even if none had to, as in seed 26,024.
+- **It cannot excuse a wrong row.** Only `has_cause` reads it, to judge a refetch. The check of rows, and the histories that it accepts, are unchanged.
 
 ## The checkers' excuses, removed
 
