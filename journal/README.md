@@ -88,7 +88,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [Measuring cliffs](measuring-cliffs.md): a sweep over sizes and a rougher load, both of which fail the old evaluator.
 - [Hostile use](hostile-use.md): what one client can do to the others, from outside, before and after the fixes.
 - [A second reading](second-reading.md): what other publications, proxies and operators did to the parts that the simulation does not run.
-- [The fixes, read together](fixes-together.md): the random tests with the thresholds of the rare paths lowered, which found nothing.
+- [The fixes, read together](fixes-together.md): the random tests with the thresholds of the rare paths lowered, which found nothing, and the Postgres side under mixed faults, which found a stall.
 - [The documents, tried by an outsider](documents.md): every command worked, but steps were missing between pages, and five claims were too strong.
 - [The promises](promises.md): a frozen list of 114, with the verdict of an independent check on each build.
 

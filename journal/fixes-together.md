@@ -38,3 +38,19 @@ Windows and comparisons on texts of around 256 bytes, where the engine's own tab
 - A promotion after which the source sorts in another way.
 - An outline beside a column that an old row lacks. The kept row is padded first, so the outline takes no column's place.
 - A version of a row that a screen dropped, under a move. The changes at both ends of any version that passes are kept.
+
+## The Postgres side
+
+Another reading took the whole change to the source, its SQL, ingest and the log. It found no wrong answer, lost change, privilege hole or crash. It found one stall, which is open: [many commits that cannot be streamed](bugs/uncommitted-value-replaces-the-slot.md#many-such-commits-open).
+
+All runs had real processes, and compared every state of every client with Postgres's own answer. They judged neither delays nor whether a refetch was needed.
+
+- **The upgrade from `3c7e024`,** for each of the three roles, on Postgres 15 and 18, with clients connected and writes going on. Each run then went back, forward again, and uninstalled. Some had migrations under way,
+  or a migration, a hidden undoing or a value that cannot be streamed while the engine was down. The upgrade itself cost no refetch, and nothing was left afterwards. For a superuser and an owner, the upgraded functions and their privileges equal a new installation's, and either build uninstalls the other's schema.
+  With event triggers, the first `VACUUM FULL` after the upgrade usually made a table's clients refetch, if it had a column that was added with a default. By reading, version 28 kept no proofs for that column.
+- **Skipping,** on Postgres 15, 17 and 18, beside migrations, joins, hidden migrations, killed and paused ingesters, restarts, crashes and promotions. In some runs an open transaction kept the stream on the copy throughout.
+  One skipped transaction had 9 million rows, and one migrated 400 tables while both ingesters were killed.
+- **`SERIALIZABLE` migrations** of partitions and types, beside other such transactions. None of the application's commands failed. A stranger who set the triggers' `access` by hand caused no refetch.
+- **A leader that was paused for 66 s,** across a skip. It went on in the same epoch.
+
+A real jump of the clock was only read.
