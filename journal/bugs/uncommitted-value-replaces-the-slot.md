@@ -44,7 +44,7 @@ On a very busy machine, 24 such transactions in about 10 s made another table's 
 
 ## Tests
 
-- `postgres`: `a_value_that_cannot_be_streamed_costs_the_slot_only_if_it_commits` in `slot.rs`, and all of `unprintable.rs`, whose last three tests are expected to fail.
+- `postgres`: `a_value_that_cannot_be_streamed_costs_the_slot_only_if_it_commits` in `slot.rs`, and all of `unprintable.rs`, whose two `known_issue_` tests are expected to fail.
 - `protocol`: `a_value_that_postgres_cannot_stream_costs_a_refetch_and_not_the_engine`, which now has a bystander.
 
 With real processes, the other tables' clients kept their rows and ended up right: with that array, without event triggers, and with two ingesters that were killed in turn.
@@ -77,11 +77,14 @@ An `ltxtquery` of 32,000 words can be written and not printed too. The deepest `
 
 The change stays, since a refetch is better than two logs. `known_issue_a_value_that_is_too_deep_to_print_replaces_the_slot` shows what it costs.
 
-## Many such commits (open)
+## Many such commits
 
 Each skip makes a new copy of the slot, which decodes from `restart_lsn`. So a backlog of such commits costs their number times the WAL that the slot retains.
 On Postgres 18, 300 of them were committed in about 60 ms. Another table's next change then took 5.9 s in an idle database, and 40 s after 200,000 inserts into a table that is not synced. Its client did not refetch.
 In the second case `3c7e024`, which replaced the slot, took 0.6 s and a refetch. With such a commit every few seconds, beside about 150,000 inserts a second, changes were up to 11 s late on four shared cores.
 
-No answer was wrong, and the stream caught up once the commits stopped. The one cure that we see is to replace the slot after a while, which makes every client refetch. It was not built.
-`known_issue_many_values_that_cannot_be_streamed_hold_up_every_table` counts how often decoding starts.
+No answer was wrong, and the stream caught up once the commits stopped.
+
+The skip had caused this, so it now gives up (`count_skip` in `skipping.rs`). A skip is behind if the slot's own walsender had already read its commit at the skip before. At the tenth such skip in a row, the slot is replaced at once.
+Every client then refetches, as it did for one such commit before there was a skip. That also happens if over ten have gathered during an outage. The skips before it still hold everybody up.
+`a_long_backlog_of_such_commits_replaces_the_slot_and_a_short_one_does_not` counts how often decoding starts.

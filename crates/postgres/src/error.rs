@@ -89,6 +89,8 @@ pub enum Error {
         "cannot skip a transaction that Postgres cannot stream, so every client may have to refetch: {0}"
     )]
     CannotSkip(String),
+    #[error("too many transactions that Postgres cannot stream are waiting, so every client has to refetch")]
+    TooManySkips,
     #[error("another ingester has the slot")]
     SlotTaken,
 }

@@ -18,6 +18,9 @@ use crate::source::first_row;
 
 /// A walsender that starts here sends only keepalives.
 pub const NEVER: &str = "FFFFFFFF/0";
+/// Each copy decodes the slot's WAL again, while every client waits. After this many skips in a row of transactions that
+/// were already waiting, a new slot is the lesser harm.
+const MAX_SKIPS_BEHIND: u32 = 10;
 
 /// The connection that holds the slot.
 pub struct Holder {
@@ -26,11 +29,27 @@ pub struct Holder {
     options: String,
     /// How far it has read. Unlike a copy, it does not pass the standbys that the slot waits for.
     pub position: Position,
+    /// Its position at the last skip, and how many skips in a row were of commits that it had read by the one before.
+    at_last_skip: Position,
+    skips_behind: u32,
 }
 
 impl Holder {
     pub fn new(connection: Connection, options: String) -> Holder {
-        Holder { connection, options, position: Position::default() }
+        Holder {
+            connection,
+            options,
+            position: Position::default(),
+            at_last_skip: Position::default(),
+            skips_behind: 0,
+        }
+    }
+
+    /// Counts the skip of this commit, and fails if such commits come faster than they can be skipped.
+    pub fn count_skip(&mut self, commit: Position) -> Result<()> {
+        self.skips_behind = if commit <= self.at_last_skip { self.skips_behind + 1 } else { 0 };
+        self.at_last_skip = self.position;
+        if self.skips_behind < MAX_SKIPS_BEHIND { Ok(()) } else { Err(Error::TooManySkips) }
     }
 
     /// Starts a stream of the transactions after `position`. It takes a new connection, since `pgoutput` keeps a cache that

@@ -174,6 +174,7 @@ impl Stream<'_> {
             decoder.begin(anchor, &mut self.decoded.events);
         }
         let anchor = decoder.transaction().ok_or_else(|| Error::CannotSkip("it had not begun".into()))?;
+        self.holder.as_mut().expect("only a copy is skipped in").count_skip(anchor.position)?;
         if !decoder.is_in_catalog(anchor) {
             let tables = unsent::tables(self.session, anchor, change, decoder.followed());
             let tables = Vec::from_iter(self.keeping_alive(tables).await?.map_err(skipping::obstacle)?);

@@ -37,7 +37,7 @@ impl Stuck {
     pub fn note(&self, streaming_error: &Error, reached: Position) {
         let context = match streaming_error {
             Error::Server { context, .. } => context,
-            Error::CannotSkip(_) => "",
+            Error::CannotSkip(_) | Error::TooManySkips => "",
             _ => return,
         };
         if NOT_THE_LOGS_FAULT.iter().any(|class| streaming_error.is(class)) {
@@ -57,7 +57,9 @@ impl Stuck {
             return failures.blamed.skipping = true;
         }
         // The first is a change from a time when the publication did not exist, which is an error before Postgres 18.
-        let is_certain = streaming_error.is(code::UNDEFINED_OBJECT) || streaming_error.is_unprintable();
+        let is_certain = streaming_error.is(code::UNDEFINED_OBJECT)
+            || streaming_error.is_unprintable()
+            || matches!(streaming_error, Error::TooManySkips);
         failures.count = if is_certain { ATTEMPTS } else { failures.count + 1 };
     }
 
