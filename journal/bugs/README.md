@@ -122,6 +122,7 @@ A name such as `query/lower-of-a-final-sigma-differs` is one of the readers' scr
 - [A store that lagged was still asked first](lagging-store-is-asked-first.md)
 - [A window over a very large subquery stopped its node](window-over-a-million-values.md)
 - [A backfill that matched nobody made scans late](backfill-that-matches-nobody.md)
+- [A first sync waited for a paused store node](first-sync-waits-for-a-paused-store.md)
 
 ## Fixed in part
 
@@ -138,7 +139,7 @@ What is left has a test that is expected to fail, unless the README says otherwi
 | [The package announced checkpoints that some stream was not at](package-announces-torn-checkpoints.md) | **A wrong answer** if two streams share one copy of attached options, or if streams that are not attached share a function. Each answer that the package could give was tried, and breaks another case. No timeout ends a stream any more, and the price is several silences. |
 | [One filter could freeze a node, or use up its memory](one-filter-freezes-a-node.md) | The bound refuses a row that has to test 200 MB of `jsonb`. |
 | [A subset's constants could keep glibc comparing for seconds](costly-constants-in-a-collation.md) | Many very long texts in a window's sort column that differ only in accents or case. |
-| [A value that never committed replaced the slot](uncommitted-value-replaces-the-slot.md) | One that commits still makes everybody refetch, if the engine has no spare slot or may not read the WAL, if its transaction also migrates, or if it is too deep to print. |
+| [A value that never committed replaced the slot](uncommitted-value-replaces-the-slot.md) | One that commits still makes everybody refetch, if the engine has no spare slot or may not read the WAL, if its transaction also migrates, if it is too deep to print, or if over ten are waiting. |
 | [The application's updates failed for lack of a replica identity](published-without-a-replica-identity.md) | A new partition with a deferrable key, without event triggers. Refusing such tables was tried, and undone. Publishing only the prepared partitions was not built, since a slip would be a wrong answer. |
 | [The triggers made the application's commands fail](triggers-make-commands-fail.md) | One deadlock, for which four more ideas were tried, and failed. |
 | [A check of the catalog that needed over 10 s never ended](large-migration-is-checked-for-ever.md) | Every client waits about 1 ms for each table that a harmless command touches. |
@@ -152,13 +153,15 @@ What is left has a test that is expected to fail, unless the README says otherwi
 | [A long array was read for each of a few subscriptions](long-array-read-for-each-of-a-few.md) | Subqueries that read such arrays, on busy cores. |
 | [Windows that resumed lost ground to the log](resumed-windows-lose-ground.md) | Forty take 2 to 4 s each. |
 | [A resume across large transactions is late](resumes-across-large-transactions.md) | It takes 2.5 to 7 s, where it took 18. |
-| [Kestrel's rough mix is late](rough-mix.md) | Two causes are fixed. At full size on 20 cores it still falls ever further behind, and we do not know why. |
+| [Updates beside a wide value are late on a busy machine](wide-values-on-a-busy-machine.md) | A short stall of the store no longer replays the log. The store still writes the value twice. |
+| [Kestrel's rough mix is late](rough-mix.md) | Three causes are fixed, and it was not run again after the third. At full size on 20 cores it still falls ever further behind, and we do not know why. |
 
 ## Tried and failed
 
 | bug | why |
 |---|---|
 | [A very large transaction delays everybody](large-transaction-delays-everybody.md) | Cutting its table loose spared the others, but made that table's clients refetch. Spreading it over more cores was not enough. Both were undone. |
+| [A client that was away for minutes takes over 2 s to catch up](resume-after-minutes-away.md) | Larger pages gained too little for wide rows, and a window's work cannot shrink without a refetch. Reads that name their columns were not built. |
 | [Two live pages drift apart](two-live-pages-drift-apart.md) | No fix exists: each page is its query's exact result. The proof has had a second reader. |
 
 ## Traced, with no fix tried
@@ -166,11 +169,13 @@ What is left has a test that is expected to fail, unless the README says otherwi
 | bug | why |
 |---|---|
 | [Recovery from a pause is slow](recovery-after-a-pause.md) | Most of the time is Postgres's walsender's. |
-| [A client that was away for minutes takes over 2 s to catch up](resume-after-minutes-away.md) | Two causes are known, and each has a test. |
-| [Updates beside a wide value are late on a busy machine](wide-values-on-a-busy-machine.md) | The store writes the value twice for each update, as it did at `6a90f99`. |
+| [A paused ingester costs over 5 s at full load](paused-ingester-at-full-load.md) | A shorter wait would risk needless evictions. The last 0.9 s was not traced, and it has no test of its own. |
+| [A NATS server stays unhealthy after all three go back to old copies](nats-replica-stays-behind.md) | It is in NATS's own replication, and has no test. |
 
 ## Not reached
 
+- Five further causes of lateness have an expected failure and no fix: frequent moves through over 262,144 values, `NOT IN` on several columns, a backfill against many constants, `< ANY` on a long array, and deep subqueries with a tiny buffer.
+- One promotion under `SERIALIZABLE` migrations made every client refetch, in a reader's run. It was not traced.
 - The lateness of the `Awkward` round that the arrays do not explain.
 - A node's panic after a restore of Postgres, which was seen once. A reading of every path that a new epoch takes found nothing.
 - What readers suspected and nobody reproduced. Each is in its bug's further readings.
@@ -184,28 +189,8 @@ The campaign has lost the excuses E1 to E5, and has gained power cuts and a roun
 
 ## What the fixes cost
 
-[The changelog](../../CHANGELOG.md#what-the-corrections-cost) sums up the costs in availability, refetches, formats and protocol. [The list of promises](../promises.md#whether-anything-promises-less) has the fourteen places where the documents now promise less.
-For a while, 17 free promotions under the campaign's load made clients of subsets refetch 291 times. They now refetch no more. [The latest measurements](costs.md) are of `129652f`.
-
-No cost in speed could be measured. These are three runs of each build in turn, on a VM with 32 EPYC cores whose host was busy, so they could hide a small one. `307479d` is before the fixes for joins of a large team.
-
-```sh
-kestrel run --profile machine --mix standard --seed 7 --seconds 30 --rows 15000000
-```
-
-| | `6a90f99` | `307479d` |
-|---|---|---|
-| flaws or refetches | 0, 0, 0 | 0, 0, 0 |
-| p50, ms | 20, 21, 127 | 24, 19, 36 |
-| p99 of the worst 10 s, ms (the gate is 250) | 408, 274, 1,098 | 512, 231, 635 |
-| slowest delivery, ms | 971, 811, 2,064 | 1,196, 477, 1,565 |
-| p99 of first syncs, ms (the gate is 1,000) | 786, 391, 1,679 | 618, 176, 1,221 |
-| failover, ms | 2,556, 2,056, 3,785 | 1,999, 1,884, 3,342 |
-| cores | 6.32, 5.94, 5.62 | 6.05, 6.06, 6.18 |
-| peak GiB | 3.24, 3.35, 3.41 | 3.31, 3.31, 3.35 |
-| seconds that the VM waited for its host | 15, 88, 323 | 86, 10, 128 |
-
-The gates `memory` and `unsubscribe` were not measured.
+[The changelog](../../CHANGELOG.md#what-the-corrections-cost) sums up the costs in availability, refetches, formats and protocol. [The list of promises](../promises.md#whether-anything-promises-less) has the places where the documents now promise less.
+For a while, 17 free promotions under the campaign's load made clients of subsets refetch 291 times. They now refetch no more. [Kestrel's standard mix](costs.md) shows about 2% more memory, and no cost in delay or cores.
 
 ## Tests that changed
 
@@ -242,7 +227,12 @@ Someone who did not make each change has judged it.
 | `a_partition_whose_maker_is_slow_to_release_it…` | It is new. | Weak: without its fix it fails only by never coming to its pause. |
 | Tests in `placement.rs`, `bystanders.rs`, `printing.rs`, `slot.rs`, `continuity.rs` and `passing.rs`, that of scans, and nginx's configuration | They follow their fixes. | As strict. |
 | The first of a channel's tests of migrations, in `serve` | It accepted a refetch, and now needs the new admission. | Stricter. |
-| The readers' `check` and `documents` | [Two adaptations](../promises.md#changes-to-the-reviewers-checkers), by the person who ran them. | The first verdicts are kept. Nobody else has judged these. |
+| The campaign's checker, for a single process's standby | It allows a 503 from the process that is confirmed to stand by. Before, every round of handovers failed on that. | **Looser** by that one answer, which is the documented one. |
+| The simulation's judge, for seeds 4469 and 26024 | It excuses a refetch of what only a replaced primary had ([why](../faults.md)). | **Looser** by those refetches, which are needed. It excuses no wrong row. A first change for 26024 altered the fault, which hid histories, and was undone. |
+| `restart_points.rs` | It starts from the inserted WAL, and not the written. | Stricter. |
+| Expected failures that became tests: of a long key, of a window's catch-up, of many skips, and two of the package | They follow their fixes. | As strict. That of many skips has 200 commits where it had 20, and accepts the refetch. |
+| The model of a paused node, in `placement.rs` | Bulk calls fail after 3 s, as real ones do, and not after 1 s. | As strict. |
+| The readers' `check` and `documents` | [Two adaptations](../promises.md#changes-to-the-reviewers-checkers), by the person who ran them. | That for JetStream is sound. That for D25 is **looser** than the frozen text. |
 
 ## Failed runs
 
@@ -279,11 +269,17 @@ Someone who did not make each change has judged it.
 | Three overlap tests in `covered_up.rs`, once, in a stalled run | **Unexplained.** Freezing Postgres for 20 s fails two of them, by the engine's own timeouts. |
 | `a_fill_is_one_statement_on_an_index`, once | It counted a second statement, which was not identified. It now counts only the read's connection. |
 | The simulation with experimental settings; `random` seed 320 with tiny thresholds | The first was a gap shorter than the anchors' interval, which is not what runs. The second was a real bug in a fix, which was mended. |
-| `.ci/run` at `f9f0a92`, on 12 cores at a load of 100 to 150 | It was cut off, after three tests had failed: TanStack DB's progressive mode never had every row after a kill, a client did not catch up in an upgrade, and seed 1 of `deep` had 39 `Late`. |
+| `.ci/run` at `f9f0a92`, on 12 cores at a load of 100 to 150 | It was cut off, after three tests had failed: TanStack DB's progressive mode never had every row after a kill, a client did not catch up in an upgrade, and seed 1 of `deep` had 39 `Late`. The first two were [reproduced by starving them](small-pages-never-catch-up.md#three-tests-that-failed-on-a-starved-machine), and were no stalls. |
 | `deep`, seeds 7710, 7720 and 7721, with lowered thresholds on busy cores | `Late` and `NoRecovery`, and no wrong state. Seeds 7721 and 7722 did not end in 150 s. |
 | Seed 620107, with a slower build on shared cores | 119 `Late` and one `FalseHealth`, and a recovery of 46 s. A first run on six cores never recovered. |
 | The runs that traced the campaign's lateness, and those of the rough mix | Most were late. [These](../results/faults/896fb5a.txt) and [these](rough-mix.md#the-runs) are all of them. |
 | The independent check of `f7c089b` | It was cut off, and its records were lost. One of its 11 faults of the leader took 5.14 s, where 5 are allowed, which led to [a fix](new-leader-reads-the-wal-again.md). |
+| `large::a_million_rows…`, nine times | It took 406 to 484 MiB, where 400 are allowed. A fix of ours had made the buffer hold more. After two mends it takes 270 to 298. |
+| `deep`, seed 7721, four times | It was up to 36 s late with a buffer of 2 KiB, as at `3c7e024`. That is a known issue. |
+| `passing::what_came_and_went_costs_its_table`, once, on overloaded cores | A race between the monitor and the check would explain it, and was provoked and mended. That it was the cause is unproved. |
+| Simulation seeds 4469 and 26024 | Each had a `NeedlessRefetch` after two split brains. Both were the judge's errors. |
+| `make doc` | Four links were broken, and were mended. |
+| Scratch builds with every offset counted, and tiny pages and caches | Four tests failed on those sizes. `deep` and a short round were late. No state was wrong. |
 
 Three older suspects were looked into:
 

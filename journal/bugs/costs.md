@@ -1,9 +1,30 @@
 # What the fixes cost in speed
 
-This compares `6a90f99`, which is before the fixes, with a build that has nearly all of them. [An earlier comparison](README.md#what-the-fixes-cost) covers the first half of the fixes.
+This compares `6a90f99`, which is before the fixes, with `1f25e5a`, which lacks only the limit on skipped transactions, and with earlier builds.
 The machine was a VM with 32 AMD EPYC cores that ran nothing else, on a host with other tenants. Each build ran three times, in turn with the other, with no warm-up and with its own Kestrel. Every run is here, in order.
 
-## The standard mix
+## The standard mix, at the end
+
+The only costs that showed are in memory: about 2% at the peak, 8 bytes for a subscription, and about 260 bytes for an idle connection. `1f25e5a` passed all twelve gates in all three runs. One run of `6a90f99` failed the `latency` gate, while its host was busy.
+The commands are those of the next section. Kestrel calls such a run an experiment, since it is shorter and has fewer rows than the profile asks.
+
+| figure | limit | `6a90f99` | `1f25e5a` |
+|---|--:|---|---|
+| flaws or refetches | 0 | 0, 0, 0 | 0, 0, 0 |
+| p99 of the worst 10 s, ms | 250 | 112, 165, **266** | 123, 146, 118 |
+| slowest delivery, ms | 2,000 | 350, 451, 477 | 313, 379, 336 |
+| slowest storm, ms | 2,000 | 326, 449, 393 | 313, 360, 336 |
+| p99 of first syncs, ms | 1,000 | 107, 179, 257 | 135, 110, 120 |
+| failover, ms | 5,000 | 1,655, 1,769, 1,974 | 1,671, 1,720, 1,638 |
+| peak, GiB | 12 | 3.26, 3.29, 3.30 | 3.46, 3.34, 3.34 |
+| a further subscription, bytes (measured once) | 2,048 | 1,912 | 1,920 |
+| an idle connection, bytes | 20,480 | 2,534, 2,272, 2,447 | 2,709, 2,796, 2,709 |
+| cores | 13 | 5.90, 5.59, 5.82 | 5.77, 5.94, 5.96 |
+| seconds that the VM waited for its host | | 4, 63, 60 | 4, 16, 9 |
+
+The older build had the busier host, so its longer times show no gain.
+
+## The standard mix, earlier
 
 No cost could be measured. One run of `129652f` failed the `latency` gate, and the other five runs passed all twelve gates.
 
@@ -34,12 +55,34 @@ kestrel run --profile machine --mix standard --seed 7 --seconds 30 --rows 150000
 | `load` | writers behind schedule, ms | 1,000 | 85, 61, 43 | 54, 51, 67 |
 | | seconds that the VM waited for its host | | 15, 5, 20 | 16, 31, 1 |
 
-The run that failed is the one in which the VM waited longest for its host, and `6a90f99` failed the same gate in all three runs of the earlier comparison, on a busier host. That suggests the host as the cause, but three runs cannot rule out a rare stall in the engine.
+The run that failed is the one in which the VM waited longest for its host, and `6a90f99` failed the same gate in all three runs of the comparison below, on a busier host. That suggests the host as the cause, but three runs cannot rule out a rare stall in the engine.
 
 We had suspected two costs, and neither showed under this load:
 
 - **Failover.** On a busy machine, 4,000 subscriptions and 10,000 clients had taken 5.2 and 6.1 s against 2.6 to 4.3 s, perhaps because resumes load their views at a lower priority since `f666770`. Here the medians are 1.9 s before and 1.7 s after. These runs say nothing of a machine that has no cores to spare.
 - **Reads of Postgres.** Since `98348c1`, a group that a move needs while a first sync is reading it can be read twice. No group was.
+
+## The standard mix, after the first half of the fixes
+
+No cost in speed could be measured. These are three runs of each build in turn, on a VM with 32 EPYC cores whose host was busy, so they could hide a small one. `307479d` is before the fixes for joins of a large team.
+
+```sh
+kestrel run --profile machine --mix standard --seed 7 --seconds 30 --rows 15000000
+```
+
+| | `6a90f99` | `307479d` |
+|---|---|---|
+| flaws or refetches | 0, 0, 0 | 0, 0, 0 |
+| p50, ms | 20, 21, 127 | 24, 19, 36 |
+| p99 of the worst 10 s, ms (the gate is 250) | 408, 274, 1,098 | 512, 231, 635 |
+| slowest delivery, ms | 971, 811, 2,064 | 1,196, 477, 1,565 |
+| p99 of first syncs, ms (the gate is 1,000) | 786, 391, 1,679 | 618, 176, 1,221 |
+| failover, ms | 2,556, 2,056, 3,785 | 1,999, 1,884, 3,342 |
+| cores | 6.32, 5.94, 5.62 | 6.05, 6.06, 6.18 |
+| peak GiB | 3.24, 3.35, 3.41 | 3.31, 3.31, 3.35 |
+| seconds that the VM waited for its host | 15, 88, 323 | 86, 10, 128 |
+
+The gates `memory` and `unsubscribe` were not measured.
 
 ## The rough mix: no run finished
 
