@@ -227,7 +227,7 @@ Someone who did not make each change has judged it.
 | `a_partition_whose_maker_is_slow_to_release_it…` | It is new. | Weak: without its fix it fails only by never coming to its pause. |
 | Tests in `placement.rs`, `bystanders.rs`, `printing.rs`, `slot.rs`, `continuity.rs` and `passing.rs`, that of scans, and nginx's configuration | They follow their fixes. | As strict. |
 | The first of a channel's tests of migrations, in `serve` | It accepted a refetch, and now needs the new admission. | Stricter. |
-| The campaign's checker, for a single process's standby | It allows a 503 from the process that is confirmed to stand by. Before, every round of handovers failed on that. | **Looser** by that one answer, which is the documented one. |
+| The campaign's checker, for a single process's standby | It allows a 503 from the process that is confirmed to stand by. Before, [every round of handovers failed on that](campaign-counts-a-standbys-503.md). | **Looser** by that one answer, which is the documented one. |
 | The simulation's judge, for seeds 4469 and 26024 | It excuses a refetch of what only a replaced primary had ([why](../faults.md)). | **Looser** by those refetches, which are needed. It excuses no wrong row. A first change for 26024 altered the fault, which hid histories, and was undone. |
 | `restart_points.rs` | It starts from the inserted WAL, and not the written. | Stricter. |
 | Expected failures that became tests: of a long key, of a window's catch-up, of many skips, and two of the package | They follow their fixes. | As strict. That of many skips has 200 commits where it had 20, and accepts the refetch. |
