@@ -6,8 +6,11 @@
 //! a temporary copy of the slot. When that fails, [`unsent`](crate::unsent) finds what is missing of the transaction,
 //! and another copy goes on after its commit.
 
+use std::time::Duration;
+
 use futures::FutureExt;
 use sv_model::Position;
+use tokio::time::Instant;
 
 use crate::catalog_check::Detection;
 use crate::client::{Connection, Reader, answered};
@@ -21,6 +24,8 @@ pub const NEVER: &str = "FFFFFFFF/0";
 /// Each copy decodes the slot's WAL again, while every client waits. After this many skips in a row of transactions that
 /// were already waiting, a new slot is the lesser harm.
 const MAX_SKIPS_BEHIND: u32 = 10;
+/// They must have taken this long too. Some gather during every reconnection, and so would during that for a new slot.
+const MAX_TIME_BEHIND: Duration = Duration::from_secs(5);
 
 /// The connection that holds the slot.
 pub struct Holder {
@@ -32,6 +37,8 @@ pub struct Holder {
     /// Its position at the last skip, and how many skips in a row were of commits that it had read by the one before.
     at_last_skip: Position,
     skips_behind: u32,
+    /// When the last skip that was not behind began.
+    behind_since: Instant,
 }
 
 impl Holder {
@@ -42,14 +49,20 @@ impl Holder {
             position: Position::default(),
             at_last_skip: Position::default(),
             skips_behind: 0,
+            behind_since: Instant::now(),
         }
     }
 
-    /// Counts the skip of this commit, and fails if such commits come faster than they can be skipped.
+    /// Counts the skip of this commit, and fails if such commits have been waiting for too long.
     pub fn count_skip(&mut self, commit: Position) -> Result<()> {
-        self.skips_behind = if commit <= self.at_last_skip { self.skips_behind + 1 } else { 0 };
+        if commit <= self.at_last_skip {
+            self.skips_behind += 1;
+        } else {
+            (self.skips_behind, self.behind_since) = (0, Instant::now());
+        }
         self.at_last_skip = self.position;
-        if self.skips_behind < MAX_SKIPS_BEHIND { Ok(()) } else { Err(Error::TooManySkips) }
+        let may_go_on = self.skips_behind < MAX_SKIPS_BEHIND || self.behind_since.elapsed() < MAX_TIME_BEHIND;
+        if may_go_on { Ok(()) } else { Err(Error::TooManySkips) }
     }
 
     /// Starts a stream of the transactions after `position`. It takes a new connection, since `pgoutput` keeps a cache that

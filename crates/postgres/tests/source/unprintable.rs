@@ -236,7 +236,9 @@ async fn known_issue_a_value_that_is_too_deep_to_print_replaces_the_slot() {
 /// Each copy of the slot starts at its `restart_lsn`, and no other commit passes meanwhile.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_long_backlog_of_such_commits_replaces_the_slot_and_a_short_one_does_not() -> Result<()> {
-    for (commits, is_replaced) in [(8, false), (200, true)] {
+    // Each skip opens connections and reads the WAL so far, so no machine does this many in five seconds.
+    const MANY: usize = 5000;
+    for (commits, is_replaced) in [(8, false), (MANY, true)] {
         let database = Database::new(PostgresOptions::default(), "SQL_ASCII").await?;
         let writer = database.postgres.connect().await?;
         for _ in 0..commits {
@@ -245,7 +247,7 @@ async fn a_long_backlog_of_such_commits_replaces_the_slot_and_a_short_one_does_n
         let before = database.postgres.log().len();
         let (follower, _) = database.follow(&database.source()?).await?;
         let passes = database.postgres.log().split_off(before).matches("starting logical decoding").count();
-        assert!(passes < 200, "the WAL was decoded again for each skipped transaction");
+        assert!(passes < MANY, "the WAL was decoded again for each skipped transaction");
         assert_eq!(follower.opened.start > database.start, is_replaced, "after {commits} commits");
     }
     Ok(())
