@@ -135,3 +135,38 @@ pub fn obstacle(error: Error) -> Error {
         other => Error::CannotSkip(other.to_string()),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Skips commits that come in batches, each of which is waiting whole. Returns how many it skipped before it gave up.
+    async fn skipped(batches: &[u64], millis_each: u64) -> u64 {
+        let mut holder = Holder::new(Connection::to_nowhere(), String::new());
+        let mut done = 0;
+        for batch in batches {
+            tokio::time::advance(Duration::from_secs(60)).await;
+            holder.position = Position(done + batch);
+            for _ in 0..*batch {
+                if holder.count_skip(Position(done + 1)).is_err() {
+                    return done;
+                }
+                tokio::time::advance(Duration::from_millis(millis_each)).await;
+                done += 1;
+            }
+        }
+        done
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_backlog_is_skipped_for_five_seconds_however_many_commits_it_has() {
+        assert_eq!(skipped(&[250, 250, 250], 20).await, 750);
+        assert_eq!(skipped(&[250, 251], 20).await, 500);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn ten_commits_of_a_backlog_are_skipped_however_long_they_take() {
+        assert_eq!(skipped(&[10, 10, 10], 3000).await, 30);
+        assert_eq!(skipped(&[10, 11], 3000).await, 20);
+    }
+}

@@ -249,3 +249,10 @@ pub fn array(elements: impl IntoIterator<Item = impl AsRef<str>>) -> String {
     let elements: Vec<String> = elements.into_iter().map(|element| quoted(element.as_ref())).collect();
     format!("{{{}}}", elements.join(","))
 }
+
+#[cfg(test)]
+impl Connection {
+    pub fn to_nowhere() -> Connection {
+        Connection::new(Box::new(tokio::io::empty()), None)
+    }
+}
