@@ -22,6 +22,8 @@ const SCHEMA: &str = "CREATE TABLE bad (id int PRIMARY KEY, v text); CREATE TABL
     CREATE TABLE a (id int PRIMARY KEY, n int); CREATE TABLE b (id int PRIMARY KEY);
     CREATE TABLE parted (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE part PARTITION OF parted DEFAULT";
 const BAD: &str = r"INSERT INTO bad SELECT count(*), E'\x81' FROM bad";
+/// Each skip opens connections and reads the WAL so far, so no machine does this many in five seconds.
+const MANY: usize = 5000;
 
 /// A database whose tables have joined, and whose slot is past that.
 struct Database {
@@ -41,6 +43,15 @@ impl Database {
         follower.acknowledge(&postgres, start).await?;
         follower.stop(&postgres).await?;
         Ok(Database { postgres, catalog, start })
+    }
+
+    async fn with_backlog(commits: usize) -> Result<Database> {
+        let database = Database::new(PostgresOptions::default(), "SQL_ASCII").await?;
+        let writer = database.postgres.connect().await?;
+        for _ in 0..commits {
+            writer.batch_execute(BAD).await?;
+        }
+        Ok(database)
     }
 
     fn source(&self) -> Result<PostgresSource> {
@@ -236,14 +247,8 @@ async fn known_issue_a_value_that_is_too_deep_to_print_replaces_the_slot() {
 /// Each copy of the slot starts at its `restart_lsn`, and no other commit passes meanwhile.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_long_backlog_of_such_commits_replaces_the_slot_and_a_short_one_does_not() -> Result<()> {
-    // Each skip opens connections and reads the WAL so far, so no machine does this many in five seconds.
-    const MANY: usize = 5000;
     for (commits, is_replaced) in [(8, false), (MANY, true)] {
-        let database = Database::new(PostgresOptions::default(), "SQL_ASCII").await?;
-        let writer = database.postgres.connect().await?;
-        for _ in 0..commits {
-            writer.batch_execute(BAD).await?;
-        }
+        let database = Database::with_backlog(commits).await?;
         let before = database.postgres.log().len();
         let (follower, _) = database.follow(&database.source()?).await?;
         let passes = database.postgres.log().split_off(before).matches("starting logical decoding").count();
@@ -251,4 +256,31 @@ async fn a_long_backlog_of_such_commits_replaces_the_slot_and_a_short_one_does_n
         assert_eq!(follower.opened.start > database.start, is_replaced, "after {commits} commits");
     }
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the WAL was decoded again for each skipped transaction")]
+async fn known_issue_a_few_values_that_cannot_be_streamed_hold_up_every_table() {
+    const COMMITS: usize = 10;
+    let database = Database::with_backlog(COMMITS).await.unwrap();
+    let before = database.postgres.log().len();
+    database.follow(&database.source().unwrap()).await.unwrap();
+    let passes = database.postgres.log().split_off(before).matches("starting logical decoding").count();
+    assert!(passes < COMMITS, "the WAL was decoded again for each skipped transaction: {passes} times");
+}
+
+/// Only the leader that gave up knows of it, and a standby can take the slot before that one has dropped it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the next leader began on the backlog again")]
+async fn known_issue_a_standby_keeps_the_slot_that_its_leader_gave_up() {
+    let database = Database::with_backlog(MANY).await.unwrap();
+    let leader = database.source().unwrap();
+    let gives_up = async || {
+        let reason = Follower::take(&leader, database.catalog.clone()).await?.end().await?;
+        ensure!(reason.contains("too many transactions"), "{reason}");
+        Ok(())
+    };
+    eventually("a leader that gives up", LIMIT, gives_up).await.unwrap();
+    let standby = Follower::open(&database.postgres.url(), database.catalog.clone()).await.unwrap();
+    assert!(standby.opened.start > database.start, "the next leader began on the backlog again");
 }
