@@ -41,7 +41,7 @@ Windows and comparisons on texts of around 256 bytes, where the engine's own tab
 
 ## The Postgres side
 
-Another reading took the whole change to the source, its SQL, ingest and the log. It found no wrong answer, lost change, privilege hole or crash. It found one stall, which has since been fixed: [many commits that cannot be streamed](bugs/uncommitted-value-replaces-the-slot.md#many-such-commits).
+Another reading took the whole change to the source, its SQL, ingest and the log. It found no wrong answer, lost change, privilege hole or crash. It found one stall, which has since been shortened: [many commits that cannot be streamed](bugs/uncommitted-value-replaces-the-slot.md#many-such-commits).
 
 All runs had real processes, and compared every state of every client with Postgres's own answer. They judged neither delays nor whether a refetch was needed.
 

@@ -1,6 +1,7 @@
 # What the fixes cost in speed
 
 This compares `6a90f99`, which is before the fixes, with `1f25e5a`, which lacks only the limit on skipped transactions, and with earlier builds.
+That limit runs only when a transaction is skipped. [It costs every client a refetch](uncommitted-value-replaces-the-slot.md#second-reading-of-the-limit), and cut a wait of 40 s to 6 s. Before there was a skip, the refetch came after 0.6 s.
 The machine was a VM with 32 AMD EPYC cores that ran nothing else, on a host with other tenants. Each build ran three times, in turn with the other, with no warm-up and with its own Kestrel. Every run is here, in order.
 
 ## The standard mix, at the end

@@ -44,7 +44,7 @@ On a very busy machine, 24 such transactions in about 10 s made another table's 
 
 ## Tests
 
-- `postgres`: `a_value_that_cannot_be_streamed_costs_the_slot_only_if_it_commits` in `slot.rs`, and all of `unprintable.rs`, whose two `known_issue_` tests are expected to fail.
+- `postgres`: `a_value_that_cannot_be_streamed_costs_the_slot_only_if_it_commits` in `slot.rs`, and all of `unprintable.rs`, whose four `known_issue_` tests are expected to fail.
 - `protocol`: `a_value_that_postgres_cannot_stream_costs_a_refetch_and_not_the_engine`, which now has a bystander.
 
 With real processes, the other tables' clients kept their rows and ended up right: with that array, without event triggers, and with two ingesters that were killed in turn.
@@ -85,6 +85,36 @@ In the second case `3c7e024`, which replaced the slot, took 0.6 s and a refetch.
 
 No answer was wrong, and the stream caught up once the commits stopped.
 
-The skip had caused this, so it now gives up (`count_skip` in `skipping.rs`). A skip is behind if the slot's own walsender had already read its commit at the skip before. At the tenth such skip in a row, the slot is replaced at once.
-Every client then refetches, as it did for one such commit before there was a skip. That also happens if over ten have gathered during an outage. The skips before it still hold everybody up.
-`a_long_backlog_of_such_commits_replaces_the_slot_and_a_short_one_does_not` counts how often decoding starts.
+The skip had caused this, so it now gives up (`count_skip` in `skipping.rs`). A skip is behind if the slot's own walsender had already read its commit at the skip before. Once ten skips in a row have been behind, and have taken 5 s, the slot is replaced.
+Every client then refetches, as it did for one such commit before there was a skip. That also happens if so many have gathered during an outage. The skips before it still hold everybody up.
+At first there was only the count. But more than ten can gather during any reconnection, though they take a fraction of a second to skip.
+
+`a_long_backlog_of_such_commits_replaces_the_slot_and_a_short_one_does_not` counts how often decoding starts. Two tests in `skipping.rs` check each bound exactly, with a paused clock, and each fails without its bound.
+
+### Second reading of the limit
+
+It found no wrong answer, lost change or crash. A leader that gives up has ended no transaction differently, so two leaders still make the same log.
+These runs had real processes on Postgres 18 (the second line was the same on 15), on one or two cores of a busy machine. "After inserts" means 200,000 into a table that is not synced. In every run, the clients of the other tables ended with Postgres's rows.
+The spoiled table's client did too, once its bad rows were deleted. The runs of the first two lines, and that of 20 a second in an idle database, did not delete them.
+
+| such commits | ingesters | another table's slowest change, s | its client's refetches |
+|---|---|---|--:|
+| 300 at once, in an idle database | 1 | 5.0 | 0 |
+| 300 at once, after inserts | 1 | 6.2, 6.2 (it was 40) | 1 |
+| 10 at once, after 2 million inserts | 1 | 6.3 | 0 |
+| 300 at once, after 2 million inserts | 1 | 23 | 1 |
+| 20 a second for 25 s, in an idle database | 1 | 0.7 | 0 |
+| the same after inserts, or 50 a second without | 1 | 7.6, 7.9 | 1 |
+| 200 a second for 25 s | 1 | 25, with three new slots | 1 |
+| 300 or 2,000 at once, after inserts | 2 | 6 to 19, in 11 runs | 1 |
+| 2,000 at once, after inserts | 3 | 7 to 70, in 7 runs | 1 |
+| six times 300, each after inserts | 2, killed in turn | 19 | 4 |
+| 20 a second for 40 s, after inserts | 2, killed in turn | 43 | 1 |
+
+Two things are left, and each has a test in `unprintable.rs` that is expected to fail.
+
+- **The limit shortens the wait, and does not bring it under 2 s.** It is 5 s or eleven skips, whichever is longer. While such commits come faster than they can be skipped, each new slot has that wait again.
+- **A standby can take the slot before its leader has dropped it.** The drop then fails, and the leader forgets that it gave up. The standby counts from nothing, so everybody waits another 6 s. With one standby that happened about half the time, and with two it happened up to eight times in a row.
+  No run went on for ever, but nothing bounds it except the backlog. A cure would keep the verdict where every ingester reads it. It was not built.
+
+The backlog in the first test went from 200 commits to 5,000, and its bound on decoding with it. That alone is less strict, so the two tests in `skipping.rs` hold the exact bounds. It takes about 12 s.
