@@ -107,7 +107,7 @@ The spoiled table's client did too, once its bad rows were deleted. The runs of 
 | the same after inserts, or 50 a second without | 1 | 7.6, 7.9 | 1 |
 | 200 a second for 25 s | 1 | 25, with three new slots | 1 |
 | 300 or 2,000 at once, after inserts | 2 | 6 to 19, in 11 runs | 1 |
-| 2,000 at once, after inserts | 3 | 7 to 70, in 7 runs | 1 |
+| 2,000 at once, after inserts | 3 | 7 to 70, in 9 runs | 1 |
 | six times 300, each after inserts | 2, killed in turn | 19 | 4 |
 | 20 a second for 40 s, after inserts | 2, killed in turn | 43 | 1 |
 
@@ -115,6 +115,7 @@ Two things are left, and each has a test in `unprintable.rs` that is expected to
 
 - **The limit shortens the wait, and does not bring it under 2 s.** It is 5 s or eleven skips, whichever is longer. While such commits come faster than they can be skipped, each new slot has that wait again.
 - **A standby can take the slot before its leader has dropped it.** The drop then fails, and the leader forgets that it gave up. The standby counts from nothing, so everybody waits another 6 s. With one standby that happened about half the time, and with two it happened up to eight times in a row.
-  No run went on for ever, but nothing bounds it except the backlog. A cure would keep the verdict where every ingester reads it. It was not built.
+  No run went on for ever, but nothing bounds it except the backlog. A cure would keep the verdict where every ingester reads it.
+  We tried a smaller change, in which the leader keeps its verdict if the drop finds the slot in use. With one or two standbys, 25 runs then took 6 to 8 s, and one took 13 s. It is not in the engine.
 
 The backlog in the first test went from 200 commits to 5,000, and its bound on decoding with it. That alone is less strict, so the two tests in `skipping.rs` hold the exact bounds. It takes about 12 s.
