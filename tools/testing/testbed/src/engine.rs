@@ -212,6 +212,11 @@ impl Engine {
         let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).context("no VmHWM")?;
         Ok(line.trim_end_matches("kB").trim().parse::<u64>()? * 1024)
     }
+
+    /// How far that has risen above an earlier reading. The kernel's count is approximate, and can fall a little.
+    pub fn peak_growth_bytes(&self, before: u64) -> Result<u64> {
+        Ok(self.peak_memory_bytes()?.saturating_sub(before))
+    }
 }
 
 impl Drop for Engine {

@@ -101,7 +101,7 @@ async fn a_connection_that_has_not_authenticated_holds_at_most_256_kib() {
         };
         let _held = join_all((0..CONNECTIONS).map(attack)).await;
         sleep(Duration::from_millis(700)).await;
-        let each = (world.engine.peak_memory_bytes().unwrap() - before) / CONNECTIONS;
+        let each = world.engine.peak_growth_bytes(before).unwrap() / CONNECTIONS;
         println!("{name}: {} KiB a connection", each >> 10);
         failed.extend((each > 256 << 10).then_some((name, each)));
     }
@@ -121,7 +121,7 @@ async fn all_such_connections_together_have_a_bound_and_the_oldest_go_first() {
     }
     _ = timeout(Duration::from_secs(20), held[0].read(&mut [0])).await.expect("the oldest is still open");
     assert_eq!(status(&me).await, 200);
-    let grown = world.engine.peak_memory_bytes().unwrap() - before;
+    let grown = world.engine.peak_growth_bytes(before).unwrap();
     assert!(grown < 40 << 20, "the node grew by {grown} bytes");
     world.sql("UPDATE tasks SET title = 'still here'").await;
     assert_eq!(crate::ids(&events.changes().await), [1]);

@@ -151,6 +151,6 @@ async fn a_huge_change_is_not_copied_for_each_client() {
         }
         stalled.push(body);
     }
-    let grown = world.engine.peak_memory_bytes().unwrap() - before;
+    let grown = world.engine.peak_growth_bytes(before).unwrap();
     assert!(grown < 300 << 20, "90 clients of 16 MiB took {grown} bytes");
 }
