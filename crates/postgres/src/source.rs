@@ -205,9 +205,14 @@ impl PostgresSource {
         refuse_errors(&findings)?;
         findings.iter().for_each(|warning| tracing::warn!("{}", summary(warning)));
         let start = server.slot.as_ref().map(Slot::start).unwrap_or_default();
-        if self.stuck.take(start) || server.slot.as_ref().is_some_and(|slot| slot.is_lost) {
+        if self.stuck.is_stuck(start) || server.slot.as_ref().is_some_and(|slot| slot.is_lost) {
             tracing::warn!(slot = server.slot_name, "replacing a slot that cannot go on");
-            setup::drop_slot(control, &server.slot_name).await?;
+            let dropped = setup::drop_slot(control, &server.slot_name).await;
+            // A standby that has just taken the slot will fail on it too, and let it go.
+            if !dropped.as_ref().is_err_and(|error| error.is(code::OBJECT_IN_USE)) {
+                self.stuck.forget();
+            }
+            dropped?;
         }
         install(control, server, found, &self.target).await
     }

@@ -82,8 +82,15 @@ impl Stuck {
 
     /// Whether to replace a slot that starts here. One that starts further on has been replaced already, by
     /// another ingester.
-    pub fn take(&self, start: Position) -> bool {
+    pub fn is_stuck(&self, start: Position) -> bool {
         let mut failures = self.failures.lock();
-        failures.count >= ATTEMPTS && start <= std::mem::take(&mut *failures).reached
+        if failures.count >= ATTEMPTS && start > failures.reached {
+            *failures = Failures::default();
+        }
+        failures.count >= ATTEMPTS
+    }
+
+    pub fn forget(&self) {
+        *self.failures.lock() = Failures::default();
     }
 }
