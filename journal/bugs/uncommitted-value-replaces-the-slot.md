@@ -114,8 +114,23 @@ The spoiled table's client did too, once its bad rows were deleted. The runs of 
 Two things are left, and each has a test in `unprintable.rs` that is expected to fail.
 
 - **The limit shortens the wait, and does not bring it under 2 s.** It is 5 s or eleven skips, whichever is longer. While such commits come faster than they can be skipped, each new slot has that wait again.
-- **A standby can take the slot before its leader has dropped it.** The drop then fails, and the leader forgets that it gave up. The standby counts from nothing, so everybody waits another 6 s. With one standby that happened about half the time, and with two it happened up to eight times in a row.
-  No run went on for ever, but nothing bounds it except the backlog. A cure would keep the verdict where every ingester reads it.
-  We tried a smaller change, in which the leader keeps its verdict if the drop finds the slot in use. With one or two standbys, 25 runs then took 6 to 8 s, and one took 13 s. It is not in the engine.
+- **A standby can begin to skip before its leader has dropped the slot.** Only the leader knows that it gave up. The standby counts from nothing, so everybody waits another 6 s.
+  Nothing bounds how often, except the backlog. A cure would keep the verdict where every ingester reads it. The [next change](#keeping-the-verdict) has made it rare.
 
 The backlog in the first test went from 200 commits to 5,000, and its bound on decoding with it. That alone is less strict, so the two tests in `skipping.rs` hold the exact bounds. It takes about 12 s.
+
+### Keeping the verdict
+
+In the runs above, a leader forgot that it had given up if its drop found the slot in use. With one standby that cost another 6 s about half the time, and with two up to eight times in a row.
+The leader now keeps its verdict (`prepare` in `source.rs`). A standby's first session fails on the bad value at once and lets the slot go, so the leader usually drops it next.
+With one or two standbys, 25 runs took 6 to 8 s, and one took 13 s. Before, they took up to 70 s.
+
+`a_leader_that_gave_up_replaces_the_slot_though_a_standby_took_it_first` stops the leader on a lock, between its inspection and its drop, and gives a standby the slot. It fails without the change.
+
+A second reading found no wrong answer or lost change.
+
+- A verdict can only drop the slot, and ingest sees a new slot as a gap. So the worst that a stale one can cost is a refetch.
+- It has no part in an eviction, and a slot that is held is not dropped.
+- It ends with a drop that succeeds or fails for another reason, and once the slot starts beyond the place of the failure. So it drops one slot at most, and cannot keep a node from leading.
+- It names a position, and not a history. If the database is restored to an earlier position, a node that still has a verdict can drop the new slot when it next leads, unless the slot has passed that position by then.
+  That is not new: a leader that found the slot held at its inspection has always kept its verdict. We did not run this case.

@@ -1,7 +1,8 @@
 //! A committed change that Postgres cannot print costs a refetch only to the clients of its transaction's tables.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use sv_model::{Catalog, Position};
+use sv_ports::{IngestError, Source};
 use sv_postgres::{Config, PostgresSource};
 use sv_testbed::{Postgres, PostgresOptions, eventually};
 
@@ -15,6 +16,7 @@ on_each_version!(
     the_slot_moves_past_it_and_the_stream_is_then_the_usual_one,
     the_slot_is_replaced_if_the_tables_are_not_certain,
     a_change_that_another_leader_could_print_is_not_skipped,
+    a_leader_that_gave_up_replaces_the_slot_though_a_standby_took_it_first,
 );
 
 const TABLES: [&str; 4] = ["bad", "a", "b", "parted"];
@@ -223,6 +225,56 @@ async fn a_change_that_another_leader_could_print_is_not_skipped(options: Postgr
     Ok(())
 }
 
+async fn a_leader_that_gave_up_replaces_the_slot_though_a_standby_took_it_first(
+    options: PostgresOptions,
+) -> Result<()> {
+    const IS_FREE: &str = "SELECT NOT bool_or(active) FROM pg_replication_slots";
+    let database = Database::new(options.set("max_replication_slots", "2"), "SQL_ASCII").await?;
+    let (postgres, leader, standby) = (&database.postgres, database.source()?, database.source()?);
+    postgres.execute(BAD).await?;
+    // The leader gives up after three attempts without room for a copy. The standby will have room, and keep the slot.
+    postgres.execute("SELECT pg_create_physical_replication_slot('spare')").await?;
+    for source in [&standby, &leader, &leader, &leader] {
+        let has_no_room = async || {
+            let reason = match source.open(false).await {
+                Ok(opened) => Follower::of(opened, database.catalog.clone()).end().await?,
+                Err(error) => error.to_string(),
+            };
+            ensure!(reason.contains("all replication slots are in use"), "{reason}");
+            Ok(())
+        };
+        eventually("a copy that fails", LIMIT, has_no_room).await?;
+    }
+    postgres.execute("SELECT pg_drop_replication_slot('spare')").await?;
+
+    // The leader reads this table after it has found the slot free, and before it drops it. If one of its own timeouts
+    // ends the attempt there, nothing has changed.
+    let lose_the_race = async || {
+        until(postgres, IS_FREE).await?;
+        let locker = postgres.connect().await?;
+        locker.batch_execute("BEGIN; LOCK sharedview.settings").await?;
+        let is_waiting =
+            "SELECT bool_or(query LIKE '%remedy%' AND wait_event_type = 'Lock') FROM pg_stat_activity";
+        let mut opening = leader.open(false);
+        tokio::select! {
+            opened = &mut opening => bail!("it did not wait: {:?}", opened.err()),
+            waiting = until(postgres, is_waiting) => waiting?,
+        }
+        locker.batch_execute("COMMIT").await?;
+        let holder = Follower::take(&standby, database.catalog.clone()).await?;
+        let error = opening.await.err();
+        ensure!(error == Some(IngestError::NotLeader), "{error:?}");
+        Ok(holder.opened.start)
+    };
+    assert_eq!(eventually("a drop that fails", LIMIT, lose_the_race).await?, database.start);
+    assert!(postgres.log().contains("is active for PID"));
+
+    until(postgres, IS_FREE).await?;
+    let follower = Follower::take(&leader, database.catalog.clone()).await?;
+    assert!(follower.opened.start > database.start, "the leader began on the old slot again");
+    Ok(())
+}
+
 /// Skipping takes a spare slot and walsender, and the right to read the WAL.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "one table's value cost every client a refetch")]
@@ -269,7 +321,7 @@ async fn known_issue_a_few_values_that_cannot_be_streamed_hold_up_every_table() 
     assert!(passes < COMMITS, "the WAL was decoded again for each skipped transaction: {passes} times");
 }
 
-/// Only the leader that gave up knows of it, and a standby can take the slot before that one has dropped it.
+/// Only the leader that gave up knows of it, and a standby can begin to skip before that one has dropped the slot.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "the next leader began on the backlog again")]
 async fn known_issue_a_standby_keeps_the_slot_that_its_leader_gave_up() {
