@@ -118,6 +118,7 @@ Two things are left, and each has a test in `unprintable.rs` that is expected to
   Nothing bounds how often, except the backlog. A cure would keep the verdict where every ingester reads it. The [next change](#keeping-the-verdict) has made it rare.
 
 The backlog in the first test went from 200 commits to 5,000, and its bound on decoding with it. That alone is less strict, so the two tests in `skipping.rs` hold the exact bounds. It takes about 12 s.
+Another reader checked that change: those two fail if either bound is moved by one, up or down.
 
 ### Keeping the verdict
 
