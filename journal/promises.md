@@ -9,40 +9,42 @@ or if a checker gains an excuse for it. Only the verdicts may change. An excepti
 | `6a90f99` | 44 | 62 | 8 | 3 |
 | `193cabf` | 70 | 39 | 5 | 100 |
 | `a36fd77` | 79 | 33 | 2 | 121 |
-| `a2b0756` | **81** | **33** | **0** | **123** |
+| `a2b0756` | 81 | 33 | 0 | 123 |
+| `5bfa293` | **82**, of which 6 are carried over | **32** | **0** | **124** |
 
-Four promises that were broken at `a36fd77` now hold (B9, D1, D52, D99), and so does D84, which had not been checked. D43, D46, D80 and D100 are now counted as broken, by issues that have come to light since.
-The check of `a2b0756` was made by someone who wrote none of the changes. [Its runs](#the-runs-at-a2b0756) found no lost change, no crash and no wrong answer that was not known, but [some late changes and a false alarm](#what-the-check-found).
-Later commits change the engine and our package, and are not covered by these runs.
+D8 and D100 were broken at `a2b0756`, and now hold. D89 is now counted as broken, since a NATS server that does not recover has become a known issue (K41).
+No run at this build covers B10, D65, D84, D91, D92 or D98. They held at `a2b0756`, and that verdict is carried over.
+The check of `5bfa293` was made by someone who wrote none of the changes. [Its runs](#the-runs-at-5bfa293) found no new lost change or wrong answer, and no crash. One script still shows the known loss in `pglite-sync` (K2).
+Later commits are not covered by these runs.
 
 - `check PROFILE` is the reviewers' `check.mjs PROFILE SEED`, and `documents` is their `documents.mjs`. Neither shares code with the project, and both are kept outside it.
 - The campaign is `make faults`. Other names are the project's own tests, which were not run for these verdicts. A page is a file in `docs/`.
-- **Held** means that the named check found nothing, at the size that it says. **BROKEN** names the reviewers' scripts that fail, without `.mjs`, and [the known issues](#known-issues) K1 to K39.
-  One known issue breaks a promise, however rare it is. A script is listed under the promises that it breaks most directly. [The raw summaries](results/promises/a2b0756.txt) have every script's verdict.
+- **Held** means that the named check found nothing, at the size that it says. **BROKEN** names the reviewers' scripts that fail, without `.mjs`, and [the known issues](#known-issues) K1 to K43.
+  One known issue breaks a promise, however rare it is. A script is listed under the promises that it breaks most directly. [The raw summaries](results/promises/5bfa293.txt) have every script's verdict.
 
 ## The customer's promises
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `a2b0756` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `5bfa293` |
 |---|---|---|---|---|---|
 | B1 | A change that is committed in Postgres is never lost, whatever engine nodes crash or restart. | requirements; guarantees | `check nodes`, `check mixed` (`Gap`, `NoRecovery`); campaign | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration` (held in both checkers) | held: no gap in `check`, the campaign or Kestrel; its script passes |
 | B2 | Each client sees its subset change in log order, with no gap or duplicate, and every state equals its query at one log position, moves included. | requirements; guarantees | `check` with any profile (`WrongState`, `Gap`, `OutOfOrder`); campaign | **BROKEN**: `query/shared-plan-skips-a-subquerys-condition`, `source/restored-dump-misses-migrations`, `source/partition-emptied-in-its-own-transaction`, `source/truncation-from-an-old-snapshot-is-lost`, `promises/hidden-partition-leaves-phantom-rows`, `promises/late-subset-reply-loses-a-change`, `sharing/shared-plan-has-another-users-paths`, `sharing/subset-during-a-migration-spoils-others-windows`, `store/flipped-bit-in-manifest-gives-old-rows`, `access/huge-transaction-is-dropped-silently-by-the-package` (held in both checkers) | **BROKEN**: K1, K4, K7 (its 10 scripts pass) |
 | B3 | A client that reconnects with its last offset gets exactly what it missed or an explicit refetch, and never a silently wrong subset. | requirements; guarantees | `check` (clients resume on random nodes and from old offsets); campaign | **BROKEN**: `engine/first-subsets-across-truncate-keep-old-rows`, `promises/late-subset-reply-loses-a-change`, `source/oversized-change-is-refused-for-a-day`, `engine/long-read-is-restarted-for-ever`, `store/foreign-history-file-is-believed`, `access/new-token-is-served-the-old-users-changes`, `operations/pglite-keeps-rows-that-a-restore-removed` (held in both checkers) | **BROKEN**: `operations/pglite-loses-changes-after-a-cut-response`; K1, K2, K3, K4, K9 (its 7 scripts pass) |
-| B4 | While a client's serve node is up and reachable, a committed change reaches it within **2 s**. | requirements; guarantees | `check` (`Late`); campaign, on idle cores | **BROKEN**: the campaign's seeds 9101, 9102, 30 and 8102 (below); `late/large-transaction-delays-everybody`, `late/joins-to-a-large-team-stop-the-node`, `late/many-scans-fall-behind`, `source/vacuum-holds-up-the-stream`, `engine/guard-flip-freezes-the-node`, `engine/two-column-not-exists-rereads-the-shape`, `query/change-to-a-long-array-is-late` | **BROKEN**: `late/large-transaction-delays-everybody`, `late/many-scans-fall-behind`, `late/recovery-after-a-pause`, `late/resumes-across-large-transactions`, `late/wide-values-delay-everybody`; K5, K18, K21, K22, K23, K24, K25, K26, K27, K28, K29, K30, K31, K32, K33, K34, K35, K36, K37, K38, K39; seed 9102 (5 of its 7 scripts pass) |
+| B4 | While a client's serve node is up and reachable, a committed change reaches it within **2 s**. | requirements; guarantees | `check` (`Late`); campaign, on idle cores | **BROKEN**: the campaign's seeds 9101, 9102, 30 and 8102 (below); `late/large-transaction-delays-everybody`, `late/joins-to-a-large-team-stop-the-node`, `late/many-scans-fall-behind`, `source/vacuum-holds-up-the-stream`, `engine/guard-flip-freezes-the-node`, `engine/two-column-not-exists-rereads-the-shape`, `query/change-to-a-long-array-is-late` | **BROKEN**: `late/large-transaction-delays-everybody`, `late/many-scans-fall-behind`, `late/recovery-after-a-pause`, `late/resumes-across-large-transactions`; K5, K18, K21 to K40, K42, K43 (5 of its 7 scripts pass) |
 | B5 | In failures and partitions, updates may be late or refused, but are never wrong. | requirements; guarantees | `check network`, `check history`, `check mixed`; campaign | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/failing-back-decodes-with-an-old-definition` (held in both checkers) | **BROKEN**: K9 (its 2 scripts pass) |
 | B6 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. | requirements | `check nodes`, `check network`, `check single+nodes`; campaign | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration`, `failover/cut-off-node-serves-the-old-primary` (held in both checkers) | held: `check nodes`, `network` and `single+nodes`; the campaign; its 2 scripts pass |
 | B7 | A node that comes back with an old or empty disk catches up before it votes or answers. | requirements | `check nodes` (`StaleAfterRestart`, `WrongState`) | **BROKEN**: `promises/restarted-node-answers-before-catching-up` (held in `check`) | held: `check nodes`; the campaign; its script passes |
-| B8 | Data that was confirmed as saved, or that cannot be replaced, is never lost. | requirements | as B1; `check history` (a lost log must give a 409) | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration`, `operations/engine-drops-the-applications-table`, `operations/data-directory-destroys-other-files` (held in both checkers; no power cut was tried) | held: `check history`; the imitated power cuts of a cluster and of a single process; its 3 scripts pass |
-| B9 | Other data may be recomputed, so the system carries on without it and does not wait. | requirements | kill two of three store nodes for good, and time first syncs, moves and resumes | **BROKEN**: `source/oversized-change-is-refused-for-a-day`, `store/full-stores-keep-their-shards` (held in that test, after waits of 6 s, or of 30 s for a refetch) | held: with two of three store nodes lost, after a wait of 4.9 s; its 2 scripts pass |
-| B10 | Nothing is copied for each subscriber, and removing a subscription does not scan its view. | requirements; architecture | `cargo bench -p sv-serve --bench subscriptions`; Kestrel's `memory` gate | not checked | held: the benchmark, in which ending a subscription costs the same on 50 and on 50,000 values |
-| B11 | A stalled subscriber cannot pin history without bound: it is cut loose. | requirements; protocol | `documents`; Kestrel's `stalled` gate | **BROKEN**: `late/slow-readers-pin-catch-up-pages` (held for one stalled stream) | held: `documents`; its script passes. Kestrel's memory did not grow, but its count of disconnected readers was 0, after it had killed every node |
-| B12 | One change to a dependency does not swamp the source with catch-up queries, even for 30,000 subscriptions. | requirements; guarantees | `documents`; Kestrel's `source` gate | held for 500 subscriptions | held: `documents`, for 500 subscriptions; Kestrel's `source` gate, for 4,000 |
+| B8 | Data that was confirmed as saved, or that cannot be replaced, is never lost. | requirements | as B1; `check history` (a lost log must give a 409) | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration`, `operations/engine-drops-the-applications-table`, `operations/data-directory-destroys-other-files` (held in both checkers; no power cut was tried) | held: `check history`; the imitated power cuts of a single process; its 3 scripts pass. Those of a cluster were not run again |
+| B9 | Other data may be recomputed, so the system carries on without it and does not wait. | requirements | kill two of three store nodes for good, and time first syncs, moves and resumes | **BROKEN**: `source/oversized-change-is-refused-for-a-day`, `store/full-stores-keep-their-shards` (held in that test, after waits of 6 s, or of 30 s for a refetch) | held: its 2 scripts pass. The loss of two store nodes for good was not tried again |
+| B10 | Nothing is copied for each subscriber, and removing a subscription does not scan its view. | requirements; architecture | `cargo bench -p sv-serve --bench subscriptions`; Kestrel's `memory` gate | not checked | held, carried over from `a2b0756`: the benchmark was not run again |
+| B11 | A stalled subscriber cannot pin history without bound: it is cut loose. | requirements; protocol | `documents`; Kestrel's `stalled` gate | **BROKEN**: `late/slow-readers-pin-catch-up-pages` (held for one stalled stream) | held: `documents`; its script passes |
+| B12 | One change to a dependency does not swamp the source with catch-up queries, even for 30,000 subscriptions. | requirements; guarantees | `documents`; Kestrel's `source` gate | held for 500 subscriptions | held: `documents`, for 500 subscriptions |
 | B13 | All of that holds for 1.5 million clients, 400,000 subscriptions, 300 million rows, 25,000 commits a second and teams of 40,000. | requirements; README | Kestrel's `fleet` profile | **BROKEN**: `query/row-with-a-long-array-exhausts-memory`, `late/joins-to-a-large-team-stop-the-node` | **BROKEN**: K17, K28, K39 (its 2 scripts pass) |
 
 ## The documents' promises
 
 ### Streams
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `a2b0756` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `5bfa293` |
 |---|---|---|---|---|---|
 | D1 | At `up-to-date` the rows are the query's at `global_last_seen_lsn`, and every later change has a greater `lsn`. | protocol | `check` | **BROKEN**: `sharing/shared-plan-has-another-users-paths`, `promises/hidden-partition-leaves-phantom-rows` (held in both checkers) | held: `check`; the campaign; its 2 scripts pass |
 | D2 | No insert of a held key, no update or delete of an absent one, and no key twice in a transaction. | protocol | `check` | held | **BROKEN**: K7; by design, a client of subsets is sent each update as an insert, even of a key that it holds |
@@ -51,7 +53,7 @@ Later commits change the engine and our package, and are not covered by these ru
 | D5 | The same handle and offset give the same messages in the same order on every node. | architecture | campaign (`Unrepeatable`) | held | held: the campaign |
 | D6 | In a reply that is not live, `up-to-date` means that the client has all that the node has. | protocol | campaign (`Stale`) | held | held: the campaign |
 | D7 | All pages of a first sync are at one position, across writes, nodes and restarts. | guarantees | `check`, `check tight` | held | held: `check`, `check nodes+tight` |
-| D8 | A client can resume on any node from any offset that it was given, and `<lsn>_0` is always valid. | guarantees; protocol | `check` | **BROKEN**: `store/resume-gets-400-for-a-group-it-left`, `engine/move-reads-an-oversized-group-and-ends-the-client` | **BROKEN**: K15 (its 2 scripts pass) |
+| D8 | A client can resume on any node from any offset that it was given, and `<lsn>_0` is always valid. | guarantees; protocol | `check` | **BROKEN**: `store/resume-gets-400-for-a-group-it-left`, `engine/move-reads-an-oversized-group-and-ends-the-client` | held: `check`; a first sync with keys of 60 KB; its 2 scripts pass |
 | D9 | Nobody refetches while one copy of their history survives, but for the causes in X20 to X26. | guarantees | `check`, campaign (`NeedlessRefetch`) | **BROKEN**: `store/restarts-multiply-the-history`, `source/rolled-back-message-begins-an-epoch`, `source/uncommitted-value-replaces-the-slot` (held in both checkers) | **BROKEN**: K14, K19 (its 3 scripts pass) |
 | D10 | History lasts **24 h** or **8 GiB**. `too_far_behind` needs a request that is not live, **30 s** away, and over **8 MiB + 8 times** the rows. | guarantees; limits | campaign; `check tight` | **BROKEN**: `store/restarts-multiply-the-history` (held at 30 s of retention) | held: no early refetch in the campaign, whose rounds last minutes, or in `check nodes+tight`; its script passes |
 | D11 | A 409 has `must-refetch`, a documented reason and another handle, and disturbs no other client. | protocol | `documents`; `check` | held | held: `documents`; `check` |
@@ -70,7 +72,7 @@ Later commits change the engine and our package, and are not covered by these ru
 
 ### Filters, windows and subsets
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `a2b0756` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `5bfa293` |
 |---|---|---|---|---|---|
 | D24 | A filter gives Postgres's answer, or a 400 that names the problem. | queries | `check`; `cargo test -p sv-query` | **BROKEN**: `query/shared-plan-skips-a-subquerys-condition`, `query/seek-by-unordered-primary-key-loses-rows`, `query/lower-of-a-final-sigma-differs`, `query/search-for-an-emoji-fails-other-clients`, `sharing/shared-plan-has-another-users-paths` (held in `check`) | held: `check`; its 5 scripts pass |
 | D25 | A row that makes a filter fail ends only that subscription, with a 400. | queries | `documents` | **BROKEN**: `query/strangers-row-fails-a-guarded-subquery` | held: `documents`, adapted: the 400 follows one 409; its script passes |
@@ -86,34 +88,34 @@ Later commits change the engine and our package, and are not covered by these ru
 
 ### Channels
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `a2b0756` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `5bfa293` |
 |---|---|---|---|---|---|
 | D35 | At every checkpoint all members equal their queries at one position, across resumes, joins, removals and refetches. | guarantees; channels | `check` (`Torn`); campaign | held on the wire | held: `check`, on the wire |
 | D36 | A checkpoint's position never decreases. | guarantees | `check` | **BROKEN**: `access/checkpoint-goes-back-on-a-lagging-node` (held in `check`) | held: `check`; its script passes |
-| D37 | The package calls `onCheckpoint` only when every shape is at that position, and resumes on any node with no error or refetch. | client's README | `check` with `CLIENT` | **BROKEN**: `access/checkpoint-announced-before-sse-stream-has-it`, `access/checkpoint-announced-while-a-shape-is-left-behind`, `access/aborted-stream-silences-checkpoints-for-ever`, `access/channel-never-passes-a-large-row-on-a-slow-link`, `access/subset-stays-ahead-of-later-checkpoints`, `access/huge-transaction-is-dropped-silently-by-the-package`, `access/new-token-is-served-the-old-users-changes` (held in `check`) | **BROKEN**: K5, K6, K7, K19, K20 (its 7 scripts pass) |
+| D37 | The package calls `onCheckpoint` only when every shape is at that position, and resumes on any node with no error or refetch. | client's README | `check` with `CLIENT` | **BROKEN**: `access/checkpoint-announced-before-sse-stream-has-it`, `access/checkpoint-announced-while-a-shape-is-left-behind`, `access/aborted-stream-silences-checkpoints-for-ever`, `access/channel-never-passes-a-large-row-on-a-slow-link`, `access/subset-stays-ahead-of-later-checkpoints`, `access/huge-transaction-is-dropped-silently-by-the-package`, `access/new-token-is-served-the-old-users-changes` (held in `check`) | **BROKEN**: K5, K7, K19, K20, K40 (its 7 scripts pass) |
 | D38 | A channel hears something every **4 s**, and its client is current elsewhere within **10 s** of a node's silent death. | channels | `documents`; campaign (`Pause Serve`) | held for the 4 s; the 10 s was not timed | held: `documents`, for the 4 s; the 10 s was not timed |
-| D39 | A channel carries up to **1,000** shapes, and each has B1 to B4. | channels; guarantees | `check` | **BROKEN**: `access/channel-over-its-limit-stalls-every-shape` (held for 12 shapes) | **BROKEN**: K5, K7 (its script passes) |
+| D39 | A channel carries up to **1,000** shapes, and each has B1 to B4. | channels; guarantees | `check` | **BROKEN**: `access/channel-over-its-limit-stalls-every-shape` (held for 12 shapes) | **BROKEN**: K5, K7, K40 (its script passes) |
 | D40 | A channel grants nothing: each shape is authorised by itself, and another origin's handshake with cookies is refused. | channels | `documents` | held | held: `documents` |
 | D41 | A ticket opens one shape, and a user whom the proxy refuses loses it within the ticket's lifetime. | channels | `documents` | held for the first half | held: `documents`, for the first half |
 
 ### Time
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `a2b0756` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `5bfa293` |
 |---|---|---|---|---|---|
 | D42 | Clock jumps, stalled or reconnecting clients, migrations, vacuums, dumps and partition maintenance leave the limit at **2 s**. | guarantees | campaign (`--only Everyday`) | **BROKEN**: `source/vacuum-holds-up-the-stream` (held for steady clients in seed 8102, but for backfills) | **BROKEN**: K31 (its script passes) |
 | D43 | With any node restarted by SIGTERM, or an ingester or a NATS server killed or wiped, a change takes at most **2 s**. | guarantees | `check nodes` (`LateInFault`); campaign | held | **BROKEN**: K32, K37 |
-| D44 | With one store node killed, paused, cut off, added or with a bad disk, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: `store/lagging-store-is-still-asked-first` | **BROKEN**: Kestrel, with a paused store node (its script passes) |
+| D44 | With one store node killed, paused, cut off, added or with a bad disk, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: `store/lagging-store-is-still-asked-first` | **BROKEN**, carried over from `a2b0756`: Kestrel has yet to run with the fix (its script passes) |
 | D45 | With a serve node killed, or the engine's sessions terminated, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: in Kestrel's rough mix on an idle machine, the last client of a killed node was current after 22.7 s (held in `check` and in `late/failover-of-windows`) | **BROKEN**: K39 (its script passes) |
-| D46 | With an ingester paused or cut off from NATS, at most **5 s**. | guarantees | `check nodes`, `check network`; campaign | held in 6 faults aimed at the leader: 3.3 to 4.7 s | **BROKEN**: K32; Kestrel, with a paused ingester |
+| D46 | With an ingester paused or cut off from NATS, at most **5 s**. | guarantees | `check nodes`, `check network`; campaign | held in 6 faults aimed at the leader: 3.3 to 4.7 s | **BROKEN**: K32, K42 |
 | D47 | A transaction of up to **250,000 rows or 50 MB** keeps every delivery within **2 s**. A million narrow rows delay others by at most **1 s** on a quiet engine. | limits; postgres | campaign (`backfill`), read without its allowance | **BROKEN**: 12 steady clients took up to 2.9 s behind two transactions of 100,000 rows (seed 8102); `late/large-transaction-delays-everybody` | **BROKEN**: `late/large-transaction-delays-everybody`; K24, K26, K33 |
-| D48 | Within **60 s** of a fault's healing every node is healthy, every shard has two copies and 97% of busy clients are current. A node or client that is behind gains on the log. | guarantees; architecture | `check` (`NoRecovery`, which requires 100%); campaign | **BROKEN**: `failover/dead-read-connection-stalls-a-move`, `failover/full-disk-is-never-trimmed`, `late/recovery-after-a-pause`, `late/resumed-windows-lose-ground`, `failover/long-search-for-a-crash-never-ends` (held in both checkers) | **BROKEN**: `late/recovery-after-a-pause`; K22, K29, K30, K34; `check history` (4 of its 5 scripts pass) |
+| D48 | Within **60 s** of a fault's healing every node is healthy, every shard has two copies and 97% of busy clients are current. A node or client that is behind gains on the log. | guarantees; architecture | `check` (`NoRecovery`, which requires 100%); campaign | **BROKEN**: `failover/dead-read-connection-stalls-a-move`, `failover/full-disk-is-never-trimmed`, `late/recovery-after-a-pause`, `late/resumed-windows-lose-ground`, `failover/long-search-for-a-crash-never-ends` (held in both checkers) | **BROKEN**: `late/recovery-after-a-pause`; K22, K29, K30, K34, K41; `check history` (4 of its 5 scripts pass) |
 | D49 | Only the clients that need it wait for a move, a locked table or a first sync. Clients that come back delay nobody. | guarantees; architecture; postgres | campaign | **BROKEN**: `late/locked-table-holds-up-other-users`, `late/first-syncs-take-the-moves-connections`, `store/move-waits-for-anothers-first-sync`, `engine/subquery-with-a-range-freezes-the-node`, `late/sorts-for-subsets-hold-up-windows`, `store/move-queues-behind-first-syncs-sorts`, `late/windows-over-a-large-subquery-stop-the-node` | **BROKEN**: K27 (its 7 scripts pass) |
 
 ### Postgres
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `a2b0756` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `5bfa293` |
 |---|---|---|---|---|---|
-| D50 | Postgres 15 to 18 work, and releases before 15.13, 16.9 and 17.5 are refused. | postgres | `check` with each `PG_BIN` | held on 15 and 18; no old release was tried | held: `check` on 15, 17 and 18, and `documents` on 15 and 18; 16 and the old releases were not tried |
+| D50 | Postgres 15 to 18 work, and releases before 15.13, 16.9 and 17.5 are refused. | postgres | `check` with each `PG_BIN` | held on 15 and 18; no old release was tried | held: `check` on 15 and 18, and `documents` on 18; 16, 17 and the old releases were not tried |
 | D51 | A harmless migration (index, constraint, default, grant, `VACUUM FULL`, empty partition) causes no refetch. | postgres | `documents`; campaign | **BROKEN**: `source/ordinary-commands-begin-an-epoch` | held: `documents`; its script passes |
 | D52 | Every other migration is noticed, and makes just the listed shapes refetch, even if it is undone or a writer is open across it. | postgres | `documents`; campaign | **BROKEN**: `source/truncation-from-an-old-snapshot-is-lost`, `source/drop-during-a-type-change-stops-the-engine`, `source/ordinary-commands-begin-an-epoch` (held in both) | held: `documents`; the campaign; its 3 scripts pass |
 | D53 | Without event triggers answers are as exact, and a migration costs only its own table. | postgres; managed-postgres | campaign (`--role owner`) | **BROKEN**: `source/restored-dump-misses-migrations`, `source/partition-emptied-in-its-own-transaction`, `source/undone-migration-gives-wrong-states`, `source/dropping-a-swapped-table-stops-the-engine`, `source/large-migration-is-checked-for-ever` | **BROKEN**: K31 (its 5 scripts pass) |
@@ -126,20 +128,20 @@ Later commits change the engine and our package, and are not covered by these ru
 | D60 | After a dropped slot, a restore or a lossy failover, every client that saw what was lost gets a 409. | guarantees; log | `check history`; campaign | held | **BROKEN**: K9 |
 | D61 | A restart or crash of Postgres, or of all ingesters, costs no refetch. | guarantees; postgres | `check promotions`; campaign | **BROKEN**: `source/rolled-back-message-begins-an-epoch` (held in both checkers) | **BROKEN**: K14 (its script passes) |
 | D62 | On Postgres 17 and 18 a prepared promotion costs no refetch, and `promotion_is_free` says truly whether it would. | promotions | `check promotions`; campaign | held on 18 | **BROKEN**: K14 |
-| D63 | After a free promotion, 4,000 clients get changes within **2.1 s** (a measured figure; the campaign requires 2 s), if there is CPU to spare. | promotions | campaign (`--only Promote`) | **BROKEN**: up to 3.4 s in seed 9101 and 5.9 s in 9102, with the cores at most 87% busy | **BROKEN**: K36; seed 9102 |
+| D63 | After a free promotion, 4,000 clients get changes within **2.1 s** (a measured figure; the campaign requires 2 s), if there is CPU to spare. | promotions | campaign (`--only Promote`) | **BROKEN**: up to 3.4 s in seed 9101 and 5.9 s in 9102, with the cores at most 87% busy | **BROKEN**: K36 |
 | D64 | No promotion gives a wrong answer. The engine follows the primary on the latest timeline, and the first in the URL if two tie. | promotions | `check promotions`, `check history` | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/failing-back-decodes-with-an-old-definition`, `failover/two-standbys-promoted-to-one-timeline`, `failover/ingesters-take-the-log-from-each-other` (held in `check`) | held: `check promotions`, `check history`; the campaign; its 4 scripts pass |
-| D65 | A standby that holds the stream back is logged within **2 s**, and fails every health check after **5 s**. | promotions | stop a standby named in `synchronized_standby_slots` | not checked | held: logged after 0.9 s, and unhealthy after 4.9 s |
+| D65 | A standby that holds the stream back is logged within **2 s**, and fails every health check after **5 s**. | promotions | stop a standby named in `synchronized_standby_slots` | not checked | held, carried over from `a2b0756`: not run again |
 | D66 | A wide column that was left out of the log is right once a query uses it, and nobody refetches. | postgres | `check` (late clients); campaign | held | held: `check` (late clients) |
 | D67 | Rows that the store has are served without a query to Postgres. | guarantees | `documents` | held | held: `documents` |
-| D68 | One change moves rows into **30,000** subscriptions for **one** query to Postgres, or none. | README; guarantees | `documents`; Kestrel's `source` gate | held for 500 | held: `documents`, for 500; Kestrel's `source` gate, for 4,000, but for one storm that took two queries while every node restarted |
-| D69 | Postgres's load does not grow with clients or nodes: the leader has **3 + 8** connections, and a standby one. | postgres | `documents`; Kestrel's `source` gate | held in one process | held: `documents`, in one process; Kestrel's `source` gate. The leader now opens one more for a moment every 5 s |
-| D70 | Dumps, restores, role settings and new credentials cause no wrong answer, needless refetch or lasting stall. | guarantees; postgres | campaign (`--only Everyday`) | **BROKEN**: `source/restored-dump-misses-migrations` (held in the campaign) | held: seed 8102; its script passes |
+| D68 | One change moves rows into **30,000** subscriptions for **one** query to Postgres, or none. | README; guarantees | `documents`; Kestrel's `source` gate | held for 500 | held: `documents`, for 500 |
+| D69 | Postgres's load does not grow with clients or nodes: the leader has **3 + 8** connections, and a standby one. | postgres | `documents`; Kestrel's `source` gate | held in one process | held: `documents`, in one process. The leader now opens one more for a moment every 5 s |
+| D70 | Dumps, restores, role settings and new credentials cause no wrong answer, needless refetch or lasting stall. | guarantees; postgres | campaign (`--only Everyday`) | **BROKEN**: `source/restored-dump-misses-migrations` (held in the campaign) | held: seed 960121, with a dump, a restore and grants; its script passes. New credentials were not tried again |
 | D71 | A table that cannot be synced exactly (no key, a view, row-level security, …) is refused, with the fix. | postgres | `documents` | held for two kinds | held: `documents`, for two kinds |
 | D72 | `doctor`'s SQL is enough, `doctor` and `explain` change nothing, and `uninstall` removes what the engine made. | guarantees | `documents`; campaign (`--role reader`) | **BROKEN**: `operations/doctor-prints-a-table-owners-commands`, `operations/doctors-script-makes-the-applications-writes-fail` (held in both) | held: `documents`; its 2 scripts pass |
 
 ### Security
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `a2b0756` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `5bfa293` |
 |---|---|---|---|---|---|
 | D73 | A node does not start without `--insecure` or a secret of **16** bytes. A stranger gets no rows. No secret, token or URL is logged. | SECURITY | `documents` | **BROKEN**: `access/post-channel-body-smuggles-a-request` (held in `documents`) | held: `documents`; its script passes |
 | D74 | No text from a client reaches Postgres as SQL, and catalogs cannot be synced. | guarantees | `documents` | held by example | held: `documents`, by example |
@@ -152,28 +154,28 @@ Later commits change the engine and our package, and are not covered by these ru
 | D81 | No one user can use up a node's memory, connections or time. | SECURITY | `tests/protocol/attacks` | **BROKEN**: `query/one-subset-request-freezes-the-node`, `query/one-request-allocates-gigabytes-while-planning`, `access/one-user-fills-memory-with-unopened-channels`, `store/keys-of-empty-groups-are-unbounded` | **BROKEN**: K18 (its 4 scripts pass) |
 | D82 | A stranger holds at most **256 KiB** on a connection and **256 MiB** in all, guesses once a second, and keeps nobody out. | SECURITY | `tests/protocol/attacks` | **BROKEN**: `access/stranger-holds-memory-with-compressed-frames`, `access/wrong-secrets-cut-off-large-post-channels` | held: its 2 scripts pass, and nothing else tried it |
 | D83 | A role that can only connect or read cannot cause a refetch or a wrong answer. A table's owner gains no privilege, and harms only that table's clients. | SECURITY; postgres | `crates/postgres/tests` | **BROKEN**: `source/message-prefix-replaces-the-slot`, `source/statistics-make-an-unreadable-event`, `source/logical-message-is-held-in-memory`, `access/table-owner-gains-bypassrls`, `operations/doctor-prints-a-table-owners-commands` | **BROKEN**: K10 (its 5 scripts pass) |
-| D84 | Only a holder of `--peer-secret` can join, and links between nodes and to NATS can be encrypted. | SECURITY; deployment | the test `cluster` | not checked | held: a serve node with another secret got no rows; encryption was not tried |
+| D84 | Only a holder of `--peer-secret` can join, and links between nodes and to NATS can be encrypted. | SECURITY; deployment | the test `cluster` | not checked | held, carried over from `a2b0756`: not run again, and encryption has not been tried |
 | D85 | An operator's mistake is a 503 with no detail, never a 400, and no client learns the database role. | guarantees | `documents`; campaign (`Leak`) | held | held: `documents` |
 | D86 | `sharedview dev` listens only on loopback, and answers only pages on localhost. | install | `tests/protocol/installed.rs` | **BROKEN**: `access/dev-database-readable-through-browser-cache` | held: its script passes, and nothing else tried it |
 
 ### Failures and resources
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `a2b0756` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `5bfa293` |
 |---|---|---|---|---|---|
 | D87 | After `kill -9` a single process's clients resume with the same handle. An empty or old directory gives a 409, never a gap. | guarantees | `documents`; `check single+nodes` | held | held: `documents`; `check single+nodes` |
-| D88 | A second process on the same directory takes over with no refetch, and answers 202 only if it could lead. | deployment | `documents`; campaign (`Handover`) | **BROKEN**: `failover/standby-that-cannot-lead-says-ready` (held for the takeover) | held: `documents`; the campaign's handovers, once [its checker was mended](#changes-to-the-reviewers-checkers); its script passes |
-| D89 | The cluster recovers by itself after losing every NATS server, store node or ingester, or everything. | guarantees | `check nodes`, `check mixed`; campaign | held | held: `check nodes`, `check mixed`; the campaign. In `check history` [one NATS server stayed unhealthy](#what-the-check-found) |
-| D90 | A node that has stopped delivering says so within **10 s**, with a reason, and none raises a false alarm. | guarantees; configuration | `documents`; campaign (`FalseHealth`) | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/dead-read-connection-stalls-a-move` (held in both) | held: `documents`; the campaign; its 2 scripts pass. [One gauge raised a false alarm](#what-the-check-found), but no health check |
-| D91 | Clients keep their connections while no node hears the log, and for **90 s** while the store is away. | guarantees | campaign (`Disconnected`) | not checked; no round had such an outage alone | held: for 100 s without the ingester or NATS, and 85 s without the store. [They are closed when the ingester returns](#what-the-check-found) |
-| D92 | A full or overloaded node answers 503 with `Retry-After`. | guarantees; limits | `tests/protocol/connections.rs` | not checked | held: at `--max-subscriptions`; overload was not tried |
+| D88 | A second process on the same directory takes over with no refetch, and answers 202 only if it could lead. | deployment | `documents`; campaign (`Handover`) | **BROKEN**: `failover/standby-that-cannot-lead-says-ready` (held for the takeover) | held: `documents`; the campaign's handovers; its script passes |
+| D89 | The cluster recovers by itself after losing every NATS server, store node or ingester, or everything. | guarantees | `check nodes`, `check mixed`; campaign | held | **BROKEN**: K41; `check history`. The engine's own nodes recovered in every run |
+| D90 | A node that has stopped delivering says so within **10 s**, with a reason, and none raises a false alarm. | guarantees; configuration | `documents`; campaign (`FalseHealth`) | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/dead-read-connection-stalls-a-move` (held in both) | held: `documents`; the campaign; its 2 scripts pass |
+| D91 | Clients keep their connections while no node hears the log, and for **90 s** while the store is away. | guarantees | campaign (`Disconnected`) | not checked; no round had such an outage alone | held, carried over from `a2b0756`: the long outages were not run again. [Connections are closed when the ingester returns](#what-the-check-found) |
+| D92 | A full or overloaded node answers 503 with `Retry-After`. | guarantees; limits | `tests/protocol/connections.rs` | not checked | held, carried over from `a2b0756`: not run again, and overload has not been tried |
 | D93 | History that both copies lost is read back from the saved log, with no refetch. A store node that is down is waited for **30 s**. | guarantees; store | `check nodes` (`empty disks`); campaign | held | held: `check nodes` (`empty disks`) |
 | D94 | A store node with an old, empty, corrupt or full disk gives no wrong answer, and recovers by itself. | guarantees | `check nodes`; campaign (`--only Disk`) | **BROKEN**: `store/flipped-bit-in-manifest-gives-old-rows`, `store/foreign-table-file-loses-rows`, `store/restart-on-full-disk-never-makes-room`, `store/unreadable-history-is-never-replaced` | held: `check nodes`; its 4 scripts pass |
 | D95 | SIGTERM stops a node cleanly, and a rolling restart fails no request. | guarantees | `check nodes`; `cluster/serve` | held for clean stops | held: `check nodes`, for clean stops |
-| D96 | A cluster is upgraded or rolled back a node at a time with no refetch, from `c37e495` on. A node refuses a format that it cannot read. | upgrading; formats | `cluster/upgrade` | not checked | **BROKEN**: by design, a client of subsets refetches when it passes from a new serve node to an old one. `cluster/upgrade` was not run |
-| D97 | Clocks affect speed, and never an answer. | guarantees | campaign (`ClockJump`) | not checked | held: seed 740120, with one jump |
-| D98 | A subscription or a window takes at most **2 KiB** beyond what it shares. | guarantees; windows | Kestrel's `memory` gate | not checked | held: the benchmark, for a subscription; a window was not measured |
-| D99 | Every queue, cache and history has a bound, and a node exits by itself only if its disk is full or corrupt. | guarantees; architecture | `check` (`Crash`); Kestrel's `memory` gate | **BROKEN**: `query/row-with-a-long-array-exhausts-memory`, `store/evicted-rows-stay-on-disk`, `store/page-copies-a-row-for-each-group`, `late/slow-readers-pin-catch-up-pages`, `query/ordering-in-canadian-french-panics`, `query/one-row-has-gigabytes-of-composite-keys`, `operations/huge-flag-value-panics` (held no crash in either checker) | held: no crash in any run; Kestrel's peak was 8.1 GiB; its 7 scripts pass |
-| D100 | Engines with different names keep apart. An ingester exits, or stands by, if another engine has its name or its slot. | deployment; configuration; operations | start two engines | **BROKEN**: `operations/copy-of-the-database-takes-over-the-log`, `operations/wrong-database-url-steals-productions-slot`, `operations/names-of-two-engines-collide` | **BROKEN**: K16 (its 3 scripts pass) |
+| D96 | A cluster is upgraded or rolled back a node at a time with no refetch, from `c37e495` on. A node refuses a format that it cannot read. | upgrading; formats | `cluster/upgrade` | not checked | **BROKEN**, carried over from `a2b0756`: by design, a client of subsets refetches when it passes from a new serve node to an old one. `cluster/upgrade` was not run |
+| D97 | Clocks affect speed, and never an answer. | guarantees | campaign (`ClockJump`) | not checked | held: seed 960121, with one jump |
+| D98 | A subscription or a window takes at most **2 KiB** beyond what it shares. | guarantees; windows | Kestrel's `memory` gate | not checked | held, carried over from `a2b0756`: the benchmark was not run again, and a window has not been measured |
+| D99 | Every queue, cache and history has a bound, and a node exits by itself only if its disk is full or corrupt. | guarantees; architecture | `check` (`Crash`); Kestrel's `memory` gate | **BROKEN**: `query/row-with-a-long-array-exhausts-memory`, `store/evicted-rows-stay-on-disk`, `store/page-copies-a-row-for-each-group`, `late/slow-readers-pin-catch-up-pages`, `query/ordering-in-canadian-french-panics`, `query/one-row-has-gigabytes-of-composite-keys`, `operations/huge-flag-value-panics` (held no crash in either checker) | held: no crash in any run; its 7 scripts pass |
+| D100 | Engines with different names keep apart. An ingester exits, or stands by, if another engine has its name or its slot. | deployment; configuration; operations | start two engines | **BROKEN**: `operations/copy-of-the-database-takes-over-the-log`, `operations/wrong-database-url-steals-productions-slot`, `operations/names-of-two-engines-collide` | held: its 3 scripts pass. The fix of K16 was not tried |
 | D101 | The HAProxy and nginx configurations that the documents give pass every shape on, and the URL's TLS settings mean what they do in libpq. | deployment; postgres | `cluster/ecosystem` | **BROKEN**: `operations/one-503-takes-every-node-out-of-nginx`, `operations/wide-table-cannot-pass-the-shipped-proxies`, `operations/unknown-url-parameters-switch-tls-off` | held: its 3 scripts pass, and nothing else tried it |
 
 ## Exceptions in the documents
@@ -237,8 +239,17 @@ All five have since been [replaced by rules](faults.md), which still allow any d
 
 ## What the check found
 
+### At `5bfa293`
+
+**One NATS server stayed unhealthy** for over 60 s in `check history`, with a fresh seed, after all three had been put back to old copies (K41). Its log has [the known message](bugs/nats-replica-stays-behind.md). Every client was right, and caught up.
+That breaks D48 and D89. B7 is still counted as held, since nothing showed that this server voted or answered.
+
+**Four scripts in `late/` fail on idle cores.** `wide-values-delay-everybody` now passes, with no delay. K38 speaks of busy cores or a busy disk, which this run did not have.
+
+### At `a2b0756`
+
 **A paused store node made a delivery take 3.015 s,** where D44 allows 3 s. That was in Kestrel at half its size, on cores that were 42% busy, and about one client waited. At the full size it took 2.8 s, and at a fifth 0.5 s.
-The README of that build does not list it, and it has not been traced. The time matches the 3 s for which a node waits for a peer in bulk work.
+The README of that build does not list it. It has since been [traced and fixed](bugs/first-sync-waits-for-a-paused-store.md).
 
 **A paused ingester made deliveries take 5.7 s,** where D46 allows 5 s. That was in Kestrel at its full size, on half the cores that it asks for, and as a superuser on Postgres 18, which the known issue of new leaders does not cover. At the smaller sizes it took at most 3.6 s.
 
@@ -260,7 +271,8 @@ The checker then allows only 5 s at the end, in which one client of wide rows di
 
 ### Known issues
 
-These are [the README's](../README.md#known-issues), in its order, and it links to their tests. Those marked † were written down after `a2b0756`, and those marked ‡ were fixed after it and have left the README. Both are counted against it.
+These are [the README's](../README.md#known-issues), in its order, and it links to their tests. Each keeps its number, so K40 to K43, which are new, stand among the others.
+Three were fixed after `a2b0756` and are gone: K6 (an early checkpoint without `attach`), K15 (a page that ends at a very long key) and K16 (a first start beside other engines).
 
 | | issue | breaks |
 |---|---|---|
@@ -269,8 +281,7 @@ These are [the README's](../README.md#known-issues), in its order, and it links 
 | K3 | `pglite-sync` saves an offset before its rows, or is busy at a refetch | B3, D21 |
 | K4 | Electric's client keeps a subset that a refetch overtakes | B2, B3, D21, D33 |
 | K5 | A stream takes the place of another that was made from the same copy of `attach`'s result | B4, D37, D39 |
-| K6 | Without `attach`, our package announces a checkpoint before a listener has finished ‡ | D37 |
-| K7 | Without `attach`, a stream gets rows and changes twice † | B2, D2, D37, D39 |
+| K7 | Without `attach`, a stream gets rows and changes twice | B2, D2, D37, D39 |
 | K8 | Without our package, a duplicate key in TanStack DB's progressive mode | D21 |
 | K9 | A restore from a snapshot of memory that everything has forgotten | B3, B5, D60 |
 | K10 | A value that Postgres cannot stream can make every client refetch | D83 |
@@ -278,17 +289,17 @@ These are [the README's](../README.md#known-issues), in its order, and it links 
 | K12 | A read that is given up is charged to nobody | D80 |
 | K13 | Without triggers, updates of a new partition with a deferrable key fail | D55 |
 | K14 | A client that has had no 409 refetches at a restart after any subset | D9, D61, D62 |
-| K15 | A first sync never ends if a page ends at a very long key ‡ | D8 |
-| K16 | Other engines in a database slow an engine's first start, or stop it † ‡ | D100 |
 | K17 | A subquery on 200 MB of `jsonb` gets a 400 | B13 |
 | K18 | Long texts that differ only in accents hold up a node that sorts them | B4, D29, D81 |
 | K19 | Streams that share a `fetchClient` begin with a needless refetch | D9, D37 |
 | K20 | The default `onCheckpoint` falls silent | D37 |
+| K40 | A transaction of a PGlite that waits for a refetch never ends | B4, D37, D39 |
+| K41 | A NATS server never catches up after all three go back to old copies | D48, D89 |
 | K21 | One commit replaces thousands of different windows | B4, D29 |
-| K22 | Commits that move rows through over 262,144 values † | B4, D48 |
-| K23 | `NOT IN` with several columns reads the whole shape for each change † | B4 |
-| K24 | A backfill that fails only a costly condition † | B4, D47 |
-| K25 | A row that lists thousands of members, under `< ANY` † | B4 |
+| K22 | Commits that move rows through over 262,144 values | B4, D48 |
+| K23 | `NOT IN` with several columns reads the whole shape for each change | B4 |
+| K24 | A backfill that fails only a costly condition | B4, D47 |
+| K25 | A row that lists thousands of members, under `< ANY` | B4 |
 | K26 | A changed row is charged once for each key by which it is read | B4, D47 |
 | K27 | A client that catches up waits for another's locked table | B4, D49 |
 | K28 | Windows that resume together over a large team | B4, B13, D29 |
@@ -296,9 +307,11 @@ These are [the README's](../README.md#known-issues), in its order, and it links 
 | K30 | The recovery from a pause | B4, D48 |
 | K31 | Without triggers, every client waits for the check of thousands of tables | B4, D42, D53 |
 | K32 | A new leader's walsender reads up to 30 s of WAL again | B4, D43, D46 |
+| K42 | A paused ingester at 25,000 commits a second | B4, D46 |
 | K33 | A transaction of millions of rows | B4, D47 |
 | K34 | More scans than a node can keep up with | B4, D48 |
 | K35 | A resume of wide rows or a window, after a minute away | B4 |
+| K43 | Several levels of subqueries change at once, with a tiny buffer | B4 |
 | K36 | Every client reconnects after a promotion | B4, D63 |
 | K37 | Rolling restarts on busy cores | B4, D43 |
 | K38 | Many updates beside a value of 100 KB | B4 |
@@ -337,13 +350,28 @@ X1 is no longer claimed to give a wrong answer. These promise less than the list
 | D99 \* | First syncs may take twice `--first-sync-bytes`, and rows of over 4 MiB have further bounds of their own. | limits |
 | B9, D67 | First subsets, and a stream's first request from a provisional offset, get a 503 while Postgres is down. A group with a shared row is read again after a restart. | subsets; store |
 
+**Since `a2b0756`** no promise was dropped, and the numbers 2 s and 60 s are unchanged. X2 is narrower, and a page's offset has a bound. At `5bfa293` these promise less. The table above already has `pglite-sync`'s need of our package, and the doubt near a promotion.
+
+| against | what is new | page |
+|---|---|---|
+| B4 | X9 says 36 s, where `a2b0756` said 14 s. That is still within the minute of the list. | guarantees |
+| B4, D9, D59, D83 | Every client waits for each skipped transaction that Postgres cannot stream. If over ten are waiting, or a value is too deep for Postgres's stack, every client refetches. The code also wants such a backlog to have lasted 5 s. | postgres; README |
+| B4, D47 | Readers can be late behind 140,000 rows of 200 bytes, which is 30 MB. D47 allows 250,000 rows or 50 MB. | README |
+| B4, D37, D39 | A PGlite's transaction holds up the refetches of every PGlite on its channel. Another library's stream can get a second `must-refetch`. Without `attach`, a channel waits for a PGlite's extra transactions, and a stream can get rows twice. | client's README |
+| D9, D51 | Without event triggers, a second harmless write within about a second can also put a table in doubt. | postgres |
+| D27 | An index on a `jsonb` path is used only if the path has at most 16 names and 256 bytes. | queries |
+| D68, D69, D80 | A read that waits for a silent store node is also sent to the other copy, which may read Postgres again. The read that is given up is charged to nobody. | deployment; README |
+| D100 | An installation must end within 5 minutes, and each other engine in the database slows it. It had 10 s, which no page said. | postgres |
+
+The simulation also excuses two more refetches, both after a promotion that lost what a replaced primary had streamed. It is no part of these verdicts.
+
 **The campaign's checker is stricter than it was,** since E1 to E5 are gone, and so is Kestrel's gate for a backfill. It accepts two things that it did not. One is an insert of a held key for a client of subsets, although it now rejects an update to one.
 The other is a subset's reply with an empty offset. Its excuse for a `restored` refetch again needs a subset that was read ahead, but now dates from the stream's last answer. The small rounds of `make test` allow refusals, as all rounds used to.
 Since `a36fd77`, a client that rests on purpose is excused for as long as it really slept, and a standby may answer 503. Neither hides anything that a node owed.
 
 ### Changes to the reviewers' checkers
 
-Both were made for `193cabf`, and are in [its raw summaries](results/promises/193cabf.txt), with the verdicts from before them. No script was changed for the verdicts at `a36fd77` or `a2b0756`.
+Both were made for `193cabf`, and are in [its raw summaries](results/promises/193cabf.txt), with the verdicts from before them. No script was changed for the verdicts at `a36fd77`, `a2b0756` or `5bfa293`, and the check of `5bfa293` used both changes too.
 
 - `check` took the cluster for recovered from "lose JetStream" before the leader had noticed the loss, and so called the refetches of X23 needless when they came 2 s later. That fault now lasts until a new epoch has begun, or for 10 s.
 - `documents` wanted a 400 at once for D25. It now also accepts one 409 with the reason `unreadable`, if the request that follows it gets the 400.
@@ -353,10 +381,37 @@ The checker of `a2b0756` read both, and used them. **The first is sound.** It le
 
 That checker also [mended a rule of the campaign](bugs/campaign-counts-a-standbys-503.md), which someone else then read. The verdicts from before and after are both below.
 
+## The runs at `5bfa293`
+
+The machine has 32 cores, of which 16 were kept for these runs. Other work used the rest, and shared the disk. Every node was its own process, and each run had a network namespace. The campaign and Kestrel kept their data in memory.
+For the seeds at the full load, the cores are those of the faults, without the judging. Every `check` ran with `CLIENT`. Postgres was 18 unless another is named. All seeds but 9102 are fresh, and nothing was run twice.
+
+| run | cores, and how busy: median and peak | result |
+|---|---|---|
+| the 114 scripts outside `late/`, seven at a time | 8: 19%, 99% | **1 fails:** `operations/pglite-loses-changes-after-a-cut-response` |
+| the 15 scripts in `late/`, one at a time | 8: 15%, 66% | **4 fail:** `large-transaction-delays-everybody` (3.4 s), `many-scans-fall-behind` (100 s), `recovery-after-a-pause` (4.4 s) and `resumes-across-large-transactions` (3.3 s) |
+| `check mixed 960101`, `nodes 960102`, `network 960103`, `promotions 960106` and `single+nodes 960107` | 4: 36 to 64%, 97% | ok |
+| `check nodes+tight 960108` | 6: 77%, 94% | ok |
+| `check nodes+network 960104` on Postgres 15 | 4: 64%, 87% | ok |
+| `check history 960105` | 4: 56%, 80% | **failed:** 1 `NoRecovery`, of a NATS server |
+| `documents` | 6: 2%, 18% | ok |
+| a script for D8: a first sync of 300 keys of 60 KB, with a `kill -9` between two pages | 2, beside `check nodes+tight` | ok: every row once, in 18 pages |
+| seed 960121, as a superuser, without the awkward round | 10: 52%, 92% | ok: 20 faults and 3.9 million states |
+| four handovers, seed 960111, and four power cuts of a single process, seed 960110, at a tenth of the load | 4: 29%, 66% | ok |
+
+**Not run:** Kestrel; seeds 9101, 30 and 8102; the campaign at its full load as an owner; the scripts for B9, D65, D84, D91 and D92; the benchmark `subscriptions`; Postgres 16 and 17; and `cluster/upgrade`.
+No run aimed at the newest change to the engine, which replaces the slot after a backlog of commits that cannot be streamed. The project's tests, the simulation, fuzzing and planted bugs were no part of this check.
+
+### A check of `1f25e5a` that was lost
+
+It was cut off before it was written up, and its records were lost. This is second-hand, from what had been reported by then, and no verdict rests on it.
+Of the 114 scripts outside `late/`, 113 passed, and `operations/pglite-loses-changes-after-a-cut-response` **failed**. Seed 850120, as an owner at the full load, had no violation. `check mixed`, `check history 850105` and `documents` were ok.
+`check history 740105` **failed** again, with `NoRecovery` of [a NATS server](bugs/nats-replica-stays-behind.md).
+
 ## The runs at `a2b0756`
 
 The machine has 32 cores, of which 16 were kept for these runs. Other work filled the rest, and shared the disk. Every node was its own process, and each run had a network namespace. The campaign and Kestrel kept their data in memory.
-For the campaign the load is that of the faults, without the judging. Every `check` ran with `CLIENT`. Postgres was 18 unless another is named.
+For the campaign the load is that of the faults, without the judging. Every `check` ran with `CLIENT`. Postgres was 18 unless another is named. [The raw summaries](results/promises/a2b0756.txt) have every run.
 
 | run | cores, and how busy: median and peak | result |
 |---|---|---|
