@@ -10,9 +10,9 @@ or if a checker gains an excuse for it. Only the verdicts may change. An excepti
 | `193cabf` | 70 | 39 | 5 | 100 |
 | `a36fd77` | 79 | 33 | 2 | 121 |
 | `a2b0756` | 81 | 33 | 0 | 123 |
-| `5bfa293` | **82**, of which 6 are carried over | **32** | **0** | **124** |
+| `5bfa293` | **83**, of which 6 are carried over | **31** | **0** | **124** |
 
-D8 and D100 were broken at `a2b0756`, and now hold. D89 is now counted as broken, since a NATS server that does not recover has become a known issue (K41).
+D8, D44 and D100 were broken at `a2b0756`, and now hold. D89 is now counted as broken, since a NATS server that does not recover has become a known issue (K41).
 No run at this build covers B10, D65, D84, D91, D92 or D98. They held at `a2b0756`, and that verdict is carried over.
 The check of `5bfa293` was made by someone who wrote none of the changes. [Its runs](#the-runs-at-5bfa293) found no new lost change or wrong answer, and no crash. One script still shows the known loss in `pglite-sync` (K2).
 Later commits are not covered by these runs.
@@ -29,15 +29,15 @@ Later commits are not covered by these runs.
 | B1 | A change that is committed in Postgres is never lost, whatever engine nodes crash or restart. | requirements; guarantees | `check nodes`, `check mixed` (`Gap`, `NoRecovery`); campaign | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration` (held in both checkers) | held: no gap in `check`, the campaign or Kestrel; its script passes |
 | B2 | Each client sees its subset change in log order, with no gap or duplicate, and every state equals its query at one log position, moves included. | requirements; guarantees | `check` with any profile (`WrongState`, `Gap`, `OutOfOrder`); campaign | **BROKEN**: `query/shared-plan-skips-a-subquerys-condition`, `source/restored-dump-misses-migrations`, `source/partition-emptied-in-its-own-transaction`, `source/truncation-from-an-old-snapshot-is-lost`, `promises/hidden-partition-leaves-phantom-rows`, `promises/late-subset-reply-loses-a-change`, `sharing/shared-plan-has-another-users-paths`, `sharing/subset-during-a-migration-spoils-others-windows`, `store/flipped-bit-in-manifest-gives-old-rows`, `access/huge-transaction-is-dropped-silently-by-the-package` (held in both checkers) | **BROKEN**: K1, K4, K7 (its 10 scripts pass) |
 | B3 | A client that reconnects with its last offset gets exactly what it missed or an explicit refetch, and never a silently wrong subset. | requirements; guarantees | `check` (clients resume on random nodes and from old offsets); campaign | **BROKEN**: `engine/first-subsets-across-truncate-keep-old-rows`, `promises/late-subset-reply-loses-a-change`, `source/oversized-change-is-refused-for-a-day`, `engine/long-read-is-restarted-for-ever`, `store/foreign-history-file-is-believed`, `access/new-token-is-served-the-old-users-changes`, `operations/pglite-keeps-rows-that-a-restore-removed` (held in both checkers) | **BROKEN**: `operations/pglite-loses-changes-after-a-cut-response`; K1, K2, K3, K4, K9 (its 7 scripts pass) |
-| B4 | While a client's serve node is up and reachable, a committed change reaches it within **2 s**. | requirements; guarantees | `check` (`Late`); campaign, on idle cores | **BROKEN**: the campaign's seeds 9101, 9102, 30 and 8102 (below); `late/large-transaction-delays-everybody`, `late/joins-to-a-large-team-stop-the-node`, `late/many-scans-fall-behind`, `source/vacuum-holds-up-the-stream`, `engine/guard-flip-freezes-the-node`, `engine/two-column-not-exists-rereads-the-shape`, `query/change-to-a-long-array-is-late` | **BROKEN**: `late/large-transaction-delays-everybody`, `late/many-scans-fall-behind`, `late/recovery-after-a-pause`, `late/resumes-across-large-transactions`; K5, K18, K21 to K40, K42, K43 (5 of its 7 scripts pass) |
+| B4 | While a client's serve node is up and reachable, a committed change reaches it within **2 s**. | requirements; guarantees | `check` (`Late`); campaign, on idle cores | **BROKEN**: the campaign's seeds 9101, 9102, 30 and 8102 (below); `late/large-transaction-delays-everybody`, `late/joins-to-a-large-team-stop-the-node`, `late/many-scans-fall-behind`, `source/vacuum-holds-up-the-stream`, `engine/guard-flip-freezes-the-node`, `engine/two-column-not-exists-rereads-the-shape`, `query/change-to-a-long-array-is-late` | **BROKEN**: `late/large-transaction-delays-everybody`, `late/many-scans-fall-behind`, `late/recovery-after-a-pause`, `late/resumes-across-large-transactions`; K5, K18, K21 to K40, K42, K43; seed 960109 (5 of its 7 scripts pass) |
 | B5 | In failures and partitions, updates may be late or refused, but are never wrong. | requirements; guarantees | `check network`, `check history`, `check mixed`; campaign | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/failing-back-decodes-with-an-old-definition` (held in both checkers) | **BROKEN**: K9 (its 2 scripts pass) |
 | B6 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. | requirements | `check nodes`, `check network`, `check single+nodes`; campaign | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration`, `failover/cut-off-node-serves-the-old-primary` (held in both checkers) | held: `check nodes`, `network` and `single+nodes`; the campaign; its 2 scripts pass |
 | B7 | A node that comes back with an old or empty disk catches up before it votes or answers. | requirements | `check nodes` (`StaleAfterRestart`, `WrongState`) | **BROKEN**: `promises/restarted-node-answers-before-catching-up` (held in `check`) | held: `check nodes`; the campaign; its script passes |
-| B8 | Data that was confirmed as saved, or that cannot be replaced, is never lost. | requirements | as B1; `check history` (a lost log must give a 409) | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration`, `operations/engine-drops-the-applications-table`, `operations/data-directory-destroys-other-files` (held in both checkers; no power cut was tried) | held: `check history`; the imitated power cuts of a single process; its 3 scripts pass. Those of a cluster were not run again |
+| B8 | Data that was confirmed as saved, or that cannot be replaced, is never lost. | requirements | as B1; `check history` (a lost log must give a 409) | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration`, `operations/engine-drops-the-applications-table`, `operations/data-directory-destroys-other-files` (held in both checkers; no power cut was tried) | held: `check history`; the imitated power cuts of a cluster and of a single process; its 3 scripts pass |
 | B9 | Other data may be recomputed, so the system carries on without it and does not wait. | requirements | kill two of three store nodes for good, and time first syncs, moves and resumes | **BROKEN**: `source/oversized-change-is-refused-for-a-day`, `store/full-stores-keep-their-shards` (held in that test, after waits of 6 s, or of 30 s for a refetch) | held: its 2 scripts pass. The loss of two store nodes for good was not tried again |
 | B10 | Nothing is copied for each subscriber, and removing a subscription does not scan its view. | requirements; architecture | `cargo bench -p sv-serve --bench subscriptions`; Kestrel's `memory` gate | not checked | held, carried over from `a2b0756`: the benchmark was not run again |
-| B11 | A stalled subscriber cannot pin history without bound: it is cut loose. | requirements; protocol | `documents`; Kestrel's `stalled` gate | **BROKEN**: `late/slow-readers-pin-catch-up-pages` (held for one stalled stream) | held: `documents`; its script passes |
-| B12 | One change to a dependency does not swamp the source with catch-up queries, even for 30,000 subscriptions. | requirements; guarantees | `documents`; Kestrel's `source` gate | held for 500 subscriptions | held: `documents`, for 500 subscriptions |
+| B11 | A stalled subscriber cannot pin history without bound: it is cut loose. | requirements; protocol | `documents`; Kestrel's `stalled` gate | **BROKEN**: `late/slow-readers-pin-catch-up-pages` (held for one stalled stream) | held: `documents`; its script passes. Kestrel's memory grew by under 4%, but its count of disconnected readers was 0, after it had killed every node |
+| B12 | One change to a dependency does not swamp the source with catch-up queries, even for 30,000 subscriptions. | requirements; guarantees | `documents`; Kestrel's `source` gate | held for 500 subscriptions | held: `documents`, for 500 subscriptions; Kestrel's `source` gate, for 2,000 |
 | B13 | All of that holds for 1.5 million clients, 400,000 subscriptions, 300 million rows, 25,000 commits a second and teams of 40,000. | requirements; README | Kestrel's `fleet` profile | **BROKEN**: `query/row-with-a-long-array-exhausts-memory`, `late/joins-to-a-large-team-stop-the-node` | **BROKEN**: K17, K28, K39 (its 2 scripts pass) |
 
 ## The documents' promises
@@ -104,7 +104,7 @@ Later commits are not covered by these runs.
 |---|---|---|---|---|---|
 | D42 | Clock jumps, stalled or reconnecting clients, migrations, vacuums, dumps and partition maintenance leave the limit at **2 s**. | guarantees | campaign (`--only Everyday`) | **BROKEN**: `source/vacuum-holds-up-the-stream` (held for steady clients in seed 8102, but for backfills) | **BROKEN**: K31 (its script passes) |
 | D43 | With any node restarted by SIGTERM, or an ingester or a NATS server killed or wiped, a change takes at most **2 s**. | guarantees | `check nodes` (`LateInFault`); campaign | held | **BROKEN**: K32, K37 |
-| D44 | With one store node killed, paused, cut off, added or with a bad disk, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: `store/lagging-store-is-still-asked-first` | **BROKEN**, carried over from `a2b0756`: Kestrel has yet to run with the fix (its script passes) |
+| D44 | With one store node killed, paused, cut off, added or with a bad disk, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: `store/lagging-store-is-still-asked-first` | held: `check nodes`, `check network`; Kestrel at half its size, where a paused store node cost 0.8 s; its script passes |
 | D45 | With a serve node killed, or the engine's sessions terminated, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: in Kestrel's rough mix on an idle machine, the last client of a killed node was current after 22.7 s (held in `check` and in `late/failover-of-windows`) | **BROKEN**: K39 (its script passes) |
 | D46 | With an ingester paused or cut off from NATS, at most **5 s**. | guarantees | `check nodes`, `check network`; campaign | held in 6 faults aimed at the leader: 3.3 to 4.7 s | **BROKEN**: K32, K42 |
 | D47 | A transaction of up to **250,000 rows or 50 MB** keeps every delivery within **2 s**. A million narrow rows delay others by at most **1 s** on a quiet engine. | limits; postgres | campaign (`backfill`), read without its allowance | **BROKEN**: 12 steady clients took up to 2.9 s behind two transactions of 100,000 rows (seed 8102); `late/large-transaction-delays-everybody` | **BROKEN**: `late/large-transaction-delays-everybody`; K24, K26, K33 |
@@ -128,13 +128,13 @@ Later commits are not covered by these runs.
 | D60 | After a dropped slot, a restore or a lossy failover, every client that saw what was lost gets a 409. | guarantees; log | `check history`; campaign | held | **BROKEN**: K9 |
 | D61 | A restart or crash of Postgres, or of all ingesters, costs no refetch. | guarantees; postgres | `check promotions`; campaign | **BROKEN**: `source/rolled-back-message-begins-an-epoch` (held in both checkers) | **BROKEN**: K14 (its script passes) |
 | D62 | On Postgres 17 and 18 a prepared promotion costs no refetch, and `promotion_is_free` says truly whether it would. | promotions | `check promotions`; campaign | held on 18 | **BROKEN**: K14 |
-| D63 | After a free promotion, 4,000 clients get changes within **2.1 s** (a measured figure; the campaign requires 2 s), if there is CPU to spare. | promotions | campaign (`--only Promote`) | **BROKEN**: up to 3.4 s in seed 9101 and 5.9 s in 9102, with the cores at most 87% busy | **BROKEN**: K36 |
+| D63 | After a free promotion, 4,000 clients get changes within **2.1 s** (a measured figure; the campaign requires 2 s), if there is CPU to spare. | promotions | campaign (`--only Promote`) | **BROKEN**: up to 3.4 s in seed 9101 and 5.9 s in 9102, with the cores at most 87% busy | **BROKEN**: K36 (seed 9102 passes) |
 | D64 | No promotion gives a wrong answer. The engine follows the primary on the latest timeline, and the first in the URL if two tie. | promotions | `check promotions`, `check history` | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/failing-back-decodes-with-an-old-definition`, `failover/two-standbys-promoted-to-one-timeline`, `failover/ingesters-take-the-log-from-each-other` (held in `check`) | held: `check promotions`, `check history`; the campaign; its 4 scripts pass |
 | D65 | A standby that holds the stream back is logged within **2 s**, and fails every health check after **5 s**. | promotions | stop a standby named in `synchronized_standby_slots` | not checked | held, carried over from `a2b0756`: not run again |
 | D66 | A wide column that was left out of the log is right once a query uses it, and nobody refetches. | postgres | `check` (late clients); campaign | held | held: `check` (late clients) |
 | D67 | Rows that the store has are served without a query to Postgres. | guarantees | `documents` | held | held: `documents` |
-| D68 | One change moves rows into **30,000** subscriptions for **one** query to Postgres, or none. | README; guarantees | `documents`; Kestrel's `source` gate | held for 500 | held: `documents`, for 500 |
-| D69 | Postgres's load does not grow with clients or nodes: the leader has **3 + 8** connections, and a standby one. | postgres | `documents`; Kestrel's `source` gate | held in one process | held: `documents`, in one process. The leader now opens one more for a moment every 5 s |
+| D68 | One change moves rows into **30,000** subscriptions for **one** query to Postgres, or none. | README; guarantees | `documents`; Kestrel's `source` gate | held for 500 | held: `documents`, for 500; Kestrel's `source` gate, for 2,000 |
+| D69 | Postgres's load does not grow with clients or nodes: the leader has **3 + 8** connections, and a standby one. | postgres | `documents`; Kestrel's `source` gate | held in one process | held: `documents`, in one process; Kestrel's `source` gate. The leader now opens one more for a moment every 5 s |
 | D70 | Dumps, restores, role settings and new credentials cause no wrong answer, needless refetch or lasting stall. | guarantees; postgres | campaign (`--only Everyday`) | **BROKEN**: `source/restored-dump-misses-migrations` (held in the campaign) | held: seed 960121, with a dump, a restore and grants; its script passes. New credentials were not tried again |
 | D71 | A table that cannot be synced exactly (no key, a view, row-level security, …) is refused, with the fix. | postgres | `documents` | held for two kinds | held: `documents`, for two kinds |
 | D72 | `doctor`'s SQL is enough, `doctor` and `explain` change nothing, and `uninstall` removes what the engine made. | guarantees | `documents`; campaign (`--role reader`) | **BROKEN**: `operations/doctor-prints-a-table-owners-commands`, `operations/doctors-script-makes-the-applications-writes-fail` (held in both) | held: `documents`; its 2 scripts pass |
@@ -174,7 +174,7 @@ Later commits are not covered by these runs.
 | D96 | A cluster is upgraded or rolled back a node at a time with no refetch, from `c37e495` on. A node refuses a format that it cannot read. | upgrading; formats | `cluster/upgrade` | not checked | **BROKEN**, carried over from `a2b0756`: by design, a client of subsets refetches when it passes from a new serve node to an old one. `cluster/upgrade` was not run |
 | D97 | Clocks affect speed, and never an answer. | guarantees | campaign (`ClockJump`) | not checked | held: seed 960121, with one jump |
 | D98 | A subscription or a window takes at most **2 KiB** beyond what it shares. | guarantees; windows | Kestrel's `memory` gate | not checked | held, carried over from `a2b0756`: the benchmark was not run again, and a window has not been measured |
-| D99 | Every queue, cache and history has a bound, and a node exits by itself only if its disk is full or corrupt. | guarantees; architecture | `check` (`Crash`); Kestrel's `memory` gate | **BROKEN**: `query/row-with-a-long-array-exhausts-memory`, `store/evicted-rows-stay-on-disk`, `store/page-copies-a-row-for-each-group`, `late/slow-readers-pin-catch-up-pages`, `query/ordering-in-canadian-french-panics`, `query/one-row-has-gigabytes-of-composite-keys`, `operations/huge-flag-value-panics` (held no crash in either checker) | held: no crash in any run; its 7 scripts pass |
+| D99 | Every queue, cache and history has a bound, and a node exits by itself only if its disk is full or corrupt. | guarantees; architecture | `check` (`Crash`); Kestrel's `memory` gate | **BROKEN**: `query/row-with-a-long-array-exhausts-memory`, `store/evicted-rows-stay-on-disk`, `store/page-copies-a-row-for-each-group`, `late/slow-readers-pin-catch-up-pages`, `query/ordering-in-canadian-french-panics`, `query/one-row-has-gigabytes-of-composite-keys`, `operations/huge-flag-value-panics` (held no crash in either checker) | held: no crash in any run; Kestrel's peak was 3.1 GiB, at half its size; its 7 scripts pass |
 | D100 | Engines with different names keep apart. An ingester exits, or stands by, if another engine has its name or its slot. | deployment; configuration; operations | start two engines | **BROKEN**: `operations/copy-of-the-database-takes-over-the-log`, `operations/wrong-database-url-steals-productions-slot`, `operations/names-of-two-engines-collide` | held: its 3 scripts pass. The fix of K16 was not tried |
 | D101 | The HAProxy and nginx configurations that the documents give pass every shape on, and the URL's TLS settings mean what they do in libpq. | deployment; postgres | `cluster/ecosystem` | **BROKEN**: `operations/one-503-takes-every-node-out-of-nginx`, `operations/wide-table-cannot-pass-the-shipped-proxies`, `operations/unknown-url-parameters-switch-tls-off` | held: its 3 scripts pass, and nothing else tried it |
 
@@ -245,6 +245,12 @@ All five have since been [replaced by rules](faults.md), which still allow any d
 That breaks D48 and D89. B7 is still counted as held, since nothing showed that this server voted or answered.
 
 **Four scripts in `late/` fail on idle cores.** `wide-values-delay-everybody` now passes, with no delay. K38 speaks of busy cores or a busy disk, which this run did not have.
+
+**The awkward round had one late delivery,** with seed 960109. A client of a window had been away for 80 s, and came back a second before both ingesters and a serve node were killed. 2.2 s of its delay was not excused. That fits K35, but was not traced.
+
+**A paused store node cost 0.8 s** in Kestrel at half its size, where it had cost 3.0 s. That is one run with another seed, and the old delay needed a first sync at the wrong moment. A paused ingester cost 4.2 s, where it had cost 3.6 s and 5 s is allowed.
+
+**Seed 9102 had no late delivery.** K35 and K36 still name it, and still count.
 
 ### At `a2b0756`
 
@@ -398,8 +404,14 @@ For the seeds at the full load, the cores are those of the faults, without the j
 | a script for D8: a first sync of 300 keys of 60 KB, with a `kill -9` between two pages | 2, beside `check nodes+tight` | ok: every row once, in 18 pages |
 | seed 960121, as a superuser, without the awkward round | 10: 52%, 92% | ok: 20 faults and 3.9 million states |
 | four handovers, seed 960111, and four power cuts of a single process, seed 960110, at a tenth of the load | 4: 29%, 66% | ok |
+| seed 9102, as a reader | 10: 47%, 77% | ok: 17 promotions and 5.4 million states. The slowest delivery took 1.5 s. |
+| the awkward round, seed 960109, as a reader, at a tenth of the load | 6: 40%, 92% | **failed:** 1 `Late`. Nothing else in 20 faults and 0.8 million states. |
+| `--power-cuts`, seed 960112, at a tenth of the load | 4: 49%, 98% | ok: 11 faults and 1.6 million states |
+| Kestrel's `machine` with `--faults all`, at half its size, with three store nodes | 16: 42%, 100% | Exact, with no refetch, and every fault within its limit. A paused ingester cost 4.2 s, a paused store node 0.8 s, killing everything 12.1 s, and no other fault over 0.3 s. |
 
-**Not run:** Kestrel; seeds 9101, 30 and 8102; the campaign at its full load as an owner; the scripts for B9, D65, D84, D91 and D92; the benchmark `subscriptions`; Postgres 16 and 17; and `cluster/upgrade`.
+Kestrel **failed** 6 of its 12 gates. Three are on time, and make no allowance for faults. Two need the benchmark, which was not run. The last is `stalled`, which counted no disconnected reader, as at `a2b0756`.
+
+**Not run:** Kestrel at its full size, without faults, or with its rough mix; seeds 9101, 30 and 8102; the campaign at its full load as an owner; the scripts for B9, D65, D84, D91 and D92; the benchmark `subscriptions`; Postgres 16 and 17; and `cluster/upgrade`.
 No run aimed at the newest change to the engine, which replaces the slot after a backlog of commits that cannot be streamed. The project's tests, the simulation, fuzzing and planted bugs were no part of this check.
 
 ### A check of `1f25e5a` that was lost
