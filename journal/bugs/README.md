@@ -139,7 +139,7 @@ What is left has a test that is expected to fail, unless the README says otherwi
 | [The package announced checkpoints that some stream was not at](package-announces-torn-checkpoints.md) | **A wrong answer** if two streams share one copy of attached options, or if streams that are not attached share a function. Each answer that the package could give was tried, and breaks another case. No timeout ends a stream any more, and the price is several silences. |
 | [One filter could freeze a node, or use up its memory](one-filter-freezes-a-node.md) | The bound refuses a row that has to test 200 MB of `jsonb`. |
 | [A subset's constants could keep glibc comparing for seconds](costly-constants-in-a-collation.md) | Many very long texts in a window's sort column that differ only in accents or case. |
-| [A value that never committed replaced the slot](uncommitted-value-replaces-the-slot.md) | One that commits still makes everybody refetch, if the engine has no spare slot or may not read the WAL, if its transaction also migrates, if it is too deep to print, or if over ten are waiting. |
+| [A value that never committed replaced the slot](uncommitted-value-replaces-the-slot.md) | One that commits still makes everybody refetch, if the engine has no spare slot or may not read the WAL, if its transaction also migrates, if it is too deep to print, or if over ten are waiting and take over 5 s to skip. Such a backlog first holds everybody up, for 6 to 23 s. |
 | [The application's updates failed for lack of a replica identity](published-without-a-replica-identity.md) | A new partition with a deferrable key, without event triggers. Refusing such tables was tried, and undone. Publishing only the prepared partitions was not built, since a slip would be a wrong answer. |
 | [The triggers made the application's commands fail](triggers-make-commands-fail.md) | One deadlock, for which four more ideas were tried, and failed. |
 | [A check of the catalog that needed over 10 s never ended](large-migration-is-checked-for-ever.md) | Every client waits about 1 ms for each table that a harmless command touches. |
@@ -230,13 +230,14 @@ Someone who did not make each change has judged it.
 | The campaign's checker, for a single process's standby | It allows a 503 from the process that is confirmed to stand by. Before, [every round of handovers failed on that](campaign-counts-a-standbys-503.md). | **Looser** by that one answer, which is the documented one. |
 | The simulation's judge, for seeds 4469 and 26024 | It excuses a refetch of what only a replaced primary had ([why](../faults.md)). | **Looser** by those refetches, which are needed. It excuses no wrong row. A first change for 26024 altered the fault, which hid histories, and was undone. |
 | `restart_points.rs` | It starts from the inserted WAL, and not the written. | Stricter. |
-| Expected failures that became tests: of a long key, of a window's catch-up, of many skips, and two of the package | They follow their fixes. | As strict. That of many skips has 200 commits where it had 20, and accepts the refetch. |
+| Expected failures that became tests: of a long key, of a window's catch-up, of many skips, and two of the package | They follow their fixes. | As strict. That of many skips accepts the refetch, and has 5,000 commits where it had 20. That alone is **looser,** so two tests with a paused clock hold the exact bounds. |
+| Three tests of a node's peak memory, in `attacks` | A peak that the kernel reports lower than before counts as no growth. | As strict: the bounds are the same. |
 | The model of a paused node, in `placement.rs` | Bulk calls fail after 3 s, as real ones do, and not after 1 s. | As strict. |
 | The readers' `check` and `documents` | [Two adaptations](../promises.md#changes-to-the-reviewers-checkers), by the person who ran them. | That for JetStream is sound. That for D25 is **looser** than the frozen text. |
 
 ## Failed runs
 
-[The list of promises](../promises.md#the-runs-at-a36fd77) has those of the independent checks. These are the others. Most ran on a machine whose load was two to four times its cores.
+[The list of promises](../promises.md#the-runs-at-5bfa293) has those of the independent checks. These are the others. Most ran on a machine whose load was two to four times its cores.
 
 | run | what happened |
 |---|---|
@@ -278,6 +279,8 @@ Someone who did not make each change has judged it.
 | `deep`, seed 7721, four times | It was up to 36 s late with a buffer of 2 KiB, as at `3c7e024`. That is a known issue. |
 | `passing::what_came_and_went_costs_its_table`, once, on overloaded cores | A race between the monitor and the check would explain it, and was provoked and mended. That it was the cause is unproved. |
 | Simulation seeds 4469 and 26024 | Each had a `NeedlessRefetch` after two split brains. Both were the judge's errors. |
+| The independent check of `1f25e5a` | It was cut off, and [its records were lost](../promises.md#a-check-of-1f25e5a-that-was-lost). A run of `.ci/run` was cut off with it. |
+| `.ci/run` at `65c043f` | `a_huge_change_is_not_copied_for_each_client` subtracted an earlier peak of memory from a lower one. The kernel's `VmHWM` is approximate, and a small program saw it fall by up to 1.8 MB. All three such subtractions were mended. |
 | `make doc` | Four links were broken, and were mended. |
 | Scratch builds with every offset counted, and tiny pages and caches | Four tests failed on those sizes. `deep` and a short round were late. No state was wrong. |
 
