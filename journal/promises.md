@@ -10,26 +10,28 @@ or if a checker gains an excuse for it. Only the verdicts may change. An excepti
 | `193cabf` | 70 | 39 | 5 | 100 |
 | `a36fd77` | 79 | 33 | 2 | 121 |
 | `a2b0756` | 81 | 33 | 0 | 123 |
-| `5bfa293` | **83**, of which 6 are carried over | **31** | **0** | **124** |
+| `5bfa293` | 83 | 31 | 0 | 124 |
+| `5cf9383` | **83**, of which 7 are carried over | **31** | **0** | **124** |
 
-D8, D44 and D100 were broken at `a2b0756`, and now hold. D89 is now counted as broken, since a NATS server that does not recover has become a known issue (K41).
-No run at this build covers B10, D65, D84, D91, D92 or D98. They held at `a2b0756`, and that verdict is carried over.
-The check of `5bfa293` was made by someone who wrote none of the changes. [Its runs](#the-runs-at-5bfa293) found no new lost change or wrong answer, and no crash. One script still shows the known loss in `pglite-sync` (K2).
-Later commits are not covered by these runs.
+`5cf9383` differs from `5bfa293` in tests and in one change to the engine: a leader keeps its decision to replace a stuck slot. No promise has gone from held to broken, or back.
+No run at this build covers B10, D65, D84, D91, D92 or D98, which held at `a2b0756`, or D97, which held at `5bfa293`. Those verdicts are carried over, and so is that D96 is broken.
+Where a verdict names Kestrel, the power cuts of a cluster, seed 9102 or a seed that begins with 96, that run was [made at `5bfa293`](#the-runs-at-5bfa293).
+The check of `5cf9383` was made by someone who wrote none of the changes. [Its runs](#the-runs-at-5cf9383) found no new lost change or wrong answer, and no crash. One script still shows the known loss in `pglite-sync` (K2).
+They found [one new delay](#at-5cf9383), during `DETACH PARTITION CONCURRENTLY`. Later commits are not covered by these runs.
 
 - `check PROFILE` is the reviewers' `check.mjs PROFILE SEED`, and `documents` is their `documents.mjs`. Neither shares code with the project, and both are kept outside it.
 - The campaign is `make faults`. Other names are the project's own tests, which were not run for these verdicts. A page is a file in `docs/`.
-- **Held** means that the named check found nothing, at the size that it says. **BROKEN** names the reviewers' scripts that fail, without `.mjs`, and [the known issues](#known-issues) K1 to K43.
-  One known issue breaks a promise, however rare it is. A script is listed under the promises that it breaks most directly. [The raw summaries](results/promises/5bfa293.txt) have every script's verdict.
+- **Held** means that the named check found nothing, at the size that it says. **BROKEN** names the reviewers' scripts that fail, without `.mjs`, and [the known issues](#known-issues) K1 to K44.
+  One known issue breaks a promise, however rare it is. A script is listed under the promises that it breaks most directly. [The raw summaries](results/promises/5cf9383.txt) have every script's verdict.
 
 ## The customer's promises
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `5bfa293` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `5cf9383` |
 |---|---|---|---|---|---|
 | B1 | A change that is committed in Postgres is never lost, whatever engine nodes crash or restart. | requirements; guarantees | `check nodes`, `check mixed` (`Gap`, `NoRecovery`); campaign | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration` (held in both checkers) | held: no gap in `check`, the campaign or Kestrel; its script passes |
 | B2 | Each client sees its subset change in log order, with no gap or duplicate, and every state equals its query at one log position, moves included. | requirements; guarantees | `check` with any profile (`WrongState`, `Gap`, `OutOfOrder`); campaign | **BROKEN**: `query/shared-plan-skips-a-subquerys-condition`, `source/restored-dump-misses-migrations`, `source/partition-emptied-in-its-own-transaction`, `source/truncation-from-an-old-snapshot-is-lost`, `promises/hidden-partition-leaves-phantom-rows`, `promises/late-subset-reply-loses-a-change`, `sharing/shared-plan-has-another-users-paths`, `sharing/subset-during-a-migration-spoils-others-windows`, `store/flipped-bit-in-manifest-gives-old-rows`, `access/huge-transaction-is-dropped-silently-by-the-package` (held in both checkers) | **BROKEN**: K1, K4, K7 (its 10 scripts pass) |
 | B3 | A client that reconnects with its last offset gets exactly what it missed or an explicit refetch, and never a silently wrong subset. | requirements; guarantees | `check` (clients resume on random nodes and from old offsets); campaign | **BROKEN**: `engine/first-subsets-across-truncate-keep-old-rows`, `promises/late-subset-reply-loses-a-change`, `source/oversized-change-is-refused-for-a-day`, `engine/long-read-is-restarted-for-ever`, `store/foreign-history-file-is-believed`, `access/new-token-is-served-the-old-users-changes`, `operations/pglite-keeps-rows-that-a-restore-removed` (held in both checkers) | **BROKEN**: `operations/pglite-loses-changes-after-a-cut-response`; K1, K2, K3, K4, K9 (its 7 scripts pass) |
-| B4 | While a client's serve node is up and reachable, a committed change reaches it within **2 s**. | requirements; guarantees | `check` (`Late`); campaign, on idle cores | **BROKEN**: the campaign's seeds 9101, 9102, 30 and 8102 (below); `late/large-transaction-delays-everybody`, `late/joins-to-a-large-team-stop-the-node`, `late/many-scans-fall-behind`, `source/vacuum-holds-up-the-stream`, `engine/guard-flip-freezes-the-node`, `engine/two-column-not-exists-rereads-the-shape`, `query/change-to-a-long-array-is-late` | **BROKEN**: `late/large-transaction-delays-everybody`, `late/many-scans-fall-behind`, `late/recovery-after-a-pause`, `late/resumes-across-large-transactions`; K5, K18, K21 to K40, K42, K43; seed 960109 (5 of its 7 scripts pass) |
+| B4 | While a client's serve node is up and reachable, a committed change reaches it within **2 s**. | requirements; guarantees | `check` (`Late`); campaign, on idle cores | **BROKEN**: the campaign's seeds 9101, 9102, 30 and 8102 (below); `late/large-transaction-delays-everybody`, `late/joins-to-a-large-team-stop-the-node`, `late/many-scans-fall-behind`, `source/vacuum-holds-up-the-stream`, `engine/guard-flip-freezes-the-node`, `engine/two-column-not-exists-rereads-the-shape`, `query/change-to-a-long-array-is-late` | **BROKEN**: `late/large-transaction-delays-everybody`, `late/many-scans-fall-behind`, `late/recovery-after-a-pause`, `late/resumes-across-large-transactions`; K5, K18, K21 to K40, K42 to K44; [a concurrent detach](#at-5cf9383); seed 960109 (5 of its 7 scripts pass) |
 | B5 | In failures and partitions, updates may be late or refused, but are never wrong. | requirements; guarantees | `check network`, `check history`, `check mixed`; campaign | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/failing-back-decodes-with-an-old-definition` (held in both checkers) | **BROKEN**: K9 (its 2 scripts pass) |
 | B6 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. | requirements | `check nodes`, `check network`, `check single+nodes`; campaign | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration`, `failover/cut-off-node-serves-the-old-primary` (held in both checkers) | held: `check nodes`, `network` and `single+nodes`; the campaign; its 2 scripts pass |
 | B7 | A node that comes back with an old or empty disk catches up before it votes or answers. | requirements | `check nodes` (`StaleAfterRestart`, `WrongState`) | **BROKEN**: `promises/restarted-node-answers-before-catching-up` (held in `check`) | held: `check nodes`; the campaign; its script passes |
@@ -44,7 +46,7 @@ Later commits are not covered by these runs.
 
 ### Streams
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `5bfa293` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `5cf9383` |
 |---|---|---|---|---|---|
 | D1 | At `up-to-date` the rows are the query's at `global_last_seen_lsn`, and every later change has a greater `lsn`. | protocol | `check` | **BROKEN**: `sharing/shared-plan-has-another-users-paths`, `promises/hidden-partition-leaves-phantom-rows` (held in both checkers) | held: `check`; the campaign; its 2 scripts pass |
 | D2 | No insert of a held key, no update or delete of an absent one, and no key twice in a transaction. | protocol | `check` | held | **BROKEN**: K7; by design, a client of subsets is sent each update as an insert, even of a key that it holds |
@@ -72,7 +74,7 @@ Later commits are not covered by these runs.
 
 ### Filters, windows and subsets
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `5bfa293` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `5cf9383` |
 |---|---|---|---|---|---|
 | D24 | A filter gives Postgres's answer, or a 400 that names the problem. | queries | `check`; `cargo test -p sv-query` | **BROKEN**: `query/shared-plan-skips-a-subquerys-condition`, `query/seek-by-unordered-primary-key-loses-rows`, `query/lower-of-a-final-sigma-differs`, `query/search-for-an-emoji-fails-other-clients`, `sharing/shared-plan-has-another-users-paths` (held in `check`) | held: `check`; its 5 scripts pass |
 | D25 | A row that makes a filter fail ends only that subscription, with a 400. | queries | `documents` | **BROKEN**: `query/strangers-row-fails-a-guarded-subquery` | held: `documents`, adapted: the 400 follows one 409; its script passes |
@@ -88,7 +90,7 @@ Later commits are not covered by these runs.
 
 ### Channels
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `5bfa293` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `5cf9383` |
 |---|---|---|---|---|---|
 | D35 | At every checkpoint all members equal their queries at one position, across resumes, joins, removals and refetches. | guarantees; channels | `check` (`Torn`); campaign | held on the wire | held: `check`, on the wire |
 | D36 | A checkpoint's position never decreases. | guarantees | `check` | **BROKEN**: `access/checkpoint-goes-back-on-a-lagging-node` (held in `check`) | held: `check`; its script passes |
@@ -100,24 +102,24 @@ Later commits are not covered by these runs.
 
 ### Time
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `5bfa293` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `5cf9383` |
 |---|---|---|---|---|---|
-| D42 | Clock jumps, stalled or reconnecting clients, migrations, vacuums, dumps and partition maintenance leave the limit at **2 s**. | guarantees | campaign (`--only Everyday`) | **BROKEN**: `source/vacuum-holds-up-the-stream` (held for steady clients in seed 8102, but for backfills) | **BROKEN**: K31 (its script passes) |
+| D42 | Clock jumps, stalled or reconnecting clients, migrations, vacuums, dumps and partition maintenance leave the limit at **2 s**. | guarantees | campaign (`--only Everyday`) | **BROKEN**: `source/vacuum-holds-up-the-stream` (held for steady clients in seed 8102, but for backfills) | **BROKEN**: K31; [a concurrent detach](#at-5cf9383) (its script passes) |
 | D43 | With any node restarted by SIGTERM, or an ingester or a NATS server killed or wiped, a change takes at most **2 s**. | guarantees | `check nodes` (`LateInFault`); campaign | held | **BROKEN**: K32, K37 |
 | D44 | With one store node killed, paused, cut off, added or with a bad disk, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: `store/lagging-store-is-still-asked-first` | held: `check nodes`, `check network`; Kestrel at half its size, where a paused store node cost 0.8 s; its script passes |
 | D45 | With a serve node killed, or the engine's sessions terminated, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: in Kestrel's rough mix on an idle machine, the last client of a killed node was current after 22.7 s (held in `check` and in `late/failover-of-windows`) | **BROKEN**: K39 (its script passes) |
 | D46 | With an ingester paused or cut off from NATS, at most **5 s**. | guarantees | `check nodes`, `check network`; campaign | held in 6 faults aimed at the leader: 3.3 to 4.7 s | **BROKEN**: K32, K42 |
 | D47 | A transaction of up to **250,000 rows or 50 MB** keeps every delivery within **2 s**. A million narrow rows delay others by at most **1 s** on a quiet engine. | limits; postgres | campaign (`backfill`), read without its allowance | **BROKEN**: 12 steady clients took up to 2.9 s behind two transactions of 100,000 rows (seed 8102); `late/large-transaction-delays-everybody` | **BROKEN**: `late/large-transaction-delays-everybody`; K24, K26, K33 |
-| D48 | Within **60 s** of a fault's healing every node is healthy, every shard has two copies and 97% of busy clients are current. A node or client that is behind gains on the log. | guarantees; architecture | `check` (`NoRecovery`, which requires 100%); campaign | **BROKEN**: `failover/dead-read-connection-stalls-a-move`, `failover/full-disk-is-never-trimmed`, `late/recovery-after-a-pause`, `late/resumed-windows-lose-ground`, `failover/long-search-for-a-crash-never-ends` (held in both checkers) | **BROKEN**: `late/recovery-after-a-pause`; K22, K29, K30, K34, K41; `check history` (4 of its 5 scripts pass) |
+| D48 | Within **60 s** of a fault's healing every node is healthy, every shard has two copies and 97% of busy clients are current. A node or client that is behind gains on the log. | guarantees; architecture | `check` (`NoRecovery`, which requires 100%); campaign | **BROKEN**: `failover/dead-read-connection-stalls-a-move`, `failover/full-disk-is-never-trimmed`, `late/recovery-after-a-pause`, `late/resumed-windows-lose-ground`, `failover/long-search-for-a-crash-never-ends` (held in both checkers) | **BROKEN**: `late/recovery-after-a-pause`; K22, K29, K30, K34, K41; `check history 960105` (4 of its 5 scripts pass) |
 | D49 | Only the clients that need it wait for a move, a locked table or a first sync. Clients that come back delay nobody. | guarantees; architecture; postgres | campaign | **BROKEN**: `late/locked-table-holds-up-other-users`, `late/first-syncs-take-the-moves-connections`, `store/move-waits-for-anothers-first-sync`, `engine/subquery-with-a-range-freezes-the-node`, `late/sorts-for-subsets-hold-up-windows`, `store/move-queues-behind-first-syncs-sorts`, `late/windows-over-a-large-subquery-stop-the-node` | **BROKEN**: K27 (its 7 scripts pass) |
 
 ### Postgres
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `5bfa293` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `5cf9383` |
 |---|---|---|---|---|---|
 | D50 | Postgres 15 to 18 work, and releases before 15.13, 16.9 and 17.5 are refused. | postgres | `check` with each `PG_BIN` | held on 15 and 18; no old release was tried | held: `check` on 15 and 18, and `documents` on 18; 16, 17 and the old releases were not tried |
 | D51 | A harmless migration (index, constraint, default, grant, `VACUUM FULL`, empty partition) causes no refetch. | postgres | `documents`; campaign | **BROKEN**: `source/ordinary-commands-begin-an-epoch` | held: `documents`; its script passes |
-| D52 | Every other migration is noticed, and makes just the listed shapes refetch, even if it is undone or a writer is open across it. | postgres | `documents`; campaign | **BROKEN**: `source/truncation-from-an-old-snapshot-is-lost`, `source/drop-during-a-type-change-stops-the-engine`, `source/ordinary-commands-begin-an-epoch` (held in both) | held: `documents`; the campaign; its 3 scripts pass |
+| D52 | Every other migration is noticed, and makes just the listed shapes refetch, even if it is undone or a writer is open across it. | postgres | `documents`; campaign | **BROKEN**: `source/truncation-from-an-old-snapshot-is-lost`, `source/drop-during-a-type-change-stops-the-engine`, `source/ordinary-commands-begin-an-epoch` (held in both) | held: `documents`; the campaign, whose [five `NeedlessRefetch`](#at-5cf9383) are of a kind that windows.md lists; its 3 scripts pass |
 | D53 | Without event triggers answers are as exact, and a migration costs only its own table. | postgres; managed-postgres | campaign (`--role owner`) | **BROKEN**: `source/restored-dump-misses-migrations`, `source/partition-emptied-in-its-own-transaction`, `source/undone-migration-gives-wrong-states`, `source/dropping-a-swapped-table-stops-the-engine`, `source/large-migration-is-checked-for-ever` | **BROKEN**: K31 (its 5 scripts pass) |
 | D54 | A migration that bypasses the triggers is found before any later change passes, but for X1. | postgres | `documents`; campaign | held | held: `documents` |
 | D55 | The engine's triggers make no command fail, and syncing a table makes no write fail. | guarantees | `crates/postgres/tests` | **BROKEN**: `source/triggers-make-commands-fail`, `source/new-partition-cannot-be-updated` | **BROKEN**: K11, K13 (its 2 scripts pass) |
@@ -141,7 +143,7 @@ Later commits are not covered by these runs.
 
 ### Security
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `5bfa293` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `5cf9383` |
 |---|---|---|---|---|---|
 | D73 | A node does not start without `--insecure` or a secret of **16** bytes. A stranger gets no rows. No secret, token or URL is logged. | SECURITY | `documents` | **BROKEN**: `access/post-channel-body-smuggles-a-request` (held in `documents`) | held: `documents`; its script passes |
 | D74 | No text from a client reaches Postgres as SQL, and catalogs cannot be synced. | guarantees | `documents` | held by example | held: `documents`, by example |
@@ -153,18 +155,18 @@ Later commits are not covered by these runs.
 | D80 | A user gets a 429 beyond **100** open requests, **100** shapes a minute or **64 MiB** a minute read from Postgres. | permissions | `documents` | **BROKEN**: `access/abandoned-requests-escape-every-limit` (held for open requests) | **BROKEN**: K12 (its script passes) |
 | D81 | No one user can use up a node's memory, connections or time. | SECURITY | `tests/protocol/attacks` | **BROKEN**: `query/one-subset-request-freezes-the-node`, `query/one-request-allocates-gigabytes-while-planning`, `access/one-user-fills-memory-with-unopened-channels`, `store/keys-of-empty-groups-are-unbounded` | **BROKEN**: K18 (its 4 scripts pass) |
 | D82 | A stranger holds at most **256 KiB** on a connection and **256 MiB** in all, guesses once a second, and keeps nobody out. | SECURITY | `tests/protocol/attacks` | **BROKEN**: `access/stranger-holds-memory-with-compressed-frames`, `access/wrong-secrets-cut-off-large-post-channels` | held: its 2 scripts pass, and nothing else tried it |
-| D83 | A role that can only connect or read cannot cause a refetch or a wrong answer. A table's owner gains no privilege, and harms only that table's clients. | SECURITY; postgres | `crates/postgres/tests` | **BROKEN**: `source/message-prefix-replaces-the-slot`, `source/statistics-make-an-unreadable-event`, `source/logical-message-is-held-in-memory`, `access/table-owner-gains-bypassrls`, `operations/doctor-prints-a-table-owners-commands` | **BROKEN**: K10 (its 5 scripts pass) |
+| D83 | A role that can only connect or read cannot cause a refetch or a wrong answer. A table's owner gains no privilege, and harms only that table's clients. | SECURITY; postgres | `crates/postgres/tests` | **BROKEN**: `source/message-prefix-replaces-the-slot`, `source/statistics-make-an-unreadable-event`, `source/logical-message-is-held-in-memory`, `access/table-owner-gains-bypassrls`, `operations/doctor-prints-a-table-owners-commands` | **BROKEN**: K10, K44 (its 5 scripts pass) |
 | D84 | Only a holder of `--peer-secret` can join, and links between nodes and to NATS can be encrypted. | SECURITY; deployment | the test `cluster` | not checked | held, carried over from `a2b0756`: not run again, and encryption has not been tried |
 | D85 | An operator's mistake is a 503 with no detail, never a 400, and no client learns the database role. | guarantees | `documents`; campaign (`Leak`) | held | held: `documents` |
 | D86 | `sharedview dev` listens only on loopback, and answers only pages on localhost. | install | `tests/protocol/installed.rs` | **BROKEN**: `access/dev-database-readable-through-browser-cache` | held: its script passes, and nothing else tried it |
 
 ### Failures and resources
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `5bfa293` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `5cf9383` |
 |---|---|---|---|---|---|
 | D87 | After `kill -9` a single process's clients resume with the same handle. An empty or old directory gives a 409, never a gap. | guarantees | `documents`; `check single+nodes` | held | held: `documents`; `check single+nodes` |
 | D88 | A second process on the same directory takes over with no refetch, and answers 202 only if it could lead. | deployment | `documents`; campaign (`Handover`) | **BROKEN**: `failover/standby-that-cannot-lead-says-ready` (held for the takeover) | held: `documents`; the campaign's handovers; its script passes |
-| D89 | The cluster recovers by itself after losing every NATS server, store node or ingester, or everything. | guarantees | `check nodes`, `check mixed`; campaign | held | **BROKEN**: K41; `check history`. The engine's own nodes recovered in every run |
+| D89 | The cluster recovers by itself after losing every NATS server, store node or ingester, or everything. | guarantees | `check nodes`, `check mixed`; campaign | held | **BROKEN**: K41; `check history 960105`. The engine's own nodes recovered in every run |
 | D90 | A node that has stopped delivering says so within **10 s**, with a reason, and none raises a false alarm. | guarantees; configuration | `documents`; campaign (`FalseHealth`) | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/dead-read-connection-stalls-a-move` (held in both) | held: `documents`; the campaign; its 2 scripts pass |
 | D91 | Clients keep their connections while no node hears the log, and for **90 s** while the store is away. | guarantees | campaign (`Disconnected`) | not checked; no round had such an outage alone | held, carried over from `a2b0756`: the long outages were not run again. [Connections are closed when the ingester returns](#what-the-check-found) |
 | D92 | A full or overloaded node answers 503 with `Retry-After`. | guarantees; limits | `tests/protocol/connections.rs` | not checked | held, carried over from `a2b0756`: not run again, and overload has not been tried |
@@ -172,7 +174,7 @@ Later commits are not covered by these runs.
 | D94 | A store node with an old, empty, corrupt or full disk gives no wrong answer, and recovers by itself. | guarantees | `check nodes`; campaign (`--only Disk`) | **BROKEN**: `store/flipped-bit-in-manifest-gives-old-rows`, `store/foreign-table-file-loses-rows`, `store/restart-on-full-disk-never-makes-room`, `store/unreadable-history-is-never-replaced` | held: `check nodes`; its 4 scripts pass |
 | D95 | SIGTERM stops a node cleanly, and a rolling restart fails no request. | guarantees | `check nodes`; `cluster/serve` | held for clean stops | held: `check nodes`, for clean stops |
 | D96 | A cluster is upgraded or rolled back a node at a time with no refetch, from `c37e495` on. A node refuses a format that it cannot read. | upgrading; formats | `cluster/upgrade` | not checked | **BROKEN**, carried over from `a2b0756`: by design, a client of subsets refetches when it passes from a new serve node to an old one. `cluster/upgrade` was not run |
-| D97 | Clocks affect speed, and never an answer. | guarantees | campaign (`ClockJump`) | not checked | held: seed 960121, with one jump |
+| D97 | Clocks affect speed, and never an answer. | guarantees | campaign (`ClockJump`) | not checked | held, carried over from `5bfa293`: seed 960121, with one jump |
 | D98 | A subscription or a window takes at most **2 KiB** beyond what it shares. | guarantees; windows | Kestrel's `memory` gate | not checked | held, carried over from `a2b0756`: the benchmark was not run again, and a window has not been measured |
 | D99 | Every queue, cache and history has a bound, and a node exits by itself only if its disk is full or corrupt. | guarantees; architecture | `check` (`Crash`); Kestrel's `memory` gate | **BROKEN**: `query/row-with-a-long-array-exhausts-memory`, `store/evicted-rows-stay-on-disk`, `store/page-copies-a-row-for-each-group`, `late/slow-readers-pin-catch-up-pages`, `query/ordering-in-canadian-french-panics`, `query/one-row-has-gigabytes-of-composite-keys`, `operations/huge-flag-value-panics` (held no crash in either checker) | held: no crash in any run; Kestrel's peak was 3.1 GiB, at half its size; its 7 scripts pass |
 | D100 | Engines with different names keep apart. An ingester exits, or stands by, if another engine has its name or its slot. | deployment; configuration; operations | start two engines | **BROKEN**: `operations/copy-of-the-database-takes-over-the-log`, `operations/wrong-database-url-steals-productions-slot`, `operations/names-of-two-engines-collide` | held: its 3 scripts pass. The fix of K16 was not tried |
@@ -239,6 +241,20 @@ All five have since been [replaced by rules](faults.md), which still allow any d
 
 ## What the check found
 
+### At `5cf9383`
+
+**A table's clients get a 503 for as long as `DETACH PARTITION CONCURRENTLY` runs.** Seed 970121 had 50 `Refused` in a storm of migrations with two such commands. The refusals lasted under 0.3 s each time.
+The table leaves when the command begins, and `joining.sql` does not let it join until the command ends. The command waits for every transaction that is using the table.
+So a script kept a reader open for 8 s. A change to the other partition then took 8.1 s, and its client had 66 refusals and ended with the right rows. Another table was not held up.
+That breaks B4 and D42. The README of this build does not list it, and postgres.md speaks only of a refetch. That code has not changed since `5bfa293`.
+
+**The same seed had five `NeedlessRefetch`, and the campaign is wrong about them.** `rails_add_enum_value` adds a label to `app.status`, and all five clients had the window that is ordered by that enum.
+[windows.md](../docs/windows.md) says that they refetch, as it did at `6a90f99`. The operation in `catalogue.sql` allows no refetch, and the table of migrations in postgres.md names only filters.
+
+**A backlog of 2,000 commits that Postgres cannot stream cost one refetch and 6.6 s** (K44). The logs show the case of the last fix. A standby took the slot before the leader could drop it, and the leader dropped it 0.3 s later.
+
+**The same four scripts in `late/` fail on idle cores.** `check history` passed with a fresh seed, which twice put all three NATS servers back to old copies. K41 is not fixed, and still counts.
+
 ### At `5bfa293`
 
 **One NATS server stayed unhealthy** for over 60 s in `check history`, with a fresh seed, after all three had been put back to old copies (K41). Its log has [the known message](bugs/nats-replica-stays-behind.md). Every client was right, and caught up.
@@ -277,7 +293,7 @@ The checker then allows only 5 s at the end, in which one client of wide rows di
 
 ### Known issues
 
-These are [the README's](../README.md#known-issues), in its order, and it links to their tests. Each keeps its number, so K40 to K43, which are new, stand among the others.
+These are [the README's](../README.md#known-issues), in its order, and it links to their tests. Each keeps its number, so K40 to K44, which are new, stand among the others.
 Three were fixed after `a2b0756` and are gone: K6 (an early checkpoint without `attach`), K15 (a page that ends at a very long key) and K16 (a first start beside other engines).
 
 | | issue | breaks |
@@ -314,6 +330,7 @@ Three were fixed after `a2b0756` and are gone: K6 (an early checkpoint without `
 | K31 | Without triggers, every client waits for the check of thousands of tables | B4, D42, D53 |
 | K32 | A new leader's walsender reads up to 30 s of WAL again | B4, D43, D46 |
 | K42 | A paused ingester at 25,000 commits a second | B4, D46 |
+| K44 | A writer holds up every client with many values that Postgres cannot stream | B4, D83 |
 | K33 | A transaction of millions of rows | B4, D47 |
 | K34 | More scans than a node can keep up with | B4, D48 |
 | K35 | A resume of wide rows or a window, after a minute away | B4 |
@@ -356,12 +373,12 @@ X1 is no longer claimed to give a wrong answer. These promise less than the list
 | D99 \* | First syncs may take twice `--first-sync-bytes`, and rows of over 4 MiB have further bounds of their own. | limits |
 | B9, D67 | First subsets, and a stream's first request from a provisional offset, get a 503 while Postgres is down. A group with a shared row is read again after a restart. | subsets; store |
 
-**Since `a2b0756`** no promise was dropped, and the numbers 2 s and 60 s are unchanged. X2 is narrower, and a page's offset has a bound. At `5bfa293` these promise less. The table above already has `pglite-sync`'s need of our package, and the doubt near a promotion.
+**Since `a2b0756`** no promise was dropped, and the numbers 2 s and 60 s are unchanged. X2 is narrower, and a page's offset has a bound. At `5cf9383` these promise less. The table above already has `pglite-sync`'s need of our package, and the doubt near a promotion.
 
 | against | what is new | page |
 |---|---|---|
 | B4 | X9 says 36 s, where `a2b0756` said 14 s. That is still within the minute of the list. | guarantees |
-| B4, D9, D59, D83 | Every client waits for each skipped transaction that Postgres cannot stream. If over ten are waiting, or a value is too deep for Postgres's stack, every client refetches. The code also wants such a backlog to have lasted 5 s. | postgres; README |
+| B4, D9, D59, D83 | Every client waits for each skipped transaction that Postgres cannot stream. If a backlog of over ten takes 5 s, or a value is too deep for Postgres's stack, every client refetches. A standby can start that wait again. | postgres; README |
 | B4, D47 | Readers can be late behind 140,000 rows of 200 bytes, which is 30 MB. D47 allows 250,000 rows or 50 MB. | README |
 | B4, D37, D39 | A PGlite's transaction holds up the refetches of every PGlite on its channel. Another library's stream can get a second `must-refetch`. Without `attach`, a channel waits for a PGlite's extra transactions, and a stream can get rows twice. | client's README |
 | D9, D51 | Without event triggers, a second harmless write within about a second can also put a table in doubt. | postgres |
@@ -377,7 +394,7 @@ Since `a36fd77`, a client that rests on purpose is excused for as long as it rea
 
 ### Changes to the reviewers' checkers
 
-Both were made for `193cabf`, and are in [its raw summaries](results/promises/193cabf.txt), with the verdicts from before them. No script was changed for the verdicts at `a36fd77`, `a2b0756` or `5bfa293`, and the check of `5bfa293` used both changes too.
+Both were made for `193cabf`, and are in [its raw summaries](results/promises/193cabf.txt), with the verdicts from before them. No script was changed for the verdicts at `a36fd77`, `a2b0756`, `5bfa293` or `5cf9383`, and the last two checks used both changes too.
 
 - `check` took the cluster for recovered from "lose JetStream" before the leader had noticed the loss, and so called the refetches of X23 needless when they came 2 s later. That fault now lasts until a new epoch has begun, or for 10 s.
 - `documents` wanted a 400 at once for D25. It now also accepts one 409 with the reason `unreadable`, if the request that follows it gets the 400.
@@ -386,6 +403,25 @@ The checker of `a2b0756` read both, and used them. **The first is sound.** It le
 **The second is looser than D25 as it was written,** and is [listed above](#whether-anything-promises-less) as such. It still requires that the subscription ends with a 400 and that another is undisturbed, and B3 allows an explicit refetch. So D25 is counted as held.
 
 That checker also [mended a rule of the campaign](bugs/campaign-counts-a-standbys-503.md), which someone else then read. The verdicts from before and after are both below.
+
+## The runs at `5cf9383`
+
+These runs had 20 of the machine's 32 cores, and were otherwise set up as those at `5bfa293`. All seeds are fresh, and nothing was run twice.
+
+| run | cores, and how busy: median and peak | result |
+|---|---|---|
+| the 114 scripts outside `late/`, seven at a time | 8: 18%, 98% | **1 fails:** `operations/pglite-loses-changes-after-a-cut-response` |
+| the 15 scripts in `late/`, one at a time | 8: 15%, 57% | **4 fail:** `large-transaction-delays-everybody` (2.8 s), `many-scans-fall-behind` (100 s), `recovery-after-a-pause` (4.3 s) and `resumes-across-large-transactions` (2.7 s) |
+| `check mixed 970101`, `nodes 970102`, `network 970103`, `history 970105`, `promotions 970106` and `single+nodes 970107` | 4: 40 to 66%, 91% | ok |
+| `check nodes+tight 970108` | 6: 80%, 97% | ok |
+| `check nodes+network 970104` on Postgres 15 | 4: 70%, 90% | ok |
+| `documents`, and the script for D8 | 4 and 2: at most 43% | ok |
+| a script for the last fix: `SQL_ASCII`, two standby ingesters, 200,000 unsynced inserts, and then 2,000 commits that cannot be streamed | 4: 15%, 45% | ok: another table's nine clients refetched once, and all their 12,195 states were Postgres's. The slowest change took 6.6 s. |
+| seed 970121, as a superuser, without the awkward round, at a tenth of the load | 4: 48%, 89% | **failed:** 50 `Refused` and 5 `NeedlessRefetch`. Nothing else in 20 faults and 0.8 million states. |
+| a script for those refusals: a concurrent detach that waits 8 s | 4: 16%, 23%, beside `documents` | **failed:** a change took 8.1 s |
+| four handovers, seed 970111, and four power cuts of a single process, seed 970110, at a tenth of the load | 4: 39%, 73% | ok |
+
+**Not run:** the campaign at its full load, its awkward round and its power cuts of a cluster; seed 9102; Kestrel; and all that was not run at `5bfa293`.
 
 ## The runs at `5bfa293`
 
