@@ -21,7 +21,7 @@ They found [one new delay](#at-5cf9383), during `DETACH PARTITION CONCURRENTLY`.
 
 - `check PROFILE` is the reviewers' `check.mjs PROFILE SEED`, and `documents` is their `documents.mjs`. Neither shares code with the project, and both are kept outside it.
 - The campaign is `make faults`. Other names are the project's own tests, which were not run for these verdicts. A page is a file in `docs/`.
-- **Held** means that the named check found nothing, at the size that it says. **BROKEN** names the reviewers' scripts that fail, without `.mjs`, and [the known issues](#known-issues) K1 to K44.
+- **Held** means that the named check found nothing, at the size that it says. **BROKEN** names the reviewers' scripts that fail, without `.mjs`, and [the known issues](#known-issues) K1 to K46.
   One known issue breaks a promise, however rare it is. A script is listed under the promises that it breaks most directly. [The raw summaries](results/promises/5cf9383.txt) have every script's verdict.
 
 ## The customer's promises
@@ -56,7 +56,7 @@ They found [one new delay](#at-5cf9383), during `DETACH PARTITION CONCURRENTLY`.
 | D6 | In a reply that is not live, `up-to-date` means that the client has all that the node has. | protocol | campaign (`Stale`) | held | held: the campaign |
 | D7 | All pages of a first sync are at one position, across writes, nodes and restarts. | guarantees | `check`, `check tight` | held | held: `check`, `check nodes+tight` |
 | D8 | A client can resume on any node from any offset that it was given, and `<lsn>_0` is always valid. | guarantees; protocol | `check` | **BROKEN**: `store/resume-gets-400-for-a-group-it-left`, `engine/move-reads-an-oversized-group-and-ends-the-client` | held: `check`; a first sync with keys of 60 KB; its 2 scripts pass |
-| D9 | Nobody refetches while one copy of their history survives, but for the causes in X20 to X26. | guarantees | `check`, campaign (`NeedlessRefetch`) | **BROKEN**: `store/restarts-multiply-the-history`, `source/rolled-back-message-begins-an-epoch`, `source/uncommitted-value-replaces-the-slot` (held in both checkers) | **BROKEN**: K14, K19 (its 3 scripts pass) |
+| D9 | Nobody refetches while one copy of their history survives, but for the causes in X20 to X26. | guarantees | `check`, campaign (`NeedlessRefetch`) | **BROKEN**: `store/restarts-multiply-the-history`, `source/rolled-back-message-begins-an-epoch`, `source/uncommitted-value-replaces-the-slot` (held in both checkers) | **BROKEN**: K14, K19, K46 (its 3 scripts pass) |
 | D10 | History lasts **24 h** or **8 GiB**. `too_far_behind` needs a request that is not live, **30 s** away, and over **8 MiB + 8 times** the rows. | guarantees; limits | campaign; `check tight` | **BROKEN**: `store/restarts-multiply-the-history` (held at 30 s of retention) | held: no early refetch in the campaign, whose rounds last minutes, or in `check nodes+tight`; its script passes |
 | D11 | A 409 has `must-refetch`, a documented reason and another handle, and disturbs no other client. | protocol | `documents`; `check` | held | held: `documents`; `check` |
 | D12 | A client that names a handle as expired is not given it again, and keeps its rows. | guarantees; protocol | `check` (`ExpiredHandle`) | **BROKEN**: `promises/expired-handle-is-issued-again` | held: `check`; its script passes |
@@ -251,6 +251,8 @@ That breaks B4 and D42. The README of this build does not list it, and postgres.
 **The same seed had five `NeedlessRefetch`, and the campaign is wrong about them.** `rails_add_enum_value` adds a label to `app.status`, and all five clients had the window that is ordered by that enum.
 [windows.md](../docs/windows.md) says that they refetch, as it did at `6a90f99`. The operation in `catalogue.sql` allows no refetch, and the table of migrations in postgres.md names only filters.
 
+After this check, both were added to the known issues, as K45 and K46. The campaign was left as it is, since that refetch is documented but not needed.
+
 **A backlog of 2,000 commits that Postgres cannot stream cost one refetch and 6.6 s** (K44). The logs show the case of the last fix. A standby took the slot before the leader could drop it, and the leader dropped it 0.3 s later.
 
 **The same four scripts in `late/` fail on idle cores.** `check history` passed with a fresh seed, which twice put all three NATS servers back to old copies. K41 is not fixed, and still counts.
@@ -293,7 +295,7 @@ The checker then allows only 5 s at the end, in which one client of wide rows di
 
 ### Known issues
 
-These are [the README's](../README.md#known-issues), in its order, and it links to their tests. Each keeps its number, so K40 to K44, which are new, stand among the others.
+These are [the README's](../README.md#known-issues), in its order, and it links to their tests. Each keeps its number, so K40 to K46, which are new, stand among the others.
 Three were fixed after `a2b0756` and are gone: K6 (an early checkpoint without `attach`), K15 (a page that ends at a very long key) and K16 (a first start beside other engines).
 
 | | issue | breaks |
@@ -311,6 +313,7 @@ Three were fixed after `a2b0756` and are gone: K6 (an early checkpoint without `
 | K12 | A read that is given up is charged to nobody | D80 |
 | K13 | Without triggers, updates of a new partition with a deferrable key fail | D55 |
 | K14 | A client that has had no 409 refetches at a restart after any subset | D9, D61, D62 |
+| K46 | A label at the end of an enum makes the windows that it orders refetch | D9 |
 | K17 | A subquery on 200 MB of `jsonb` gets a 400 | B13 |
 | K18 | Long texts that differ only in accents hold up a node that sorts them | B4, D29, D81 |
 | K19 | Streams that share a `fetchClient` begin with a needless refetch | D9, D37 |
@@ -328,6 +331,7 @@ Three were fixed after `a2b0756` and are gone: K6 (an early checkpoint without `
 | K29 | A resume across large transactions | B4, D48 |
 | K30 | The recovery from a pause | B4, D48 |
 | K31 | Without triggers, every client waits for the check of thousands of tables | B4, D42, D53 |
+| K45 | A table is refused while a partition is detached concurrently | B4, D42 |
 | K32 | A new leader's walsender reads up to 30 s of WAL again | B4, D43, D46 |
 | K42 | A paused ingester at 25,000 commits a second | B4, D46 |
 | K44 | A writer holds up every client with many values that Postgres cannot stream | B4, D83 |

@@ -1,7 +1,7 @@
 # The bugs
 
-Readers of `6a90f99` found over a hundred bugs that the tests had missed, and wrote 129 scripts against the real binary, of which 126 failed. At `a36fd77`, **121 pass and 8 fail,** and 79 of the 114 promises hold.
-Two of the eight failed only on busy cores. `source/large-migration-is-checked-for-ever` passed after a later fix, and `late/wide-values-delay-everybody` passes on idle ones.
+Readers of `6a90f99` found over a hundred bugs that the tests had missed, and wrote 129 scripts against the real binary, of which 126 failed. At `5cf9383`, which has the last change to the engine, **124 pass and 5 fail.**
+Of the 114 promises, 83 hold and 31 are broken. Seven of the 83 were last checked on an earlier build.
 Each file here says how a bug showed, what caused it, how it was fixed, what that cost, and which test shows it. Its "Second reading" is by someone who did not write the fix, and tried to break it.
 Such readings broke many of the fixes, and readings of the repairs broke some of those. Some fixes were only read and not run against, and their files say so.
 
@@ -171,6 +171,8 @@ What is left has a test that is expected to fail, unless the README says otherwi
 | [Recovery from a pause is slow](recovery-after-a-pause.md) | Most of the time is Postgres's walsender's. |
 | [A paused ingester costs over 5 s at full load](paused-ingester-at-full-load.md) | A shorter wait would risk needless evictions. The last 0.9 s was not traced, and it has no test of its own. |
 | [A NATS server stays unhealthy after all three go back to old copies](nats-replica-stays-behind.md) | It is in NATS's own replication, and has no test. |
+| [A table is refused while a partition is detached concurrently](concurrent-detach-holds-up-its-table.md) | The last check found it. The refusal is what keeps the table's rows right. |
+| [A label at the end of an enum makes the windows that it orders refetch](last-label-makes-windows-refetch.md) | The last check found it. The refetch is explicit and documented. |
 
 ## Not reached
 
@@ -237,7 +239,7 @@ Someone who did not make each change has judged it.
 
 ## Failed runs
 
-[The list of promises](../promises.md#the-runs-at-5bfa293) has those of the independent checks. These are the others. Most ran on a machine whose load was two to four times its cores.
+[The list of promises](../promises.md#the-runs-at-5cf9383) has those of the independent checks. These are the others. Most ran on a machine whose load was two to four times its cores.
 
 | run | what happened |
 |---|---|

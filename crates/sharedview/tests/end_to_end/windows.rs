@@ -83,6 +83,20 @@ async fn pages_by_key_range_give_every_row_once_in_order_from_one_fill() -> Resu
 }
 
 #[tokio::test]
+#[should_panic(expected = "a label that moved no other made the window refetch")]
+async fn known_issue_a_label_at_the_end_of_the_enum_that_orders_a_window_is_a_refetch() {
+    let schema =
+        "CREATE TYPE urgency AS ENUM ('low'); CREATE TABLE alerts (id int PRIMARY KEY, urgency urgency)";
+    let scene = Scene::start(schema).await.unwrap();
+    let query = Query::all("alerts").first(2, "urgency");
+    let (handle, _) = scene.place(&query).await.unwrap();
+    scene.commit("ALTER TYPE urgency ADD VALUE 'high'").await.unwrap();
+    let offset = format!("{}_0", scene.commit("INSERT INTO alerts VALUES (1, 'low')").await.unwrap());
+    let response = scene.ask("GET", &query, &[("handle", &handle), ("offset", &offset)]).await.unwrap();
+    assert!(response.status() != 409, "a label that moved no other made the window refetch");
+}
+
+#[tokio::test]
 async fn a_new_label_of_the_enum_that_orders_a_window_is_a_refetch() -> Result<()> {
     let scene = Scene::start(
         "CREATE TYPE urgency AS ENUM ('low', 'high');
