@@ -1,4 +1,4 @@
-# A table is refused while a partition is detached concurrently (open)
+# A table was refused while a partition was detached concurrently (two cases are open)
 
 ## How it showed
 
@@ -7,13 +7,36 @@ A change to the other partition took 8.1 s, and its client had 66 refusals. It e
 
 ## Cause
 
-`DETACH PARTITION CONCURRENTLY` hides the partition in a first transaction, waits for every transaction that is using the table, and removes the link in a second one.
-The table leaves at the first, and `publish` in `joining.sql` refuses it until the second. It did so at `6a90f99` too.
+`DETACH PARTITION CONCURRENTLY` marks the partition's link as pending in a first transaction, waits for every transaction that is using the table, and removes the link in a second one.
+The table leaves at the first, and `publish` in `joining.sql` refused it until the second. It did so at `6a90f99` too.
 
 ## Fix
 
-None was tried. The table would have to join with a partition that is still linked, that older snapshots still see, and that newer ones do not. Every check of a table's members would have to agree on that, and a slip would be a wrong answer.
+The table still leaves at the first transaction, and may now join again at once. The new parts are in `detaching.sql`.
+
+- **The partition stays a member.** So every check of the catalog still watches its link, and the end of the detach is found like any other removal. A join notes which links are pending, and any other makes the table leave.
+- **Reads leave it out,** since their snapshots are newer than the mark. A read from before is thrown away, since its table has left.
+- **The stream has to be made to leave it out.** A walsender remembers under which table it publishes a partition, and the mark does not make it forget. With only the refusal taken away, writes to the partition reached the table's clients.
+  So the join's last transaction makes walsenders forget every relation. It adds one of the engine's tables to the publication of events and drops it again, for Postgres 15, and grants the engine's schema to its owner, for later versions.
+- **A write from before the mark** would be streamed as the table's, and would make the walsender remember again. A join waits for such writers, and starts again if a link has become pending since it listed them.
+  Later writes, whether direct or through an old snapshot, are neither streamed nor read. A row that such a write moves in or out is an insert or a delete.
+- **A join does not wait for the detach itself,** while its last transaction or a `FINALIZE` waits for a reader.
+- **The partition is not prepared,** since Postgres refuses to alter it.
+
+## Cost
+
+The table's clients refetch twice if they come back before the detach ends. Some commands on the pending partition cost them a needless refetch, such as a `TRUNCATE` without event triggers.
+At such a join every walsender of the database describes its relations again, as after any grant on a schema. The schema has one more column.
+
+## What is open
+
+**A join waits for the table's open writers,** so the table is refused until they end. The stream does not say which partition a change was to, so the changes of one that wrote to the detached partition cannot be left out.
+Writers of other partitions are waited for too, as at any join.
+
+**Postgres crashes** if it decodes a write to a pending partition for a publication `FOR ALL TABLES` with `publish_via_partition_root`, unless it still remembers that partition. That was seen with psql alone, on 15.18 and 18.7.
+The join would make it forget, so a database that has such a publication keeps the refusal. The engine makes none itself.
 
 ## Tests
 
-`known_issue_a_table_is_refused_while_a_concurrent_detach_waits`, in [`migrations.rs`](../../crates/postgres/tests/source/migrations.rs), is expected to fail. `partitions` in that file asserts the refusal, and would change with a fix.
+[`detaching.rs`](../../crates/postgres/tests/source/detaching.rs) has these cases as a superuser, as an owner without event triggers and as a role that owns nothing, with sub-partitions, `FINALIZE`, a new leader and attaching again.
+Three of its tests get the partition's changes if the walsender is not made to forget. Two are expected to fail, one for each open case. `partitions` in `migrations.rs` asserted the refusal, and now asserts the join.

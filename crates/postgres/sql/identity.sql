@@ -27,7 +27,8 @@ BEGIN
     members := @name@.members(root);
   END IF;
   statements := ARRAY(SELECT format('ALTER TABLE %s REPLICA IDENTITY DEFAULT', oid::regclass)
-    FROM pg_class WHERE oid = ANY (members) AND relreplident = 'f' ORDER BY oid <> root, oid);
+    FROM pg_class WHERE oid = ANY (members) AND oid IN (SELECT unnest(@name@.attached_members(root)))
+      AND relreplident = 'f' ORDER BY oid <> root, oid);
   -- Without event triggers, leaving sooner would lose the evidence of a migration that the stream has not reached.
   IF @name@.event_trigger_versions() IS NULL THEN PERFORM @name@.require_inferred(ARRAY[root]); END IF;
   IF root = ANY (members) THEN PERFORM @name@.stop_following(root); ELSE PERFORM @name@.make_leave(root); END IF;
@@ -42,7 +43,7 @@ END $$;
 -- Whether the table, or one of its partitions, has no replica identity. A deferrable primary key is not one.
 CREATE OR REPLACE FUNCTION @name@.lacks_identity(root oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  members oid[] := @name@.members(root);
+  members oid[] := @name@.attached_members(root);
 BEGIN
   RETURN EXISTS (SELECT FROM pg_class c WHERE oid = ANY (members) AND (oid = root OR relispartition) AND relkind = 'r'
     AND relreplident <> 'f' AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indimmediate AND indisvalid

@@ -23,10 +23,6 @@ BEGIN
   IF problem IS NOT NULL THEN RAISE USING ERRCODE = 'SV001', MESSAGE = problem; END IF;
 END $$;
 
-CREATE OR REPLACE FUNCTION @name@.is_detaching(root oid) RETURNS bool LANGUAGE sql STABLE AS $$
-  SELECT EXISTS (SELECT FROM pg_inherits WHERE inhdetachpending AND inhrelid = ANY (@name@.members(root)))
-$$;
-
 -- Whether every change has reached the log since the table was published.
 CREATE OR REPLACE FUNCTION @name@.is_intact(joined oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -119,7 +115,7 @@ BEGIN
   IF NOT @name@.is_describable(joining) THEN
     PERFORM @name@.refuse(format('%s has a column, a type or an enum label whose name cannot be converted to UTF-8', joining::regclass));
   END IF;
-  IF @name@.is_detaching(joining) THEN
+  IF @name@.must_await_detach(joining) THEN
     RAISE object_in_use USING MESSAGE = format('%s cannot join until DETACH PARTITION ends, or is finalized', joining::regclass);
   END IF;
   -- Joins of one table take turns. Any role can take an advisory lock, so the key is one that it cannot guess.
@@ -133,12 +129,13 @@ BEGIN
   PERFORM @name@.emit_event('Left', to_json(joining::int8)) FROM @name@.followed WHERE member = joining;
   DELETE FROM @name@.followed WHERE root = joining OR member = ANY (members);
   -- The publication comes last, since updates to a published table fail while it has no replica identity.
-  unprepared := ARRAY(SELECT DISTINCT relation FROM @name@.relation_preparations(members) ORDER BY 1)::int8[]
+  unprepared := ARRAY(SELECT DISTINCT relation FROM @name@.relation_preparations(@name@.attached_members(joining)) ORDER BY 1)::int8[]
     || ARRAY(SELECT NULL::int8 WHERE @name@.publication_preparations(joining) <> '{}');
   IF unprepared = '{}' THEN
-    INSERT INTO @name@.followed (member, root, stamp, storage, columns, files)
-      SELECT member, joining, CASE WHEN member = joining THEN @name@.continuity_stamp(joining) END, storage, columns, ARRAY[relfilenode]
-      FROM unnest(members) member JOIN @name@.rewrite_signs() ON relation = member JOIN pg_class c ON c.oid = member;
+    INSERT INTO @name@.followed (member, root, stamp, storage, columns, files, detached_by)
+      SELECT member, joining, CASE WHEN member = joining THEN @name@.continuity_stamp(joining) END, storage, columns, ARRAY[relfilenode], made
+      FROM unnest(members) member JOIN @name@.rewrite_signs() ON relation = member JOIN pg_class c ON c.oid = member
+        LEFT JOIN @name@.pending_links(joining) ON child = member;
     -- The first read would do this too, but it may not wait for a lock.
     PERFORM @name@.isolate_reads(joining);
   END IF;
@@ -146,12 +143,19 @@ BEGIN
 END $$;
 
 -- The transactions that may have written to the table, or altered it. A prepared one is named by its id.
+--
+-- The last transaction of a concurrent detach can wait for a reader for any time, and has done nothing yet. So the locks that it
+-- takes do not count while it waits.
 CREATE OR REPLACE FUNCTION @name@.writers(root oid) RETURNS text[] LANGUAGE sql AS $$
-  WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted)
+  WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE database IS NULL OR database = (SELECT oid FROM pg_database WHERE datname = current_database())),
+    detachers AS MATERIALIZED (SELECT virtualtransaction, child, parent FROM locks JOIN @name@.pending_links(root) ON relation = child
+      WHERE mode = 'AccessExclusiveLock' AND virtualtransaction IN (SELECT virtualtransaction FROM locks
+        WHERE NOT granted AND (relation = child OR locktype = 'virtualxid')))
   SELECT ARRAY(SELECT DISTINCT own.transactionid::text FROM locks own JOIN locks held USING (virtualtransaction)
-    WHERE own.locktype = 'transactionid' AND held.relation = ANY (@name@.members(root))
-      AND held.database = (SELECT oid FROM pg_database WHERE datname = current_database())
-      AND held.mode NOT IN ('AccessShareLock', 'RowShareLock'))
+    WHERE own.locktype = 'transactionid' AND own.granted AND held.granted AND held.relation = ANY (@name@.members(root))
+      AND held.mode NOT IN ('AccessShareLock', 'RowShareLock')
+      AND NOT EXISTS (SELECT FROM detachers d WHERE d.virtualtransaction = held.virtualtransaction
+        AND (held.relation, held.mode) IN ((parent, 'ShareUpdateExclusiveLock'), (child, 'AccessExclusiveLock'))))
 $$;
 
 -- Takes locks that keep any migration of the table from committing between our describing it and our own commit.
@@ -171,16 +175,21 @@ BEGIN
   END IF;
 END $$;
 
+-- A value that changes with the commands that can overtake a writer of the table: those on its types, and a concurrent detach.
+CREATE OR REPLACE FUNCTION @name@.overtaking_versions(root oid) RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT concat(@name@.type_versions(root), (SELECT string_agg(' ' || made, '' ORDER BY child) FROM @name@.pending_links(root)))
+$$;
+
 -- The last step of a join. Returns false if the table has changed since the first, so that the join must start again.
--- The caller read `type_versions` before it listed the table's writers. If they have changed, a writer that it did
--- not wait for may have written values that print the old way.
+-- The caller read `overtaking_versions` before it listed the table's writers. If they have changed, a writer that it did
+-- not wait for may have written values that print the old way, or to a partition that has gone.
 CREATE OR REPLACE FUNCTION @name@.announce_join(root oid, type_versions text) RETURNS bool LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM @name@.block_migrations(root);
   PERFORM @name@.record_unannounced_migration(ARRAY[root]);
   PERFORM @name@.forget_departed();
   IF NOT @name@.is_intact(root) OR @name@.has_departed(root) THEN RETURN false; END IF;
-  IF concat(@name@.type_versions(root)) <> type_versions THEN RETURN false; END IF;
+  IF @name@.overtaking_versions(root) <> type_versions THEN RETURN false; END IF;
   IF @name@.event_trigger_versions() IS NULL THEN
     UPDATE @name@.followed SET joined_by = pg_current_xact_id(), row_versions = coalesce(row_versions, @name@.current_row_versions(member))
       WHERE member = announce_join.root;
@@ -195,6 +204,9 @@ BEGIN
       UPDATE @name@.followed SET premises = @name@.current_baseline(member), dead_links = NULL WHERE member = announce_join.root;
     END IF;
   END IF;
+  -- A detach that no trigger holds up may have begun since the test above, and be part of what has just been recorded.
+  IF @name@.is_detaching(root) OR @name@.must_await_detach(root) THEN RAISE lock_not_available; END IF;
+  IF EXISTS (SELECT FROM @name@.pending_links(root)) THEN PERFORM @name@.refresh_walsenders(); END IF;
   PERFORM @name@.begin_counting_dead_rows(root);
   -- An unannounced migration may commit before this does, and be checked while the table is not watched yet.
   PERFORM @name@.request_check();

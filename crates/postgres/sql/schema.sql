@@ -440,6 +440,6 @@ END $$;
 -- All the statements that would make every change to the table reach the log, with whole rows.
 CREATE OR REPLACE FUNCTION @name@.preparations(root oid) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN ARRAY(SELECT statement FROM @name@.relation_preparations(@name@.members(root)))
+  RETURN ARRAY(SELECT statement FROM @name@.relation_preparations(@name@.attached_members(root)))
     || @name@.publication_preparations(root);
 END $$;

@@ -78,7 +78,7 @@ BEGIN
     INSERT INTO @name@.followed (member, root, storage, columns, since)
       SELECT relation, parent, storage, columns, @name@.wal_end() FROM @name@.rewrite_signs() WHERE relation = ANY (added)
       ON CONFLICT (member) DO UPDATE SET root = parent, stamp = NULL, storage = excluded.storage, columns = excluded.columns,
-        since = excluded.since;
+        since = excluded.since, detached_by = NULL;
   END IF;
   -- A command keeps its lock on a partition that it removes.
   IF removed <> '{}' AND NOT removed <@ ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock') THEN
@@ -385,7 +385,7 @@ SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET l
 <<on_commit>> DECLARE
   root oid;
 BEGIN
-  SELECT pg_partition_root(inhparent) INTO root FROM pg_inherits
+  SELECT @name@.root_beyond_pending_links(inhparent) INTO root FROM pg_inherits
     WHERE CASE WHEN inhdetachpending THEN @name@.transaction_status(xmin) = 'in progress' END;
   IF FOUND THEN
     -- See `block_migrations`.

@@ -246,8 +246,8 @@ impl SessionState {
     async fn try_join(&self, table: &TableName, patience: u64) -> Result<bool> {
         let oid = self.during(self.publish(table, patience)).await?;
         let oid = [&*oid.to_string()];
-        let types = "SELECT to_json(concat(@name@.type_versions($1)))";
-        let types: String = self.call(Priority::FirstSync, types, &oid).await?;
+        let versions = "SELECT to_json(@name@.overtaking_versions($1))";
+        let versions: String = self.call(Priority::FirstSync, versions, &oid).await?;
         // Polling `pg_locks`, rather than taking a lock, holds nobody up and needs no privilege.
         let writers =
             || self.call::<Vec<String>>(Priority::FirstSync, "SELECT to_json(@name@.writers($1))", &oid);
@@ -260,7 +260,7 @@ impl SessionState {
             earlier.retain(|writer| now.contains(writer));
         }
         let announce = "SELECT to_json(@name@.announce_join($1, $2)) FROM @name@.skip_check($1)";
-        self.call(Priority::FirstSync, announce, &[oid[0], &types]).await
+        self.call(Priority::FirstSync, announce, &[oid[0], &versions]).await
     }
 
     async fn join(&self, table: &TableName) -> Result<()> {

@@ -23,6 +23,7 @@ mod column_versions;
 mod connections;
 mod covered_up;
 mod deadlocks;
+mod detaching;
 mod follower;
 mod handovers;
 mod identities;

@@ -1,10 +1,9 @@
 //! Every migration ends in right answers or a refetch, and a harmless one disturbs nothing.
 
 use anyhow::Result;
-use sv_ports::IngestError;
 use sv_testbed::{Postgres, PostgresOptions};
 
-use crate::follower::{Follower, name, show, start, until};
+use crate::follower::{Follower, show, start, until};
 
 on_each_version!(
     harmless_migrations_rewrite_nothing,
@@ -196,30 +195,11 @@ async fn partitions(options: PostgresOptions) -> Result<()> {
     let meanwhile = async {
         until(&postgres, "SELECT bool_or(inhdetachpending) FROM pg_inherits").await?;
         assert_eq!(follower.news().await?, ["left"]);
-        assert!(matches!(follower.opened.session.join(name("s.t")).await, Err(IngestError::Unavailable(_))));
+        follower.join("s.t").await?;
         anyhow::Ok(reader.batch_execute("COMMIT").await?)
     };
     tokio::try_join!(async { Ok(detach.await?) }, meanwhile)?;
     follower.join("s.t").await
-}
-
-/// The command waits for every transaction that uses the table, so the table's clients wait as long.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "cannot join until DETACH PARTITION ends")]
-async fn known_issue_a_table_is_refused_while_a_concurrent_detach_waits() {
-    let schema = "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id);
-        CREATE TABLE kept PARTITION OF t FOR VALUES IN (1); CREATE TABLE old PARTITION OF t FOR VALUES IN (2)";
-    let (postgres, mut follower) = start(PostgresOptions::default(), schema).await.unwrap();
-    follower.join("t").await.unwrap();
-    let reader = postgres.connect().await.unwrap();
-    reader.batch_execute("BEGIN; SELECT FROM t").await.unwrap();
-    let meanwhile = async {
-        until(&postgres, "SELECT bool_or(inhdetachpending) FROM pg_inherits").await?;
-        follower.news().await?;
-        follower.opened.session.join(name("t")).await?;
-        anyhow::Ok(reader.batch_execute("COMMIT").await?)
-    };
-    tokio::try_join!(postgres.execute("ALTER TABLE t DETACH PARTITION old CONCURRENTLY"), meanwhile).unwrap();
 }
 
 async fn changes_are_decoded_with_the_definition_of_their_time(options: PostgresOptions) -> Result<()> {

@@ -1,0 +1,285 @@
+//! A table is followed while `DETACH PARTITION CONCURRENTLY` waits, and nothing of that partition reaches its clients.
+
+use anyhow::Result;
+use sv_model::Catalog;
+use sv_testbed::{Postgres, PostgresOptions, eventually};
+use tokio_postgres::Client;
+
+use crate::follower::{Follower, LIMIT, admit, name, until, url_as};
+
+on_each_version!(
+    a_table_is_followed_while_a_concurrent_detach_waits,
+    a_table_is_followed_until_an_interrupted_detach_is_finalized,
+    a_join_waits_for_whoever_wrote_to_the_partition_before_its_detach,
+    a_join_that_a_detach_and_another_join_overtake_starts_again,
+    a_join_does_not_wait_for_a_detach_that_waits_for_its_partition,
+    a_table_joins_for_the_first_time_with_a_pending_partition,
+    a_detach_behind_a_pending_link_costs_only_its_table,
+);
+
+/// The constraints keep the detach from adding its own, which would make the walsender forget the partition.
+const TABLES: &str = "CREATE TABLE t (id int PRIMARY KEY, n int) PARTITION BY RANGE (id);
+    CREATE TABLE kept PARTITION OF t FOR VALUES FROM (0) TO (10);
+    CREATE TABLE old PARTITION OF t (CHECK (id >= 10 AND id < 20)) FOR VALUES FROM (10) TO (20);
+    CREATE TABLE upper PARTITION OF t (CHECK (id >= 20 AND id < 30)) FOR VALUES FROM (20) TO (30) PARTITION BY RANGE (id);
+    CREATE TABLE lower PARTITION OF upper FOR VALUES FROM (20) TO (30) PARTITION BY RANGE (id);
+    CREATE TABLE leaf PARTITION OF lower FOR VALUES FROM (20) TO (30);
+    INSERT INTO t VALUES (1, 0), (11, 0), (21, 0)";
+const IS_PENDING: &str = "SELECT bool_or(inhdetachpending) FROM pg_inherits";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Role {
+    Superuser,
+    /// It cannot make event triggers.
+    Owner,
+    /// It owns nothing.
+    Admitted,
+}
+
+const ROLES: [Role; 3] = [Role::Superuser, Role::Owner, Role::Admitted];
+
+async fn start(options: &PostgresOptions, role: Role) -> Result<(Postgres, String)> {
+    println!("as {role:?}");
+    let postgres = Postgres::start_with(options.clone().set("autovacuum", "off")).await?;
+    let owner = "CREATE ROLE app LOGIN REPLICATION PASSWORD 'password'; ALTER DATABASE postgres OWNER TO app";
+    postgres.execute(&format!("{owner}; SET ROLE app; {TABLES}")).await?;
+    let url = match role {
+        Role::Superuser => postgres.url(),
+        Role::Owner => url_as(&postgres, "app"),
+        Role::Admitted => admit(&postgres).await?,
+    };
+    Ok((postgres, url))
+}
+
+/// Follows the table, and has the walsender send a change of each partition.
+async fn follow(postgres: &Postgres, url: &str) -> Result<Follower> {
+    let mut follower = Follower::open(url, Catalog::default()).await?;
+    follower.join("t").await?;
+    postgres.execute("UPDATE t SET n = 0").await?;
+    assert_eq!(follower.news().await?.len(), 3);
+    Ok(follower)
+}
+
+async fn begin(postgres: &Postgres, sql: &str) -> Result<Client> {
+    let client = postgres.connect().await?;
+    client.batch_execute(&format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {sql}")).await?;
+    Ok(client)
+}
+
+/// Leaves the link pending.
+async fn interrupt_detach(postgres: &Postgres, parent: &str, child: &str) -> Result<()> {
+    let reader = begin(postgres, &format!("SELECT FROM ONLY {parent}")).await?;
+    let cancel = async {
+        let waiting = "FROM pg_stat_activity WHERE wait_event = 'virtualxid'";
+        until(postgres, &format!("SELECT count(pg_cancel_backend(pid)) = 1 {waiting}")).await
+    };
+    let detach = format!("ALTER TABLE {parent} DETACH PARTITION {child} CONCURRENTLY");
+    let (detached, cancelled) = tokio::join!(postgres.execute(&detach), cancel);
+    assert!(detached.is_err());
+    reader.batch_execute("COMMIT").await?;
+    cancelled
+}
+
+/// Takes the refetch with which a detach ends.
+async fn rejoin(follower: &mut Follower, role: Role) -> Result<()> {
+    if role == Role::Owner {
+        assert_eq!(follower.news().await?, ["left"]);
+        return follower.join("t").await;
+    }
+    assert_eq!(follower.news().await?, ["Everything"]);
+    Ok(())
+}
+
+async fn a_table_is_followed_while_a_concurrent_detach_waits(options: PostgresOptions) -> Result<()> {
+    for role in ROLES {
+        let (postgres, url) = start(&options, role).await?;
+        let mut follower = follow(&postgres, &url).await?;
+        let early = begin(&postgres, "SELECT FROM t").await?;
+        let meanwhile = async {
+            until(&postgres, IS_PENDING).await?;
+            assert_eq!(follower.news().await?, ["left"]);
+            follower.join("t").await?;
+            assert_eq!(follower.scan("t").await?, ["1|0", "21|0"]);
+            postgres.execute("INSERT INTO old VALUES (12, 0); UPDATE t SET n = 1 WHERE id = 1").await?;
+            follower.rechecked(&postgres).await?;
+            assert_eq!(follower.news().await?, ["1|0 > 1|1"]);
+            // This snapshot still reaches the partition through the table. A second reader keeps the detach from ending.
+            let moves = "UPDATE t SET id = 2 WHERE id = 11; UPDATE t SET id = 13 WHERE id = 21";
+            let last = begin(&postgres, "SELECT FROM old").await?;
+            early.batch_execute(&format!("{moves}; INSERT INTO t VALUES (14, 0); COMMIT")).await?;
+            assert_eq!(follower.news().await?, ["> 2|0", "21|0 >"]);
+            assert_eq!(follower.scan("t").await?, ["1|1", "2|0"]);
+            anyhow::Ok(last.batch_execute("COMMIT").await?)
+        };
+        tokio::try_join!(postgres.execute("ALTER TABLE t DETACH PARTITION old CONCURRENTLY"), meanwhile)?;
+        rejoin(&mut follower, role).await?;
+        postgres.execute("UPDATE old SET n = 5; DELETE FROM t WHERE id = 2").await?;
+        assert_eq!(follower.news().await?, ["2|0 >"]);
+    }
+    Ok(())
+}
+
+async fn a_table_is_followed_until_an_interrupted_detach_is_finalized(
+    options: PostgresOptions,
+) -> Result<()> {
+    for role in ROLES {
+        let (postgres, url) = start(&options, role).await?;
+        let mut follower = follow(&postgres, &url).await?;
+        for (child, bounds, others) in [("old", "(10) TO (20)", "21|0"), ("upper", "(20) TO (30)", "11|0")] {
+            interrupt_detach(&postgres, "t", child).await?;
+            assert_eq!(follower.news().await?, ["left"]);
+            follower.join("t").await?;
+            let writes = format!(
+                "CREATE TEMP TABLE copy AS TABLE {child}; TRUNCATE {child}; INSERT INTO {child} TABLE copy"
+            );
+            for is_new_leader in [false, true] {
+                if is_new_leader {
+                    follower.acknowledge(&postgres, follower.position).await?;
+                    let catalog = follower.catalog.clone();
+                    let identity = follower.stop(&postgres).await?;
+                    follower = Follower::open(&url, catalog).await?;
+                    assert_eq!(follower.opened.identity, identity);
+                }
+                postgres.execute(&format!("UPDATE {child} SET n = 0; UPDATE kept SET n = 0")).await?;
+                assert_eq!(follower.news().await?, ["1|0 > 1|0"]);
+            }
+            // Without event triggers, a partition's new file makes its table leave, pending or not.
+            if role != Role::Owner {
+                postgres.execute(&writes).await?;
+            }
+            follower.rechecked(&postgres).await?;
+            assert_eq!(follower.news().await?, [""; 0]);
+            assert_eq!(
+                Vec::from_iter(follower.scan("t").await?.into_iter().filter(|it| it != "1|0")),
+                [others]
+            );
+
+            postgres.execute(&format!("ALTER TABLE t DETACH PARTITION {child} FINALIZE")).await?;
+            rejoin(&mut follower, role).await?;
+            postgres
+                .execute(&format!("ALTER TABLE t ATTACH PARTITION {child} FOR VALUES FROM {bounds}"))
+                .await?;
+            rejoin(&mut follower, role).await?;
+            postgres.execute("UPDATE t SET n = 0").await?;
+            assert_eq!(follower.news().await?.len(), 3);
+        }
+    }
+    Ok(())
+}
+
+/// Such a write is streamed as the table's, and makes the walsender take the partition's later writes for the table's too.
+async fn a_join_waits_for_whoever_wrote_to_the_partition_before_its_detach(
+    options: PostgresOptions,
+) -> Result<()> {
+    for role in [Role::Superuser, Role::Owner] {
+        let (postgres, url) = start(&options, role).await?;
+        let mut follower = follow(&postgres, &url).await?;
+        let writer = begin(&postgres, "INSERT INTO leaf VALUES (22, 0)").await?;
+        interrupt_detach(&postgres, "t", "upper").await?;
+        assert_eq!(follower.news().await?, ["left"]);
+        let session = follower.opened.session.clone();
+        let commit = async {
+            let asks =
+                "SELECT bool_or(query LIKE 'SELECT to_json(sharedview.writers%') FROM pg_stat_activity";
+            until(&postgres, asks).await?;
+            anyhow::Ok(writer.batch_execute("COMMIT").await?)
+        };
+        tokio::try_join!(async { Ok(session.join(name("t")).await?) }, commit)?;
+        postgres.execute("UPDATE leaf SET n = 1").await?;
+        assert_eq!(follower.news().await?, ["joined"]);
+    }
+    Ok(())
+}
+
+/// It has listed the table's writers too early.
+async fn a_join_that_a_detach_and_another_join_overtake_starts_again(options: PostgresOptions) -> Result<()> {
+    let (postgres, url) = start(&options, Role::Superuser).await?;
+    let (_follower, client) = (follow(&postgres, &url).await?, postgres.connect().await?);
+    let versions = "SELECT sharedview.overtaking_versions('t'::regclass)";
+    let versions: String = client.query_one(versions, &[]).await?.get(0);
+    interrupt_detach(&postgres, "t", "old").await?;
+    postgres.execute("SELECT sharedview.publish('public', 't')").await?;
+    let announce = "SELECT sharedview.announce_join('t'::regclass, $1)";
+    let announced = || async { Ok(client.query_one(announce, &[&versions]).await?.get::<_, bool>(0)) };
+    assert!(!eventually("an answer", LIMIT, announced).await?);
+    Ok(())
+}
+
+async fn a_join_does_not_wait_for_a_detach_that_waits_for_its_partition(
+    options: PostgresOptions,
+) -> Result<()> {
+    for role in [Role::Superuser, Role::Owner] {
+        // The first waits for the partition's lock, and the second has it and waits for an old snapshot.
+        for (ending, read) in [("CONCURRENTLY", "SELECT FROM old"), ("FINALIZE", "SELECT 1")] {
+            let (postgres, url) = start(&options, role).await?;
+            let mut follower = follow(&postgres, &url).await?;
+            let reader = begin(&postgres, read).await?;
+            if ending == "FINALIZE" {
+                interrupt_detach(&postgres, "t", "old").await?;
+            }
+            let meanwhile = async {
+                until(&postgres, "SELECT bool_or(NOT granted) FROM pg_locks").await?;
+                assert_eq!(follower.news().await?, ["left"]);
+                follower.join("t").await?;
+                postgres.execute("UPDATE t SET n = 1 WHERE id = 1").await?;
+                assert_eq!(follower.news().await?, ["1|0 > 1|1"]);
+                assert_eq!(follower.scan("t").await?, ["1|1", "21|0"]);
+                anyhow::Ok(reader.batch_execute("COMMIT").await?)
+            };
+            let detach = format!("ALTER TABLE t DETACH PARTITION old {ending}");
+            tokio::try_join!(postgres.execute(&detach), meanwhile)?;
+            rejoin(&mut follower, role).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Postgres refuses to alter that partition, so it cannot be prepared.
+async fn a_table_joins_for_the_first_time_with_a_pending_partition(options: PostgresOptions) -> Result<()> {
+    for role in ROLES {
+        let (postgres, url) = start(&options, role).await?;
+        interrupt_detach(&postgres, "t", "old").await?;
+        interrupt_detach(&postgres, "upper", "lower").await?;
+        let mut follower = Follower::open(&url, Catalog::default()).await?;
+        follower.join("t").await?;
+        postgres.execute("UPDATE old SET n = 1; UPDATE leaf SET n = 1; UPDATE t SET n = 2").await?;
+        follower.rechecked(&postgres).await?;
+        assert_eq!(follower.news().await?, ["1|0 > 1|2"]);
+        assert_eq!(follower.scan("t").await?, ["1|2"]);
+    }
+    Ok(())
+}
+
+async fn a_detach_behind_a_pending_link_costs_only_its_table(options: PostgresOptions) -> Result<()> {
+    let (postgres, url) = start(&options, Role::Superuser).await?;
+    let mut follower = follow(&postgres, &url).await?;
+    for (parent, child) in [("t", "upper"), ("lower", "leaf")] {
+        interrupt_detach(&postgres, parent, child).await?;
+        assert_eq!(follower.news().await?, ["left"]);
+        follower.join("t").await?;
+    }
+    Ok(())
+}
+
+/// A join waits for every open writer of its table, and so does the detach.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the table is refused: Unavailable(TableLocked")]
+async fn known_issue_a_table_is_refused_while_a_concurrent_detach_waits_for_a_writer() {
+    let (postgres, url) = start(&PostgresOptions::default(), Role::Superuser).await.unwrap();
+    let mut follower = follow(&postgres, &url).await.unwrap();
+    let _writer = begin(&postgres, "INSERT INTO t VALUES (12, 0)").await.unwrap();
+    interrupt_detach(&postgres, "t", "old").await.unwrap();
+    follower.news().await.unwrap();
+    follower.opened.session.join(name("t")).await.expect("the table is refused");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "cannot join until DETACH PARTITION ends")]
+async fn known_issue_a_table_is_refused_during_a_concurrent_detach_if_all_tables_are_published() {
+    let (postgres, url) = start(&PostgresOptions::default(), Role::Superuser).await.unwrap();
+    postgres.execute("CREATE PUBLICATION sharedview FOR ALL TABLES").await.unwrap();
+    let mut follower = follow(&postgres, &url).await.unwrap();
+    interrupt_detach(&postgres, "t", "old").await.unwrap();
+    follower.news().await.unwrap();
+    follower.join("t").await.unwrap();
+}
