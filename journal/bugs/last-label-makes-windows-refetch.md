@@ -1,4 +1,4 @@
-# A label at the end of an enum makes the windows that it orders refetch (open)
+# A label at the end of an enum made the windows that it orders refetch
 
 ## How it showed
 
@@ -6,12 +6,20 @@ At `5cf9383`, the campaign's seed 970121 had five `NeedlessRefetch` after `rails
 
 ## Cause
 
-A plan that orders an enum holds a copy of its labels (`Function::Rank`), so any new label ends it. [The documents](../../docs/windows.md) have always said so. But a label at the end moves no other, so the clients' rows are still right.
+A plan that orders an enum holds a copy of its labels, so any new label ends it. Those labels were also hashed into the handle. But a new label, wherever it is put, changes the order of no others, so the clients' rows are still right.
 
 ## Fix
 
-None was tried. The campaign still allows no refetch for that operation, so a seed that draws it beside such a window fails.
+The plan still ends, since it cannot place the new label. But its labels are left out of the version and the paths that a handle carries. So the node plans the query again, and each client goes on from its offset, as after a change of access paths.
+That holds for windows, and for filters such as `status > 'open'`. Renaming or reordering labels starts a schema version of the column, which is in the handle, and so still costs a refetch.
+
+Nothing is shared between the old plan and the new. A plan's digest, a view's digest and the store's sorted indexes all still have the labels.
+
+## Cost
+
+Clients that order an enum refetch once when they move between an earlier build and this one. After a new label they catch up from the store, and their windows are read again.
 
 ## Tests
 
-`known_issue_a_label_at_the_end_of_the_enum_that_orders_a_window_is_a_refetch`, in [`windows.rs`](../../crates/sharedview/tests/end_to_end/windows.rs), is expected to fail.
+`a_new_label_needs_a_new_plan_but_no_new_handle`, in the tests of `sv-query`, and the three tests of labels in [`windows.rs`](../../crates/sharedview/tests/end_to_end/windows.rs).
+One of those asserted a refetch after a label in the middle. It now asserts the exact changes that the client gets instead, and a refetch after two labels are swapped.

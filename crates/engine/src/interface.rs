@@ -214,6 +214,8 @@ pub enum Ending {
     NewIncarnation,
     /// A migration may have changed what an unqualified name means. Each client's handle will tell.
     NameMayHaveChanged,
+    /// An enum that the plan orders has gained a label. Its clients keep their rows, and go on with a plan that knows it.
+    LabelAdded,
     SchemaChanged,
     ArrangementDropped,
     ShapeDeleted,

@@ -85,8 +85,10 @@ pub fn plan_ending(plan: &Plan, before: &Catalog, after: &Catalog, applied: Posi
         Some(Ending::NewIncarnation)
     } else if plan.may_lose_a_name(before, after) {
         Some(Ending::NameMayHaveChanged)
-    } else if !plan.holds_in(after) {
+    } else if !plan.holds_but_for_labels(after) {
         Some(Ending::SchemaChanged)
+    } else if !plan.holds_in(after) {
+        Some(Ending::LabelAdded)
     } else if after.start_of_all(&plan.arrangements()).is_none() {
         Some(Ending::ArrangementDropped)
     } else {

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use sv_model::{Catalog, Column, ColumnId, Position, Slot, Table, TableId};
+use sv_model::{Catalog, Column, ColumnId, Position, Slot, Table, TableId, TypeKind};
 
 /// One entry for each table that the query names.
 #[derive(Debug)]
@@ -28,7 +28,7 @@ pub struct Dependency {
     pub returned: BTreeSet<Slot>,
     /// The columns that a filter reads or a subquery selects.
     pub read: BTreeSet<Slot>,
-    /// The enum columns that a filter orders. The plan holds a copy of their labels.
+    /// The enum columns that a filter or a window orders. The plan holds a copy of their labels.
     pub ordered: BTreeSet<Slot>,
     /// The columns whose enum type a cast names.
     pub cast_to: BTreeSet<Slot>,
@@ -80,7 +80,21 @@ impl Dependencies {
         self.0.iter().flat_map(|(id, it)| it.returned.iter().chain(&it.read).map(|slot| (*id, *slot)))
     }
 
+    /// The plan's copies of the labels of the enums that it orders.
+    pub fn ordered_labels(&self) -> Vec<&TypeKind> {
+        self.0.values().flat_map(|it| it.columns(&it.ordered)).map(|column| &column.ty.kind).collect()
+    }
+
     pub fn hold_in(&self, catalog: &Catalog) -> bool {
+        let has_same_labels = |(id, it): (&TableId, &Dependency)| {
+            it.columns(&it.ordered)
+                .all(|old| catalog.column((*id, old.slot)).is_some_and(|new| old.ty.kind == new.ty.kind))
+        };
+        self.hold_but_for_labels(catalog) && self.0.iter().all(has_same_labels)
+    }
+
+    /// Renaming or reordering a label starts a schema version, so labels can only have been added.
+    pub fn hold_but_for_labels(&self, catalog: &Catalog) -> bool {
         self.0.iter().all(|(id, it)| catalog.tables.get(id).is_some_and(|now| it.holds_in(now)))
             && !self.used_columns().any(|id| catalog.column(id).is_some_and(|column| column.is_omitted))
     }
@@ -146,7 +160,6 @@ impl Dependency {
                 .all(|slots| keeps(slots, has_same_values))
             && keeps(&self.read, |old, new| old.name == new.name)
             && keeps(&self.returned, |old, new| description(old) == description(new))
-            && keeps(&self.ordered, |old, new| old.ty.kind == new.ty.kind)
     }
 }
 

@@ -178,6 +178,15 @@ impl Expr {
         Expr::new(op, self.arguments.iter().map(Expr::unnumbered))
     }
 
+    /// Returns a copy without the labels by which it orders enums.
+    pub fn unlabelled(&self) -> Expr {
+        let op = match &self.op {
+            Op::Call(Function::Rank(_)) => Op::Call(Function::Rank(Vec::new())),
+            other => other.clone(),
+        };
+        Expr::new(op, self.arguments.iter().map(Expr::unlabelled))
+    }
+
     pub fn has(&self, test: &impl Fn(&Op) -> bool) -> bool {
         test(&self.op) || self.arguments.iter().any(|argument| argument.has(test))
     }

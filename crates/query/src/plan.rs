@@ -26,7 +26,10 @@ pub struct Plan {
     /// the query reads or returns. A harmless migration leaves it alone. Plans with equal digests are shared only if
     /// [`Plan::is_same_as`] confirms it.
     pub digest: Digest,
-    /// Covers all that `digest` does except the access paths. For one query, equal versions mean equal rows.
+    /// Covers all that `digest` does except the labels of the enums that the plan orders. A new label changes neither
+    /// which rows a query has nor their order.
+    pub(crate) unlabelled_digest: Digest,
+    /// Covers all that `unlabelled_digest` does except the access paths. For one query, equal versions mean equal rows.
     pub version: Digest,
     /// Covers all that decides how a row is sent: the table, the columns with their names, and the replica mode.
     pub format: Digest,
@@ -64,6 +67,7 @@ impl Plan {
             replica,
             selects,
             uses_collation_report,
+            unlabelled_digest: _,
             format: _,
             table: _,
             tables: _,
@@ -118,6 +122,12 @@ impl Plan {
         self.dependencies.hold_in(catalog)
     }
 
+    /// Whether the plan holds, or lacks only new labels of an enum that it orders. Planning again then gives the same
+    /// [`Plan::version`].
+    pub fn holds_but_for_labels(&self, catalog: &Catalog) -> bool {
+        self.dependencies.hold_but_for_labels(catalog)
+    }
+
     /// Whether a migration may have changed the meaning of only some of the queries that share this plan, which
     /// [`Plan::holds_in`] cannot tell. Either a subquery's table has gained a name that the plan reads elsewhere,
     /// which matters if the name was unqualified, or an enum was renamed, which matters if a cast named it.
@@ -142,7 +152,7 @@ impl Plan {
             Keys::Constant(constant) => params.keys(constant),
             Keys::Values(_) => &[],
         });
-        let digest = crate::digest(&(self.digest, Vec::from_iter(keys)));
+        let digest = crate::digest(&(self.unlabelled_digest, Vec::from_iter(keys)));
         u64::from_le_bytes(*digest.first_chunk().expect("16 bytes"))
     }
 
@@ -163,7 +173,7 @@ impl Plan {
 }
 
 /// The outer query or a subquery.
-#[derive(Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Select {
     pub table: TableId,
     /// The access paths, of which there is at least one. Together they reach every row that matches.
@@ -293,7 +303,7 @@ pub enum Keys {
 }
 
 /// A condition of the form `left IN (subquery)`. `EXISTS` and joins are rewritten into this form.
-#[derive(Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Term {
     /// The select whose filter has the condition.
     pub parent: SelectId,

@@ -1,5 +1,6 @@
 //! Turns a typed filter into a plan. Its constants are lifted out, and each subquery becomes a [`Select`].
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -53,8 +54,9 @@ pub fn plan(
     let returned: Vec<&Column> = columns.iter().filter_map(|slot| table.column(*slot)).collect();
     let mut since =
         returned.iter().map(|column| column.schema_version).fold(Position::default(), Position::max);
+    let unlabelled = Vec::from_iter(selects.iter().map(unlabelled_select));
     let mut parts = Vec::new();
-    for (select, table) in selects.iter().zip(&tables) {
+    for (select, table) in unlabelled.iter().zip(&tables) {
         let versions = ColumnVersions::of(table, select.reads.iter().copied().chain(slots(&select.output)));
         since = versions
             .columns
@@ -88,7 +90,7 @@ pub fn plan(
         .map(|(versions, fixed, varying, output, _)| (versions, fixed, varying.unnumbered(), output));
     let mut version = crate::digest(&(returns, Vec::from_iter(filters), names_changed_at, casts));
     if let Some(order) = &window {
-        [digest, version] = [digest, version].map(|hash| crate::digest(&(hash, order)));
+        [digest, version] = [digest, version].map(|hash| crate::digest(&(hash, unlabelled_order(order))));
         // Earlier builds lost rows if the filter read such a column, and the new version makes their clients refetch.
         let is_misordered = |it: &SortColumn| {
             let column = table.column(it.slot).filter(|_| selects[Plan::OUTER].reads.contains(&it.slot));
@@ -105,11 +107,16 @@ pub fn plan(
     // hashed. Earlier builds confused such plans, and the new version makes their clients refetch.
     let has_or = |filter: &Expr| filter.has(&|op| *op == Op::Or);
     if selects.iter().any(|select| has_or(&select.fixed) || has_or(&select.varying)) {
-        (digest, version) = (crate::digest(&(digest, &selects)), crate::digest(&version));
+        (digest, version) = (crate::digest(&(digest, &unlabelled)), crate::digest(&version));
+    }
+    let (unlabelled_digest, labels) = (digest, dependencies.ordered_labels());
+    if !labels.is_empty() {
+        digest = crate::digest(&(digest, labels));
     }
     Ok((
         Plan {
             digest,
+            unlabelled_digest,
             version,
             format,
             since,
@@ -124,6 +131,31 @@ pub fn plan(
         },
         params,
     ))
+}
+
+/// The select as it goes into a handle, which must stay the same when an enum gains a label.
+fn unlabelled_select(select: &Select) -> Cow<'_, Select> {
+    let is_ranked = |filter: &Expr| filter.has(&|op| matches!(op, Op::Call(Function::Rank(_))));
+    if !is_ranked(&select.fixed) && !is_ranked(&select.varying) {
+        return Cow::Borrowed(select);
+    }
+    let mut select = select.clone();
+    for filter in [&mut select.fixed, &mut select.varying].into_iter().chain(&mut select.unproved) {
+        *filter = filter.unlabelled();
+    }
+    // A view's digest has the labels too, and nothing else that the plan's lacks.
+    select.paths.iter_mut().for_each(|path| path.view = Default::default());
+    Cow::Owned(select)
+}
+
+fn unlabelled_order(order: &Order) -> Order {
+    let mut order = order.clone();
+    for column in &mut order.columns {
+        if let SortType::Enum(labels) = &mut column.ty {
+            labels.clear();
+        }
+    }
+    order
 }
 
 /// The identity and schema version of a table and of some of its columns, as they go into a digest.

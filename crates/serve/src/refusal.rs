@@ -109,7 +109,9 @@ impl From<Ending> for Refusal {
             Ending::Restarted => Refusal::Unavailable("this node is starting again from the log"),
             Ending::ViewsOutgrewMemory => Refusal::Unavailable("this node's views outgrew their memory"),
             Ending::NewIncarnation => Refusal::Unavailable("the database or the engine has restarted"),
-            Ending::NameMayHaveChanged | Ending::ArrangementDropped => Refusal::overtaken(),
+            Ending::NameMayHaveChanged | Ending::LabelAdded | Ending::ArrangementDropped => {
+                Refusal::overtaken()
+            }
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use rand::prelude::*;
 use sv_model::{Catalog, Column, NameChanges, Position, Table, TypeKind};
-use sv_query::{Plan, Shape};
+use sv_query::{Plan, Shape, Window};
 
 use crate::schema::{self, altered, shape};
 
@@ -126,4 +126,38 @@ fn a_plan_holds_exactly_when_planning_again_would_give_it() {
         }
     }
     assert!(counts.iter().all(|count| *count > 100), "{counts:?}");
+}
+
+/// A handle has the version and the paths. A node shares a plan by its digest, and a view by that of its path.
+#[test]
+fn a_new_label_needs_a_new_plan_but_no_new_handle() {
+    let before = first_catalog();
+    let window = Some(Window { order_by: "m DESC".into(), limit: 2.try_into().unwrap() });
+    let filters = [
+        "m > 'ok'",
+        "(m, id) > ('ok', 5)",
+        "a = 1 OR EXISTS (SELECT FROM u WHERE u.c = t.a AND n > 'ok')",
+        "a IN (SELECT c FROM u WHERE n <= n)",
+    ];
+    let shapes = filters.map(|filter| shape("t", filter, &[]));
+    for shape in shapes.into_iter().chain([Shape { window, ..shape("t", "true", &[]) }]) {
+        for (place, schema_version) in [(0, None), (1, None), (schema::MOODS.len(), None), (0, Some(9))] {
+            let label = |table: &mut Table| {
+                let column = table.columns.last_mut().unwrap();
+                let TypeKind::Enum(labels) = &mut column.ty.kind else { unreachable!() };
+                labels.insert(place, "new".into());
+                column.schema_version = schema_version.map_or(column.schema_version, Position);
+            };
+            let after = altered(&altered(&before, 1, label), 2, label);
+            let [(old, old_params), (new, new_params)] =
+                [&before, &after].map(|catalog| schema::plan(catalog, &shape).unwrap());
+            assert!(!old.holds_in(&after) && !old.is_same_as(&new), "{shape:?}");
+            let kept = [
+                old.holds_but_for_labels(&after),
+                old.version == new.version,
+                old.paths_hash(&old_params) == new.paths_hash(&new_params),
+            ];
+            assert_eq!(kept, [schema_version.is_none(); 3], "{shape:?}");
+        }
+    }
 }

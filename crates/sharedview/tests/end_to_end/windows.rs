@@ -83,21 +83,40 @@ async fn pages_by_key_range_give_every_row_once_in_order_from_one_fill() -> Resu
 }
 
 #[tokio::test]
-#[should_panic(expected = "a label that moved no other made the window refetch")]
-async fn known_issue_a_label_at_the_end_of_the_enum_that_orders_a_window_is_a_refetch() {
+async fn a_label_at_the_end_of_the_enum_that_orders_a_window_is_no_refetch() -> Result<()> {
     let schema =
         "CREATE TYPE urgency AS ENUM ('low'); CREATE TABLE alerts (id int PRIMARY KEY, urgency urgency)";
-    let scene = Scene::start(schema).await.unwrap();
+    let scene = Scene::start(schema).await?;
     let query = Query::all("alerts").first(2, "urgency");
-    let (handle, _) = scene.place(&query).await.unwrap();
-    scene.commit("ALTER TYPE urgency ADD VALUE 'high'").await.unwrap();
-    let offset = format!("{}_0", scene.commit("INSERT INTO alerts VALUES (1, 'low')").await.unwrap());
-    let response = scene.ask("GET", &query, &[("handle", &handle), ("offset", &offset)]).await.unwrap();
-    assert!(response.status() != 409, "a label that moved no other made the window refetch");
+    let (handle, _) = scene.place(&query).await?;
+    scene.commit("ALTER TYPE urgency ADD VALUE 'high'").await?;
+    let offset = format!("{}_0", scene.commit("INSERT INTO alerts VALUES (1, 'low')").await?);
+    let response = scene.ask("GET", &query, &[("handle", &handle), ("offset", &offset)]).await?;
+    assert!(response.status() == 200, "a label that moved no other made the window refetch");
+    Ok(())
+}
+
+/// What a client that resumes is sent, once the node has come to the position.
+async fn changes_through(
+    scene: &Scene,
+    query: &Query,
+    (handle, offset): (&str, &str),
+    position: impl std::fmt::Display,
+) -> Result<Vec<String>> {
+    let ask = async |offset| scene.ask("GET", query, &[("handle", handle), ("offset", offset)]).await;
+    let last = format!("{position}_0");
+    ask(&last).await?.error_for_status()?;
+    let messages: Vec<Value> = serde_json::from_str(&ask(offset).await?.error_for_status()?.text().await?)?;
+    let show = |it: &Value| {
+        Some(format!("{} {}", it["headers"]["operation"].as_str()?, it["value"]["id"].as_str()?))
+    };
+    let mut changes = Vec::from_iter(messages.iter().filter_map(show));
+    changes.sort();
+    Ok(changes)
 }
 
 #[tokio::test]
-async fn a_new_label_of_the_enum_that_orders_a_window_is_a_refetch() -> Result<()> {
+async fn a_window_keeps_its_rows_when_its_enum_gains_a_label_but_not_when_labels_are_swapped() -> Result<()> {
     let scene = Scene::start(
         "CREATE TYPE urgency AS ENUM ('low', 'high');
          CREATE TABLE alerts (id int PRIMARY KEY, urgency urgency);
@@ -105,12 +124,52 @@ async fn a_new_label_of_the_enum_that_orders_a_window_is_a_refetch() -> Result<(
     )
     .await?;
     let query = Query::all("alerts").first(2, "urgency DESC");
-    let (handle, _) = scene.place(&query).await?;
-    scene.commit("ALTER TYPE urgency ADD VALUE 'medium' BEFORE 'high'").await?;
-    let offset = format!("{}_0", scene.commit("INSERT INTO alerts VALUES (4, 'medium')").await?);
-    let response = scene.ask("GET", &query, &[("handle", &handle), ("offset", &offset)]).await?;
-    assert!(response.status() == 409 && header(&response, "electric-handle")? != handle);
+    let (handle, offset) = scene.place(&query).await?;
+    let between =
+        Query::new("alerts", "urgency > 'low' AND id IN (SELECT id FROM alerts WHERE urgency < 'high')");
+    let (its_handle, its_offset) = scene.place(&between).await?;
+    let waiting = [("handle", &*handle), ("offset", &offset), ("live", "true")];
+    let migrate = async {
+        scene.commit("ALTER TYPE urgency ADD VALUE 'medium' BEFORE 'high'").await?;
+        scene.commit("INSERT INTO alerts VALUES (4, 'medium')").await
+    };
+    let (heard, position) = tokio::try_join!(scene.ask("GET", &query, &waiting), migrate)?;
+    assert_eq!(heard.status(), 200);
+    let changes = changes_through(&scene, &query, (&handle, &offset), position).await?;
+    assert_eq!(changes, ["delete 1", "insert 4"]);
+    let changes = changes_through(&scene, &between, (&its_handle, &its_offset), position).await?;
+    assert_eq!(changes, ["insert 4"]);
     let ids = first_sync(&scene, &query).await?.into_iter().map(|row| row["id"].clone());
     assert_eq!(Vec::from_iter(ids), ["2", "4"]);
+
+    let swap = [("low", "spare"), ("high", "low"), ("spare", "high")]
+        .map(|(old, new)| format!("ALTER TYPE urgency RENAME VALUE '{old}' TO '{new}'"));
+    let offset = format!("{}_0", scene.commit(&swap.join("; ")).await?);
+    let response = scene.ask("GET", &query, &[("handle", &handle), ("offset", &offset)]).await?;
+    assert!(response.status() == 409 && header(&response, "electric-handle")? != handle);
     Ok(())
+}
+
+/// The checker allows no refetch. Its copy of the schema lacks the new labels, so no row has one.
+#[tokio::test]
+async fn live_clients_that_order_an_enum_go_on_through_new_labels() -> Result<()> {
+    let mut scene = Scene::start(
+        "CREATE TYPE urgency AS ENUM ('low', 'high');
+         CREATE TABLE alerts (id int PRIMARY KEY, urgency urgency);
+         INSERT INTO alerts VALUES (1, 'low'), (2, 'high'), (3, 'low')",
+    )
+    .await?;
+    let above = Query::new("alerts", "urgency > 'low'");
+    let beside = Query::new("alerts", "id IN (SELECT id FROM alerts WHERE urgency < 'high')");
+    for query in
+        [Query::all("alerts").first(2, "urgency DESC"), above.clone().first(1, "urgency"), above, beside]
+    {
+        scene.follow(&query).await?;
+    }
+    for (id, label, place) in [(1, "top", ""), (2, "medium", "BEFORE 'high'"), (3, "none", "BEFORE 'low'")] {
+        scene.commit(&format!("ALTER TYPE urgency ADD VALUE '{label}' {place}")).await?;
+        let flip = "urgency = CASE urgency WHEN 'low' THEN 'high'::urgency ELSE 'low' END";
+        scene.commit(&format!("UPDATE alerts SET {flip} WHERE id = {id}")).await?;
+    }
+    scene.judge().await.map(drop)
 }
