@@ -29,6 +29,9 @@ The clients of the tables that a check has no time for refetch, even if the migr
 
 A table that turns out not to have changed still takes about 1 ms (580 ms for 497 tables on busy cores, and a delay of 760 ms after a grant on a schema of 1,000). Letting those leave too would make every grant on a large schema cost a refetch, and their joins would then cause the next such check.
 
+One shortcut was thought through, and not built: to pass over the tables of a schema whose row has changed, if its index has no dead entry to show a rename. Today a single rename is found by comparing the name, which needs no dead row.
+A promoted standby may have lost those, so the shortcut could miss a rename. It would not help a grant on all of a schema's tables either.
+
 ## Tests
 
 In `crates/postgres/tests/source/long_checks.rs`: `a_check_may_take_as_long_as_postgres_works_on_it`, `a_check_is_kept_although_its_leader_has_gone`, `a_label_is_compared_once_for_all_columns` and `tables_that_a_check_has_no_time_for_leave`.

@@ -94,4 +94,4 @@ The seed then had no `NeedlessRefetch`. It still failed, on 10 shared cores, wit
 `a_partition_that_went_earlier_does_not_hide_one_that_comes_and_goes` raised the count by hand while the old row was still there, a state that Postgres cannot bring about and that only the old rule caught. It now has Postgres remove the row.
 
 Another reader found that test as strict, and ran the new ones on the earlier scripts. `a_change_of_leader_beside_a_dead_row_costs_nothing` fails there with a departure. Without `await_release`,
-`a_partition_whose_maker_is_slow_to_release_it_costs_nothing` fails too, but by never coming to its pause, so it shows that the check waits and does not show the departure.
+`a_partition_whose_maker_is_slow_to_release_it_costs_nothing` fails too, but by never coming to its pause, so it showed that the check waits and did not show the departure. It now goes on if the check ends instead of pausing, and fails there with the departure.

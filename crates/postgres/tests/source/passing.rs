@@ -441,8 +441,12 @@ async fn a_partition_whose_maker_is_slow_to_release_it_costs_nothing(options: Po
     holder.batch_execute("BEGIN; SELECT FROM sharedview.judged FOR UPDATE").await?;
     owner.run(&format!("{ended}; CREATE TABLE high PARTITION OF parted DEFAULT")).await?;
     maker.batch_execute("BEGIN; LOCK s.high; SELECT pg_advisory_xact_lock(1)").await?;
+    assert!(holder.query("TABLE sharedview.inferred", &[]).await?.is_empty());
     holder.batch_execute("COMMIT").await?;
-    until(&owner.postgres, "SELECT bool_or(wait_event = 'advisory') IS TRUE FROM pg_stat_activity").await?;
+    // A check that does not wait ends instead, and records the partition as a difference.
+    let waits_or_ends =
+        "SELECT bool_or(wait_event = 'advisory') OR EXISTS (TABLE sharedview.inferred) FROM pg_stat_activity";
+    until(&owner.postgres, waits_or_ends).await?;
     maker.batch_execute("COMMIT").await?;
     assert_eq!(follower.news().await?, [""; 0]);
     Ok(())
