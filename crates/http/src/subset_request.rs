@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use hyper::header::HeaderValue;
-use serde_json::{Map, Value};
+use serde_json::Value;
+use serde_json::value::RawValue;
 use sv_query::Subset;
 
 use crate::misspellings;
@@ -12,6 +13,8 @@ use crate::start::Step;
 
 /// The client also sends `where_expr` and `order_by_expr`, which say the same as trees.
 const PARTS: [&str; 5] = ["where", "params", "order_by", "limit", "offset"];
+
+type Fields<'a> = BTreeMap<String, &'a RawValue>;
 
 pub struct SubsetRequest {
     pub subset: Subset,
@@ -51,13 +54,21 @@ impl SubsetParts {
         if body.is_empty() {
             return Ok(());
         }
-        let mut object: Map<String, Value> =
-            serde_json::from_slice(body).map_err(|_| invalid("body", "it must be a JSON object"))?;
-        if let Some(Value::Object(inner)) = object.remove("subset") {
-            object = inner;
+        let malformed = |_| invalid("body", "it must be a JSON object");
+        let mut object: Fields = serde_json::from_slice(body).map_err(malformed)?;
+        if let Some(inner) = object.remove("subset").filter(|inner| inner.get().starts_with('{')) {
+            object = serde_json::from_str(inner.get()).map_err(malformed)?;
         }
         self.0.get_or_insert_default();
-        object.into_iter().try_for_each(|(name, value)| self.add(&name, value))
+        object.into_iter().try_for_each(|(name, json)| {
+            // Parameters stay text, as in a URL, since a `Value` rounds numbers.
+            let value = if name == "params" && json.get().starts_with(['{', '[']) {
+                json.get().into()
+            } else {
+                serde_json::from_str(json.get()).map_err(malformed)?
+            };
+            self.add(&name, value)
+        })
     }
 
     /// Returns `None` if the request is not for a subset.
@@ -83,16 +94,23 @@ impl SubsetParts {
     }
 }
 
-/// Reads an object whose names are numbers, a list, or the text of either.
+/// Reads the text of an object whose names are numbers, or of a list.
 fn params(value: Value) -> Option<BTreeMap<u32, String>> {
-    let value = if let Value::String(text) = value { serde_json::from_str(&text).ok()? } else { value };
-    match value {
-        Value::Object(named) => {
-            named.into_iter().map(|(name, it)| name.parse().ok().zip(scalar(it))).collect()
-        }
-        Value::Array(listed) => (1..).zip(listed).map(|(number, it)| Some((number, scalar(it)?))).collect(),
-        _ => None,
+    let text = value.as_str()?;
+    if let Ok(listed) = serde_json::from_str::<Vec<&RawValue>>(text) {
+        return (1..).zip(listed).map(|(number, it)| Some((number, param(it)?))).collect();
     }
+    let named: Fields = serde_json::from_str(text).ok()?;
+    named.into_iter().map(|(name, it)| name.parse().ok().zip(param(it))).collect()
+}
+
+/// A number is taken as it was written.
+fn param(json: &RawValue) -> Option<String> {
+    let text = json.get();
+    if text.starts_with(|first: char| first == '-' || first.is_ascii_digit()) {
+        return Some(text.to_owned());
+    }
+    scalar(serde_json::from_str(text).ok()?)
 }
 
 fn scalar(value: Value) -> Option<String> {
@@ -100,5 +118,25 @@ fn scalar(value: Value) -> Option<String> {
         Value::String(text) => Some(text),
         Value::Number(_) | Value::Bool(_) => Some(value.to_string()),
         Value::Null | Value::Array(_) | Value::Object(_) => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_number_keeps_every_digit() {
+        let (large, fine) = ("123456789012345678901", "0.12345678901234567890");
+        for body in [
+            format!(r#"{{"params": {{"1": {large}, "2": {fine}, "3": "\u0061", "4": true}}}}"#),
+            format!(r#"{{"subset": {{"params": [ {large} , {fine}, "a", true]}}}}"#),
+            format!(r#"{{"params": "[{large}, {fine}, \"a\", true]"}}"#),
+        ] {
+            let mut parts = SubsetParts::default();
+            parts.add_body(body.as_bytes()).unwrap();
+            let params = parts.into_subset(None).unwrap().unwrap().params;
+            assert_eq!(params.values().collect::<Vec<_>>(), [large, fine, "a", "true"], "{body}");
+        }
     }
 }

@@ -377,6 +377,8 @@ BEGIN
       WHEN c.oid <> root AND NOT relispartition THEN '%s inherits from %3$s, so that table has no one primary key: sync each child instead'
       WHEN NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = root AND contype = 'p')
         THEN '%1$s has no primary key. Fix: ALTER TABLE %1$s ADD PRIMARY KEY (<columns>)'
+      WHEN EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisprimary AND NOT indisvalid)
+        THEN 'the primary key of %s is invalid, so it may have duplicates: give it each partition''s key with ALTER INDEX ... ATTACH PARTITION'
       WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v' AND NOT attisdropped)
         THEN '%s has a virtual generated column, and publishing whole rows would make its updates fail: make the column STORED'
       WHEN current_setting('server_version_num')::int < 180000 AND EXISTS (SELECT FROM pg_constraint, pg_attribute

@@ -413,17 +413,15 @@ CREATE CONSTRAINT TRIGGER on_detach AFTER INSERT ON @name@.detaching INITIALLY D
 ALTER TABLE @name@.detaching ENABLE ALWAYS TRIGGER on_detach;
 
 -- The TRUNCATE trigger of each partition. Postgres streams no truncation of a partition that is published through its
--- root.
+-- root, and the catalog shows only a new file, as after a VACUUM FULL. So nothing else would notice it, and unlike the
+-- event triggers this one lets its errors out: a truncation commits with its event or not at all.
 CREATE OR REPLACE FUNCTION @name@.truncated() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
-SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
+SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET lock_timeout = 0 AS $$
 DECLARE
   root oid := pg_partition_root(TG_RELID);
 BEGIN
   -- The event is for any history, since an old snapshot may see the secret of one that has ended.
   PERFORM @name@.emit_in(NULL, json_build_object('Fact', json_build_object('Truncated', root::int8))) WHERE root IS NOT NULL;
-  RETURN NULL;
-EXCEPTION WHEN OTHERS THEN
-  PERFORM @name@.give_up(root, SQLERRM);
   RETURN NULL;
 END $$;
 
