@@ -1,18 +1,56 @@
-# A NATS server stays unhealthy after all three go back to old copies (open)
+# A NATS server stayed unhealthy after all three went back to old copies
+
+This bug is fixed in part. [One case](#what-is-left) is open, and gives no wrong answer.
 
 ## How it showed
 
-The reviewers' `check history 740105` puts the directories of all three NATS servers back to old copies. A minute later one of them still failed its own health check. That was seen at `a36fd77`, `a2b0756` and `1f25e5a`, though not in every run.
-Every node of the engine was healthy, and no client had a wrong state.
+`check history 740105` and `check history 960105` put the directories of all three NATS servers back to old copies. A minute later one of them still failed its own health check, though not in every run.
+It kept logging "Expected first catchup entry to be a snapshot and peerstate, will retry". Every node of the engine was healthy, and no client had a wrong state.
 
 ## Cause
 
-It is in the replication of NATS 2.15.3. That server keeps logging "Expected first catchup entry to be a snapshot and peerstate, will retry" for the log's stream, so its replica never catches up, and the log has two good copies. We did not trace it further.
+The copies are made one after another, so the last one can have records that the other two lack. If those two elect a leader, it saves other records under the same numbers.
+The third has committed its own, and Raft never gives up what is committed. So it refuses all that follows. The stuck server is the one with the *newest* copy, and it is enough that the other two go back.
+
+In NATS 2.15.3 that replica does this:
+
+| | |
+|---|---|
+| It confirms nothing. | Every new record is on both of the other servers, and saving stops if either is down. |
+| It votes, and cannot lead. | Its log ends in an older term than theirs. Either of those has all that was saved, so its vote loses nothing. This is by reading. |
+| It answers direct reads, with the records that the others lost. | We saw it do so. A reader takes only batches that continue its own mark, epoch and incarnation, and only the stream's leader can say that a batch is gone. So this is like a late broadcast. |
+| It becomes healthy at the leader's next snapshot, after about two minutes or 8 MiB. | It then fetches only the records after its own last one. It keeps the lost ones, and can lead. |
 
 ## Fix
 
-None was tried. The engine does not manage the NATS servers' replicas.
+Whoever keeps a stream's settings right, which is every 10 s, now also looks at its replicas ([`replicas.rs`](../../crates/jetstream/src/replicas.rs)). One is stuck if it has been behind and has stored nothing for 15 s, while it answered one leader and the other follower was current.
+The stream is then cut down to two replicas, and NATS drops the one that is furthest behind. The next look adds the third again, as a new copy. The leader and the good follower keep their records throughout.
+
+The wait doubles after each repair, until all three are current. So a large copy that holds up its replica is not begun again for ever.
+
+These were weighed, by NATS's source:
+
+| idea | why not |
+|---|---|
+| Ask NATS to remove that peer. | 2.15 refuses unless a fourth server can take its place. |
+| Cut the stream down to its leader. | For a while the log would have one copy. |
+| Make the stream anew, with a new epoch. | Every client would refetch, for a fault that costs them nothing. |
+
+## What is left
+
+- **A snapshot can come first,** as it does if 8 MiB are saved within half a minute. The replica then seems current. NATS tells a client nothing by which to find it, and has no request that drops a chosen replica.
+  It differs only in the records from the fork to its old end, until those are trimmed. If it leads, a node that replays that stretch can find a gap, and start afresh. To purge the stretch would have that same effect for certain.
+- **Servers before 2.15 do not choose by lag,** and could drop the good follower. The request names the API's level, so they refuse it, and the engine logs that.
+- A stream to which the operator has given five replicas is left alone. So is NATS's own list of streams, which is replicated in the same way.
+
+In each case, stopping that server and emptying its directory mends it.
+
+## Cost
+
+A repair takes 30 to 40 s, and copies the whole stream to that server. For 10 s of those the stream has two replicas, and needs both, as it did while the third was stuck.
+A replica that answers the leader and stores nothing for 15 s for any other reason is made anew too.
 
 ## Tests
 
-None in this repository. It depends on timing inside NATS, and an expected failure that sometimes passes would fail CI.
+In `jetstream/tests/servers.rs`, `a_replica_that_has_records_which_the_others_lost_is_made_anew` makes the fork on purpose, and then reads the whole log with a good server down.
+`known_issue_a_replica_that_is_given_a_snapshot_keeps_the_records_which_the_others_lost` shows the first open case, and checks the batches that a reader gets from it. `replicas::tests` has the replicas that must be left alone.

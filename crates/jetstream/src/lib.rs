@@ -4,6 +4,7 @@
 
 mod connection;
 mod network;
+mod replicas;
 mod stream;
 
 pub use connection::{ConnectError, Nats, Options};

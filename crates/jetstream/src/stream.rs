@@ -1,6 +1,7 @@
 //! The saved log, and the member list, each as a JetStream stream of one subject.
 
 use std::fmt::Display;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_nats::Client;
@@ -18,6 +19,7 @@ use sv_ports::{Conflict, LogError, Outage, Register};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::max_message_bytes;
+use crate::replicas::{self, ReplicaWatch};
 
 /// JetStream never answers a request that is sent while it elects a leader, so every request needs a timeout.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -31,6 +33,7 @@ pub struct StreamRecords {
     config: Config,
     subject: String,
     next_reconcile: Mutex<Instant>,
+    replicas: Arc<Mutex<ReplicaWatch>>,
 }
 
 fn unavailable(error: impl Display) -> LogError {
@@ -73,7 +76,8 @@ impl StreamRecords {
         };
         let mut context = jetstream::new(client.clone());
         context.set_timeout(CREATION_TIMEOUT);
-        StreamRecords { client, context, config, subject, next_reconcile: Mutex::new(Instant::now()) }
+        let next_reconcile = Mutex::new(Instant::now());
+        StreamRecords { client, context, config, subject, next_reconcile, replicas: Arc::default() }
     }
 
     /// Creates the stream unless it exists, with as many replicas as the servers can give now.
@@ -99,7 +103,7 @@ impl StreamRecords {
 
     /// At most once an interval, updates the stream in the background. It gets the replicas that it could not have
     /// at first, the configured size, and the settings
-    /// that the log needs, in case someone else made it or has edited it.
+    /// that the log needs, in case someone else made it or has edited it. A replica that is stuck is made anew.
     fn reconcile_config(&self) {
         let mut next_reconcile = self.next_reconcile.lock();
         if Instant::now() < *next_reconcile {
@@ -108,9 +112,19 @@ impl StreamRecords {
         *next_reconcile = Instant::now() + RECONCILE_INTERVAL;
         let (context, wanted) = (self.context.clone(), self.config.clone());
         let replicas = if self.client.server_info().cluster.is_some() { REPLICAS } else { 1 };
+        let (client, watch) = (self.client.clone(), self.replicas.clone());
         tokio::spawn(async move {
             let Ok(stream) = context.get_stream(&wanted.name).await else { return };
-            let mut actual = stream.cached_info().config.clone();
+            let info = stream.cached_info();
+            let (mut actual, stuck) = (info.config.clone(), watch.lock().stuck_replica(info, Instant::now()));
+            if let Some(server) = stuck {
+                let stream = wanted.name.as_str();
+                match replicas::drop_last_replica(&client, actual.clone()).await {
+                    Ok(()) => return tracing::warn!(stream, server, "a replica is stuck: making it anew"),
+                    Err(error) => tracing::warn!(%error, stream, server, "cannot make a stuck replica anew"),
+                }
+            }
+            let replicas = if replicas::is_shrinking(info) { 1 } else { replicas };
             // These are separate updates, so that one which the servers refuse does not hold up the others.
             let changes: [(&str, &(dyn Fn(Config) -> Config + Sync)); 3] = [
                 ("the settings that the log needs", &|config| with_needed_settings(config, &wanted)),

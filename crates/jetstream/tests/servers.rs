@@ -11,6 +11,7 @@ use anyhow::{Result, ensure};
 use script::{Reader, Writer};
 use sv_jetstream::{Nats, Options};
 use sv_log::{BatchLog, Config};
+use sv_model::{Epoch, Mark};
 use sv_ports::{Log, LogError, LogEvent, LogWriter};
 use sv_testbed::{NatsOptions, eventually};
 use tokio::time::{sleep, timeout};
@@ -151,6 +152,101 @@ async fn a_stream_that_was_created_with_a_server_down_gets_its_third_replica() -
         }
     };
     tokio::select! { grown = grown => grown, never = write => never }
+}
+
+/// Two servers go back to copies of their disks that are older than the third's. They elect a leader without it, and
+/// save other records in the place of those that it has committed. Returns where the log began, too.
+async fn fork(servers: &mut sv_testbed::Nats, row_bytes: usize) -> Result<(Writer, Option<(Epoch, Mark)>)> {
+    let mut writer = take_over(&*process(servers.url()).await?).await?;
+    let (start, epoch) = (writer.place(), writer.epoch);
+    writer.save(5).await;
+    until_equal(servers).await?;
+    (0..2).try_for_each(|index| servers.back_up(index))?;
+    writer.save(20).await;
+    drop(writer);
+    until_equal(servers).await?;
+    servers.kill(2);
+    (0..2).try_for_each(|index| servers.restore(index))?;
+    for index in 0..2 {
+        servers.restart(index).await?;
+    }
+    let mut writer = take_over(&*process(servers.url()).await?).await?;
+    assert_eq!((writer.epoch, writer.position), (epoch, 6));
+    writer.row_bytes = row_bytes;
+    // These batches end elsewhere than the ones that were lost.
+    for _ in 0..30 {
+        writer.publish(3);
+        writer.saved().await?;
+    }
+    servers.restart(2).await?;
+    Ok((writer, start))
+}
+
+async fn until_equal(servers: &sv_testbed::Nats) -> Result<()> {
+    eventually("the replicas to be equal", PATIENCE, || async {
+        let sizes = servers.replica_sizes("sharedview_log").await?;
+        ensure!(sizes.iter().all(|size| *size == sizes[0]), "they have {sizes:?}");
+        Ok(())
+    })
+    .await
+}
+
+/// A reader may be told to start afresh, but each of its batches is checked.
+async fn read_through(urls: String, start: Option<(Epoch, Mark)>, position: u64) -> Result<()> {
+    let mut reader = Reader::new(&*process(urls).await?, start);
+    while reader.place.is_some_and(|(_, mark)| mark.position.0 < position) {
+        reader.next().await;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_has_records_which_the_others_lost_is_made_anew() -> Result<()> {
+    let mut servers = sv_testbed::Nats::start(3).await?;
+    let (mut writer, start) = fork(&mut servers, 100).await?;
+    let epoch = writer.epoch;
+    let write = async {
+        loop {
+            writer.save(1).await;
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    let repaired = async {
+        Reader::new(&*process(servers.url_of(2)).await?, start).reach(96).await;
+        until_equal(&servers).await?;
+        servers.wait_until_ready().await
+    };
+    tokio::select! { repaired = repaired => repaired?, never = write => never }
+
+    // Nothing that was saved is lost, even with only the new replica and one other.
+    writer.saved().await?;
+    let position = writer.position;
+    drop(writer);
+    until_equal(&servers).await?;
+    servers.kill(0);
+    let writer = take_over(&*process(servers.url_of(2)).await?).await?;
+    assert_eq!((writer.epoch, writer.position), (epoch, position));
+    Reader::new(&*process(servers.url_of(2)).await?, start).reach(position).await;
+    Ok(())
+}
+
+/// After 8 MiB the leader has a snapshot. The third server takes that, and asks only for the records after its own.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a replica has kept the records that were lost")]
+async fn known_issue_a_replica_that_is_given_a_snapshot_keeps_the_records_which_the_others_lost() {
+    let mut servers = sv_testbed::Nats::start(3).await.unwrap();
+    let (writer, start) = fork(&mut servers, 200_000).await.unwrap();
+    let position = writer.position;
+    drop(writer);
+    let sizes = eventually("the third replica to reach the end", PATIENCE, || async {
+        let sizes = servers.replica_sizes("sharedview_log").await?;
+        ensure!(sizes.iter().all(|(last, _)| *last == sizes[0].0), "they have {sizes:?}");
+        Ok(sizes)
+    });
+    let sizes = sizes.await.unwrap();
+    servers.wait_until_ready().await.unwrap();
+    read_through(servers.url_of(2), start, position).await.unwrap();
+    assert_eq!(sizes[2], sizes[0], "a replica has kept the records that were lost");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

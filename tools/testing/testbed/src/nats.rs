@@ -10,7 +10,7 @@ use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
-use crate::process::{Process, Scratch, tail};
+use crate::process::{Process, Scratch, run, tail};
 use crate::{Proxy, eventually, free_port, http_get, install};
 
 #[derive(Clone, Debug, Default)]
@@ -27,6 +27,15 @@ struct Server {
     route_port: u16,
     monitor_port: u16,
     route_proxy: Option<Proxy>,
+}
+
+impl Server {
+    /// What it reports of its own replicas.
+    async fn streams(&self) -> Result<Vec<Value>> {
+        let report: Value = serde_json::from_str(&http_get(self.monitor_port, "/jsz?streams=1").await?.1)?;
+        let accounts = report["account_details"].as_array().into_iter().flatten();
+        Ok(accounts.filter_map(|account| account["stream_detail"].as_array()).flatten().cloned().collect())
+    }
 }
 
 /// One server, or a cluster of them, that fsyncs every write. Servers are numbered from 0.
@@ -104,6 +113,25 @@ impl Nats {
         Ok(fs::remove_dir_all(self.data_dir(index))?)
     }
 
+    /// Copies the disk of a running server, which is paused meanwhile.
+    pub fn back_up(&self, index: usize) -> Result<()> {
+        let process = self.process(index).context("the server is not running")?;
+        process.pause();
+        let copied = run(Command::new("cp").arg("-a").arg(self.data_dir(index)).arg(self.backup_dir(index)));
+        process.resume();
+        copied.map(drop)
+    }
+
+    /// Kills the server, and puts back the disk that [`Nats::back_up`] copied.
+    pub fn restore(&mut self, index: usize) -> Result<()> {
+        self.wipe(index)?;
+        Ok(fs::rename(self.backup_dir(index), self.data_dir(index))?)
+    }
+
+    fn backup_dir(&self, index: usize) -> PathBuf {
+        self.scratch.join(format!("backup-{index}"))
+    }
+
     /// Kills the server if it runs, starts it, and waits until it listens. It may have no quorum yet.
     pub async fn restart(&mut self, index: usize) -> Result<()> {
         self.kill(index);
@@ -152,6 +180,18 @@ impl Nats {
         Ok(())
     }
 
+    /// The last sequence number and the bytes of each server's replica of a stream. It fails if a server has none.
+    pub async fn replica_sizes(&self, stream: &str) -> Result<Vec<(u64, u64)>> {
+        let mut sizes = Vec::new();
+        for server in &self.servers {
+            let replica = server.streams().await?.into_iter().find(|it| it["name"] == stream);
+            let size =
+                replica.and_then(|it| it["state"]["last_seq"].as_u64().zip(it["state"]["bytes"].as_u64()));
+            sizes.push(size.context("a server has no replica")?);
+        }
+        Ok(sizes)
+    }
+
     /// Drops all but a stream's last few messages, as `nats stream purge --keep` does.
     pub async fn purge(&self, stream: &str, keep: u64) -> Result<()> {
         let (mut socket, request) =
@@ -168,9 +208,7 @@ impl Nats {
     /// The server that leads the stream with the most messages, as the first running server knows it.
     pub async fn stream_leader(&self) -> Result<usize> {
         let server = self.servers.iter().find(|s| s.process.is_some()).context("no server runs")?;
-        let report: Value = serde_json::from_str(&http_get(server.monitor_port, "/jsz?streams=1").await?.1)?;
-        let accounts = report["account_details"].as_array().into_iter().flatten();
-        let streams = accounts.filter_map(|account| account["stream_detail"].as_array()).flatten();
+        let streams = server.streams().await?.into_iter();
         let busiest =
             streams.max_by_key(|stream| stream["state"]["last_seq"].as_u64()).context("no stream")?;
         let name = busiest["cluster"]["leader"].as_str().context("the stream has no leader")?;
