@@ -1,6 +1,6 @@
 # A restore with RAM is missed if only a client remembers what it undid
 
-This bug is partly fixed, and still open. No complete fix exists within the protocol. [The last measure that could narrow it](#the-check-value-that-was-built) has been built, and nothing is left to try.
+This bug is partly fixed, and still open. No complete fix exists within the protocol. [A check value](#the-check-value-that-was-built) narrows it, [also for event streams](#the-check-value-for-event-streams), and we know of nothing else to try.
 
 ## How it showed
 
@@ -126,7 +126,7 @@ A client that brings another value than the node's gets a 409, `restored`. The v
 - A long poll has it in `electric-cursor`, which is still a number of 63 bits. A client can keep its cursor while its offset moves on, so the cursor also has a hash of the handle and offset that it is for.
 - A channel has it in each checkpoint, and the package sends it back in `open`. Earlier builds and packages ignore both fields.
 
-**It still misses** SSE, a client that has saved only its handle and offset, and one that has had no long poll or checkpoint at its offset. It misses a node that does not remember the position, an offset within 100 ms of the first commit after the snapshot,
+**It still misses** [some SSE clients](#the-check-value-for-event-streams), a client that has saved only its handle and offset, and one that has had no long poll or checkpoint at its offset. It misses a node that does not remember the position, an offset within 100 ms of the first commit after the snapshot,
 and one value in 32,768.
 
 **Cost.** A node keeps up to 1 MiB more, and a checkpoint is 14 bytes longer. A long poll takes four more hashes, which was not timed. Nodes that have just started give other cursors than the rest, so a cache merges fewer of their long polls until two commits have come.
@@ -152,3 +152,15 @@ The two tests in `protocol` fail without the comparison.
 
 **Only read.** A promotion keeps the positions and times of the commits that it keeps. A lost log, or a node that starts afresh, empties the list. A forged cursor changes no state, and its 409 has a URL of its own.
 A cursor from another place is taken for this one's once in 2³² times, and then costs one refetch. The value relies on every leader making the same log, as the store does.
+
+## The check value for event streams
+
+An SSE client brings no value for its offset, but it does bring the cursor from when its stream opened. That cursor now has the value of the position at which it opened, and that position too. A node checks it there.
+So a stream that was opened, or opened again, in the future that the restore undid gets a 409. The older the snapshot, the more streams that is.
+
+**It still misses** a stream that has been open since before the snapshot, which is the client of the proof above. The node must also remember the position at which the stream opened, so at most the last 65,536 commits that it kept.
+To end every stream each minute would narrow the first, and make every SSE client reconnect that often. To put the value in the handle would reach saved offsets, but the handle would then change with each commit, and clients and caches take it for the stream's name.
+
+**Cost.** An event stream's cursor is a number of up to 128 bits. Those of long polls are as before. An earlier build ignores a cursor that long.
+
+**Test.** `an_event_stream_that_opened_in_another_history_is_told_to_refetch`, in `protocol/check_values.rs`.

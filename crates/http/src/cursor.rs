@@ -6,6 +6,9 @@
 //! It also carries the offset's [check value](sv_serve::Serve::check_value). A client keeps its cursor when its offset
 //! moves on in some other way, so a hash says which handle and offset the value is for. The cursor is still a number
 //! of 63 bits: 15 of the value, 32 of that hash, and 16 of the time.
+//!
+//! An event stream's client comes back with a later offset, and the cursor from when the stream opened. So that cursor
+//! also has the value's position, in 64 higher bits.
 
 use std::time::SystemTime;
 
@@ -26,11 +29,33 @@ impl Check {
     pub fn of(value: u16) -> Check {
         Check(value & (u16::MAX >> 1))
     }
+}
 
-    pub fn in_cursor(cursor: u64, handle: Handle, position: Position) -> Option<Check> {
-        ((cursor >> TIME_BITS) as u32 == place(handle, position))
-            .then_some(Check((cursor >> CHECK_SHIFT) as u16))
+/// A cursor that a client has brought.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Brought {
+    pub number: u64,
+    /// Where its event stream opened, or zero if it is not an event stream's.
+    opened_at: Position,
+}
+
+impl Brought {
+    pub fn parse(text: &str) -> Option<Brought> {
+        let cursor: u128 = text.parse().ok()?;
+        Some(Brought { number: cursor as u64, opened_at: Position((cursor >> u64::BITS) as u64) })
     }
+
+    /// The check value that it has for this client, if any, and the position that the value is of.
+    pub fn check(self, handle: Handle, offset: Position) -> Option<(Position, Check)> {
+        let position = if self.opened_at == Position::default() { offset } else { self.opened_at };
+        (position <= offset && (self.number >> TIME_BITS) as u32 == place(handle, position))
+            .then_some((position, Check((self.number >> CHECK_SHIFT) as u16)))
+    }
+}
+
+/// Adds the position at which an event stream opens to its cursor.
+pub fn of_events(number: u64, opened_at: Position) -> u128 {
+    u128::from(opened_at.0) << u64::BITS | u128::from(number)
 }
 
 fn place(handle: Handle, position: Position) -> u32 {

@@ -126,7 +126,7 @@ impl Reply {
                 (status, self.body) = (StatusCode::NOT_MODIFIED, Body::default());
             }
         } else {
-            headers.insert(CURSOR, self.cursor(continuation).into());
+            headers.insert(CURSOR, value(self.cursor(continuation)));
         }
         compressed(status, headers, self.body, config.compress && preferences.gzip)
     }
@@ -176,11 +176,17 @@ impl Reply {
         format!("\"{}\"", &blake3::hash(stretch.as_bytes()).to_hex()[..32])
     }
 
-    fn cursor(&self, continuation: &Continuation) -> u64 {
+    fn cursor(&self, continuation: &Continuation) -> u128 {
         let has_stayed = shown(&self.offset, continuation) == shown(&continuation.offset, continuation);
         let checked = self.offset.received().position().zip(self.check);
         let checked = checked.map(|(position, check)| (self.handle, position, check));
-        cursor::next(checked, has_stayed.then_some(continuation.cursor))
+        let number = cursor::next(checked, has_stayed.then_some(continuation.cursor.number));
+        match checked {
+            Some((_, position, _)) if continuation.mode == Mode::Events => {
+                cursor::of_events(number, position)
+            }
+            _ => number.into(),
+        }
     }
 }
 

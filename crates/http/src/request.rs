@@ -9,6 +9,7 @@ use sv_model::Position;
 use sv_query::{HOW_TO_PAGE, ReplicaMode, Shape, Window};
 use sv_serve::{Handle, Resumption};
 
+use crate::cursor;
 use crate::framer::Dialect;
 use crate::lift::Lift;
 use crate::offset::{Offset, ReadAhead, SubsetOffset};
@@ -96,7 +97,7 @@ pub struct Continuation {
     pub mode: Mode,
     /// The client did not ask for a first sync, so a refetch would not make up for changes that it missed.
     pub wants_only_changes: bool,
-    pub cursor: u64,
+    pub cursor: cursor::Brought,
     /// The offset has been read back through it already.
     pub lift: Lift,
     /// The position that the client has been shown. It is set only for Electric's libraries, which all name a `log`.
@@ -308,7 +309,7 @@ impl<'a> Parameters<'a> {
             lift,
             seen: seen.filter(|_| self.names_full_log()),
             wants_only_changes: self.wants_only_changes(),
-            cursor: self.cursor.as_deref().and_then(|cursor| cursor.parse().ok()).unwrap_or(0),
+            cursor: self.cursor.as_deref().and_then(cursor::Brought::parse).unwrap_or_default(),
         })
     }
 

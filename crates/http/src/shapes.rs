@@ -268,9 +268,11 @@ impl Shapes {
         let reader = |at| self.page_reader(subscription, at, grant);
         let (offset, up_to_date, body) = match &continuation.offset {
             Offset::Through(after) => {
-                let brought =
-                    continuation.handle.and_then(|it| Check::in_cursor(continuation.cursor, it, *after));
-                self.compare(handle, *after, brought)?;
+                if let Some((at, check)) =
+                    continuation.handle.and_then(|it| continuation.cursor.check(it, *after))
+                {
+                    self.compare(handle, at, Some(check))?;
+                }
                 self.changes(subscription, handle, [*after, exact_from], continuation, grant).await?
             }
             Offset::Start => {
@@ -300,8 +302,8 @@ impl Shapes {
                 (Offset::Through(at), true, Body::Whole(framer.finish(Some(at))))
             }
         };
-        let polled = offset.received().position().filter(|_| continuation.mode == Mode::LongPoll);
-        let check = polled.and_then(|position| self.check(handle, position));
+        let live = offset.received().position().filter(|_| continuation.mode != Mode::CatchUp);
+        let check = live.and_then(|position| self.check(handle, position));
         Ok(Reply { plan: subscription.plan().clone(), handle, offset, check, up_to_date, body })
     }
 

@@ -46,8 +46,36 @@ async fn a_long_poll_from_another_history_with_the_same_positions_is_told_to_ref
             format!("handle={}&offset={}", refused.header("electric-handle"), page.header("electric-offset"));
         assert_eq!(world.shape(&format!("{SHAPE}&{again}&cursor={other}")).await.status, 200);
     }
-    // Nor is one whose offset has moved on without its cursor, as with server-sent events.
+    // Nor is one whose offset has moved on without its cursor, as after a subset.
     assert_eq!(world.shape(&format!("{SHAPE}&{}&cursor={other}", next.place())).await.status, 200);
+}
+
+/// Its client comes back with the last position that it saw, and the cursor from when the stream opened.
+#[tokio::test]
+async fn an_event_stream_that_opened_in_another_history_is_told_to_refetch() {
+    let world = World::new(TASKS, &[]).await;
+    let page = polled(&world).await;
+    let path = format!("/v1/shape?{SHAPE}");
+    let events = world.client.events(&path, &page).await;
+    let cursor: u128 = events.headers["electric-cursor"].to_str().unwrap().parse().unwrap();
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    world.sql(&many_tasks(5..=5)).await;
+    let later = world.poll(SHAPE, &page).await;
+    let resume = async |place: &str, cursor: u128| {
+        let path = format!("{path}&{place}&live=true&live_sse=true&cursor={cursor}");
+        world.client.open("GET", &path, "").await
+    };
+    let other = cursor ^ u128::from(CHECK_BIT);
+    for place in [page.place(), later.place()] {
+        assert_eq!(resume(&place, cursor).await.status(), 200);
+        let refused = resume(&place, other).await;
+        assert_eq!(refused.status(), 409);
+        assert_eq!(refused.headers()["sharedview-refetch-reason"], "restored");
+        // A client that keeps its cursor is not refused again.
+        let handle = refused.headers()["electric-handle"].to_str().unwrap();
+        let again = format!("handle={handle}&offset={}", later.header("electric-offset"));
+        assert_eq!(resume(&again, other).await.status(), 200);
+    }
 }
 
 #[tokio::test]
