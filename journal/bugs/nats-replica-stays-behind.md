@@ -40,7 +40,7 @@ These were weighed, by NATS's source:
 
 - **A snapshot can come first,** as it does if 8 MiB are saved within half a minute. The replica then seems current. NATS tells a client nothing by which to find it, and has no request that drops a chosen replica.
   It differs only in the records from the fork to its old end, until those are trimmed. If it leads, a node that replays that stretch can find a gap, and start afresh. To purge the stretch would have that same effect for certain.
-- **Servers before 2.15 do not choose by lag,** and could drop the good follower. The request names the API's level, so they refuse it, and the engine logs that.
+- **Servers before 2.15 do not choose by lag,** and could drop the good follower. The request names the API's level, so they refuse it, and the engine logs that. With 2.14.5 the stream kept its three replicas, and the third stayed stuck.
 - A stream to which the operator has given five replicas is left alone. So is NATS's own list of streams, which is replicated in the same way.
 
 In each case, stopping that server and emptying its directory mends it.

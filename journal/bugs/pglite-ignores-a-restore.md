@@ -33,3 +33,5 @@ By reading, an older node ignored the note, and would skip changes once its log 
 A newer client that is paused just after its 409 is lifted too. Its offsets are read back in the same way, so only its `lsn` differs from Postgres's.
 A panic of the store after a restore was seen once while this was written. It did not come back in 210 restores under one node, half of them with first syncs under way.
 A later reading of the store's assertions, lookups and subtractions of positions, and of how it closes, wipes and opens its disk, found no cause either. It did not cover the library that keeps the rows.
+Nor did it come back in 4,073 new epochs that went back to earlier positions, under one or two store nodes on real directories, in a debug build with reads, fills and truncations under way.
+That library's closing was then read too. It waits for its threads, so the wipe does not race with them.
