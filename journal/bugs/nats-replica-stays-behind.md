@@ -54,3 +54,6 @@ A replica that answers the leader and stores nothing for 15 s for any other reas
 
 In `jetstream/tests/servers.rs`, `a_replica_that_has_records_which_the_others_lost_is_made_anew` makes the fork on purpose, and then reads the whole log with a good server down.
 `known_issue_a_replica_that_is_given_a_snapshot_keeps_the_records_which_the_others_lost` shows the first open case, and checks the batches that a reader gets from it. `replicas::tests` has the replicas that must be left alone.
+
+`check history 960105`, with only this fault and a debug build, put the servers back three times. The third time one was stuck, and was healthy after 37 s. Nobody refetched for it.
+With all its faults that seed met no stuck replica, and failed with 210 `NeedlessRefetch`. The check had declared a recovery 1 s after JetStream was emptied, and so before the new epoch which that requires.
