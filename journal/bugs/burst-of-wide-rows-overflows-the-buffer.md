@@ -27,7 +27,7 @@ Bundling a large transaction's rows by key was then the engine's largest cost, s
 
 The candidates of 250,000 narrow rows take about 90 MB for the first key by which they are read, and 80 MB for each other. So with two keys they pass the default bound, and so they can in the tails, once they are encoded.
 Moving the shared fields out of the candidate would only just fit a second key, and would cost every change another allocation, so we did not.
-Expected to fail: `known_issue_the_largest_transaction_overflows_the_buffer_if_it_is_read_by_two_keys`.
+Such a transaction is now [given more room](#room-for-a-large-transaction).
 
 ## Cost
 
@@ -90,3 +90,23 @@ This is how much of one transaction's inserts stays live for one key, measured w
 | 20 KB | 131 MB | 44 MB |
 
 So a transaction within the limits of 250,000 rows and 50 MB can make its readers catch up even with one key. The README's known issue now says so.
+
+## Room for a large transaction
+
+No way of counting could keep that promise. With one key, 250,000 updates of 200 bytes really take 180 MB, and 280 MB in the tails once they are encoded. The tails dropped such a delivery in the slice that made it, before any client had seen it.
+A larger default would have let the million rows, and every backlog, take that much more too.
+
+So only a transaction that is promised in time gets more room (`engine/src/large_transactions.rs`). The engine counts each transaction's rows and bytes as its parts arrive.
+
+- The largest has one row for each 512 bytes of the buffer, and rows of two fifths of its size. By default that is 262,144 rows and 51 MiB. An update counts as the longer of its two rows.
+- It raises the bounds of live delivery and of the tails by seven buffers, until 10 s after its commit. A smaller one raises them in proportion, and several together by no more than seven.
+- One of under a sixteenth of that size gets nothing, so a backlog of ordinary commits has the bound that it had.
+- One that turns out to be larger loses its room with the part that shows it, and its readers catch up as before.
+
+**Cost.** For those seconds a serve node can hold up to 1 GiB for live delivery and as much in the tails, by default, where it held 128 MiB in each. It does so only if the rows need it, or if other changes pile up meanwhile. The two mostly share their rows.
+The million rows are kept for longer before they are given up, and their test took 288, 318 and 345 MiB of its 400.
+
+**What remains.** Memory must have some bound, and clients choose the number of keys. The room is enough for about ten keys or choices of columns. Two such transactions that are in hand at once share it.
+Expected to fail: `known_issue_the_largest_transaction_outgrows_its_room_if_it_is_read_by_sixteen_keys`.
+
+**Tests.** `large_transactions.rs` in the engine's tests, which has the former expected failure, and `the_largest_transaction_stays_in_the_tails_until_its_clients_have_read_it` in `crates/serve/tests/serve/overload.rs`.

@@ -175,6 +175,11 @@ impl Engine {
         self.pipelines.bytes()
     }
 
+    /// The bound on that, which is more than [`Limits::buffer_bytes`] during a large transaction and just after it.
+    pub fn buffer_limit(&self) -> usize {
+        self.pipelines.limit(&self.context)
+    }
+
     fn start(&mut self, Checkpoint { epoch, position, catalog }: Checkpoint) {
         self.clear(position, Ending::Restarted);
         let context = &mut self.context;

@@ -22,7 +22,8 @@ pub struct Limits {
     /// All views together. At this bound no more are loaded. Their history may take a quarter of it,
     /// subscriptions' constants half as much again, and the cache of empty groups a thirty-second.
     pub view_bytes: usize,
-    /// The rows that live delivery has in hand. Past this bound subscriptions fall back to catch-up.
+    /// The rows that live delivery has in hand. Past this bound subscriptions fall back to catch-up. A large
+    /// transaction raises it for some seconds, to eight times as much at most.
     pub buffer_bytes: usize,
     /// The rows that windows cache. Past this bound they keep fewer, and read the store more often.
     pub window_bytes: usize,

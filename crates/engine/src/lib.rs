@@ -16,7 +16,7 @@
 //! | | |
 //! |---|---|
 //! | `progress`, `event`, `interface` | The order of a stream, its events, and the engine's inputs and effects. |
-//! | `meter` | The memory of the rows that are in hand. |
+//! | `meter`, `large_transactions` | The memory of the rows that are in hand, and the room for them. |
 //! | `views`, `probe` | Subqueries are answered from shared, multi-version views. |
 //! | `reach`, `routing`, `plans` | The walk from subscriptions to views, and back from rows to subscriptions. |
 //! | `flips`, `moves`, `trail`, `moved_rows` | The rows that a change to a view may have moved. |
@@ -46,6 +46,7 @@ mod ids;
 mod index;
 mod interface;
 mod key_map;
+mod large_transactions;
 mod listing;
 mod live;
 mod loads;

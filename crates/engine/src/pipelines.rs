@@ -10,6 +10,7 @@ use crate::context::Context;
 use crate::event::Candidate;
 use crate::ids::{PlanId, SubscriptionId};
 use crate::interface::Effect;
+use crate::large_transactions::LargeTransactions;
 use crate::live::Pipeline;
 use crate::loads::Asker;
 use crate::meter::Meter;
@@ -23,6 +24,7 @@ use crate::subscriptions::Subscription;
 pub struct Pipelines {
     by_plan: BTreeMap<PlanId, Pipeline>,
     meter: Meter,
+    large: LargeTransactions,
 }
 
 impl Pipelines {
@@ -39,6 +41,11 @@ impl Pipelines {
         self.meter.bytes_of_all_plans()
             + self.by_plan.values().map(Pipeline::batch_bytes).max().unwrap_or(0)
             + self.by_plan.values().map(Pipeline::unshared_bytes).sum::<usize>()
+    }
+
+    /// The bound on [`Pipelines::bytes`] just now.
+    pub fn limit(&self, context: &Context) -> usize {
+        self.large.limit(context.limits.buffer_bytes)
     }
 
     pub fn of(&mut self, plan: PlanId) -> &mut Pipeline {
@@ -67,6 +74,7 @@ impl Pipelines {
         }
         context.empty.apply(batch);
         context.mark = batch.to;
+        self.large.follow(batch, context.now, context.limits.buffer_bytes);
         let changes =
             batch.transactions.iter().flat_map(|it| it.changes.iter().map(move |change| (it, change)));
         let (of, changes): (Vec<_>, Vec<_>) = changes.unzip();
@@ -94,6 +102,7 @@ impl Pipelines {
             pipeline.deliveries.tick(context);
             !pipeline.is_idle()
         });
+        self.large.tick(context.now);
         self.fit_in_memory(context);
     }
 
@@ -112,7 +121,7 @@ impl Pipelines {
     }
 
     fn fit_in_memory(&mut self, context: &mut Context) {
-        while self.bytes() > context.limits.buffer_bytes {
+        while self.bytes() > self.limit(context) {
             self.by_plan
                 .values_mut()
                 .max_by_key(|pipeline| pipeline.bytes())

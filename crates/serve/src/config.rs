@@ -15,7 +15,7 @@ pub struct Config {
     /// Subscriptions' constants may take half as much again, and the cache of empty groups a thirty-second.
     pub view_bytes: usize,
     /// Recent events, and as much again for the rows that live delivery has in hand. Past either bound clients
-    /// catch up from the store instead.
+    /// catch up from the store instead. A large transaction raises both for some seconds, to eight times as much at most.
     pub buffer_bytes: usize,
     /// The rows that windows cache near their fences. With less, they read the store more often.
     pub window_bytes: usize,

@@ -116,7 +116,7 @@ fn work(node: &Node, reads: &mut Reads) -> bool {
         }
         state.work();
     }
-    state.trim_tails(node.config.buffer_bytes);
+    state.trim_tails();
     for order in std::mem::take(&mut state.orders) {
         reads.carry_out(order, &state.engine, |id| state.shared(id).map(Arc::downgrade));
     }

@@ -391,9 +391,9 @@ impl State {
         self.last_events = events;
     }
 
-    /// Trims the tails to their age and to a bound in bytes, oldest delivery first.
-    pub fn trim_tails(&mut self, limit_bytes: usize) {
-        let now = Instant::now();
+    /// Trims the tails to their age and to the same bound in bytes as live delivery, oldest delivery first.
+    pub fn trim_tails(&mut self) {
+        let (now, limit_bytes) = (Instant::now(), self.engine.buffer_limit());
         while let Some(&(made, id, bytes)) = self.deliveries.front()
             && (now - made > TAIL_AGE || self.tail_bytes > limit_bytes)
         {

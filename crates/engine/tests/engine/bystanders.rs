@@ -17,7 +17,7 @@ use crate::stories::{TABLES, VISIBLE};
 /// Teams and projects from this number on are not in the store.
 const UNREAD: i64 = 1000;
 
-fn visible(user: i64) -> String {
+pub fn visible(user: i64) -> String {
     VISIBLE.replace('?', &user.to_string())
 }
 
@@ -30,7 +30,7 @@ fn users(count: i64) -> (Node, Vec<SubscriptionId>) {
     (node, subscriptions)
 }
 
-fn commit(node: &mut Node, writes: impl IntoIterator<Item = Write>) {
+pub fn commit(node: &mut Node, writes: impl IntoIterator<Item = Write>) {
     node.log.extend(node.database.commit(writes, usize::MAX));
     node.follow_all();
 }
@@ -64,7 +64,7 @@ fn run_under_lock(node: &mut Node, table: u32, ticks: usize) {
     }
 }
 
-fn events_of(node: &Node, id: SubscriptionId) -> usize {
+pub fn events_of(node: &Node, id: SubscriptionId) -> usize {
     let count = |effect: &Effect| match effect {
         Effect::Deliver { subscription, events, .. } if *subscription == id => events.len(),
         _ => 0,
@@ -457,15 +457,4 @@ fn whoever_comes_during_a_transaction_that_is_not_kept_has_all_of_it_and_of_the_
             assert!(events_of(&node, reader) >= 30);
         }
     }
-}
-
-/// The rows and the buffer are a 128th of the largest transaction that is promised in time, and of the default.
-#[test]
-#[should_panic(expected = "has to catch up")]
-fn known_issue_the_largest_transaction_overflows_the_buffer_if_it_is_read_by_two_keys() {
-    let mut node = Node::new(Database::new(&TABLES), Limits { buffer_bytes: 1 << 20, ..LIMITS });
-    let readers = ["project = 1", "assignee = 1"].map(|filter| follow(&mut node, filter));
-    commit(&mut node, (0..1953).map(|id| row(0, id, [1, 1])));
-    node.settle();
-    assert_eq!(readers.map(|reader| events_of(&node, reader)), [1953; 2], "somebody has to catch up");
 }

@@ -3,6 +3,7 @@ mod bystanders;
 mod cost;
 mod database;
 mod failures;
+mod large_transactions;
 mod large_views;
 mod long_absences;
 mod long_arrays;

@@ -195,3 +195,25 @@ async fn a_backlog_of_the_log_is_delivered_live_though_all_of_it_would_not_fit_i
     readers.await;
     assert_eq!(world.0.lock().reads, reads, "somebody had to catch up from the store");
 }
+
+/// The rows and the buffer are a 16th of the largest transaction that is promised in time, and of the default.
+#[tokio::test(start_paused = true)]
+async fn the_largest_transaction_stays_in_the_tails_until_its_clients_have_read_it() {
+    const ROWS: usize = 250_000 / 16;
+    let world = kestrel();
+    let serve = world.serve(Config { buffer_bytes: 8 << 20, ..Config::default() }).await;
+    let mut feeds = Vec::new();
+    for filter in ["project = 1", "assignee = 1", "project = 1 AND assignee = 1"] {
+        feeds.push(live(&serve, filter).await);
+    }
+    let reads = world.0.lock().reads;
+    world.commit_in_parts((0..ROWS as i64).map(|id| put(TASKS, id, 1, 1)), 1000);
+    pass_time(&world, 2).await;
+    for feed in &mut feeds {
+        let mut events = 0;
+        while events < ROWS {
+            events += feed.next().await.unwrap().events.len();
+        }
+    }
+    assert_eq!(world.0.lock().reads, reads, "somebody had to catch up from the store");
+}
