@@ -29,16 +29,29 @@ We did not give each span a hydration of its own. A subscription that waits for 
 
 Those who need the locked table may get their rows by catching up, which takes more reads. Each such client is read for once by itself before it waits with the others, and again after each refusal. While a table is locked, catch-up can take twice its usual memory.
 
+## Slow reads
+
+In a cluster, the read that queues in Postgres can be the first that its store node makes of the locked table. That node does not know of the lock, so a cohort was divided only when the read had failed, after 2 s.
+
+Now a cohort is also looked at for each 0.4 s that it has waited for rows (`engine/src/catch_up/stalls.rs`). That covers a slow fill with no lock too. The store may just be busy, and a wave of resumes must not lose its shared reads, so this division is more careful:
+
+- Members who need nothing from the read go on as one cohort. Those who need the same groups stay together. So if all need the same, nothing happens.
+- Those who need different groups become up to 16 cohorts, and those again. That is done only while it leaves a quarter of their priority's pages free, and only if the parts would not read over twice as many groups, plus 1,024.
+- A cohort is not divided until the read has taken twice as long as the reading of its changes, which the parts must repeat.
+- A slow load of views that several wait for is divided into 32, while the node has under 64 reads under way. A tick later, the members whose views have come go on together.
+
+Each step takes 0.4 to 0.5 s. One is enough for 16 members, and three for a thousand. The cost is that a divided cohort begins its page again, and that its parts no longer share their reads of the changes.
+
 ## What remains
 
-In a cluster, the read that queues in Postgres can be the first that its store node makes of the locked table. That node does not know of the lock, so a cohort is divided only when the read has failed, after 2 s. It cannot happen with one store.
-We did not divide cohorts whose reads are merely slow: their pages can take seconds with no lock, and a wave of resumes would lose its shared reads. To close the gap, the source would have to tell the store that a fill is queueing, which needs a new kind of `FillPart`.
+Each part that is stuck holds its pages. So if over about 20 members of a large cohort each need different locked rows, those who need other moved rows can still wait for the read to fail. So they can on a node whose pages or reads are already taken, or whose store is slow with changes too.
+To close the gap, the source would have to tell the store that a fill is queueing, which needs a new kind of `FillPart`.
 
 ## Tests
 
 `crates/engine/tests/engine/bystanders.rs`, and `every_state_is_right_if_reads_meet_locked_tables` in `random.rs`. Both scripts pass.
 In the store's `bystanders.rs`, `a_reader_is_told_of_the_lock_for_which_its_fill_queues_and_the_fill_goes_on`.
-Expected to fail: `known_issue_a_resume_waits_while_its_cohort_s_read_queues_for_a_lock`.
+`slow_reads.rs` in the engine's tests. Expected to fail there: `known_issue_a_resume_waits_if_hundreds_of_its_cohort_each_need_other_locked_rows`.
 
 ## Second reading
 

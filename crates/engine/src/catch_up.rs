@@ -7,7 +7,9 @@
 //! Those who are far behind need many pages. Their next cohort waits a moment for the members of the last to ask again.
 //! Otherwise they and those who gathered meanwhile would take turns for ever, and each would read the same history.
 
-use std::collections::{BTreeMap, VecDeque};
+mod stalls;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use slotmap::SlotMap;
@@ -102,6 +104,9 @@ pub struct CatchUps {
     running: SlotMap<CohortId, (Class, Cohort)>,
     /// How many members there are in `waiting`.
     waiting_count: usize,
+    last_tick: Duration,
+    /// The cohorts that were then waiting for a slow load.
+    awaiting_slow_loads: BTreeSet<CohortId>,
 }
 
 impl CatchUps {
@@ -140,6 +145,7 @@ impl CatchUps {
     }
 
     pub fn tick(&mut self, context: &mut Context) {
+        self.look_for_stalls(context);
         for class in Vec::from_iter(self.waiting.keys().copied()) {
             self.queue_if_due(context, class);
         }

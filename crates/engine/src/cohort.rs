@@ -7,8 +7,11 @@
 //! hydrate ─► read the changed rows ─► locate and read the moved rows ─► sift ─► route ─► decide
 //! ```
 
+mod needs;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use sv_model::{Cursor, Group, Position, Priority, SortKey, Want};
 use sv_query::{CommonConditions, EvalError};
@@ -64,6 +67,7 @@ pub struct Cohort {
 }
 
 struct Reading {
+    began: Duration,
     held_at: u64,
     reach: Reach,
     page_bytes: usize,
@@ -211,7 +215,8 @@ impl Cohort {
             true => Stage::ChangedRows(ChangedRows::default()),
             false => Stage::Listing(reach.listing(&context.views, plan, params).into()),
         };
-        Some(Reading { held_at: context.tick, reach, page_bytes, subscribers, end, in_order: None, stage })
+        let (began, held_at) = (context.now, context.tick);
+        Some(Reading { began, held_at, reach, page_bytes, subscribers, end, in_order: None, stage })
     }
 
     fn advance(

@@ -249,9 +249,14 @@ impl Loads {
     /// Divides a load of live delivery or catch-up that has met a locked table, since the store may have the rows
     /// of some of its views. Returns the reads that take the place of its own.
     pub fn meet_lock(&mut self, id: LoadId) -> Option<Vec<(Task, ReadRequest)>> {
+        self.loads[id].has_met_lock = true;
+        self.divide(id)
+    }
+
+    /// The same for one that may only be slow.
+    pub fn divide(&mut self, id: LoadId) -> Option<Vec<(Task, ReadRequest)>> {
         let has_room = self.loads.values().filter(|load| load.is_part).count() < MOST_PARTS;
         let load = &mut self.loads[id];
-        load.has_met_lock = true;
         let is_shared = load.waiters.iter().any(|task| matches!(task.job, Job::Locate | Job::CatchUp(_)));
         if !has_room || !is_shared || !load.can_be_divided() {
             return None;

@@ -161,6 +161,17 @@ impl MovedRows {
         self.views.concat()
     }
 
+    /// For each move that needs any of these ascending groups, those groups and the views that changed.
+    pub fn moves_that_need<'g>(&self, groups: &'g [Group]) -> Vec<(Vec<&'g Group>, Vec<ViewKey>)> {
+        let mut needed = vec![Vec::new(); self.readers.len()];
+        for group in groups {
+            self.needs[Self::needs_of(&self.needs, group)].iter().for_each(|(_, it)| needed[*it].push(group));
+        }
+        needed.iter_mut().for_each(Vec::dedup);
+        let moves = needed.into_iter().zip(&self.readers).filter(|(groups, _)| !groups.is_empty());
+        moves.map(|(groups, lists)| (groups, self.views[lists.clone()].concat())).collect()
+    }
+
     /// How many groups it has listed and may yet read, counting each once for each move.
     pub fn groups(&self) -> usize {
         self.needs.len()

@@ -43,6 +43,14 @@ impl Reads {
         self.reads.get(id)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Read> {
+        self.reads.values()
+    }
+
+    pub fn count(&self) -> usize {
+        self.reads.len()
+    }
+
     pub fn is_reading(&self, task: Task) -> bool {
         matches!(self.by_task.get(&task), Some(Outstanding::Asked(_)))
     }

@@ -15,14 +15,14 @@ use crate::node::{LIMITS, Node};
 use crate::stories::{TABLES, VISIBLE};
 
 /// Teams and projects from this number on are not in the store.
-const UNREAD: i64 = 1000;
+pub const UNREAD: i64 = 1000;
 
 pub fn visible(user: i64) -> String {
     VISIBLE.replace('?', &user.to_string())
 }
 
 /// Each user is in the team of their own number, which has the project of that number, which has one task.
-fn users(count: i64) -> (Node, Vec<SubscriptionId>) {
+pub fn users(count: i64) -> (Node, Vec<SubscriptionId>) {
     let own = (0..count).flat_map(|id| (0..3).map(move |table| row(table, id, [id, id])));
     let spare = (500..550).chain(UNREAD..UNREAD + 300).flat_map(|id| [0, 1].map(|it| row(it, id, [id, id])));
     let mut node = node_with(own.chain(spare));
@@ -35,7 +35,7 @@ pub fn commit(node: &mut Node, writes: impl IntoIterator<Item = Write>) {
     node.follow_all();
 }
 
-fn key_of(group: &Group) -> i64 {
+pub fn key_of(group: &Group) -> i64 {
     str::from_utf8(group.key.cells().next().unwrap().unwrap()).unwrap().parse().unwrap()
 }
 
@@ -225,7 +225,7 @@ fn a_load_of_many_locked_views_becomes_a_bounded_number_of_reads() {
     assert!(node.reads.len() < 300, "{} reads keep trying the table", node.reads.len());
 }
 
-fn resume_all(node: &mut Node, users: &[SubscriptionId], from: Position) -> Vec<RequestId> {
+pub fn resume_all(node: &mut Node, users: &[SubscriptionId], from: Position) -> Vec<RequestId> {
     let resume = |&subscription| {
         let request = node.new_request();
         node.step(Input::CatchUp { request, subscription, from: Progress::Through(from) });
@@ -235,7 +235,7 @@ fn resume_all(node: &mut Node, users: &[SubscriptionId], from: Position) -> Vec<
 }
 
 /// How many events the request was answered with.
-fn answer_to(node: &Node, id: RequestId) -> Option<usize> {
+pub fn answer_to(node: &Node, id: RequestId) -> Option<usize> {
     node.effects.iter().find_map(|effect| match effect {
         Effect::CaughtUp { request, events, .. } if *request == id => Some(events.len()),
         _ => None,
@@ -337,30 +337,6 @@ fn a_resume_takes_its_views_out_of_a_load_that_is_stuck_and_the_reads_stay_bound
         answers(&node),
         Vec::from_iter((1..=600).map(|user| Some(if user % 2 == 0 || user < 300 { 2 } else { 1 })))
     );
-}
-
-/// A store does that only if it has not lately seen the table locked.
-#[test]
-#[should_panic(expected = "waits for the lock")]
-fn known_issue_a_resume_waits_while_its_cohort_s_read_queues_for_a_lock() {
-    let (mut node, users) = users(2);
-    let from = node.engine.mark().frontier();
-    commit(&mut node, [row(1, 10, [0, UNREAD]), (1, 1, None)]);
-    let requests = resume_all(&mut node, &users, from);
-    // The store neither answers nor fails a read of the locked group.
-    let is_free = |(_, read): &(_, ReadRequest)| {
-        matches!(read.want, Want::Changes { .. }) || !read.groups.iter().any(|it| key_of(it) >= UNREAD)
-    };
-    for _ in 0..20 {
-        node.now += Duration::from_millis(100);
-        node.step(Input::Tick);
-        node.work_until_idle();
-        while let Some(index) = node.reads.iter().position(is_free) {
-            node.answer(index);
-            node.work_until_idle();
-        }
-    }
-    assert!(answer_to(&node, requests[1]).is_some(), "the second user waits for the lock");
 }
 
 #[test]

@@ -17,5 +17,6 @@ mod screens;
 mod shares;
 mod sharing;
 mod skimming;
+mod slow_reads;
 mod stories;
 mod twins;

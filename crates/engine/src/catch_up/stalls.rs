@@ -1,0 +1,107 @@
+//! Keeps a slow read of rows from holding up those of a cohort who need nothing from it.
+//!
+//! A read that queues in Postgres for a locked table takes seconds to fail, and until then it may look like any other
+//! slow one. The store may also just be busy, so dividing must not add much to its work. Those who need the same rows
+//! therefore stay together, and there are many parts only while the node has few reads under way.
+
+use std::time::Duration;
+
+use sv_model::Want;
+
+use super::CatchUps;
+use crate::context::Context;
+use crate::ids::{CohortId, LoadId, Map};
+use crate::page_size::pages_for;
+use crate::scheduler::{Job, Task};
+
+/// Those who share a read are looked at whenever it has taken this much longer.
+const PATIENCE: Duration = Duration::from_millis(400);
+/// The most parts for those of a cohort who need some of the read's rows.
+const MOST_PARTS: usize = 16;
+/// Parts may bring the pages of their priority up to this many, which leaves some for other clients.
+const MOST_PAGES: usize = 96;
+/// No load is divided for being slow while the node has this many reads under way.
+const MOST_READS: usize = 64;
+
+impl CatchUps {
+    /// It is called at each tick.
+    pub(super) fn look_for_stalls(&mut self, context: &mut Context) {
+        let (now, before) = (context.now, std::mem::replace(&mut self.last_tick, context.now));
+        if self.running.is_empty() {
+            return;
+        }
+        let spells = |until: Duration, began| until.saturating_sub(began).as_micros() / PATIENCE.as_micros();
+        let slow = context.reads.iter().filter(|read| {
+            !matches!(read.request.want, Want::Changes { .. })
+                && spells(now, read.began) > spells(before, read.began)
+        });
+        let mut cohorts = std::mem::take(&mut self.awaiting_slow_loads);
+        for (task, began) in Vec::from_iter(slow.map(|read| (read.task, read.began))) {
+            match task.job {
+                // By the next tick the store may have answered some of its parts.
+                Job::Load(id) => {
+                    let waiting = self.divide_slow_load(context, task, id);
+                    self.awaiting_slow_loads.extend(waiting);
+                }
+                // If its changes were slow to come too, then nobody would gain by reading them again.
+                Job::CatchUp(id)
+                    if let Some(since) = self.running.get(id).and_then(|(_, it)| it.reading_since())
+                        && now - began >= 2 * (began - since) =>
+                {
+                    cohorts.insert(id);
+                }
+                _ => {}
+            }
+        }
+        // Each finds out which of the loads' parts it needs.
+        for waiter in self.awaiting_slow_loads.iter().map(|id| self.running[*id].1.task()) {
+            context.loads.leave(waiter);
+            context.scheduler.wake(waiter);
+        }
+        let mut added_pages = 0;
+        cohorts.into_iter().for_each(|id| self.divide_by_need(context, id, &mut added_pages));
+    }
+
+    /// Divides the load if several wait for it. Returns the cohorts that do.
+    fn divide_slow_load(&self, context: &mut Context, task: Task, id: LoadId) -> Vec<CohortId> {
+        let Some(load) = context.loads.get_mut(id) else { return Vec::new() };
+        let cohort = |waiter: &Task| if let Job::CatchUp(id) = waiter.job { Some(id) } else { None };
+        let cohorts = load.waiters.iter().filter_map(cohort).filter(|id| self.running.contains_key(*id));
+        let cohorts = Vec::from_iter(cohorts);
+        let is_shared =
+            cohorts.iter().any(|id| load.waiters.len() > 1 || self.running[*id].1.subscriptions() > 1);
+        if is_shared
+            && context.reads.count() < MOST_READS
+            && let Some(parts) = context.loads.divide(id)
+        {
+            context.cancel_read(task);
+            parts.into_iter().for_each(|(task, request)| context.read(task, request));
+        }
+        cohorts
+    }
+
+    /// `added_pages` counts those of the parts that have yet to start.
+    fn divide_by_need(&mut self, context: &mut Context, id: CohortId, added_pages: &mut usize) {
+        let Some((class, cohort)) = self.running.get(id) else { return };
+        if class.needs_lock || cohort.subscriptions() == 1 {
+            return;
+        }
+        let room =
+            MOST_PAGES.saturating_sub(self.queues[&class.queue()].pages - cohort.pages() + *added_pages);
+        let most = if cohort.count() <= room { MOST_PARTS } else { room / pages_for(cohort.count()) };
+        let parts = cohort.parts_by_need(context, most.clamp(1, MOST_PARTS));
+        if parts.len() == 1 {
+            return;
+        }
+        let part_of =
+            Map::from_iter((0..).zip(&parts).flat_map(|(at, ids)| ids.iter().map(move |id| (*id, at))));
+        self.end(context, id, |_, members| {
+            let mut cohorts = Vec::from_iter(parts.iter().map(|_| Vec::new()));
+            for member in members {
+                cohorts[part_of.get(&member.subscription).copied().unwrap_or(0_usize)].push(member);
+            }
+            *added_pages += cohorts.iter().map(|members| pages_for(members.len())).sum::<usize>();
+            cohorts
+        });
+    }
+}
