@@ -36,6 +36,7 @@ mod refusal;
 mod replanning;
 mod resume;
 mod scan_limit;
+mod scan_resumes;
 mod scans;
 mod serve;
 mod shared;

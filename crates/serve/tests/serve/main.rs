@@ -11,6 +11,7 @@ mod random;
 mod readiness;
 mod replanning;
 mod resumes;
+mod scan_resumes;
 mod snapshots;
 mod stalls;
 mod stories;
