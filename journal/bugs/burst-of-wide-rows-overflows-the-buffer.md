@@ -104,7 +104,10 @@ So only a transaction that is promised in time gets more room (`engine/src/large
 - One that turns out to be larger loses its room with the part that shows it, and its readers catch up as before.
 
 **Cost.** For those seconds a serve node can hold up to 1 GiB for live delivery and as much in the tails, by default, where it held 128 MiB in each. It does so only if the rows need it, or if other changes pile up meanwhile. The two mostly share their rows.
-The million rows are kept for longer before they are given up, and their test took 288, 318 and 345 MiB of its 400.
+The million rows are kept for longer before they are given up, and their test took 286 to 345 MiB of its 400 in eleven runs, eight of them four at once.
+
+With Postgres, three keys read an insert and then an update of 250,000 rows of 200 bytes. Before, every reader caught up, which took about 300 requests each time, and the process peaked at 500 MiB. Now none does, and it peaks at 675 MiB.
+On four cores of a busy machine they took 1.9 to 2.4 s before in a release build, and 2.3 to 2.4 s now in a debug build. We have yet to time a release build on idle cores.
 
 **What remains.** Memory must have some bound, and clients choose the number of keys. The room is enough for about ten keys or choices of columns. Two such transactions that are in hand at once share it.
 Expected to fail: `known_issue_the_largest_transaction_outgrows_its_room_if_it_is_read_by_sixteen_keys`.

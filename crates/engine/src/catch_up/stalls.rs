@@ -36,6 +36,7 @@ impl CatchUps {
                 && spells(now, read.began) > spells(before, read.began)
         });
         let mut cohorts = std::mem::take(&mut self.awaiting_slow_loads);
+        cohorts.retain(|id| self.running.get(*id).is_some_and(|(_, it)| it.reading_since().is_none()));
         for (task, began) in Vec::from_iter(slow.map(|read| (read.task, read.began))) {
             match task.job {
                 // By the next tick the store may have answered some of its parts.
@@ -82,7 +83,7 @@ impl CatchUps {
 
     /// `added_pages` counts those of the parts that have yet to start.
     fn divide_by_need(&mut self, context: &mut Context, id: CohortId, added_pages: &mut usize) {
-        let Some((class, cohort)) = self.running.get(id) else { return };
+        let (class, cohort) = &self.running[id];
         if class.needs_lock || cohort.subscriptions() == 1 {
             return;
         }
@@ -90,7 +91,7 @@ impl CatchUps {
             MOST_PAGES.saturating_sub(self.queues[&class.queue()].pages - cohort.pages() + *added_pages);
         let most = if cohort.count() <= room { MOST_PARTS } else { room / pages_for(cohort.count()) };
         let parts = cohort.parts_by_need(context, most.clamp(1, MOST_PARTS));
-        if parts.len() == 1 {
+        if parts.len() < 2 {
             return;
         }
         let part_of =
