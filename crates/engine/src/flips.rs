@@ -3,9 +3,11 @@
 //! This is the general way to find moved rows. It is needed where a value does not simply name a group: under
 //! negation, where a subquery only filters another, and where the left side of `IN` is an expression.
 
+use std::collections::BTreeSet;
+
 use sv_model::value::TOO_MUCH_WORK;
 use sv_model::{Group, Key, Position};
-use sv_query::{EvalError, Plan, SelectId, Subqueries};
+use sv_query::{EvalError, NullSides, Plan, SelectId, Subqueries};
 
 use crate::plan::SharedPlan;
 use crate::probe::{NOT_HYDRATED, Probe};
@@ -16,6 +18,10 @@ use crate::views::Supports;
 pub const MOST_VALUES: usize = 1 << 18;
 /// Like a subquery's own failures, it [means](or_perhaps) that any row may have moved.
 const TOO_MANY_VALUES: EvalError = EvalError("a change leads to too many values");
+/// Postgres is asked for such groups a few at a time. For more than this many, the subscription's rows are read instead.
+const MOST_GROUPS_WITH_NULLS: usize = 1 << 12;
+/// So many of a subquery's values are asked whether they make it needless to read a group with NULLs.
+const VALUES_ASKED: usize = 1 << 10;
 
 pub struct Flips<'a> {
     pub plan: &'a SharedPlan,
@@ -55,6 +61,11 @@ impl Flips<'_> {
     pub fn moved(&self, limit: usize) -> Result<Option<Moved>, EvalError> {
         let mut moved = Moved::default();
         for child in self.plan.children(Plan::OUTER) {
+            if let Some(sides) = NullSides::of(&self.plan.plan, child) {
+                let Some(groups) = self.groups_with_nulls(child, &sides, limit)? else { return Ok(None) };
+                moved.groups.extend(groups);
+                continue;
+            }
             match (self.of(child, limit)?, &self.plan.term(child).index) {
                 (Some(sides), _) if sides.values.is_empty() => {}
                 (Some(LeftSides { values, null }), Some(index)) => {
@@ -69,8 +80,36 @@ impl Flips<'_> {
         Ok(Some(moved))
     }
 
-    /// `None` means any left side at all, or more than `limit`.
-    fn of(&self, select: SelectId, limit: usize) -> Result<Option<LeftSides>, EvalError> {
+    /// The groups in which `NOT IN` with several columns may have changed. `None` is as for [`Flips::moved`].
+    fn groups_with_nulls(
+        &self,
+        select: SelectId,
+        sides: &NullSides<'_>,
+        limit: usize,
+    ) -> Result<Option<Vec<Group>>, EvalError> {
+        let limit = limit.min(MOST_GROUPS_WITH_NULLS);
+        let Some(flips) = self.values(select, limit)?.filter(|it| !it.iter().any(Key::has_null)) else {
+            return Ok(None);
+        };
+        // A left side with a NULL stays unknown if another value that it might equal was there all along.
+        let mut unsettled = BTreeSet::from_iter(flips.iter().flat_map(|value| sides.around(value)));
+        let mut to_ask = VALUES_ASKED + flips.len();
+        if !unsettled.is_empty() {
+            self.probe.any(select, &mut |value| {
+                if !value.has_null() && flips.binary_search(value).is_err() {
+                    sides.around(value).for_each(|left| _ = unsettled.remove(&left));
+                }
+                to_ask -= 1;
+                unsettled.is_empty() || to_ask == 0
+            })?;
+        }
+        let group = |left| Some(Group { arrangement: sides.index.arrangement, key: sides.key(left)? });
+        let groups: Option<Vec<_>> = flips.iter().chain(&unsettled).map(group).collect();
+        Ok(groups.filter(|groups| groups.len() <= limit))
+    }
+
+    /// The values that flipped, in order, and perhaps others. `None` means more than `limit`.
+    fn values(&self, select: SelectId, limit: usize) -> Result<Option<Vec<Key>>, EvalError> {
         let mut suspects = self.suspects(select)?;
         suspects.sort_unstable();
         suspects.dedup();
@@ -87,6 +126,12 @@ impl Flips<'_> {
                 flips.push(value);
             }
         }
+        Ok(Some(flips))
+    }
+
+    /// `None` means any left side at all, or more than `limit`.
+    fn of(&self, select: SelectId, limit: usize) -> Result<Option<LeftSides>, EvalError> {
+        let Some(mut flips) = self.values(select, limit)? else { return Ok(None) };
         if self.plan.term(select).ignores_nulls() || flips.is_empty() {
             flips.retain(|value| !value.has_null());
             return Ok(Some(LeftSides { values: flips, null: false }));

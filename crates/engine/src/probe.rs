@@ -7,7 +7,7 @@ use std::cell::Cell;
 
 use sv_model::value::TOO_MUCH_WORK;
 use sv_model::{Group, Key, Position, Row};
-use sv_query::{EvalError, Keys, Params, RowMemo, SelectId, Subqueries};
+use sv_query::{EvalError, Keys, Params, RowMemo, SelectId, Subqueries, might_equal};
 
 use crate::budget::filter_units;
 use crate::ids::{FamilyId, Map, PathId, Set};
@@ -30,8 +30,14 @@ const MOST_FILTER_WORK: usize = 1 << 25;
 /// A probe that only lists groups stops testing rows after this much, and lists the rest of the values untested.
 const MOST_LISTING_WORK: usize = MOST_FILTER_WORK / 8;
 
-/// Whether a value is in a subquery's result at a position.
-type Answers = Map<(SelectId, Position, Key), Result<bool, EvalError>>;
+/// What is asked about a key and a subquery's result.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Question {
+    Contains,
+    MightEqual,
+}
+
+type Answers = Map<(Question, SelectId, Position, Key), Result<bool, EvalError>>;
 
 /// Views whose values have been listed as groups, each with the place of the outer access path and the position.
 pub type Listed = Set<(usize, Position, FamilyId, Key)>;
@@ -302,6 +308,32 @@ impl<'a> Probe<'a> {
         }
     }
 
+    /// Answers a question from the memo, or else finds the answer, and keeps it if that took long.
+    fn remembered(
+        &self,
+        (kind, select, key): (Question, SelectId, &Key),
+        find: impl FnOnce() -> Result<bool, EvalError>,
+    ) -> Result<bool, EvalError> {
+        let (answers, question) = (self.answers.take(), || (kind, select, self.position, key.clone()));
+        let known = if answers.is_empty() { None } else { answers.get(&question()).copied() };
+        let has_room = answers.len() < self.cheap_answers;
+        self.answers.set(answers);
+        if let Some(answer) = known {
+            return answer;
+        }
+        let began = self.steps.get();
+        let answer = find();
+        if has_room || self.steps.get() - began > FEW {
+            let mut answers = self.answers.take();
+            if answers.len() == MOST_ANSWERS {
+                answers.clear();
+            }
+            answers.insert(question(), answer);
+            self.answers.set(answers);
+        }
+        answer
+    }
+
     /// Whether two of the subquery's rows have the value. One row may be in several views.
     fn has_two_rows(&self, select: SelectId, value: &Key) -> Result<bool, EvalError> {
         let mut first: Option<Row> = None;
@@ -374,27 +406,20 @@ impl Subqueries for Probe<'_> {
     }
 
     fn contains(&self, select: SelectId, value: &Key) -> Result<bool, EvalError> {
-        let (answers, question) = (self.answers.take(), || (select, self.position, value.clone()));
-        let known = if answers.is_empty() { None } else { answers.get(&question()).copied() };
-        let has_room = answers.len() < self.cheap_answers;
-        self.answers.set(answers);
-        if let Some(answer) = known {
-            return answer;
-        }
-        let began = self.steps.get();
-        let answer = match self.reader.plan.plan.selects[select].needs_two_rows {
-            true => self.has_two_rows(select, value),
-            false => self.any_supports(select, value, &mut |supports| self.is_supported(select, supports)),
-        };
-        if has_room || self.steps.get() - began > FEW {
-            let mut answers = self.answers.take();
-            if answers.len() == MOST_ANSWERS {
-                answers.clear();
+        self.remembered((Question::Contains, select, value), || {
+            match self.reader.plan.plan.selects[select].needs_two_rows {
+                true => self.has_two_rows(select, value),
+                false => {
+                    self.any_supports(select, value, &mut |supports| self.is_supported(select, supports))
+                }
             }
-            answers.insert(question(), answer);
-            self.answers.set(answers);
-        }
-        answer
+        })
+    }
+
+    fn might_equal(&self, select: SelectId, left: &Key, listed: usize) -> Result<bool, EvalError> {
+        self.remembered((Question::MightEqual, select, left), || {
+            self.any(select, &mut |value| might_equal(left, value, listed))
+        })
     }
 
     fn any(&self, select: SelectId, test: &mut dyn FnMut(&Key) -> bool) -> Result<bool, EvalError> {

@@ -294,11 +294,7 @@ impl<'a> Evaluator<'a> {
             return Ok(Some(true));
         }
         if left.has_null() || listed > MAX_PROBED_COLUMNS {
-            let might_equal = &mut |value: &Key| {
-                let mut pairs = left.cells().zip(value.cells()).enumerate();
-                pairs.all(|(place, (a, b))| a == b || (place < listed && (a.is_none() || b.is_none())))
-            };
-            return Ok((!views.any(select, might_equal)?).then_some(false));
+            return Ok((!views.might_equal(select, left, listed)?).then_some(false));
         }
         for nulls in 1..1_usize << listed {
             let is_kept = |place: usize| place >= listed || nulls >> place & 1 == 0;

@@ -16,6 +16,7 @@ mod explain;
 mod expr;
 mod function;
 mod lookups;
+mod null_sides;
 mod order_by;
 mod outline;
 mod params;
@@ -33,6 +34,7 @@ mod subset;
 
 pub use collations::{CollationChoice, Collations, KnownCollation, KnownCollations};
 pub use common::CommonConditions;
+pub use null_sides::{NullSides, might_equal};
 pub use order_by::OrderBy;
 pub use params::Params;
 pub use plan::{AccessPath, Index, Keys, Plan, Select, SelectId, Subqueries, Term};

@@ -12,6 +12,7 @@ use sv_model::{
 use crate::dependencies::Dependencies;
 use crate::eval::{Evaluator, passes};
 use crate::expr::{Expr, Op};
+use crate::null_sides::might_equal;
 use crate::value::Allowance;
 use crate::{Digest, EvalError, Params, ReplicaMode, RowMemo};
 
@@ -154,7 +155,7 @@ impl Plan {
             .iter()
             .flat_map(|select| select.paths.iter().map(|path| (select.table, &path.index)));
         let terms = self.selects.iter().filter_map(|select| select.term.as_ref());
-        let terms = terms.filter(|term| term.parent == Plan::OUTER).filter_map(|term| term.index.as_ref());
+        let terms = terms.filter(|term| term.parent == Plan::OUTER).filter_map(Term::move_index);
         let indexes = paths.chain(terms.map(|index| (self.table.id, index)));
         let distinct: BTreeSet<_> =
             indexes.map(|(table, index)| Arrangement { table, by: index.by.clone() }).collect();
@@ -302,15 +303,25 @@ pub struct Term {
     pub index: Option<Index>,
     /// Whether only `AND` and `OR` enclose the condition. SQL's unknown then has the same effect as false.
     pub positive: bool,
-    /// Whether it was an `EXISTS`, which is never unknown. The filter says so too, so a digest need not.
+    /// How many of the columns follow the NULL rules of `IN`. An `EXISTS` has none, and is never unknown. The filter says
+    /// so too, so a digest need not.
     #[serde(skip)]
-    pub is_two_valued: bool,
+    pub listed: usize,
+    /// For the outer query's `NOT IN` with several columns, an index that also has the rows with a NULL in some of them.
+    /// It follows from the filter and the access paths.
+    #[serde(skip)]
+    pub with_nulls: Option<Index>,
 }
 
 impl Term {
     /// Whether a value of the subquery matters only to the rows whose left side equals it.
     pub fn ignores_nulls(&self) -> bool {
-        self.positive || self.is_two_valued
+        self.positive || self.listed == 0
+    }
+
+    /// The index in which a move finds the rows of the values that flipped.
+    pub fn move_index(&self) -> Option<&Index> {
+        self.with_nulls.as_ref().or(self.index.as_ref())
     }
 }
 
@@ -322,6 +333,12 @@ pub trait Subqueries {
     /// Whether any value of the result passes the test. It walks the whole result, and only SQL's NULL rules
     /// need it.
     fn any(&self, select: SelectId, test: &mut dyn FnMut(&Key) -> bool) -> Result<bool, EvalError>;
+
+    /// Whether some value of the result differs from `left` only where one of the two is NULL, and only among the first
+    /// `listed` columns.
+    fn might_equal(&self, select: SelectId, left: &Key, listed: usize) -> Result<bool, EvalError> {
+        self.any(select, &mut |value| might_equal(left, value, listed))
+    }
 
     /// Is told how many steps of its [`Allowance`] a filter has taken on one row.
     fn charge(&self, _steps: usize) {}

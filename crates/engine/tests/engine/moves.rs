@@ -36,10 +36,15 @@ fn delivered(node: &Node) -> usize {
 
 /// Hides three of 2,000 rows, one at a time. Returns how many rows are delivered, and how many are read.
 fn hide_three_rows(condition: &str) -> (usize, usize) {
-    let node = &mut node_with((0..2000).map(|id| row(0, id, [1, id])));
-    follow(node, &format!("project = 1 AND {condition}"));
-    for id in 1..=3 {
-        node.log.extend(node.database.commit([row(2, id, [1, id])], usize::MAX));
+    hide_rows(&format!("project = 1 AND {condition}"), &[], [1, 2, 3].map(|id| row(2, id, [1, id])))
+}
+
+/// The same for any commits, with some further tasks.
+fn hide_rows(filter: &str, others: &[Write], commits: impl IntoIterator<Item = Write>) -> (usize, usize) {
+    let node = &mut node_with((0..2000).map(|id| row(0, id, [1, id])).chain(others.iter().cloned()));
+    follow(node, filter);
+    for write in commits {
+        node.log.extend(node.database.commit([write], usize::MAX));
         node.follow_all();
         node.settle();
     }
@@ -59,11 +64,32 @@ fn not_exists_on_two_columns_reads_only_the_rows_that_it_hides() {
 }
 
 #[test]
-#[should_panic(expected = "the whole shape was read")]
-fn known_issue_not_in_on_two_columns_reads_all_the_rows() {
+fn not_in_on_two_columns_does_not_read_all_the_rows() {
     let hidden = "SELECT team, member FROM members WHERE id IN (1, 2, 3)";
     let (delivered, read) = hide_three_rows(&format!("(project, assignee) NOT IN ({hidden})"));
     assert_eq!(delivered, 3);
+    assert!(read < 1000, "the whole shape was read: {read} rows");
+}
+
+const NOT_HIDDEN: &str = "(project, assignee) NOT IN (SELECT team, member FROM members)";
+
+#[test]
+fn it_reads_the_rows_with_a_null_only_when_they_move() {
+    let nulls = [[Some(1), None], [None, Some(2)], [None, None], [Some(2), None], [None, Some(9)]];
+    let others = Vec::from_iter((5000..).zip(nulls).map(|(id, cells)| (0, id, Some(cells.into()))));
+    let commits = || (1..=3).map(|id| row(2, id, [1, id])).chain((1..=3).map(|id| (2, id, None)));
+    // Three tasks leave and come back, and so do the first three of those with a NULL.
+    assert_eq!(hide_rows(NOT_HIDDEN, &others, commits()), (12, 12));
+    assert_eq!(hide_rows(&format!("project = 1 AND {NOT_HIDDEN}"), &others, commits()), (8, 8));
+    let correlated = "assignee NOT IN (SELECT member FROM members m WHERE m.team = tasks.project)";
+    assert_eq!(hide_rows(correlated, &others, commits()), (8, 8));
+}
+
+#[test]
+#[should_panic(expected = "the whole shape was read")]
+fn known_issue_it_reads_all_the_rows_for_a_value_that_has_a_null() {
+    let (delivered, read) = hide_rows(NOT_HIDDEN, &[], [(2, 1, Some(vec![None, Some(7)]))]);
+    assert_eq!(delivered, 1);
     assert!(read < 1000, "the whole shape was read: {read} rows");
 }
 

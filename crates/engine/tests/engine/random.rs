@@ -85,6 +85,25 @@ impl Run {
         Run::with_buffer(seed, has_windows, 11..24)
     }
 
+    /// Every query has `NOT IN` with several columns.
+    fn of_negated_rows(seed: u64) -> Run {
+        let mut run = Run::new(seed, seed % 4 == 3);
+        for (table, predicate) in &mut run.predicates {
+            let rng = &mut run.rng;
+            let (width, depth) = (rng.random_range(2..4), rng.random_range(0..2));
+            let (filter, other) = (chain(rng, depth), Box::new(chain(rng, (seed / 4 % 2) as u32)));
+            let negated = Box::new(Predicate::Not(Predicate::In(Inner::random(rng, width, filter)).into()));
+            *predicate = match rng.random_range(0..4) {
+                0 => Predicate::And(other, negated),
+                1 => Predicate::Or(other, negated),
+                2 => Predicate::Unknown(negated),
+                _ => *negated,
+            };
+            run.node.arrange(TABLES[*table], &predicate.sql(TABLES[*table], &[0, 1, 2]));
+        }
+        run
+    }
+
     fn with_buffer(seed: u64, has_windows: bool, buffer_bits: Range<i32>) -> Run {
         let mut rng = StdRng::seed_from_u64(seed);
         let limits = Limits {
@@ -435,6 +454,11 @@ fn every_state_is_right_if_reads_meet_locked_tables() {
 #[test]
 fn every_state_is_right_if_most_transactions_overflow_the_buffer() {
     run_seeds(|seed| Run { scale: 8, ..Run::with_buffer(seed, seed % 2 == 1, 9..14) });
+}
+
+#[test]
+fn every_state_is_right_under_not_in_with_several_columns() {
+    run_seeds(Run::of_negated_rows);
 }
 
 fn run_seeds(begin: fn(u64) -> Run) {

@@ -38,6 +38,39 @@ async fn rows_move_with_their_dependencies() -> Result<()> {
 }
 
 #[tokio::test]
+async fn rows_with_nulls_move_under_not_in_with_several_columns() -> Result<()> {
+    let schema =
+        "CREATE TABLE items (id serial PRIMARY KEY, a int2, b text, c numeric); CREATE INDEX ON items (a);
+        INSERT INTO items (a, b, c) SELECT * FROM unnest('{1,2,NULL}'::int[]) a,
+            unnest('{\"\",=,\"NULL\",%L,NULL}'::text[]) b, unnest('{1.0,1.00,NULL}'::numeric[]) c;
+        CREATE TABLE hidden (id int PRIMARY KEY, a int8, b text, c numeric)";
+    let mut scene = Scene::start(schema).await?;
+    for filter in [
+        "(a, b) NOT IN (SELECT a, b FROM hidden)",
+        "(a, b, c) NOT IN (SELECT a, b, c FROM hidden)",
+        "a = 1 AND (a, c) NOT IN (SELECT a, c FROM hidden)",
+        "b NOT IN (SELECT b FROM hidden h WHERE h.a = items.a)",
+    ] {
+        scene.follow(&Query::new("items", filter)).await?;
+    }
+    let stories = [
+        // The first value is too large for the items' column.
+        "INSERT INTO hidden VALUES (1, 100000, '', 1), (2, 1, '=', 2)",
+        "INSERT INTO hidden VALUES (3, 2, 'NULL', 1.000)",
+        "UPDATE items SET b = NULL WHERE b = '='; UPDATE hidden SET b = '%L' WHERE id = 3",
+        "UPDATE hidden SET a = 1 WHERE id = 1",
+        "UPDATE hidden SET b = NULL WHERE id = 2",
+        "DELETE FROM hidden WHERE id = 2",
+        "DELETE FROM hidden",
+    ];
+    for story in stories {
+        scene.commit(story).await?;
+    }
+    assert_eq!(scene.judge().await?.refetches, 0);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_first_sync_keeps_its_position_through_writes_and_restarts_between_pages() -> Result<()> {
     let mut scene = Scene::start_with(TEAMS, tiny_pages()).await?;
     let reached_twice = format!("priority = 1 OR {}", visible_to(1).condition());
