@@ -43,6 +43,8 @@ The bound on a subquery's rows refused an ordinary filter: `settings->>'role' = 
 The same rows were still refused if they were all behind one value and none passed. A view now keeps an outline of each object of over 128 bytes, with which `->` and `->>` on a column read only their field (`outline.rs` in `sv-query`).
 That costs a parse when the row is loaded or changed, and the memory of each field's name and 16 bytes. Keeping only the fields that a query names would have saved memory, but would give each user a view of their own if the name is theirs.
 
-Still open: `@>`, `?`, `#>` and a large field are read whole, so about 200 MB of those behind one value are refused (`known_issue_…` in `cost.rs`). Only a probe that can be interrupted would answer that without stopping the node, and every caller of a probe would have to be able to pause.
+`@>`, `?`, `?|`, `?&` and `#>` later came to use the outline too, and read only the outermost fields that they name. `other_operators_read_only_the_fields_that_they_name_too` in `cost.rs` shows that, and a test in `outline.rs` compares their answers with an outline and without.
+
+Still open: a large field, and a column that holds an array, are read whole, so about 200 MB of those behind one value are refused (`known_issue_…` in `cost.rs`). Only a probe that can be interrupted would answer that without stopping the node, and every caller of a probe would have to be able to pause.
 
 A reader only read the outlines. They come from the parser that `->` uses, and are made only of `jsonb` objects. Arrays, numbers as places and NULLs take the old path. No filter reads the added cell as a column, and digests leave the list out.

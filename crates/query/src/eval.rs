@@ -189,17 +189,11 @@ impl<'a> Evaluator<'a> {
             Op::Coalesce => {
                 arguments.find(|value| !matches!(value, Ok(Value::Null))).unwrap_or(Ok(Value::Null))?
             }
-            Op::Call(get @ Function::JsonGet)
+            Op::Call(function @ (Function::JsonGet | Function::JsonContains | Function::JsonHas { .. }))
                 if let Op::Column { slot, .. } = expr.arguments[0].op
                     && let Some(outline) = Outline::of(self.row, slot) =>
             {
-                match argument(1)? {
-                    Value::Text(name) => {
-                        self.allowance.spend(Allowance::ITEM + name.len())?;
-                        self.read(&Ty::Text, outline.field(&name))?
-                    }
-                    place => get.apply(&mut [argument(0)?, place], self.allowance)?,
-                }
+                outline.apply(function, argument(1)?, self.allowance)?
             }
             Op::Call(function) => {
                 function.apply(&mut arguments.collect::<Evaluated<SmallVec<[_; 2]>>>()?, self.allowance)?

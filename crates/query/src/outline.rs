@@ -1,4 +1,4 @@
-//! Where the fields of a large jsonb object are, so that `->` need not read all of it.
+//! Where the fields of a large jsonb object are, so that `->`, `@>` and `?` need not read all of it.
 //!
 //! One row of a shape can depend on every row of a subquery, and those are tested without a pause. A view therefore
 //! keeps an outline with each large object, as a further cell of its row. That cell begins with a zero byte, which no
@@ -9,7 +9,9 @@ use std::ops::Range;
 
 use sv_model::{Row, Slot};
 
-use crate::value::json;
+use crate::function::Function;
+use crate::value::array::Array;
+use crate::value::{Allowance, Evaluated, INVALID, MISTYPED, Value, json};
 
 /// A shorter object is read in the steps that any row is allowed for nothing.
 const SHORT_BYTES: usize = 128;
@@ -61,7 +63,47 @@ impl<'a> Outline<'a> {
         Some(Outline { object, entries: entries.as_chunks().0.as_chunks().0, names })
     }
 
-    pub fn field(&self, name: &str) -> Option<&'a [u8]> {
+    /// Applies an operator to the object and another value. It reads only the fields that the value names.
+    pub fn apply(
+        &self,
+        function: &Function,
+        other: Value<'a>,
+        allowance: &Allowance,
+    ) -> Evaluated<Value<'a>> {
+        allowance.spend(Allowance::ITEM + other.size())?;
+        let read = |part: &'a [u8]| {
+            allowance.spend(part.len() / 4)?;
+            str::from_utf8(part).map_err(|_| INVALID)
+        };
+        let field = |name: &str| self.field(name).map(read).transpose();
+        let get = |name: &str| Ok(field(name)?.map_or(Value::Null, |text| Value::Text(text.into())));
+        Ok(match (function, other) {
+            (_, Value::Null) | (Function::JsonGet, Value::Int(_)) => Value::Null,
+            (Function::JsonGet, Value::Text(name)) => get(&name)?,
+            (Function::JsonGet, Value::Array(mut path)) => {
+                let first = match (!path.items.is_empty()).then(|| path.items.remove(0)) {
+                    Some(Value::Text(name)) => get(&name)?,
+                    Some(_) => Value::Null,
+                    None => Value::Text(read(self.object)?.into()),
+                };
+                function.apply(&mut [first, Value::Array(Array::list(1, path.items).into())], allowance)?
+            }
+            (Function::JsonContains, Value::Text(part)) => {
+                Value::Bool(json::object_contains(field, &part, allowance)?)
+            }
+            (Function::JsonHas { .. }, Value::Text(name)) => Value::Bool(self.field(&name).is_some()),
+            (Function::JsonHas { all }, Value::Array(names)) => {
+                let mut found = names.items.iter().filter_map(|name| match name {
+                    Value::Text(name) => Some(self.field(name).is_some()),
+                    _ => None,
+                });
+                Value::Bool(if *all { found.all(|has| has) } else { found.any(|has| has) })
+            }
+            _ => return Err(MISTYPED),
+        })
+    }
+
+    fn field(&self, name: &str) -> Option<&'a [u8]> {
         let range = |start, end| -> Range<usize> {
             u32::from_le_bytes(start) as usize..u32::from_le_bytes(end) as usize
         };
@@ -75,6 +117,39 @@ impl<'a> Outline<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_operator_gives_the_same_answer_with_an_outline_as_without() {
+        let padding = "x".repeat(SHORT_BYTES);
+        let object = format!(
+            r#"{{"0": 1.0, "b": null, "l": [1, {{"c": 2}}], "s": "b", "aa": {{"c": "{padding}", "d": true}}}}"#
+        );
+        let (row, allowance) = (add(Row::new([Some(object.as_bytes())]), &[0]), &Allowance::unlimited());
+        let text = |text: &'static str| Value::Text(text.into());
+        let list = |names: &'static str| {
+            let items = names.split_whitespace().map(|it| if it == "NULL" { Value::Null } else { text(it) });
+            Value::Array(Array::list(1, items.collect()).into())
+        };
+        let lists =
+            ["", "0", "b", "z", "aa d", "l 1 c", "l -1", "s 0", "b s", "z b", "NULL", "b NULL", "NULL b"];
+        let names = ["0", "b", "aa", "c", ""].map(text).into_iter().chain(lists.map(list));
+        let parts = r#"{} [] "b" 1 null ["b"] {"0":1} {"0":2} {"b":null} {"z":null} {"l":1} {"l":[1]} {"l":[{}]} {"s":["b"]}
+            {"aa":{}} {"aa":{"d":true},"s":"b"} {"aa":{"d":true},"s":"c"} {"aa":[]}"#;
+        let cases = [
+            (Function::JsonGet, Vec::from_iter(names.clone().chain([0, -1, 1].map(Value::Int)))),
+            (Function::JsonHas { all: true }, names.clone().collect()),
+            (Function::JsonHas { all: false }, names.collect()),
+            (Function::JsonContains, parts.split_whitespace().map(text).collect()),
+        ];
+        for (function, others) in cases {
+            for other in others.into_iter().chain([Value::Null]) {
+                let whole =
+                    function.apply(&mut [Value::Text(object.as_str().into()), other.clone()], allowance);
+                let outlined = Outline::of(&row, 0).unwrap().apply(&function, other.clone(), allowance);
+                assert_eq!(format!("{outlined:?}"), format!("{whole:?}"), "{function:?} of {other:?}");
+            }
+        }
+    }
 
     #[test]
     fn an_outline_finds_the_fields_that_reading_the_object_does() {

@@ -191,9 +191,21 @@ fn even_if_all_those_rows_are_behind_one_value_and_none_passes() {
 }
 
 #[test]
+fn other_operators_read_only_the_fields_that_they_name_too() {
+    for test in [
+        r#"settings @> '{"role": "owner"}'"#,
+        "(settings ? 'owner' OR settings ?| '{a,b}' OR settings ?& '{role,c}')",
+        "settings #>> '{role}' = 'owner'",
+    ] {
+        let owned = format!("project IN (SELECT team FROM members WHERE team = 0 AND {test})");
+        assert_eq!(tasks_under_large_settings(&owned), Ok(0), "{test}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "a team's settings are too much work")]
 fn known_issue_it_is_refused_if_it_must_then_read_the_whole_of_each() {
-    let owned = r#"project IN (SELECT team FROM members WHERE team = 0 AND settings @> '{"role": "owner"}')"#;
+    let owned = "project IN (SELECT team FROM members WHERE team = 0 AND settings->>'notes' LIKE '%owner%')";
     assert_eq!(tasks_under_large_settings(owned), Ok(0), "a team's settings are too much work");
 }
 

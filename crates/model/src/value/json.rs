@@ -162,6 +162,20 @@ pub fn contains(whole: &str, part: &str, allowance: &Allowance) -> Evaluated<boo
     contains_at(whole, part, 0, allowance)
 }
 
+/// The same for an object whose fields `field` finds, so that the others are not read.
+pub fn object_contains<'a>(
+    field: impl Fn(&str) -> Evaluated<Option<&'a str>>,
+    part: &str,
+    allowance: &Allowance,
+) -> Evaluated<bool> {
+    allowance.spend(2 * Allowance::ITEM + STEPS_PER_BYTE * part.len())?;
+    let Json::Object(part) = open(part)? else { return Ok(false) };
+    let mut results = part.iter().map(|(name, part)| {
+        field(name)?.map_or(Ok(false), |whole| contains_at(whole, part.get(), 1, allowance))
+    });
+    results.find(|result| *result != Ok(true)).unwrap_or(Ok(true))
+}
+
 fn contains_at(whole: &str, part: &str, depth: usize, allowance: &Allowance) -> Evaluated<bool> {
     if depth > MAX_DEPTH {
         return Err(TOO_DEEP);
