@@ -16,7 +16,7 @@ A change to a row of 4 KB or more has a spread however few candidates it has, if
 
 [The round](../results/faults/896fb5a.txt) then had 33 late clients, by up to 2.7 s, on four cores that were 97% busy. None was of that query. Before, on six cores, it had 109, by up to 6.7 s. Neither run was judged by the checker.
 
-**What it does not cover.** If another condition reads the array too, up to 16 subscriptions still parse it each. A spread would keep the parsed items until the change is delivered, and those are not counted towards `--buffer-bytes`.
+**What it did not cover** until [later](#subqueries). If another condition reads the array too, up to 16 subscriptions still parse it each. A spread would keep the parsed items until the change is delivered, and those are not counted towards `--buffer-bytes`.
 A subquery whose `OR` reads the array tests it for each subscription as well. The round has one, and its steps took up to 0.2 s.
 
 ## Cost
@@ -32,5 +32,17 @@ In the engine's `long_arrays.rs`, `a_long_array_is_not_read_for_each_of_a_few_me
 It held. The keys of an array's path are always constants, so loading a view cannot give a spread more groups, which could have sent a row twice.
 With the threshold taken away, `long_arrays.rs` and ten new seeds of each random end-to-end test passed. The test that changed keeps its former cases, and adds others.
 
-`known_issue_a_subquery_with_several_tests_of_a_long_array_reads_it_for_each_member` is expected to fail: 100 members take 117 turns for a row of 20,000 items, and 17 for a short one.
+In a subquery with several tests of the array, 100 members take 117 turns for a row of 20,000 items, and 17 for a short one.
 The round's other late clients were not traced to a cause, and have no test.
+
+## Subqueries
+
+Only a change's candidates could share what they had read of a row. A subquery's row is in a view for each member, and each parsed it.
+
+A node now recognises a row by its bytes and its plan, if the filter reads an array of 2 KB or more in it (`views/long_rows.rs`). From the third test within a tick, the row has a memo like a spread's, until a tick passes without a test.
+That serves subqueries, moved rows, first syncs, and changes that have no spread.
+A decision was also charged as if the filter read every column of a wide row, which took turns from its plan. The columns that it does not read now count once.
+
+**Cost.** Each test of such a row hashes it. The cache takes no new row once it has 32 MiB, which no flag counts, and none of over 4 MiB. Each member's view still counts its own copy of the array. The round has not been run again.
+
+**Tests.** `a_subquery_with_several_tests_of_a_long_array_does_not_read_it_for_each_member` and `a_filter_that_has_no_spread_does_not_read_it_for_each_member` count turns. `each_member_is_given_exactly_what_happened_to_the_row` has both kinds of filter.

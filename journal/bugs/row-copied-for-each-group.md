@@ -38,7 +38,7 @@ Evicting the groups instead of sharing the row would also have bounded the write
 
 A group that refers to a shared row is filled again after a restart, and is not copied to a peer in the background. That keeps the disk's format as it was.
 A query that combines an array with a constant of over 256 bytes reads a larger group, and its clients refetch once after the upgrade.
-A read of many groups still gets the row once for each of them, a page at a time. A filter that gives the whole array and a constant of its own to some other operator, or that has both an `OR` with a subquery and a further parameter, still reads it once for each member, so those members can be late. A `known_issue_` test in `long_arrays.rs` shows the first of those.
+A read of many groups still gets the row once for each of them, a page at a time. [Some operators](#other-comparisons) still read the array once for each member.
 
 ## Tests
 
@@ -60,3 +60,15 @@ A third reader compared `@>` and `?&` with Postgres on three stores: with one el
 A fourth compared answers with a `RowMemo` and without, for six types, equal values in other spellings, NULLs and two dimensions (`row_memos.rs` in `sv-query`). They never differed.
 But a memo lives as long as the change's events, and its sorted items, several times the size of the row, were not counted among the tails' bytes. They now are.
 A fifth read that count against every kind of value, and found none missing. What is worked out after the row's last event has been charged is not counted, which is at most 32 results for each side of the row. No new case was run.
+
+## Other comparisons
+
+`$1 = ANY (members) AND $1 <= ANY (members)` still parsed the array for each member. So did `= ALL`, `<> ANY`, `<@`, and any of these on a cast of the array.
+
+Each now gets a few items that give the same answer (`narrowing.rs`). An order needs the greatest or the least item, a NULL, and one that the collation cannot order. `<@` needs one more distinct item than its other side has.
+The items have room of their own in the memo, where the first members' results could crowd them out. A filter that has no spread [finds the memo by the row's bytes](long-array-read-for-each-of-a-few.md#subqueries).
+
+**Still open.** `||`, `=` and a subscript read the array for each member that gives them a constant of its own, and so do `jsonb`'s operators. So does an order on text in a libc collation, where `a < b < c` need not imply `a < c`.
+The `known_issue_` test in `long_arrays.rs` shows the first.
+
+**Tests.** `nor_for_each_member_s_own_constant_under_any_comparison` counts turns, and `row_memos.rs` compares the answers with a memo and without.

@@ -58,6 +58,16 @@ pub fn decide(
     Ok(is_sent.then_some(operation))
 }
 
+/// The work of a decision, apart from the steps that its probes count. The two rows are compared once, but the filter may
+/// read its own columns many times. It usually reads none of a spread's row.
+fn cost(reader: Reader<'_>, candidate: &Candidate) -> usize {
+    let wide =
+        candidate.rows().last().filter(|_| candidate.spread.is_none() && candidate.row_bytes() >= 1024);
+    let Some(row) = wide else { return reader.plan.cost(1, 0) };
+    let read = reader.plan.outer().reads.iter().filter_map(|slot| row.cell(*slot)).map(<[u8]>::len).sum();
+    reader.plan.cost(1, read) + (row.encoded().len() - read) / 1024
+}
+
 /// A candidate, which equals another of the same row in the same place in the stream.
 struct Offer(Arc<Candidate>);
 
@@ -138,9 +148,7 @@ impl Evaluation {
                     Some((position, same)) if candidate.is_moved && position == candidate.position => same,
                     _ => {
                         let operation = decide(reader, &mut self.memo, candidate);
-                        // A filter is charged for what it reads of a spread's row, which is usually none of it.
-                        let bytes = if candidate.spread.is_some() { 0 } else { candidate.row_bytes() };
-                        budget.charge(reader.plan.cost(1, bytes) + self.memo.take_steps() / 2);
+                        budget.charge(cost(reader, candidate) + self.memo.take_steps() / 2);
                         operation?
                     }
                 };

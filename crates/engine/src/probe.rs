@@ -6,13 +6,13 @@
 use std::cell::Cell;
 
 use sv_model::value::TOO_MUCH_WORK;
-use sv_model::{Group, Key, Position, Row};
-use sv_query::{EvalError, Keys, Params, RowMemo, SelectId, Subqueries, might_equal};
+use sv_model::{Group, Key, Position, Row, Slot};
+use sv_query::{EvalError, Keys, Params, Plan, RowMemo, SelectId, Subqueries, might_equal};
 
 use crate::budget::filter_units;
 use crate::ids::{FamilyId, Map, PathId, Set};
 use crate::plan::{SharedPlan, groups_in};
-use crate::views::{Supports, View, Views};
+use crate::views::{LongRows, Supports, View, Views};
 
 /// The second check, behind hydration: a view was read at a position for which it cannot answer. Giving up
 /// costs one client a retry, where going on would give it a wrong answer.
@@ -130,8 +130,8 @@ impl<'a> Probe<'a> {
 
     /// Whether the row is in the subscription's result.
     pub fn includes(&self, row: &Row) -> Result<bool, EvalError> {
-        self.check_work()?;
-        self.reader.plan.outer().matches(row, self.reader.params, self)
+        let outer = self.reader.plan.outer();
+        self.test(Plan::OUTER, &outer.reads, row, |probe| outer.matches(row, self.reader.params, probe))
     }
 
     /// Whether the value entered or left the subquery's result at this position.
@@ -266,8 +266,30 @@ impl<'a> Probe<'a> {
 
     /// Whether a row passes the filter of a select, given that it is in a group that the subscription reaches there.
     pub fn matches(&self, select: SelectId, row: &Row) -> Result<bool, EvalError> {
+        let it = &self.reader.plan.plan.selects[select];
+        self.test(select, &it.reads_when_reached, row, |probe| {
+            it.matches_reached(row, self.reader.params, probe)
+        })
+    }
+
+    /// Runs a select's filter on a row, with what others have found out about the long arrays that it `reads`.
+    fn test(
+        &self,
+        select: SelectId,
+        reads: &[Slot],
+        row: &Row,
+        filter: impl FnOnce(&Probe<'_>) -> Result<bool, EvalError>,
+    ) -> Result<bool, EvalError> {
         self.check_work()?;
-        self.reader.plan.plan.selects[select].matches_reached(row, self.reader.params, self)
+        let plan = &self.reader.plan.plan;
+        if !LongRows::suit(plan, select, reads, row) || self.row_memo(row).is_some() {
+            return filter(self);
+        }
+        self.steps.update(|steps| steps + row.encoded().len() / 1024);
+        self.reader.views.long_rows.with_memo(plan, row, |memo| match memo {
+            Some(memo) => filter(&self.sharing(row, memo)),
+            None => filter(self),
+        })
     }
 
     /// Whether any of the keys passes the test.

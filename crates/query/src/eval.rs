@@ -5,8 +5,8 @@ use sv_model::{Cell, Key, KeyForm, Row, Slot};
 
 use crate::expr::{Comparison, Expr, Op};
 use crate::function::Function;
+use crate::narrowing::narrowed;
 use crate::outline::Outline;
-use crate::value::array::Array;
 use crate::value::{Allowance, Evaluated, INVALID, MISTYPED, TextOrder, Ty, Value};
 use crate::{Params, RowMemo, SelectId, Subqueries};
 
@@ -107,9 +107,10 @@ impl<'a> Evaluator<'a> {
                 known.clone()
             });
         }
-        if let Some((array, items)) = self.narrowed(memo, expr)? {
-            let value =
-                |it: &'a Expr| if std::ptr::eq(it, array) { Ok(items.clone()) } else { self.value(it) };
+        if let Some((array, items)) = narrowed(self, memo, expr)? {
+            let value = |it: &'a Expr| {
+                if std::ptr::eq(it, array) { Ok(Value::Array(items.clone())) } else { self.value(it) }
+            };
             return self.compute(expr, &value);
         }
         let value = self.compute(expr, &|argument| self.value(argument))?;
@@ -118,34 +119,6 @@ impl<'a> Evaluator<'a> {
             memo.keep(expr, self.params()?, value.clone());
         }
         Ok(value)
-    }
-
-    /// If the expression only asks whether a column's array has some values, returns that argument, and a few of its
-    /// items that give the same answer: those that are asked for, and the last, which is NULL if any is.
-    fn narrowed(&self, memo: &'a RowMemo, expr: &'a Expr) -> Evaluated<Option<(&'a Expr, Value<'a>)>> {
-        let is_long = |it: &Expr| matches!(it.op, Op::Column { .. }) && RowMemo::suits(it, self.row);
-        let (array, sought) = match (&expr.op, &expr.arguments[..]) {
-            (Op::Quantified { comparison, all, .. }, [value, array])
-                if *comparison == if *all { Comparison::NotEqual } else { Comparison::Equal } =>
-            {
-                (array, value)
-            }
-            (Op::Call(Function::Overlaps), [values, array]) if is_long(array) => (array, values),
-            (Op::Call(Function::Contains | Function::Overlaps), [array, values]) => (array, values),
-            _ => return Ok(None),
-        };
-        if !is_long(array) || RowMemo::suits(sought, self.row) {
-            return Ok(None);
-        }
-        let Some(items) = memo.sorted_items(array, self.params()?, || self.value(array))? else {
-            return Ok(None);
-        };
-        let sought = self.value(sought)?;
-        let sought =
-            if let Value::Array(it) = &sought { &it.items[..] } else { std::slice::from_ref(&sought) };
-        let find = |value| Some(&items[items.binary_search_by(|item| item.compare(value)).ok()?]);
-        let few = sought.iter().filter_map(find).chain(items.last()).cloned().collect();
-        Ok(Some((array, Value::Array(Box::new(Array::list(1, few))))))
     }
 
     fn compute(

@@ -16,6 +16,7 @@ mod explain;
 mod expr;
 mod function;
 mod lookups;
+mod narrowing;
 mod null_sides;
 mod order_by;
 mod outline;

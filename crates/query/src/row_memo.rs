@@ -17,12 +17,23 @@ use crate::value::{Evaluated, Value};
 const LONG_VALUE_BYTES: usize = 256;
 /// The first results are kept. Those of later subscriptions are needed only if their constants differ.
 const RESULTS: usize = 32;
+/// The items of arrays have room of their own, since every subscription needs them.
+const ARRAYS: usize = 16;
 
 /// It must be used with one row, and one plan.
 #[derive(Debug, Default)]
 pub struct RowMemo {
     results: [OnceLock<Box<Known>>; RESULTS],
+    arrays: [OnceLock<Box<Items>>; ARRAYS],
     new_bytes: AtomicUsize,
+}
+
+#[derive(Debug)]
+struct Items {
+    array: Expr,
+    /// The address of the operator in the plan, if they are of use only to that one.
+    operator: Option<usize>,
+    items: Box<[Value<'static>]>,
 }
 
 #[derive(Debug)]
@@ -74,31 +85,39 @@ impl RowMemo {
         }
     }
 
-    /// The items of an array that is a plain column, in order and with any NULLs last. `read` is called only once.
-    pub(crate) fn sorted_items<'v>(
+    /// What one operator, or else any, needs of the items of an array that depends on nothing but the row. `read` and
+    /// `prepare` are called only once.
+    pub(crate) fn items<'v>(
         &self,
-        column: &Expr,
-        params: &Params,
+        (array, operator): (&Expr, Option<&Expr>),
         read: impl FnOnce() -> Evaluated<Value<'v>>,
+        prepare: impl FnOnce(Vec<Value<'v>>) -> Evaluated<Vec<Value<'v>>>,
     ) -> Evaluated<Option<&[Value<'static>]>> {
-        if self.get(column, params).is_none()
-            && self.has_room()
-            && let Value::Array(mut array) = read()?
+        let operator = operator.map(address);
+        let known = || self.arrays.iter().map_while(OnceLock::get);
+        let find = || known().find(|it| it.operator == operator && it.array == *array);
+        if find().is_none()
+            && self.arrays[ARRAYS - 1].get().is_none()
+            && let Value::Array(whole) = read()?
         {
-            array.items.sort_by(Value::compare);
-            self.keep(column, params, Value::Array(array));
+            let items: Box<[_]> = prepare(whole.items)?.into_iter().map(Value::owned).collect();
+            self.new_bytes.fetch_add(item_bytes(&items), Relaxed);
+            if let Some(free) = self.arrays.iter().find(|it| it.get().is_none()) {
+                _ = free.set(Items { array: array.clone(), operator, items }.into());
+            }
         }
-        Ok(match self.get(column, params) {
-            Some(Value::Array(array)) => Some(&array.items),
-            _ => None,
-        })
+        Ok(find().map(|it| &*it.items))
     }
+}
+
+fn item_bytes(items: &[Value<'_>]) -> usize {
+    items.iter().map(|item| size_of_val(item) + bytes(item)).sum()
 }
 
 fn bytes(value: &Value<'_>) -> usize {
     match value {
         Value::Text(text) | Value::Numeric(text) => text.len(),
-        Value::Array(array) => array.items.iter().map(|item| size_of_val(item) + bytes(item)).sum(),
+        Value::Array(array) => item_bytes(&array.items),
         _ => 0,
     }
 }

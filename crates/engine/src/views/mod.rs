@@ -11,6 +11,7 @@
 //! history can be extended backwards from the store too. History is trimmed once it is a lease old.
 
 mod family;
+mod long_rows;
 mod supports;
 mod versions;
 mod view;
@@ -23,6 +24,7 @@ use sv_model::{Batch, Group, Key, Position, Row, TableId, Xid};
 use sv_query::Plan;
 
 use self::family::{Family, FamilyName};
+pub use self::long_rows::LongRows;
 pub use self::supports::Supports;
 use self::view::DELTA_BYTES;
 pub use self::view::{Delta, Hold, Support, View};
@@ -65,6 +67,7 @@ pub struct Views {
     dropped: Vec<(FamilyId, ViewId, Entries<Supports>)>,
     value_bytes: usize,
     deltas: usize,
+    pub long_rows: LongRows,
 }
 
 impl Views {
@@ -286,8 +289,9 @@ impl Views {
         }
     }
 
-    /// Trims history that is behind the horizon and not held, and frees dropped views.
+    /// Trims history that is behind the horizon and not held, and frees dropped views. It is called at each tick.
     pub fn compact(&mut self, horizon: Horizon, budget: &mut Budget) {
+        self.long_rows.tick();
         let mut held = Vec::new();
         while let Some(&(position, id)) = self.to_trim.front().filter(|next| next.0 <= horizon.position)
             && budget.spend(1).is_some()

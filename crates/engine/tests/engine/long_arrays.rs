@@ -105,7 +105,16 @@ fn wide_rows_leave_room_in_the_buffer_for_their_messages() {
 #[test]
 fn each_member_is_given_exactly_what_happened_to_the_row() {
     type Test = fn(&Team, u32) -> bool;
-    let filters: [(&str, Test); 12] = [
+    let filters: [(&str, Test); 14] = [
+        (
+            "id IN (SELECT id FROM teams WHERE '?' = ANY (members) OR (members && '{100?,7}' AND status = 1))",
+            |team, it| {
+                let other = format!("100{it}").parse().unwrap();
+                team.members.contains(&it)
+                    || team.status == 1 && [other, 7].iter().any(|it| team.members.contains(it))
+            },
+        ),
+        ("? > ANY (members)", |team, it| team.members.iter().any(|other| it > *other)),
         ("'?' = ANY (members)", |team, it| team.members.contains(&it)),
         ("'?' = ANY (members) AND status = 1", |team, it| team.members.contains(&it) && team.status == 1),
         ("'?' = ANY (members) AND status < owner", |team, it| {
@@ -374,14 +383,35 @@ fn a_long_array_is_not_read_for_each_of_a_few_members_either() {
 }
 
 #[test]
-#[should_panic(expected = "the array is read for each member")]
-fn known_issue_an_order_among_the_items_and_a_member_s_own_constant_reads_it_for_each_member() {
-    assert_the_array_is_read_once("'?' = ANY (members) AND '?' <= ANY (members)");
+fn nor_for_each_member_s_own_constant_under_any_comparison() {
+    for second in [
+        "'?' <= ANY (members)",
+        "'-1?' < ALL (members)",
+        "'?' <> ANY (members)",
+        "NOT '?' = ALL (members)",
+        "NOT members <@ '{?,1}'",
+        "?.5 > ANY (members)",
+    ] {
+        assert_the_array_is_read_once(&format!("'?' = ANY (members) AND {second}"));
+    }
 }
 
 #[test]
 #[should_panic(expected = "the array is read for each member")]
-fn known_issue_a_subquery_with_several_tests_of_a_long_array_reads_it_for_each_member() {
+fn known_issue_an_array_that_is_made_from_it_and_a_member_s_own_constant_reads_it_for_each_member() {
+    assert_the_array_is_read_once("'?' = ANY (members) AND cardinality(members || '{?}') > 1");
+}
+
+#[test]
+fn a_filter_that_has_no_spread_does_not_read_it_for_each_member() {
+    assert_the_array_is_read_once(
+        "status < ? + 2 AND ('?' = ANY (members) OR id IN (SELECT id FROM teams WHERE owner = ?))",
+    );
+    assert_the_array_is_read_once("status < 2 AND '-1?' <> ALL (members)");
+}
+
+#[test]
+fn a_subquery_with_several_tests_of_a_long_array_does_not_read_it_for_each_member() {
     assert_the_array_is_read_once(
         "id IN (SELECT id FROM teams WHERE '?' = ANY (members) OR (members && '{?,150}' AND status = 1))",
     );

@@ -31,7 +31,17 @@ const TYPES: [(&str, [&str; 6]); 6] = [
     ("interval", ["1 day", "24:00:00", "1 mon", "30 days", "00:00:00", "-1 days"]),
 ];
 
-const TESTS: [&str; 12] = [
+const TESTS: [&str; 22] = [
+    "'#' < ANY (items)",
+    "'#' <= ALL (items)",
+    "'#' > ALL (items)",
+    "'#' >= ANY (items)",
+    "'#' > ANY (items) AND '%' < ALL (items)",
+    "one <= ANY (items) AND one <> '#'",
+    "one >= ALL (items) OR one = '#'",
+    "one = ALL (items) OR one = '#'",
+    "'#' = ANY (items || items)",
+    r##"items <@ '{"#","%",NULL,"%"}'"##,
     "'#' = ANY (items)",
     "'#' <> ALL (items)",
     "'#' = ALL (items)",
@@ -46,11 +56,12 @@ const TESTS: [&str; 12] = [
     "items[2] = '#' OR items[1][2] = '%'",
 ];
 
-/// Long arrays of three of the values: with a NULL and without, in one dimension, in two, and from another subscript.
+/// Long arrays of one to three of the values: with a NULL and without, in one dimension, in two, and from another subscript.
 fn arrays(values: &[&str]) -> Vec<String> {
     let mut arrays = Vec::new();
-    for (three, null) in values.windows(3).flat_map(|three| [(three, ""), (three, "NULL,")]) {
-        let items = Vec::from_iter(three.iter().cycle().take(90).map(|it| format!("\"{it}\""))).join(",");
+    let few = (1..=3).flat_map(|count| values.windows(count));
+    for (few, null) in few.flat_map(|few| [(few, ""), (few, "NULL,")]) {
+        let items = Vec::from_iter(few.iter().cycle().take(90).map(|it| format!("\"{it}\""))).join(",");
         let list = format!("{{{null}{items}}}");
         let last = 89 + usize::from(!null.is_empty());
         arrays.extend([format!("{{{list},{list}}}"), format!("[0:{last}]={list}"), list]);
