@@ -21,7 +21,7 @@ The test is made while the log is read, which cannot be interrupted. It has at m
 
 With the fix, the same command's slowest delivery took 1.9 s, on ten cores that compilers were also using. Both figures are from the clients' record, which the checker did not judge. They leave out the first resume of a client that has been away since its first sync.
 
-**What it does not cover.** Rows that fail only a conjunct with more than four different constants, a costly one or one with a subquery are still kept, and so are rows that do match.
+**What it does not cover.** Rows that fail only a conjunct with more than four different constants ([but for one](#a-constant-for-each-subscription)), a costly one or one with a subquery are still kept, and so are rows that do match.
 If they exceed `--buffer-bytes`, their readers [catch up from the store](resumes-across-large-transactions.md). The `known_issue_` test in `screens.rs` shows the first of those.
 
 ## Cost
@@ -37,3 +37,14 @@ A change that is kept is tested once more for each plan, against the few conditi
 It held. A false or NULL conjunct overrides an error in any other, so the screen rejects nothing that a catch-up would send or fail on. A change is kept if either of its rows passes, so a move knows both ends of every version that anybody can see.
 A subscription goes live only between transactions, and so is in the screen for every change that it awaits.
 The engine's random tests screened over 130,000 changes in 1,200 new seeds each, and the end-to-end ones over 500 in ten seeds each. All states were exact.
+
+## A constant for each subscription
+
+Eight clients of `assignee % 100 = $1` were too many for the screen, so 20,000 rows that matched none of them overflowed a small buffer.
+
+If a conjunct compares an expression with a constant, by `=`, `IN` or an order, the screen now keeps all the values of that constant in a sorted map (`targets.rs`). A row's value is worked out once, and looked up or compared with the two ends.
+The expression's own constants may still have only four variants. An order on text must be by bytes. `LIKE $1`, `<> $1` and an `OR` are screened as before.
+
+**Cost.** An entry for each distinct value of such a constant, unless the log is already sifted by it.
+
+**Tests.** `it_does_if_each_compares_an_expression_with_a_constant_of_its_own` fails without it. `a_row_is_kept_if_it_passes_for_any_subscription_while_they_come_and_go` checks that nothing is lost.

@@ -229,7 +229,7 @@ impl<'a> Evaluator<'a> {
     }
 
     /// Makes a key of some expressions. A plain column's text is used without being parsed.
-    fn key(&self, parts: &'a [Expr], types: &[Ty]) -> Evaluated<Key> {
+    pub fn key(&self, parts: &'a [Expr], types: &[Ty]) -> Evaluated<Key> {
         let part = |(part, ty): (&'a Expr, &Ty)| match part.key_column() {
             Some((slot, form)) => Ok(Key::new([self.key_cell(slot, &form)?])),
             None => Ok(self.value(part)?.key(ty)),

@@ -32,6 +32,7 @@ mod screen;
 mod seek;
 mod strings;
 mod subset;
+mod targets;
 
 pub use collations::{CollationChoice, Collations, KnownCollation, KnownCollations};
 pub use common::CommonConditions;

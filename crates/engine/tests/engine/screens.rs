@@ -43,11 +43,49 @@ fn a_backfill_that_matches_nobody_leaves_everybody_live() {
 }
 
 #[test]
+fn it_does_if_each_compares_an_expression_with_a_constant_of_its_own() {
+    for filter in
+        ["assignee % 100 = ?", "assignee % 100 IN (?, 5?)", "assignee + 1 <= ?", "10? < assignee + 1"]
+    {
+        backfill_past_eight_readers(filter);
+    }
+}
+
+#[test]
 #[should_panic(expected = "a subscription has to catch up")]
-fn known_issue_it_does_not_if_they_have_many_constants_in_the_condition_that_it_fails() {
+fn known_issue_it_does_not_if_they_have_many_constants_elsewhere_in_the_condition_that_it_fails() {
+    backfill_past_eight_readers("assignee % 10? = 0");
+}
+
+fn backfill_past_eight_readers(filter: &str) {
     let node = &mut small_node();
-    let readers = Vec::from_iter((0..8).map(|it| follow(node, &format!("assignee % 100 = {it}"))));
+    let readers = Vec::from_iter((0..8).map(|it| follow(node, &filter.replace('?', &it.to_string()))));
     assert_eq!(commit(node, (0..20_000).map(|id| row(0, id, [1, 99])), &readers), [0; 8]);
+}
+
+#[test]
+fn a_row_is_kept_if_it_passes_for_any_subscription_while_they_come_and_go() {
+    type Test = fn(i64, i64) -> bool;
+    let filters: [(&str, Test); 5] = [
+        ("assignee + 0 < ?", |assignee, it| assignee < it),
+        ("assignee + 0 >= ?", |assignee, it| assignee >= it),
+        ("? >= assignee + 0", |assignee, it| it >= assignee),
+        ("assignee % (? % 3 + 9) = ?", |assignee, it| assignee % (it % 3 + 9) == it),
+        ("assignee + ? = 12", |assignee, it| assignee + it == 12),
+    ];
+    for (filter, passes) in filters {
+        let (node, mut readers) = (&mut small_node(), Vec::new());
+        for (round, it) in (0..).zip([5, 5, 9, 2, 7, 0, 11, 3, 3, 8, 4, 6, 6, 6, 6, 6, 6, 1]) {
+            readers.push((follow(node, &filter.replace('?', &it.to_string())), it));
+            if readers.len() > 6 {
+                node.step(Input::Unsubscribe(readers.remove(0).0));
+            }
+            let rows = (0..20).map(|assignee| row(0, 100 * round + assignee, [1, assignee]));
+            let count = |it| (0..20).filter(|assignee| passes(*assignee, it)).count();
+            let (ids, counts): (Vec<_>, Vec<_>) = readers.iter().map(|(id, it)| (*id, count(*it))).unzip();
+            assert_eq!(commit(node, rows, &ids), counts, "{filter}");
+        }
+    }
 }
 
 #[test]
