@@ -43,6 +43,6 @@ A node now recognises a row by its bytes and its plan, if the filter reads an ar
 That serves subqueries, moved rows, first syncs, and changes that have no spread.
 A decision was also charged as if the filter read every column of a wide row, which took turns from its plan. The columns that it does not read now count once.
 
-**Cost.** Each test of such a row hashes it. The cache takes no new row once it has 32 MiB, which no flag counts, and none of over 4 MiB. Each member's view still counts its own copy of the array. The round has not been run again.
+**Cost.** Each test of such a row hashes it. The cache takes no new row once it has about 500 or 32 MiB, which no flag counts, and none of over 4 MiB. Each member's view still counts its own copy of the array. The round has not been run again.
 
 **Tests.** `a_subquery_with_several_tests_of_a_long_array_does_not_read_it_for_each_member` and `a_filter_that_has_no_spread_does_not_read_it_for_each_member` count turns. `each_member_is_given_exactly_what_happened_to_the_row` has both kinds of filter.

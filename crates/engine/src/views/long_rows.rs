@@ -5,40 +5,52 @@
 //! only a cache.
 
 use std::hash::BuildHasher;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 
 use sv_model::{Row, Slot};
 use sv_query::{Plan, RowMemo, SelectId};
-
-use crate::ids::Map;
 
 /// A shorter array is read in a few tens of microseconds.
 const LONG_ARRAY_BYTES: usize = 2048;
 /// No row is added while the others take this much, and none that has over an eighth of it.
 const MOST_BYTES: usize = 32 << 20;
 /// A row is added when it is tested for this many times in one tick. One subscription alone tests a moved row twice.
-const TESTS: u8 = 3;
-const MOST_COUNTED: usize = 1 << 12;
+const TESTS: u64 = 3;
+/// A hash of the plan and the row chooses a bucket, which has room for a few rows.
+const BUCKETS: usize = 64;
+const ROWS_PER_BUCKET: usize = 8;
+/// The rest of the hash chooses one of the bucket's counters.
+const COUNTERS: usize = 16;
 
-/// Probes have only a shared reference to it. Nobody ever waits for the mutex, since one step runs at a time.
-#[derive(Default)]
-pub struct LongRows(Mutex<Known>);
+/// Probes add to it through a shared reference, as they do to a memo. Only a tick takes anything out.
+pub struct LongRows {
+    buckets: Vec<Bucket>,
+    bytes: AtomicUsize,
+}
 
 #[derive(Default)]
-struct Known {
-    /// Both are by a hash of the plan and the row.
-    entries: Map<u64, Entry>,
-    tests: Map<u64, u8>,
-    bytes: usize,
+struct Bucket {
+    entries: [OnceLock<Box<Entry>>; ROWS_PER_BUCKET],
+    /// Each has the hash of the latest row that chose it, with the number of that row's tests in the lowest byte.
+    counters: [AtomicU64; COUNTERS],
 }
 
 struct Entry {
+    hash: u64,
     /// The memo refers to the plan's expressions by their addresses, so it must keep the plan alive.
     plan: Arc<Plan>,
     row: Row,
-    memo: Arc<RowMemo>,
-    bytes: usize,
-    is_used: bool,
+    memo: RowMemo,
+    bytes: AtomicUsize,
+    is_used: AtomicBool,
+}
+
+impl Default for LongRows {
+    fn default() -> LongRows {
+        LongRows { buckets: (0..BUCKETS).map(|_| Bucket::default()).collect(), bytes: 0.into() }
+    }
 }
 
 impl LongRows {
@@ -53,46 +65,48 @@ impl LongRows {
 
     /// Runs a test of the row, and gives it the row's memo if it has one.
     pub fn with_memo<T>(&self, plan: &Arc<Plan>, row: &Row, test: impl FnOnce(Option<&RowMemo>) -> T) -> T {
-        let hash = foldhash::fast::FixedState::default().hash_one((plan.digest, row));
-        let Some(memo) = self.known().find(hash, plan, row) else { return test(None) };
-        let result = test(Some(&memo));
-        let (known, bytes) = (&mut *self.known(), memo.take_new_bytes());
-        known.entries.entry(hash).and_modify(|entry| entry.bytes += bytes);
-        known.bytes += bytes;
+        let hash = foldhash::quality::FixedState::default().hash_one((plan.digest, row));
+        let bucket = &self.buckets[hash as usize % BUCKETS];
+        let mut entries = bucket.entries.iter().filter_map(|it| it.get().map(Box::as_ref));
+        let known = entries.find(|it| it.hash == hash && Arc::ptr_eq(&it.plan, plan) && it.row == *row);
+        let Some(entry) = known.or_else(|| self.add(bucket, hash, plan, row)) else { return test(None) };
+        entry.is_used.store(true, Relaxed);
+        let result = test(Some(&entry.memo));
+        self.count(entry, entry.memo.take_new_bytes());
         result
+    }
+
+    /// Counts a test of a row that is not known, and adds the row if it has had enough and there is room.
+    fn add<'a>(&self, bucket: &'a Bucket, hash: u64, plan: &Arc<Plan>, row: &Row) -> Option<&'a Entry> {
+        let (counter, tag) = (&bucket.counters[hash as usize / BUCKETS % COUNTERS], hash & !0xff);
+        let earlier = Some(counter.load(Relaxed) ^ tag).filter(|tests| *tests <= TESTS).unwrap_or(0);
+        counter.store(tag | TESTS.min(earlier + 1), Relaxed);
+        if earlier + 1 < TESTS || self.bytes.load(Relaxed) >= MOST_BYTES {
+            return None;
+        }
+        let free = bucket.entries.iter().find(|it| it.get().is_none())?;
+        let (memo, bytes, is_used) = Default::default();
+        let entry = free.get_or_init(|| {
+            Entry { hash, plan: plan.clone(), row: row.detached(), memo, bytes, is_used }.into()
+        });
+        self.count(entry, size_of::<Entry>() + row.encoded().len());
+        Some(entry)
+    }
+
+    fn count(&self, entry: &Entry, bytes: usize) {
+        entry.bytes.fetch_add(bytes, Relaxed);
+        self.bytes.fetch_add(bytes, Relaxed);
     }
 
     /// Forgets the rows that have not been tested since the last tick.
     pub fn tick(&mut self) {
-        let Known { entries, tests, bytes } = &mut *self.known();
-        entries.retain(|_, entry| std::mem::take(&mut entry.is_used));
-        tests.clear();
-        *bytes = entries.values().map(|entry| entry.bytes).sum();
-    }
-
-    fn known(&self) -> MutexGuard<'_, Known> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-impl Known {
-    fn find(&mut self, hash: u64, plan: &Arc<Plan>, row: &Row) -> Option<Arc<RowMemo>> {
-        if !self.entries.contains_key(&hash) {
-            if self.tests.len() == MOST_COUNTED {
-                self.tests.clear();
+        for bucket in &mut self.buckets {
+            bucket.counters = Default::default();
+            for place in &mut bucket.entries {
+                if place.get().is_some_and(|entry| !entry.is_used.swap(false, Relaxed)) {
+                    *self.bytes.get_mut() -= place.take().map_or(0, |entry| entry.bytes.into_inner());
+                }
             }
-            let tests = self.tests.entry(hash).or_default();
-            *tests = tests.saturating_add(1);
-            if *tests < TESTS || self.bytes >= MOST_BYTES {
-                return None;
-            }
-            let bytes = size_of::<RowMemo>() + row.encoded().len();
-            let (plan, row, memo) = (plan.clone(), row.detached(), Arc::default());
-            self.entries.insert(hash, Entry { plan, row, memo, bytes, is_used: true });
-            self.bytes += bytes;
         }
-        let entry = self.entries.get_mut(&hash).filter(|it| Arc::ptr_eq(&it.plan, plan) && it.row == *row)?;
-        entry.is_used = true;
-        Some(entry.memo.clone())
     }
 }
