@@ -6,13 +6,13 @@
 use std::cell::Cell;
 
 use sv_model::value::TOO_MUCH_WORK;
-use sv_model::{Group, Key, Position, Row};
-use sv_query::{EvalError, Keys, Params, RowMemo, SelectId, Subqueries};
+use sv_model::{Group, Key, Position, Row, Slot};
+use sv_query::{EvalError, Keys, Params, Plan, RowMemo, SelectId, Subqueries, might_equal};
 
 use crate::budget::filter_units;
 use crate::ids::{FamilyId, Map, PathId, Set};
 use crate::plan::{SharedPlan, groups_in};
-use crate::views::{Supports, View, Views};
+use crate::views::{LongRows, Supports, View, Views};
 
 /// The second check, behind hydration: a view was read at a position for which it cannot answer. Giving up
 /// costs one client a retry, where going on would give it a wrong answer.
@@ -30,8 +30,14 @@ const MOST_FILTER_WORK: usize = 1 << 25;
 /// A probe that only lists groups stops testing rows after this much, and lists the rest of the values untested.
 const MOST_LISTING_WORK: usize = MOST_FILTER_WORK / 8;
 
-/// Whether a value is in a subquery's result at a position.
-type Answers = Map<(SelectId, Position, Key), Result<bool, EvalError>>;
+/// What is asked about a key and a subquery's result.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Question {
+    Contains,
+    MightEqual,
+}
+
+type Answers = Map<(Question, SelectId, Position, Key), Result<bool, EvalError>>;
 
 /// Views whose values have been listed as groups, each with the place of the outer access path and the position.
 pub type Listed = Set<(usize, Position, FamilyId, Key)>;
@@ -124,8 +130,8 @@ impl<'a> Probe<'a> {
 
     /// Whether the row is in the subscription's result.
     pub fn includes(&self, row: &Row) -> Result<bool, EvalError> {
-        self.check_work()?;
-        self.reader.plan.outer().matches(row, self.reader.params, self)
+        let outer = self.reader.plan.outer();
+        self.test(Plan::OUTER, &outer.reads, row, |probe| outer.matches(row, self.reader.params, probe))
     }
 
     /// Whether the value entered or left the subquery's result at this position.
@@ -260,8 +266,30 @@ impl<'a> Probe<'a> {
 
     /// Whether a row passes the filter of a select, given that it is in a group that the subscription reaches there.
     pub fn matches(&self, select: SelectId, row: &Row) -> Result<bool, EvalError> {
+        let it = &self.reader.plan.plan.selects[select];
+        self.test(select, &it.reads_when_reached, row, |probe| {
+            it.matches_reached(row, self.reader.params, probe)
+        })
+    }
+
+    /// Runs a select's filter on a row, with what others have found out about the long arrays that it `reads`.
+    fn test(
+        &self,
+        select: SelectId,
+        reads: &[Slot],
+        row: &Row,
+        filter: impl FnOnce(&Probe<'_>) -> Result<bool, EvalError>,
+    ) -> Result<bool, EvalError> {
         self.check_work()?;
-        self.reader.plan.plan.selects[select].matches_reached(row, self.reader.params, self)
+        let plan = &self.reader.plan.plan;
+        if !LongRows::suit(plan, select, reads, row) || self.row_memo(row).is_some() {
+            return filter(self);
+        }
+        self.steps.update(|steps| steps + row.encoded().len() / 1024);
+        self.reader.views.long_rows.with_memo(plan, row, |memo| match memo {
+            Some(memo) => filter(&self.sharing(row, memo)),
+            None => filter(self),
+        })
     }
 
     /// Whether any of the keys passes the test.
@@ -300,6 +328,32 @@ impl<'a> Probe<'a> {
             Keys::Constant(constant) => Ok(self.reader.params.keys(constant).binary_search(key).is_ok()),
             Keys::Values(child) => self.contains(child, key),
         }
+    }
+
+    /// Answers a question from the memo, or else finds the answer, and keeps it if that took long.
+    fn remembered(
+        &self,
+        (kind, select, key): (Question, SelectId, &Key),
+        find: impl FnOnce() -> Result<bool, EvalError>,
+    ) -> Result<bool, EvalError> {
+        let (answers, question) = (self.answers.take(), || (kind, select, self.position, key.clone()));
+        let known = if answers.is_empty() { None } else { answers.get(&question()).copied() };
+        let has_room = answers.len() < self.cheap_answers;
+        self.answers.set(answers);
+        if let Some(answer) = known {
+            return answer;
+        }
+        let began = self.steps.get();
+        let answer = find();
+        if has_room || self.steps.get() - began > FEW {
+            let mut answers = self.answers.take();
+            if answers.len() == MOST_ANSWERS {
+                answers.clear();
+            }
+            answers.insert(question(), answer);
+            self.answers.set(answers);
+        }
+        answer
     }
 
     /// Whether two of the subquery's rows have the value. One row may be in several views.
@@ -374,27 +428,20 @@ impl Subqueries for Probe<'_> {
     }
 
     fn contains(&self, select: SelectId, value: &Key) -> Result<bool, EvalError> {
-        let (answers, question) = (self.answers.take(), || (select, self.position, value.clone()));
-        let known = if answers.is_empty() { None } else { answers.get(&question()).copied() };
-        let has_room = answers.len() < self.cheap_answers;
-        self.answers.set(answers);
-        if let Some(answer) = known {
-            return answer;
-        }
-        let began = self.steps.get();
-        let answer = match self.reader.plan.plan.selects[select].needs_two_rows {
-            true => self.has_two_rows(select, value),
-            false => self.any_supports(select, value, &mut |supports| self.is_supported(select, supports)),
-        };
-        if has_room || self.steps.get() - began > FEW {
-            let mut answers = self.answers.take();
-            if answers.len() == MOST_ANSWERS {
-                answers.clear();
+        self.remembered((Question::Contains, select, value), || {
+            match self.reader.plan.plan.selects[select].needs_two_rows {
+                true => self.has_two_rows(select, value),
+                false => {
+                    self.any_supports(select, value, &mut |supports| self.is_supported(select, supports))
+                }
             }
-            answers.insert(question(), answer);
-            self.answers.set(answers);
-        }
-        answer
+        })
+    }
+
+    fn might_equal(&self, select: SelectId, left: &Key, listed: usize) -> Result<bool, EvalError> {
+        self.remembered((Question::MightEqual, select, left), || {
+            self.any(select, &mut |value| might_equal(left, value, listed))
+        })
     }
 
     fn any(&self, select: SelectId, test: &mut dyn FnMut(&Key) -> bool) -> Result<bool, EvalError> {
