@@ -19,3 +19,5 @@ If the reader never comes back, another reader of the same groups may pay, as it
 ## Tests
 
 `a_fill_whose_read_was_given_up_is_charged_to_the_retry_and_only_once` in `crates/store/tests/store/bystanders.rs`.
+
+[A later fix](given-up-read-is-charged-to-nobody.md) replaced this one and its test. The read that began a fill now pays for it.

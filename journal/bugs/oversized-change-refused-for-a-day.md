@@ -66,7 +66,7 @@ passes its place to the read's other parts. A read that waits for a seat does ke
 A dropped page forgot what its fill had read from Postgres, and the second read found the groups resident, so a metered user was not charged. A store node's reply and a read of several parts now add that to the page that they return.
 A serve node charges it at once, so it counts even if the wait for room ends with a 503. The tests are `a_part_that_is_dropped_is_charged_for` in `huge_rows.rs`, and those of the rooms in `network.rs` and `reads.rs`.
 
-Still open: a read that is given up after a store node has answered it, or a part of it, returns no page to carry the charge (`known_issue_…` in `huge_rows.rs`). The store would have to keep each bill until the serve node confirms it, which is a new call. That was not tried.
+Still open: a read that is given up after a store node has answered it, or a part of it, returns no page to carry the charge (`known_issue_…` in `huge_rows.rs`). The store would have to keep each bill until the serve node confirms it, which is a new call. That was not tried. It has [since been fixed](given-up-read-is-charged-to-nobody.md) in another way.
 
 A reader saw the two tests in the cluster's crate fail without the fix. By reading, nothing is charged twice, and no format changed: `filled_bytes` is still what was filled for that call. An older store node only leaves a dropped page out of it.
 A read that ends with an error after it has dropped a page loses the charge in the same way as one that is given up.

@@ -5,6 +5,7 @@
 //! that the roles already use: the sharded `Store`, the leading `Ingest`, and a store node's `Peers`. Only [`net`]
 //! does I/O, so the simulation can supply its own transport and carry the announcements itself.
 
+mod charges;
 mod member_list;
 mod merge;
 pub mod net;
@@ -58,7 +59,7 @@ impl Cluster {
         Cluster { id, roster, transport, credits: sharded::MOST_CREDITS.into(), seats }
     }
 
-    fn call(&self, to: &Announcement, request: NodeRequest) -> Replies {
+    fn call(&self, to: &Announcement, mut request: NodeRequest) -> Replies {
         let (roster, id) = (self.roster.clone(), to.id);
         metrics::counter!("sharedview_peer_calls_total").increment(1);
         let failed = move |error: &Unreachable| {
@@ -66,7 +67,12 @@ impl Cluster {
             tracing::debug!(%error, "a call failed");
             roster.suspect(id);
         };
-        self.transport.call(to, request).inspect_err(failed).boxed()
+        let tab = request.tab().cloned();
+        let replies = self.transport.call(to, request).inspect_err(failed).boxed();
+        match tab {
+            Some(tab) => charges::collect(replies, tab),
+            None => replies,
+        }
     }
 
     async fn ask_health(&self, member: &Announcement, request: NodeRequest) -> Health {

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt, TryFutureExt};
+use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use sv_model::Position;
 use sv_ports::{Ingest, IngestError, NodeId, Outage, Page, Register, StoreCopy, StoreError};
@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::member_list::{MemberList, entry};
 use crate::roster::ABSENT;
 use crate::wire::{ANNOUNCE_EVERY, Announcement, NodeReply, NodeRequest, Secret, ShardStatus};
-use crate::{Roster, ShardHolders};
+use crate::{Roster, ShardHolders, charges};
 
 /// How often the node checks for something new to announce, such as a change of leader or of shards.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -149,7 +149,8 @@ impl ClusterNode {
 
     pub fn answer(self: Arc<ClusterNode>, request: NodeRequest) -> BoxStream<'static, NodeReply> {
         let NodeRequest::Fill(request) = request else {
-            return async move { self.answer_once(request).await }.into_stream().boxed();
+            let answer = |request| async move { self.answer_once(request).await };
+            return charges::with_answer(request, answer, |reply| reply);
         };
         let fill = async move { self.ingest()?.fill(request).await };
         let parts =

@@ -12,7 +12,7 @@ use sv_model::{
 };
 use sv_ports::{
     FillPart, FillRequest, Health, IngestError, NodeId, Page, Priority, Read, ShardSet, SourceSnapshot,
-    StoreError,
+    StoreError, Tab,
 };
 
 /// The range of versions that this build speaks. A new field or variant needs no new version: see
@@ -43,7 +43,7 @@ pub enum NodeRequest {
     Head,
     ConfirmedHead,
     Snapshot,
-    /// The only request that has more than one reply.
+    /// The only request that has more than one reply, apart from a read with a tab.
     Fill(FillRequest),
     /// Asks a store node whether the log has stopped reaching it, or an ingester whether NATS has. The call does not
     /// go through NATS, since that may be what has failed.
@@ -65,6 +65,11 @@ impl NodeRequest {
         let (NodeRequest::Read(read) | NodeRequest::ReadResident(read)) = self else { return None };
         let is_history = matches!(read.want, Want::Changes { .. }) || read.priority <= Priority::Resume;
         is_history.then_some(NodeReply::StoreFailed(StoreError::TooOld))
+    }
+
+    pub(crate) fn tab(&mut self) -> Option<&mut Tab> {
+        let (NodeRequest::Read(read) | NodeRequest::ReadResident(read)) = self else { return None };
+        read.tab.as_mut()
     }
 
     /// Each priority has a connection of its own.
@@ -103,6 +108,8 @@ pub enum NodeReply {
     /// The request is from a build that the receiver cannot read.
     Unreadable(String),
     Health(Health),
+    /// Bytes to charge to a read's tab. An earlier build sends no tab, and so never gets this.
+    Charge(u64),
 }
 
 /// What a store or ingest node tells everyone about itself, twice a second.

@@ -138,9 +138,10 @@ impl Engine {
         self.context.reader(id).is_some_and(|it| it.plan.plan.is_same_as(plan) && it.params == params)
     }
 
-    /// Whether the page of a read is for one first sync, which keeps none of its rows once it has answered.
-    pub fn is_first_syncs_own(&self, read: ReadId) -> bool {
-        self.context.reads.get(read).is_some_and(|read| matches!(read.task.job, Job::FirstSync(_)))
+    /// The first sync, if the page of a read is for only that one. It keeps none of the rows once it has answered.
+    pub fn first_sync_of(&self, read: ReadId) -> Option<RequestId> {
+        let Job::FirstSync(request) = self.context.reads.get(read)?.task.job else { return None };
+        Some(request)
     }
 
     /// How many rows a subscription's access paths are expected to find.

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::Stream;
 use parking_lot::Mutex;
 use sv_model::{Position, Row};
-use sv_ports::{Cursor, Reserved, Room};
+use sv_ports::{Cursor, Reserved, Room, Tab};
 use sv_serve::{Refusal, Subscription, SubsetReader, SyncPage};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -175,12 +175,14 @@ pub struct PageReader {
 impl PageReader {
     /// Returns the page's rows, and the cursor of the next page if there is one.
     pub async fn read(&self, meter: Option<Arc<Meter>>) -> Result<(BufferedRows, Option<Cursor>), Refusal> {
-        let this = self.clone();
-        let read = async move { this.read_after(this.after.clone(), QUEUE_TIME).await };
-        match meter {
-            Some(meter) => meter.run(self.subscription.clone(), read).await,
-            None => read.await,
-        }
+        let Some(meter) = meter else { return self.read_after(self.after.clone(), QUEUE_TIME).await };
+        let mut this = self.clone();
+        let read = move |tab: Tab| async move {
+            this.subset.iter_mut().for_each(|(subset, _)| subset.charge_to(tab.clone()));
+            this.subscription.charge_to(tab);
+            this.read_after(this.after.clone(), QUEUE_TIME).await
+        };
+        meter.run(self.subscription.clone(), read).await
     }
 
     /// Moves on to the page after one of `count` rows.

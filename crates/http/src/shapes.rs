@@ -236,8 +236,11 @@ impl Shapes {
             _ => return Ok(None),
         }
         let meter = Arc::new(user.begin_metered_read(id).await?);
-        let hydrate = |subscription: Subscription, _| {
-            meter.clone().run(subscription.clone(), async move { subscription.hydrate().await })
+        let hydrate = |mut subscription: Subscription, _| {
+            meter.clone().run(subscription.clone(), |tab| async move {
+                subscription.charge_to(tab);
+                subscription.hydrate().await
+            })
         };
         // It is admitted as a new client, so that any other access paths are tried under the meter too.
         let client = Resumption { received: Received::Nothing, handle: None, expired_handle: None };

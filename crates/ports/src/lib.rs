@@ -17,6 +17,7 @@ mod shard;
 mod single_flight;
 mod source;
 mod store;
+mod tab;
 mod turns;
 pub mod watch;
 
@@ -36,4 +37,5 @@ pub use source::{
 };
 pub use store::{Read, Store, StoreError};
 pub use sv_model::{Cursor, Item, Page, Priority, Want};
+pub use tab::{Charges, Tab};
 pub use turns::{Turn, Turns};

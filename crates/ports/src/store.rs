@@ -5,7 +5,7 @@ use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use sv_model::{Cursor, Group, Item, Lineage, Page, Position, Priority, SourceHistory, Want};
 
-use crate::{Health, IngestError, Outage};
+use crate::{Health, IngestError, Outage, Tab};
 
 /// See [`Read::in_windows`].
 const FIRST_WINDOW: usize = 1024;
@@ -29,6 +29,9 @@ pub struct Read {
     /// Whether an ordered page may end among the copies of a row. An earlier build's reader needs all of them.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_cut_copies: bool,
+    /// It is charged for the fills that the read begins, however the read ends. Without one, the page says what they cost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tab: Option<Tab>,
 }
 
 impl Read {
@@ -39,7 +42,8 @@ impl Read {
 
     /// The same question about other groups.
     pub fn of_groups(&self, groups: Vec<Group>, limit_bytes: usize) -> Read {
-        Read { groups, want: self.want.clone(), after: self.after.clone(), limit_bytes, ..*self }
+        let (want, after, tab) = (self.want.clone(), self.after.clone(), self.tab.clone());
+        Read { groups, want, after, limit_bytes, tab, ..*self }
     }
 
     /// The priority whose turns it takes, which is lower than the reader's if it wants a whole table's rows.
@@ -193,6 +197,7 @@ mod tests {
                 limit_bytes,
                 priority: Priority::Move,
                 may_cut_copies: true,
+                tab: None,
             };
             let (sent, mut found) = (Cell::new(0), Vec::new());
             let read_page = |window: Read| {

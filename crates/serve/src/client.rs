@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use sv_engine::SubsetRead;
 use sv_model::{ArrangementId, Cursor, Group, Key, Position, SourceHistory};
+use sv_ports::Tab;
 use tokio::sync::oneshot;
 
 use crate::node::Node;
@@ -15,13 +16,15 @@ use crate::state::SyncPage;
 pub(crate) struct Client {
     pub node: Arc<Node>,
     pub shared: Arc<Shared>,
+    /// It is charged for what the source reads for this client's first syncs and views.
+    pub tab: Option<Tab>,
 }
 
 impl Client {
     pub fn new(node: Arc<Node>, shared: Arc<Shared>) -> Client {
         shared.clients.fetch_add(1, Relaxed);
         shared.was_used.store(true, Relaxed);
-        Client { node, shared }
+        Client { node, shared, tab: None }
     }
 
     /// The node's frontier, or the subscription's first position if that is later.
@@ -56,7 +59,9 @@ impl Client {
         subset: Option<SubsetRead>,
     ) -> Result<SyncPage, Refusal> {
         Box::pin(self.reach(at)).await?;
-        self.answer(&mut self.node.submit(|state| state.first_sync(&self.shared, at, after, subset))?).await
+        let tab = self.tab.clone();
+        self.answer(&mut self.node.submit(|state| state.first_sync(&self.shared, tab, at, after, subset))?)
+            .await
     }
 
     /// Fails if a client could not begin at the head: the subscription's views cannot be loaded, or a window's rows cannot
@@ -77,7 +82,9 @@ impl Client {
 
 impl Clone for Client {
     fn clone(&self) -> Client {
-        Client::new(self.node.clone(), self.shared.clone())
+        let mut clone = Client::new(self.node.clone(), self.shared.clone());
+        clone.tab = self.tab.clone();
+        clone
     }
 }
 

@@ -158,7 +158,7 @@ impl Feed {
     }
 
     async fn advance(&mut self, until: Until) -> Result<Chunk, Refusal> {
-        let Client { node, shared } = &self.client;
+        let Client { node, shared, .. } = &self.client;
         while self.catching_up.is_none() {
             let changed = shared.changed.notified();
             node.hearing.keeps_clients()?;
@@ -207,7 +207,7 @@ impl Feed {
     }
 
     async fn catch_up(&mut self) -> Result<Chunk, Refusal> {
-        let Client { node, shared } = &self.client;
+        let Client { node, shared, .. } = &self.client;
         let answer = match &mut self.catching_up {
             Some(answer) => answer,
             None => {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use sv_engine::{Engine, Map, ReadFailure, ReadId, ReadRequest, SubscriptionId};
 use sv_model::{Page, Priority, Row, SourceHistory};
-use sv_ports::{Outage, Read, Reserved, Room, SharedReading, Store, StoreError, Turn, Turns};
+use sv_ports::{Outage, Read, Reserved, Room, SharedReading, Store, StoreError, Tab, Turn, Turns};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -24,7 +24,7 @@ const LARGE_ROWS_BYTES: usize = 256 << 20;
 
 /// What the engine has asked for.
 pub(crate) enum Order {
-    Start { read: ReadId, request: ReadRequest, delay: Duration },
+    Start { read: ReadId, request: ReadRequest, delay: Duration, tab: Option<Tab> },
     Cancel(ReadId),
 }
 
@@ -48,8 +48,8 @@ struct Gateway {
 pub(crate) struct Reads {
     gateway: Arc<Gateway>,
     tasks: JoinSet<Finished>,
-    /// Each read's task, and when its first attempt began.
-    running: Map<ReadId, (AbortHandle, Instant)>,
+    /// Each read's task, and the time and the tab of its first attempt.
+    running: Map<ReadId, (AbortHandle, Instant, Option<Tab>)>,
 }
 
 impl Reads {
@@ -71,19 +71,21 @@ impl Reads {
         engine: &Engine,
         shared: impl Fn(SubscriptionId) -> Option<Weak<Shared>>,
     ) {
-        let (id, request, delay) = match order {
-            Order::Start { read, request, delay } => (read, request, delay),
+        let (id, request, delay, tab) = match order {
+            Order::Start { read, request, delay, tab } => (read, request, delay, tab),
             Order::Cancel(read) => {
-                return self.running.remove(&read).into_iter().for_each(|(task, _)| task.abort());
+                return self.running.remove(&read).into_iter().for_each(|(task, ..)| task.abort());
             }
         };
         let ReadRequest { groups, want, after, limit_bytes, priority, asker } = request;
         // The engine has ended every subscription that a migration up to here has made wrong.
         let (epoch, heard, incarnation) =
             (engine.epoch(), engine.mark().frontier(), engine.catalog().lineage.current());
-        let (gateway, began) =
-            (self.gateway.clone(), self.running.get(&id).map_or(Instant::now(), |(_, began)| *began));
-        let is_filtered_later = engine.is_first_syncs_own(id);
+        let (began, first_tab) =
+            self.running.remove(&id).map_or((Instant::now(), None), |(_, at, tab)| (at, tab));
+        let (gateway, tab) = (self.gateway.clone(), first_tab.or(tab));
+        let kept_tab = tab.clone();
+        let is_filtered_later = engine.first_sync_of(id).is_some();
         let payer = asker.and_then(shared).unwrap_or_default();
         let task = self.tasks.spawn(async move {
             if !delay.is_zero() {
@@ -98,6 +100,7 @@ impl Reads {
                 limit_bytes,
                 priority,
                 may_cut_copies: true,
+                tab,
             };
             let charge = |dropped: Page| {
                 if let Some(payer) = payer.upgrade() {
@@ -113,7 +116,7 @@ impl Reads {
             };
             Finished { read: id, asker, outcome, _room: room }
         });
-        self.running.insert(id, (task, began));
+        self.running.insert(id, (task, began, kept_tab));
     }
 
     /// Waits for a read to finish. It is cancel-safe.
@@ -231,6 +234,7 @@ mod tests {
                 limit_bytes: 0,
                 priority,
                 may_cut_copies: true,
+                tab: None,
             };
             gateway.read_within_room(read, |dropped| charged.set(charged.get() + dropped.filled_bytes))
         };

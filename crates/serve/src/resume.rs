@@ -33,7 +33,7 @@ const PAGE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// `page` is the next part of the client's stream. Any failure gives `false`, since resuming is always right.
 pub(crate) async fn is_refetch_cheaper(client: &Client, page: &Chunk) -> bool {
-    let Client { node, shared } = client;
+    let Client { node, shared, .. } = client;
     let Some(first_missed) = page.events.first().map(|event| event.candidate.position) else { return false };
     if page.current || !node.recent.is_old(first_missed) {
         return false;

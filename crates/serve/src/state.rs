@@ -2,7 +2,7 @@
 
 mod late_scans;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use sv_engine::{
     SubsetRead,
 };
 use sv_model::{Arrangement, Batch, Checkpoint, ColumnId, Cursor, Page, Position, Row, TableName, Xid};
-use sv_ports::StoreError;
+use sv_ports::{StoreError, Tab};
 use sv_query::{Digest, Params, Plan};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -83,6 +83,8 @@ pub(crate) struct State {
     to_check: VecDeque<SubscriptionId>,
     requests: Map<RequestId, (Arc<Shared>, Reply)>,
     last_request: u64,
+    /// Those of the requests that are charged for their reads.
+    tabs: BTreeMap<(SubscriptionId, RequestId), Tab>,
     /// The deliveries in all tails, oldest first, each with its size.
     deliveries: VecDeque<(Instant, SubscriptionId, usize)>,
     pub tail_bytes: usize,
@@ -118,6 +120,7 @@ impl State {
             to_check,
             requests,
             last_request,
+            tabs: BTreeMap::new(),
             deliveries,
             tail_bytes,
             last_events,
@@ -183,6 +186,13 @@ impl State {
 
     pub fn shared(&self, id: SubscriptionId) -> Option<&Arc<Shared>> {
         self.subscriptions.get(id).map(|entry| &entry.shared)
+    }
+
+    /// Who pays for a read. One that loads a view may be for several of a subscription's requests, and the first pays.
+    fn tab_for(&self, read: ReadId, asker: SubscriptionId) -> Option<Tab> {
+        let own = self.engine.first_sync_of(read);
+        let (first, last) = own.map_or((RequestId(0), RequestId(u64::MAX)), |own| (own, own));
+        self.tabs.range((asker, first)..=(asker, last)).next().map(|(_, tab)| tab.clone())
     }
 
     pub fn take_page(&mut self, read: ReadId, asker: Option<SubscriptionId>, page: Page) {
@@ -263,12 +273,13 @@ impl State {
     pub fn first_sync(
         &mut self,
         shared: &Arc<Shared>,
+        tab: Option<Tab>,
         at: Position,
         after: Option<Cursor>,
         subset: Option<SubsetRead>,
     ) -> Result<Receiver<SyncPage>, Refusal> {
         let (reply, answer) = oneshot::channel();
-        let request = self.register(shared, Reply::FirstSync(reply))?;
+        let request = self.register(shared, tab, Reply::FirstSync(reply))?;
         self.step(Input::FirstSync { request, subscription: shared.id, at, after, subset });
         Ok(answer)
     }
@@ -276,29 +287,40 @@ impl State {
     pub fn catch_up(&mut self, shared: &Arc<Shared>, from: Progress) -> Result<Receiver<CaughtUp>, Refusal> {
         self.check_scan_resumes(shared, &from)?;
         let (reply, answer) = oneshot::channel();
-        let request = self.register(shared, Reply::CatchUp(reply, from.clone(), Instant::now()))?;
+        let request = self.register(shared, None, Reply::CatchUp(reply, from.clone(), Instant::now()))?;
         self.step(Input::CatchUp { request, subscription: shared.id, from });
         Ok(answer)
     }
 
     /// It is `None` if the subscription is live already.
-    pub fn hydrate(&mut self, shared: &Arc<Shared>) -> Result<Option<Receiver<CaughtUp>>, Refusal> {
+    pub fn hydrate(
+        &mut self,
+        shared: &Arc<Shared>,
+        tab: Option<Tab>,
+    ) -> Result<Option<Receiver<CaughtUp>>, Refusal> {
         shared.is_open()?;
         if self.engine.position_of(shared.id).is_some() {
             return Ok(None);
         }
         let (reply, answer) = oneshot::channel();
         let from = Progress::Through(self.engine.mark().frontier());
-        let request = self.register(shared, Reply::CatchUp(reply, from, Instant::now()))?;
+        let request = self.register(shared, tab, Reply::CatchUp(reply, from, Instant::now()))?;
         self.step(Input::Hydrate { request, subscription: shared.id });
         Ok(Some(answer))
     }
 
-    fn register(&mut self, shared: &Arc<Shared>, reply: Reply) -> Result<RequestId, Refusal> {
+    fn register(
+        &mut self,
+        shared: &Arc<Shared>,
+        tab: Option<Tab>,
+        reply: Reply,
+    ) -> Result<RequestId, Refusal> {
         shared.is_open()?;
         self.last_request += 1;
-        self.requests.insert(RequestId(self.last_request), (shared.clone(), reply));
-        Ok(RequestId(self.last_request))
+        let request = RequestId(self.last_request);
+        self.requests.insert(request, (shared.clone(), reply));
+        self.tabs.extend(tab.map(|tab| ((shared.id, request), tab)));
+        Ok(request)
     }
 
     /// `error` is that of the read whose failure caused the effect.
@@ -330,7 +352,10 @@ impl State {
                 shared.tail.lock().restart(None);
                 shared.wake_clients();
             }
-            Effect::Read { read, request, delay } => self.orders.push(Order::Start { read, request, delay }),
+            Effect::Read { read, request, delay } => {
+                let tab = request.asker.and_then(|asker| self.tab_for(read, asker));
+                self.orders.push(Order::Start { read, request, delay, tab })
+            }
             Effect::CancelRead(read) => self.orders.push(Order::Cancel(read)),
             Effect::Synced { request, rows, more } => {
                 let (shared, Reply::FirstSync(reply)) = self.take_request(request) else {
@@ -369,7 +394,9 @@ impl State {
     }
 
     fn take_request(&mut self, request: RequestId) -> (Arc<Shared>, Reply) {
-        self.requests.remove(&request).expect("a request is answered once")
+        let (shared, reply) = self.requests.remove(&request).expect("a request is answered once");
+        self.tabs.remove(&(shared.id, request));
+        (shared, reply)
     }
 
     fn deliver(&mut self, id: SubscriptionId, through: Position, events: Arc<[Event]>, now: Instant) {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use sv_engine::{Identity, TICK};
 use sv_model::{Cursor, Incarnation, Position, SourceHistory};
+use sv_ports::Tab;
 use sv_query::{Plan, Shape};
 use tokio::time::sleep;
 
@@ -116,7 +117,13 @@ impl Subscription {
         committed.snapshot().filter(|_| state.engine.epoch() == self.identity().epoch)
     }
 
-    /// How much the source has read for this subscription's first syncs and views, since the last call.
+    /// Has the tab charged for what the source reads for [`Subscription::first_sync`] and [`Subscription::hydrate`], even
+    /// after they have ended.
+    pub fn charge_to(&mut self, tab: Tab) {
+        self.0.tab = Some(tab);
+    }
+
+    /// How much the source has read for this subscription's first syncs and views with no tab, since the last call.
     pub fn take_source_bytes(&self) -> u64 {
         self.0.shared.source_bytes.swap(0, Ordering::Relaxed)
     }
@@ -127,11 +134,11 @@ impl Subscription {
         self.0.first_sync(at, after, None).await
     }
 
-    /// Loads its views, so that [`Subscription::take_source_bytes`] counts what they cost. A feed would load them in a
+    /// Loads its views, so that what they cost can be charged. A feed would load them in a
     /// cohort, whose reads are nobody's in particular.
     pub async fn hydrate(&self) -> Result<(), Refusal> {
         self.0.reach(self.head()).await?;
-        match self.0.node.submit(|state| state.hydrate(&self.0.shared))? {
+        match self.0.node.submit(|state| state.hydrate(&self.0.shared, self.0.tab.clone()))? {
             Some(mut answer) => self.0.answer(&mut answer).await.map(drop),
             None => Ok(()),
         }

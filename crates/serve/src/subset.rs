@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use sv_engine::SubsetRead;
 use sv_model::{Cursor, Position};
+use sv_ports::Tab;
 use sv_query::SubsetPlan;
 
 use crate::client::Client;
@@ -34,6 +35,11 @@ impl SubsetReader {
     /// The subscription that it reads through, which may be on other access paths than the client's.
     pub fn subscription(&self) -> Subscription {
         Subscription::new(self.client.clone())
+    }
+
+    /// See [`Subscription::charge_to`].
+    pub fn charge_to(&mut self, tab: Tab) {
+        self.client.tab = Some(tab);
     }
 
     /// The earliest position at which it can be read. That is later than the subscription's if it needed a new

@@ -55,6 +55,7 @@ impl Bench {
             limit_bytes: 1 << 20,
             priority: Priority::Move,
             may_cut_copies: true,
+            tab: None,
         };
         let mut items = 0;
         loop {

@@ -26,8 +26,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::handshake::PeerSocket;
 use super::{CALL_WINDOW_BYTES, CONNECTION_WINDOW_BYTES, Credentials, HTTP2_FRAME_BYTES, describe, messages};
-use crate::ClusterNode;
 use crate::wire::{MAX_FRAME_BYTES, MAX_REPLY_BYTES, NodeReply, NodeRequest, WireError, frame, frame_within};
+use crate::{ClusterNode, charges};
 
 /// A caller that is silent for twice this long has its calls cancelled, which frees any connection to the source that
 /// they hold.
@@ -173,7 +173,7 @@ fn frames(
         NodeReply::Copy(message) if message.len() > LARGE_BYTES => message.len(),
         _ => 0,
     };
-    let reply = async move {
+    let reply = move |request: NodeRequest| async move {
         let (room, answer) =
             (&rooms[request.priority() as usize], || node.answer_once(request.clone()).map(Ok));
         // The groups are resident when they are read again, but the caller must still be charged for them.
@@ -190,7 +190,7 @@ fn frames(
         }
         Ok(Bytes::from_owner(Sending { frame: encode(reply)?, _room: room }))
     };
-    reply.into_stream().boxed()
+    charges::with_answer(request, reply, |charge| frame(&charge))
 }
 
 /// A frame, which keeps its room until the connection has written or abandoned it.

@@ -32,6 +32,7 @@ fn other_builds_can_read_and_extend_every_request() {
         limit_bytes: 1 << 20,
         priority,
         may_cut_copies: false,
+        tab: None,
     };
     let (keys, priority) = (vec![cursor().primary_key], Priority::FirstSync);
     let requests = vec![
@@ -56,6 +57,10 @@ fn other_builds_can_read_and_extend_every_request() {
     golden::check("peer-requests", &requests);
     let cutting = Read { may_cut_copies: true, ..read(Want::Rows { at: Position(8) }, Priority::Move) };
     golden::check("peer-read-that-may-cut-copies", &NodeRequest::Read(cutting));
+    let metered =
+        Read { tab: Some(sv_ports::Tab::new(drop)), ..read(Want::Rows { at: Position(8) }, priority) };
+    golden::check("peer-read-with-a-tab", &NodeRequest::Read(metered));
+    golden::check("peer-charge", &NodeReply::Charge(300));
     golden::check("peer-confirmed-head", &NodeRequest::ConfirmedHead);
     golden::check("peer-snapshot-request", &NodeRequest::Snapshot);
     let snapshot = sv_ports::SourceSnapshot { next: 9, running: vec![7], position: Position(100) };

@@ -1,10 +1,12 @@
 //! The parts that a read keeps while it waits for a slow store node.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::{join, join_all};
 use sv_model::{Change, Position, Row, Transaction};
-use sv_ports::{Read, Store};
+use sv_ports::{Read, ShardSet, Store, Tab};
 use tokio::time::{sleep, timeout};
 
 use crate::model::*;
@@ -46,30 +48,53 @@ async fn few_reads_keep_a_huge_part_while_other_nodes_are_slow_and_all_are_answe
 
 /// Makes 30 such reads, and first 30 that are given up if `gives_up`. Returns how much the first node said that it had
 /// filled, and how much the readers were told.
-async fn filled_and_charged(gives_up: bool) -> (u64, u64) {
+async fn filled_and_charged(gives_up: bool, has_tab: bool) -> (u64, u64) {
     let (world, copies, cluster) = World::with_stores(3).await;
     add_huge_row(&world, &copies, &cluster).await;
     // They refuse hedged reads, whose pages would be dropped for another reason.
     copies.iter().for_each(|copy| copy.state.lock().cold = true);
     let before = copies[0].state.lock().reads;
     copies[0].state.lock().filled_bytes = 1;
-    let reads = || join_all((0..30).map(|_| cluster.read(world.everything())));
+    let (tab, mut charges) = Tab::open();
+    let read = Read { tab: has_tab.then_some(tab), ..world.everything() };
+    let reads = || join_all((0..30).map(|_| cluster.read(read.clone())));
     if gives_up {
         timeout(SECOND, reads()).await.unwrap_err();
     }
-    let charged = reads().await.into_iter().map(|page| page.unwrap().filled_bytes).sum();
+    let charged: u64 = reads().await.into_iter().map(|page| page.unwrap().filled_bytes).sum();
     let filled = copies[0].state.lock().reads - before;
-    (filled as u64, charged)
+    (filled as u64, charged + Tab::take_sum(&mut charges))
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_part_that_is_dropped_is_charged_for() {
-    assert_eq!(filled_and_charged(false).await, (30 + 22, 30 + 22));
+    assert_eq!(filled_and_charged(false, false).await, (30 + 22, 30 + 22));
+    assert_eq!(filled_and_charged(false, true).await, (30 + 22, 30 + 22));
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "nobody was charged")]
-async fn known_issue_a_read_that_is_given_up_after_a_node_has_answered_is_not() {
-    let (filled, charged) = filled_and_charged(true).await;
+async fn so_is_a_read_that_is_given_up_after_a_node_has_answered() {
+    let (filled, charged) = filled_and_charged(true, true).await;
     assert!(charged == filled, "nobody was charged for {} of {filled}", filled - charged);
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_is_one_that_is_given_up_before_or_loses_to_its_hedge_or_fails_elsewhere() {
+    for (patience, is_hedged, fails) in
+        [(SECOND, false, false), (9 * SECOND, true, false), (9 * SECOND, false, true)]
+    {
+        let (world, copies, cluster) = World::with_stores(3).await;
+        for (number, copy) in copies.iter().enumerate() {
+            let state = &mut *copy.state.lock();
+            (state.filled_bytes, state.cold) = (u64::from(number == 0), !is_hedged);
+            state.delay = if number == 0 { 5 * SECOND } else { Duration::ZERO };
+            state.lost = if fails && number > 0 { ShardSet::ALL } else { ShardSet::default() };
+        }
+        let (before, (tab, charges)) = (copies[0].state.lock().reads, Tab::open());
+        let outcome = timeout(patience, cluster.read(Read { tab: Some(tab), ..world.everything() })).await;
+        assert_eq!(outcome.is_ok_and(|page| page.is_ok()), is_hedged);
+        let charged: u64 = charges.collect::<Vec<_>>().await.iter().sum();
+        let filled = copies[0].state.lock().reads - before;
+        assert!(filled > 0 && charged == filled as u64, "{charged} of {filled} were charged");
+    }
 }

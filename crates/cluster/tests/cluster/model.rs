@@ -41,6 +41,7 @@ pub fn read_of(groups: Vec<Group>, want: Want) -> Read {
         limit_bytes: 1 << 20,
         priority: Priority::Move,
         may_cut_copies: true,
+        tab: None,
     }
 }
 
@@ -184,6 +185,8 @@ pub struct CopyState {
     pub large_rows: Option<Arc<()>>,
     /// What each page says was filled for it.
     pub filled_bytes: u64,
+    /// If set, it keeps each read's tab here, as a fill does that goes on, and charges it a byte at once.
+    pub tabs: Option<Vec<sv_ports::Tab>>,
 }
 
 pub struct ModelCopy {
@@ -210,6 +213,10 @@ impl Store for ModelCopy {
         let (delay, complete, lost) = {
             let mut state = self.state.lock();
             state.reads += 1;
+            if let (Some(tabs), Some(tab)) = (&mut state.tabs, &read.tab) {
+                tab.charge(1);
+                tabs.push(tab.clone());
+            }
             state.fills += usize::from(state.cold) * read.groups.len();
             (state.delay, state.complete, state.lost)
         };

@@ -241,3 +241,17 @@ async fn a_huge_reply_waits_until_another_has_been_sent_and_a_small_one_does_not
     assert_eq!((page.items.len(), page.filled_bytes), (1, 2), "the page that was dropped counts too");
     assert_eq!(copy.state.lock().reads, 4);
 }
+
+#[tokio::test]
+async fn a_read_with_a_tab_is_told_of_charges_before_its_answer_and_after_it() {
+    let ((to, copy), dialer) = (holder_of_a_row(1).await, Dialer::new(credentials("right", None)));
+    copy.state.lock().tabs = Some(Vec::new());
+    let read =
+        Read { tab: Some(sv_ports::Tab::new(drop)), ..read_of(groups([0]), Want::Rows { at: Position(10) }) };
+    let mut replies = dialer.call(&to, NodeRequest::Read(read));
+    assert!(matches!(replies.next().await, Some(Ok(NodeReply::Charge(1)))));
+    assert!(matches!(replies.next().await, Some(Ok(NodeReply::Page(_)))));
+    copy.state.lock().tabs.take().unwrap()[0].charge(7);
+    assert!(matches!(replies.next().await, Some(Ok(NodeReply::Charge(7)))));
+    assert!(replies.next().await.is_none());
+}

@@ -3,13 +3,13 @@
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytesize::ByteSize;
 use hyper::StatusCode;
 use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, de};
+use sv_ports::Tab;
 use sv_query::Shape;
 use sv_serve::{Refusal, Subscription};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -32,6 +32,8 @@ const PAGE_READS: usize = 16;
 const METERED_READS: usize = 2;
 /// However large a read was, its user waits for at most this many minutes.
 const MAX_BUDGETS_PER_READ: f64 = 60.0;
+/// The source may have done much work for a read that is refused, even if it gave no rows.
+const LEAST_BUDGETS_PER_REFUSAL: f64 = 2.0;
 
 /// The `[limits]` in the file of named shapes.
 #[derive(Clone, Copy, Deserialize)]
@@ -161,6 +163,8 @@ struct Recent {
     shapes: Vec<RecentShape>,
     /// A leaky bucket: the time at which all that the source has read for the user will have drained away.
     source_drained_at: Instant,
+    /// The [`Account`]s to which a fill may still be charged.
+    open_accounts: usize,
 }
 
 struct RecentShape {
@@ -180,7 +184,7 @@ impl User {
             requests: RequestLimit::new(requests),
             metered_reads: Arc::new(Semaphore::new(METERED_READS)),
             limits,
-            recent: Mutex::new(Recent { shapes: Vec::new(), source_drained_at: now }),
+            recent: Mutex::new(Recent { shapes: Vec::new(), source_drained_at: now, open_accounts: 0 }),
         }
     }
 
@@ -191,6 +195,7 @@ impl User {
             && self.connections.available_permits() == requests + SPARE_CONNECTIONS
             && self.metered_reads.available_permits() == METERED_READS
             && recent.source_drained_at <= now
+            && recent.open_accounts == 0
             && recent.shapes.iter().all(|shape| shape.requested + WINDOW <= now)
     }
 
@@ -220,7 +225,7 @@ impl User {
     /// Waits for one of the user's turns at the source, and then checks their budget.
     pub async fn begin_metered_read(self: &Arc<Self>, shape: ShapeId) -> Result<Meter, Problem> {
         let turn = self.metered_reads.clone().acquire_owned().await.expect("it is never closed");
-        let meter = Some(Meter { user: self.clone(), shape, refusals: AtomicU32::new(0), _turn: turn });
+        let meter = Some(Meter { user: self.clone(), shape, refused_budgets: Mutex::default(), _turn: turn });
         meter
             .filter(|meter| !meter.is_spent())
             .ok_or_else(|| too_many("rows read from the database for this user"))
@@ -231,8 +236,9 @@ impl User {
 pub struct Meter {
     user: Arc<User>,
     shape: ShapeId,
-    /// The reads that were refused. They are charged when the turn ends, so that the request can try other access paths.
-    refusals: AtomicU32,
+    /// What the reads that were refused have cost. It is charged when the turn ends, so that the request can try other
+    /// access paths.
+    refused_budgets: Mutex<f64>,
     _turn: OwnedSemaphorePermit,
 }
 
@@ -244,9 +250,45 @@ impl Recent {
 }
 
 impl Drop for Meter {
-    /// The store refuses a group that is too large only after reading much of it, and does not say how much.
     fn drop(&mut self) {
-        self.user.recent.lock().charge(2.0 * f64::from(*self.refusals.get_mut()));
+        self.user.recent.lock().charge(*self.refused_budgets.get_mut());
+    }
+}
+
+/// What one read has cost. A fill can outlast the read that began it, so charges may come after the read has ended.
+struct Account {
+    user: Arc<User>,
+    /// The budgets that have been spent, and whether the read has ended.
+    state: Mutex<(f64, bool)>,
+}
+
+impl Account {
+    fn open(user: Arc<User>) -> Account {
+        user.recent.lock().open_accounts += 1;
+        Account { user, state: Mutex::default() }
+    }
+
+    fn add(&self, bytes: u64) {
+        let (spent, has_ended) = &mut *self.state.lock();
+        let budget = self.user.limits.source_bytes_per_user.as_u64().max(1);
+        let budgets = (bytes as f64 / budget as f64).min((MAX_BUDGETS_PER_READ - *spent).max(0.0));
+        *spent += budgets;
+        if *has_ended {
+            self.user.recent.lock().charge(budgets);
+        }
+    }
+
+    /// Returns the budgets that have been spent so far, which the caller must charge. Later ones are charged at once.
+    fn end_read(&self) -> f64 {
+        let (spent, has_ended) = &mut *self.state.lock();
+        *has_ended = true;
+        *spent
+    }
+}
+
+impl Drop for Account {
+    fn drop(&mut self) {
+        self.user.recent.lock().open_accounts -= 1;
     }
 }
 
@@ -256,17 +298,20 @@ impl Meter {
         self.user.recent.lock().source_drained_at > Instant::now() + WINDOW
     }
 
-    /// Runs a read of the subscription, and charges the user for the fills that it caused. It has a task of its
+    /// Runs a read of the subscription, and charges the user for the fills that it puts on its tab. It has a task of its
     /// own, since a fill goes on when the client hangs up, and must still be paid for.
-    pub async fn run<T: Send + 'static>(
+    pub async fn run<T: Send + 'static, Read: Future<Output = Result<T, Refusal>> + Send + 'static>(
         self: Arc<Self>,
         subscription: Subscription,
-        read: impl Future<Output = Result<T, Refusal>> + Send + 'static,
+        read: impl FnOnce(Tab) -> Read,
     ) -> Result<T, Refusal> {
+        let account = Arc::new(Account::open(self.user.clone()));
+        let on_the_tab = account.clone();
+        let read = read(Tab::new(move |bytes| on_the_tab.add(bytes)));
         let metered = tokio::spawn(async move {
             let outcome = read.await;
-            let budget = self.user.limits.source_bytes_per_user.as_u64().max(1);
-            let budgets = subscription.take_source_bytes() as f64 / budget as f64;
+            account.add(subscription.take_source_bytes());
+            let mut budgets = account.end_read();
             let mut recent = self.user.recent.lock();
             match &outcome {
                 Ok(_) => recent
@@ -275,11 +320,13 @@ impl Meter {
                     .filter(|it| it.id == self.shape)
                     .for_each(|it| it.is_hydrated = true),
                 Err(Refusal::Invalid(_) | Refusal::UnprovenOrder(_)) => {
-                    _ = self.refusals.fetch_add(1, Relaxed)
+                    *self.refused_budgets.lock() +=
+                        std::mem::take(&mut budgets).max(LEAST_BUDGETS_PER_REFUSAL)
                 }
                 Err(_) => {}
             }
             recent.charge(budgets);
+            drop(recent);
             outcome
         });
         metered.await.unwrap_or(Err(Refusal::Unavailable("this node is shutting down")))
@@ -308,5 +355,17 @@ mod tests {
             assert!(limit.enter("requests").await.is_err());
         }
         assert_eq!(began.elapsed(), CLOSING_TIME);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_fill_that_ends_long_after_its_read_is_charged_to_the_same_user() {
+        let quotas = Quotas::new(Limits::default());
+        let user = || quotas.user("ann").ok().unwrap();
+        let account = Account::open(user());
+        assert_eq!(account.end_read(), 0.0);
+        sleep(3 * WINDOW).await;
+        assert!(user().begin_metered_read(ShapeId(1)).await.is_ok());
+        account.add(65 << 20);
+        assert!(user().begin_metered_read(ShapeId(1)).await.is_err());
     }
 }

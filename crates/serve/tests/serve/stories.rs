@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use sv_model::TableId;
-use sv_ports::Ingest;
+use sv_ports::{Ingest, Tab};
 use sv_serve::{Config, Feed, Operation, Refusal, Serve};
 use tokio::time::sleep;
 
@@ -204,4 +204,18 @@ async fn subscriptions_that_are_hydrated_at_once_each_pay_for_their_own_views() 
     futures::future::try_join_all(subscriptions.iter().map(|it| it.hydrate())).await.unwrap();
     // Each reads the user's memberships, and then the projects of each team.
     assert_eq!(Vec::from_iter(subscriptions.iter().map(|it| it.take_source_bytes())), [2, 3, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_with_a_tab_pays_for_its_views_and_rows_and_not_for_those_of_another_client() {
+    let world = kestrel();
+    let serve = world.serve(Config::default()).await;
+    world.commit([put(MEMBERS, 1, 10, 1), put(TEAM_PROJECTS, 1, 10, 100)]);
+    let free = serve.subscribe(&shape("tasks", &visible_to(1))).await.unwrap();
+    let (mut metered, (tab, mut charges)) = (free.clone(), Tab::open());
+    metered.charge_to(tab);
+    metered.hydrate().await.unwrap();
+    assert_eq!([Tab::take_sum(&mut charges), free.take_source_bytes()], [2, 0]);
+    tokio::try_join!(metered.first_sync(free.head(), None), free.first_sync(free.head(), None)).unwrap();
+    assert_eq!([Tab::take_sum(&mut charges), free.take_source_bytes()], [1, 1]);
 }

@@ -181,7 +181,9 @@ impl Store for World {
         }
         let page = inner.database.read(&read.groups, read.want, read.after.as_ref(), read.limit_bytes);
         // As if each group were filled for every read, and had one byte.
-        Ok(Page { filled_bytes: read.groups.len() as u64, ..page })
+        let Some(tab) = &read.tab else { return Ok(Page { filled_bytes: read.groups.len() as u64, ..page }) };
+        tab.charge(read.groups.len() as u64);
+        Ok(page)
     }
 
     async fn is_log_silent(&self) -> bool {

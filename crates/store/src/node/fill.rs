@@ -3,6 +3,7 @@
 //! A fill that fails is not tried again here. Its readers get the error, and decide whether to ask again.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use sv_model::{Group, Mark};
 use sv_ports::{FillPart, FillRequest, Outage, Priority, StoreError, Turns};
 use tokio::time::timeout;
 
+use super::bill::Bill;
 use super::fill_queue::SharedFill;
 use super::peer_fill::fill_from_peers;
 use super::session::{StoreSession, new_turns};
@@ -42,6 +44,7 @@ async fn carry_out(
     fill: &SharedFill,
     mut groups: Vec<Group>,
 ) -> Result<(), StoreError> {
+    let payers = &fill.take_payers();
     groups.retain(|group| !session.replica.resident.contains(group));
     let groups = fill_from_peers(session, fill, groups).await;
     if groups.is_empty() || fill.priority == Priority::Background {
@@ -55,18 +58,18 @@ async fn carry_out(
         .arrangements
         .get(&fill.arrangement)
         .is_some_and(|(it, _)| it.by.is_plain());
-    let parts = groups.chunks(if is_plain { groups.len() } else { FillRequest::MOST_DERIVED_KEYS });
-    let request = |part| async {
-        let mut intake = Intake::begin(&session.replica, fill.arrangement, part)?;
+    let (count, most) = (groups.len(), if is_plain { groups.len() } else { FillRequest::MOST_DERIVED_KEYS });
+    let parts = Vec::from_iter((0..count).step_by(most).map(|first| first..count.min(first + most)));
+    let request = |part: Range<usize>| async {
+        let groups = &groups[part];
+        let mut intake = Intake::begin(&session.replica, fill.arrangement, groups.to_vec())?;
+        let _bill = Bill { payers, groups, read_bytes: intake.read_bytes.clone() };
         intake.accepted_bytes = fill.accepted_bytes.clone();
         let table = intake.arrangement.table;
         let outcome = fill_from_source(session, fill.priority, intake).await;
         outcome.inspect_err(|error| session.fills.note_answer(table, Some(error)))
     };
-    stream::iter(Vec::from_iter(parts.map(<[Group]>::to_vec)))
-        .map(Ok)
-        .try_for_each_concurrent(REQUESTS_AT_ONCE, request)
-        .await
+    stream::iter(parts).map(Ok).try_for_each_concurrent(REQUESTS_AT_ONCE, request).await
 }
 
 async fn fill_from_source(

@@ -10,11 +10,12 @@ use std::time::Duration;
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use sv_model::{ArrangementId, Catalog, Group, TableId};
-use sv_ports::{Outage, Priority, StoreError, watch};
+use sv_ports::{Outage, Priority, StoreError, Tab, watch};
 use tokio::sync::Notify;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
+use super::bill::Payers;
 use crate::replica::{Intake, RowsVersion};
 
 const MAX_GROUPS_PER_FILL: usize = 65_536;
@@ -61,6 +62,16 @@ struct Refusal {
     version: RowsVersion,
 }
 
+/// A reader that wants some groups to be filled.
+#[derive(Clone, Copy)]
+pub struct Asker<'a> {
+    pub priority: Priority,
+    /// Whether the fills that it adds take no other reader's groups.
+    pub alone: bool,
+    /// It pays for the groups that were not on their way already.
+    pub tab: Option<&'a Tab>,
+}
+
 /// One fill of some groups of an arrangement, for any number of readers.
 pub struct SharedFill {
     pub priority: Priority,
@@ -77,6 +88,7 @@ struct FillState {
     has_started: bool,
     /// The groups that it means to read from the source, in ascending order.
     claimed: Vec<Group>,
+    payers: Payers,
 }
 
 impl SharedFill {
@@ -85,6 +97,11 @@ impl SharedFill {
         if self.priority != Priority::Background {
             self.state.lock().claimed = groups;
         }
+    }
+
+    /// The fill must have started.
+    pub fn take_payers(&self) -> Payers {
+        std::mem::take(&mut self.state.lock().payers)
     }
 
     /// A reader joins a less urgent fill only if that is already under way, and will not give up on the source.
@@ -136,9 +153,9 @@ async fn wait_for_all(fills: &[Arc<SharedFill>], wanted: &[Group]) -> Result<(),
 
 impl FillQueue {
     /// Waits until the groups, which must be in ascending order, are worth looking for again. Their fills go on even
-    /// if the caller gives up. With `alone`, the fills that it adds take no other reader's groups.
-    pub async fn fill(&self, groups: &[Group], priority: Priority, alone: bool) -> Result<(), StoreError> {
-        let joined = self.add(groups, priority, alone, &[]).await?;
+    /// if the caller gives up.
+    pub async fn fill(&self, groups: &[Group], asker: Asker<'_>) -> Result<(), StoreError> {
+        let (joined, priority) = (self.add(groups, asker, &[]).await?, asker.priority);
         let doubtful = Vec::from_iter(joined.iter().filter(|fill| fill.may_hold_up(priority, groups)));
         let holds_up = |fill: &Arc<SharedFill>| {
             fill.is_less_urgent_than(priority) || fill.accepted_bytes.load(Relaxed) > LARGE_FILL_BYTES
@@ -151,7 +168,7 @@ impl FillQueue {
             }
             let is_unfinished = |group: &&Group| self.state.lock().fills.contains_key(*group);
             let left = Vec::from_iter(groups.iter().filter(is_unfinished).cloned());
-            wait_for_all(&self.add(&left, priority, alone, &shunned).await?, groups).await
+            wait_for_all(&self.add(&left, asker, &shunned).await?, groups).await
         };
         tokio::select! {
             biased;
@@ -192,8 +209,7 @@ impl FillQueue {
     async fn add(
         &self,
         groups: &[Group],
-        priority: Priority,
-        alone: bool,
+        asker: Asker<'_>,
         shunned: &[Arc<SharedFill>],
     ) -> Result<Vec<Arc<SharedFill>>, StoreError> {
         self.check(groups)?;
@@ -202,7 +218,7 @@ impl FillQueue {
             if number > 0 {
                 yield_now().await;
             }
-            joined.extend(self.add_part(part, priority, alone, shunned));
+            joined.extend(self.add_part(part, asker, shunned));
         }
         Ok(joined)
     }
@@ -218,8 +234,7 @@ impl FillQueue {
     fn add_part(
         &self,
         groups: &[Group],
-        priority: Priority,
-        alone: bool,
+        Asker { priority, alone, tab }: Asker<'_>,
         shunned: &[Arc<SharedFill>],
     ) -> Vec<Arc<SharedFill>> {
         let queue = &mut *self.state.lock();
@@ -235,7 +250,10 @@ impl FillQueue {
                 .unwrap_or_else(|| {
                     let fill = latest.take().filter(|fill| fill.has_room_for(group));
                     let fill = fill.unwrap_or_else(|| self.find_room(queue, group, priority, alone));
-                    fill.state.lock().groups.push(group.clone());
+                    let mut state = fill.state.lock();
+                    state.groups.push(group.clone());
+                    tab.into_iter().for_each(|tab| state.payers.add(group, tab));
+                    drop(state);
                     queue.fills.insert(group.clone(), fill.clone());
                     latest.insert(fill).clone()
                 });
@@ -345,7 +363,8 @@ mod tests {
             key: Key::from_encoded(&number.to_be_bytes()),
         };
         let (queue, groups) = (FillQueue::default(), Vec::from_iter((0..3 * MAX_GROUPS_PER_FILL).map(group)));
-        let mut filled = std::pin::pin!(queue.fill(&groups, Priority::FirstSync, false));
+        let asker = Asker { priority: Priority::FirstSync, alone: false, tab: None };
+        let mut filled = std::pin::pin!(queue.fill(&groups, asker));
         for parts in 1..=3 {
             assert!(filled.as_mut().now_or_never().is_none());
             assert_eq!(queue.state.lock().fills.len(), parts * MAX_GROUPS_PER_FILL);

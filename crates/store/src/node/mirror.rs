@@ -11,6 +11,7 @@ use futures::stream::FuturesUnordered;
 use sv_ports::{NodeId, Priority, ShardSet};
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
+use super::fill_queue::Asker;
 use super::peer::{ListReply, PeerError, PeerRequest, ask};
 use super::session::{SessionId, StoreSession};
 
@@ -91,7 +92,10 @@ pub async fn copy_resident(
         let is_missing = |group: &_| !resident.contains(group) && !session.fills.is_refused(group);
         let mut groups: Vec<_> = list.groups.into_iter().filter(is_missing).collect();
         groups.sort();
-        let _ = session.fills.fill(&groups, Priority::Background, false).await;
+        let _ = session
+            .fills
+            .fill(&groups, Asker { priority: Priority::Background, alone: false, tab: None })
+            .await;
         if cursor.next == from && !groups.iter().any(is_missing) {
             cursor.next = list.next;
         }

@@ -3,6 +3,7 @@
 
 mod applied;
 mod backfill;
+mod bill;
 mod fill;
 mod fill_queue;
 mod handover;
@@ -12,7 +13,6 @@ mod peer_fill;
 mod salvage;
 mod session;
 mod supervise;
-mod unpaid;
 mod wide_reads;
 
 use std::sync::Arc;

@@ -137,6 +137,7 @@ async fn copy_rows(
         limit_bytes: session.context.config.chunk_bytes,
         priority: fill.priority,
         may_cut_copies: true,
+        tab: None,
     };
     let read_page =
         |part| async move { ask::<Page>(session, node, fill.priority, PeerRequest::Read(part)).await };

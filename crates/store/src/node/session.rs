@@ -8,15 +8,14 @@ use std::time::Duration;
 
 use sv_model::{Mark, Position, Row};
 use sv_ports::{
-    CopyStatus, Outage, Page, Priority, Read, Shard, ShardSet, StoreError, Turn, Turns, Want, watch,
+    CopyStatus, Outage, Page, Priority, Read, Shard, ShardSet, StoreError, Tab, Turn, Turns, Want, watch,
 };
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::NodeContext;
 use super::applied::AppliedMark;
-use super::fill_queue::FillQueue;
-use super::unpaid::Unpaid;
+use super::fill_queue::{Asker, FillQueue};
 use super::wide_reads::WideReads;
 use crate::DiskError;
 use crate::replica::{Intake, PageBuilder, ReadOutcome, Replica, ReplicaError, ShardRange};
@@ -63,7 +62,6 @@ pub struct StoreSession {
     applied: AppliedMark,
     /// It is set when the session must end.
     failure: watch::Sender<Option<DiskError>>,
-    unpaid: Unpaid,
     turns: Turns,
     long_turns: Turns,
     /// Dropping it tells the [`Closer`] that nobody uses the replica any more, so it must be the last field.
@@ -102,7 +100,6 @@ impl StoreSession {
             shards_changed: Notify::new(),
             caught_up: AtomicBool::new(false),
             failure: watch::Sender::new(None),
-            unpaid: Unpaid::default(),
             turns: new_turns(),
             long_turns: new_long_turns(),
             overtaken: watch::Sender::default(),
@@ -280,26 +277,26 @@ impl StoreSession {
 
     async fn read_from_disk(self: &Arc<Self>, read: Arc<Read>, may_fill: bool) -> Result<Page, StoreError> {
         let deadline = Instant::now() + self.context.config.fill_timeout;
-        let (mut is_long, mut fills, mut bill) =
-            (read.turn_priority() >= Priority::Scan, 0, self.unpaid.open_bill());
+        let (mut is_long, mut fills) = (read.turn_priority() >= Priority::Scan, 0);
+        let (on_the_page, mut charges) = Tab::open();
+        let tab = Some(read.tab.as_ref().unwrap_or(&on_the_page));
         loop {
             let turns = if is_long { &self.long_turns } else { &self.turns };
             let (shared, turn) = (read.clone(), turns.take(read.priority).await);
             match self.work_in(turn, move |replica| replica.read(&shared, is_long)).await? {
                 ReadOutcome::Page(page) => {
                     self.wide_reads.note(&read);
-                    return Ok(Page { filled_bytes: bill.settle(&read, &self.replica).await, ..page });
+                    return Ok(Page { filled_bytes: Tab::take_sum(&mut charges), ..page });
                 }
                 ReadOutcome::Slow => is_long = true,
                 ReadOutcome::Missing(groups) if fills < MAX_FILLS && (may_fill || groups.is_empty()) => {
-                    bill.groups.extend_from_slice(&groups);
                     let catalog = self.replica.coverage().catalog.clone();
                     self.fills.forget_refusals(&catalog);
                     let is_urgent = read.priority <= Priority::Resume;
                     let filled = self.unless_overtaken(&read, async {
                         tokio::select! {
                             biased;
-                            outcome = self.fills.fill(&groups, read.priority, fills > 0) => outcome,
+                            outcome = self.fills.fill(&groups, Asker { priority: read.priority, alone: fills > 0, tab }) => outcome,
                             error = self.fills.until_locked(&groups, &catalog), if is_urgent => Err(error),
                         }
                     });

@@ -40,6 +40,8 @@ pub struct Intake {
     references: Vec<References>,
     /// What the groups that have not been refused have added. The parts of one fill share it.
     pub accepted_bytes: Arc<AtomicU64>,
+    /// The size of the rows that have come for each group, whether or not they are kept.
+    pub read_bytes: Arc<[AtomicU64]>,
     refusals: Vec<Option<StoreError>>,
     refused_count: usize,
     first_space: Space,
@@ -64,6 +66,7 @@ impl Intake {
             added_bytes: vec![0; groups.len()],
             references: groups.iter().map(|_| References::default()).collect(),
             accepted_bytes: Arc::default(),
+            read_bytes: groups.iter().map(|_| AtomicU64::new(0)).collect(),
             refusals: vec![None; groups.len()],
             refused_count: 0,
             first_space: lease.spaces.start,
@@ -123,7 +126,13 @@ impl Intake {
     /// Takes rows from the source, which sends each once, however many of the groups it is in.
     pub fn take_rows(&mut self, replica: &Replica, rows: &[Row]) -> Result<(), ReplicaError> {
         let mut writes = ChunkedWrites::new(&*replica.volume, WRITE_BYTES);
-        rows.iter().try_for_each(|row| self.take(replica, row, &self.groups_of(row), &mut writes))?;
+        for row in rows {
+            let groups = self.groups_of(row);
+            groups
+                .iter()
+                .for_each(|group| _ = self.read_bytes[*group].fetch_add(stored_bytes(Some(row)), Relaxed));
+            self.take(replica, row, &groups, &mut writes)?;
+        }
         Ok(writes.flush()?)
     }
 

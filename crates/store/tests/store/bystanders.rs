@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
 use sv_fixtures::MemoryDisk;
 use sv_model::Group;
-use sv_ports::{Outage, Priority, Read, ShardSet, Store, StoreError, Want};
+use sv_ports::{Outage, Priority, Read, ShardSet, Store, StoreError, Tab, Want};
 use sv_store::{Config, Disk};
 use tokio::time::{sleep, timeout};
 
@@ -173,16 +174,36 @@ async fn a_reader_does_not_get_anothers_refusal_when_a_move_has_taken_its_group(
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_fill_whose_read_was_given_up_is_charged_to_the_retry_and_only_once() {
+async fn a_fill_whose_read_was_given_up_is_charged_to_that_read_and_only_once() {
     let (cluster, _) = alone(Config::default()).await;
     cluster.database.put(0..100, 1);
     cluster.database.state.lock().fill_delay = SECOND;
     let read = rows_of(&cluster, &by_a(1..2), Priority::FirstSync);
-    let charge = async || {
-        cluster.call(0, async |node| node.read(read.clone()).await).await.unwrap().unwrap().filled_bytes
+    let charge = async |patience| {
+        let (tab, charges) = Tab::open();
+        let read = Read { tab: Some(tab), ..read.clone() };
+        let page = timeout(patience, cluster.call(0, async |node| node.read(read).await)).await;
+        let on_the_page = page.ok().map(|page| page.unwrap().unwrap().filled_bytes);
+        (on_the_page, charges.collect::<Vec<_>>().await.iter().sum::<u64>())
     };
-    assert!(timeout(SECOND / 2, charge()).await.is_err());
-    sleep(SECOND).await;
-    assert!(charge().await > 3000);
-    assert_eq!(charge().await, 0);
+    let (given_up, joined) = tokio::join!(charge(SECOND / 2), async {
+        sleep(SECOND / 4).await;
+        charge(9 * SECOND).await
+    });
+    assert!(matches!(given_up, (None, 3001..)), "{given_up:?}");
+    assert_eq!([joined, charge(SECOND).await], [(Some(0), 0); 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_are_not_kept_are_charged_to_their_own_reader() {
+    let (cluster, _) = alone(Config { max_group_bytes: 2000, ..Config::default() }).await;
+    cluster.database.put(0..100, 1);
+    let charge = async |a| {
+        let (tab, mut charges) = Tab::open();
+        let read = Read { tab: Some(tab), ..rows_of(&cluster, &by_a(a..a + 1), Priority::FirstSync) };
+        let page = cluster.call(0, async |node| node.read(read).await).await.unwrap();
+        (page.is_ok(), Tab::take_sum(&mut charges))
+    };
+    let charges = tokio::join!(charge(1), charge(2));
+    assert!(matches!(charges, ((false, 2001..), (true, 0))), "{charges:?}");
 }

@@ -195,6 +195,7 @@ impl Cluster {
             limit_bytes,
             priority: Priority::FirstSync,
             may_cut_copies: true,
+            tab: None,
         }
     }
 

@@ -323,6 +323,7 @@ impl<'a> OrderedRead<'a> {
             want: Want::Rows { at: self.at },
             after: None,
             limit_bytes: replica.config.chunk_bytes,
+            tab: None,
             ..*self.read
         };
         metrics::counter!("sharedview_store_sorts_total").increment(1);

@@ -1,0 +1,75 @@
+//! Carries the charges on a read's [`Tab`] from a store node to the reader.
+//!
+//! They are replies to the read's call. Those that have been made by then come before the answer. The call stays open
+//! until the read's last fill has ended, and the reader's node listens to its end even if the read has been given up.
+
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::future::ready;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
+use sv_ports::Tab;
+use tokio::runtime::Handle;
+use tokio::time::timeout;
+
+use crate::wire::{NodeReply, NodeRequest};
+use crate::{Replies, Unreachable};
+
+/// A call that has been given up is closed after this long, in case its node is stuck.
+const LISTENING_TIME: Duration = Duration::from_secs(3600);
+
+/// Returns the answer to a request, with its charges if it is a read that has a tab.
+pub(crate) fn with_answer<T: Send + 'static, Answer: Future<Output = T> + Send + 'static>(
+    mut request: NodeRequest,
+    answer: impl FnOnce(NodeRequest) -> Answer,
+    encode: fn(NodeReply) -> T,
+) -> BoxStream<'static, T> {
+    let Some(tab) = request.tab() else { return answer(request).into_stream().boxed() };
+    let mut charges;
+    (*tab, charges) = Tab::open();
+    let charge = move |bytes| encode(NodeReply::Charge(bytes));
+    let replies = answer(request).map(move |answer| {
+        let so_far = Some(Tab::take_sum(&mut charges)).filter(|bytes| *bytes > 0);
+        stream::iter(so_far.map(charge).into_iter().chain([answer])).chain(charges.map(charge))
+    });
+    replies.flatten_stream().boxed()
+}
+
+/// Takes the charges out of a call's replies. An earlier build puts its charge in the page.
+pub(crate) fn collect(replies: Replies, tab: Tab) -> Replies {
+    let others = replies.try_filter_map(move |mut reply| {
+        match &mut reply {
+            NodeReply::Charge(bytes) | NodeReply::Page(sv_ports::Page { filled_bytes: bytes, .. }) => {
+                tab.charge(std::mem::take(bytes))
+            }
+            _ => {}
+        }
+        ready(Ok(Some(reply).filter(|reply| !matches!(reply, NodeReply::Charge(_)))))
+    });
+    HeardOut(Some(others.boxed())).boxed()
+}
+
+/// Replies that a task goes on reading once they have been dropped. They are `None` after their end, or an error.
+struct HeardOut(Option<Replies>);
+
+impl Stream for HeardOut {
+    type Item = Result<NodeReply, Unreachable>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        let next = self.0.as_mut().map_or(Poll::Ready(None), |replies| replies.poll_next_unpin(context));
+        if matches!(next, Poll::Ready(None | Some(Err(_)))) {
+            self.0 = None;
+        }
+        next
+    }
+}
+
+impl Drop for HeardOut {
+    fn drop(&mut self) {
+        if let (Some(replies), Ok(runtime)) = (self.0.take(), Handle::try_current()) {
+            runtime.spawn(async { timeout(LISTENING_TIME, replies.try_for_each(|_| ready(Ok(())))).await });
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Charges a user for what the source reads on their behalf.
+//!
+//! A fill goes on when its reader has left, and a page can be dropped on its way. So the charge does not travel with
+//! the page. The read carries a tab, and whoever may still have something to charge keeps a clone of it.
+
+use std::fmt;
+use std::sync::Arc;
+
+use futures::channel::mpsc::{UnboundedReceiver, unbounded};
+use futures::{FutureExt, StreamExt};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+#[derive(Clone)]
+pub struct Tab(Arc<dyn Fn(u64) + Send + Sync>);
+
+impl Tab {
+    /// `charge` is given each number of bytes. It must not block.
+    pub fn new(charge: impl Fn(u64) + Send + Sync + 'static) -> Tab {
+        Tab(Arc::new(charge))
+    }
+
+    /// A new tab, and a stream of what is charged to it. The stream ends once every clone has been dropped.
+    pub fn open() -> (Tab, Charges) {
+        let (sender, charges) = unbounded();
+        (Tab::new(move |bytes| _ = sender.unbounded_send(bytes)), charges)
+    }
+
+    pub fn charge(&self, bytes: u64) {
+        if bytes > 0 {
+            (self.0)(bytes);
+        }
+    }
+
+    /// Whether the two are clones of one tab.
+    pub fn is(&self, other: &Tab) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
+    /// Takes the charges that have been made so far, and returns their sum.
+    pub fn take_sum(charges: &mut Charges) -> u64 {
+        std::iter::from_fn(|| charges.next().now_or_never()?).fold(0, u64::saturating_add)
+    }
+}
+
+pub type Charges = UnboundedReceiver<u64>;
+
+impl fmt::Debug for Tab {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Tab")
+    }
+}
+
+/// Only the fact that there is a tab crosses the network. The receiver puts one of its own in its place.
+impl Serialize for Tab {
+    fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
+        output.serialize_bool(true)
+    }
+}
+
+impl<'de> Deserialize<'de> for Tab {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Tab, D::Error> {
+        bool::deserialize(input).map(|_| Tab::new(drop))
+    }
+}
