@@ -56,7 +56,6 @@ So a binary built for 2.17 reads the tables on 2.36, and a node on 2.28, as in R
 
 In ICU a text must average runs of over 60 marks to be refused, which no language has. By reading, an older store node sorts such a text where a newer serve node expects a reserved key. That was not tried.
 
-## What is open
+## What was left
 
-A comparison is still neither counted nor interrupted, and takes about 0.1 s a megabyte if the texts differ only in accents or case (`known_issue_…` in `costly_orders.rs`).
-Keeping each text's weights would save only the factor by which a sort repeats its comparisons, for about six times the memory. The fix is to sort outside the engine's lock, or to pause between comparisons.
+A comparison of two long texts that differ only in accents or case took about 0.1 s a megabyte, and was neither counted nor interrupted. [That has been fixed too](long-texts-hold-up-a-sort.md).

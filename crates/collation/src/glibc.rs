@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 use sv_model::value::{Collator, TextOrder};
 
-use crate::Mismatch;
 use crate::weights::{Tables, Weights};
+use crate::{KEY_START_BYTES, Mismatch};
 
 unsafe extern "C" {
     fn strcoll_l(a: *const c_char, b: *const c_char, locale: libc::locale_t) -> c_int;
@@ -128,6 +128,15 @@ impl Collator for Locale {
             Some(weights) if !(self.is_quick(a) && self.is_quick(b)) => weights.compare(a, b),
             _ => self.strcoll(a, b),
         }
+    }
+
+    /// glibc's own keys disagree with its comparisons.
+    fn sort_key(&self, text: &str) -> Option<Vec<u8>> {
+        self.weights.as_ref()?.sort_key(text, usize::MAX)
+    }
+
+    fn sort_key_start(&self, text: &str) -> Option<Vec<u8>> {
+        self.weights.as_ref()?.sort_key(text, KEY_START_BYTES)
     }
 
     fn is_linear(&self) -> bool {

@@ -10,7 +10,7 @@ use std::sync::LazyLock;
 use libloading::Library;
 use sv_model::value::{Collator, TextOrder};
 
-use crate::{Mismatch, is_combining};
+use crate::{KEY_START_BYTES, Mismatch, is_combining};
 
 /// Before 55, ICU reads the names of locales differently.
 const MAJOR_VERSIONS: RangeInclusive<u32> = 55..=120;
@@ -44,6 +44,8 @@ pub fn orders(
 type Status = i32;
 /// A `UCollator *`.
 type Handle = NonNull<c_void>;
+/// Room for a `UCharIterator`, which has eleven pointers and six numbers.
+type Characters = [usize; 32];
 
 /// The functions of `unicode/ucol.h` in one release.
 struct Icu {
@@ -53,6 +55,9 @@ struct Icu {
     get_version: unsafe extern "C" fn(Handle, *mut [u8; 4]),
     get_attribute: unsafe extern "C" fn(Handle, i32, *mut Status) -> i32,
     get_sort_key: unsafe extern "C" fn(Handle, *const u16, i32, *mut u8, i32) -> i32,
+    set_utf8: unsafe extern "C" fn(*mut Characters, *const u8, i32),
+    next_sort_key_part:
+        unsafe extern "C" fn(Handle, *mut Characters, *mut [u32; 2], *mut u8, i32, *mut Status) -> i32,
     strcoll_utf8: unsafe extern "C" fn(Handle, *const u8, i32, *const u8, i32, *mut Status) -> i32,
     close: unsafe extern "C" fn(Handle),
     _library: Library,
@@ -71,6 +76,8 @@ impl Icu {
                 get_version: function(&library, "ucol_getVersion", major)?,
                 get_attribute: function(&library, "ucol_getAttribute", major)?,
                 get_sort_key: function(&library, "ucol_getSortKey", major)?,
+                set_utf8: function(&library, "uiter_setUTF8", major)?,
+                next_sort_key_part: function(&library, "ucol_nextSortKeyPart", major)?,
                 strcoll_utf8: function(&library, "ucol_strcollUTF8", major)?,
                 close: function(&library, "ucol_close", major)?,
                 _library: library,
@@ -134,7 +141,7 @@ impl IcuCollator {
         Some(IcuCollator { icu, handle }).filter(|_| status <= 0)
     }
 
-    fn sort_key(&self, text: &str) -> Vec<u8> {
+    fn whole_key(&self, text: &str) -> Vec<u8> {
         let text = Vec::from_iter(text.encode_utf16());
         let mut key = vec![0; 2 * text.len() + 16];
         loop {
@@ -179,7 +186,24 @@ impl Collator for IcuCollator {
     }
 
     fn sort(&self, a: &str, b: &str) -> Ordering {
-        if self.is_transitive() { self.compare(a, b) } else { self.sort_key(a).cmp(&self.sort_key(b)) }
+        if self.is_transitive() { self.compare(a, b) } else { self.whole_key(a).cmp(&self.whole_key(b)) }
+    }
+
+    fn sort_key(&self, text: &str) -> Option<Vec<u8>> {
+        Some(self.whole_key(text))
+    }
+
+    fn sort_key_start(&self, text: &str) -> Option<Vec<u8>> {
+        let (icu, length) = (self.icu, text.len().try_into().ok()?);
+        let (mut characters, mut start, mut status) = ([0; 32], vec![0; KEY_START_BYTES], 0);
+        // SAFETY: the collator is open, each length is that of its buffer, and the text outlives its iterator.
+        let written = unsafe {
+            (icu.set_utf8)(&mut characters, text.as_ptr(), length);
+            let (to, room) = (start.as_mut_ptr(), KEY_START_BYTES as i32);
+            (icu.next_sort_key_part)(self.handle, &mut characters, &mut [0; 2], to, room, &mut status)
+        };
+        start.truncate(written.try_into().ok()?);
+        (status <= 0).then_some(start)
     }
 
     fn is_slow(&self, character: char) -> bool {

@@ -27,6 +27,9 @@ use sv_model::value::{Collator, TextOrder};
 /// Names the data of [`unicode_order`] in handles, so that a build with other data makes its clients refetch.
 const UNICODE_ORDER: &str = "ICU4X 2.4";
 
+/// See [`Collator::sort_key_start`].
+const KEY_START_BYTES: usize = 64;
+
 /// The outcome for each identity that has been tried. There is one for each order that the source has had.
 static OPENED: Mutex<BTreeMap<String, Arc<OnceLock<Proof>>>> = Mutex::new(BTreeMap::new());
 
@@ -108,6 +111,11 @@ struct Unicode(CollatorBorrowed<'static>);
 impl Collator for Unicode {
     fn compare(&self, a: &str, b: &str) -> Ordering {
         self.0.compare(a, b)
+    }
+
+    fn sort_key(&self, text: &str) -> Option<Vec<u8>> {
+        let mut key = Vec::new();
+        self.0.write_sort_key_to(text, &mut key).ok().map(|()| key)
     }
 
     fn is_slow(&self, character: char) -> bool {

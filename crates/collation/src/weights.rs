@@ -41,6 +41,8 @@ pub struct Weights {
     weights: Box<[u8]>,
     /// The first 256 are those of the first bytes.
     trie: Vec<Node>,
+    /// For each level, whether it counts the elements that are ignored. It is `None` if that depends on the script.
+    by_position: Option<Vec<bool>>,
 }
 
 fn number(bytes: &[u8], offset: usize) -> Option<i32> {
@@ -56,6 +58,7 @@ impl Weights {
             rules: tables.rules.into(),
             weights: tables.weights.into(),
             trie,
+            by_position: None,
         };
         for first in 0..256 {
             match number(tables.first_bytes, 4 * first)? {
@@ -63,7 +66,14 @@ impl Weights {
                 list => this.add_list(tables, first, list.unsigned_abs() as usize)?,
             }
         }
+        this.by_position = (0..this.levels).map(|level| this.is_by_position(level)).collect();
         Some(this)
+    }
+
+    fn is_by_position(&self, level: usize) -> Option<bool> {
+        let rules = self.trie.iter().filter_map(|node| self.rule(node.element?.1, level));
+        let mut answers = rules.map(|rule| rule & POSITION != 0);
+        answers.next().filter(|first| answers.all(|other| other == *first))
     }
 
     /// Each entry has a number, a length and the bytes after the first. A range has those of its last character too. The
@@ -149,6 +159,37 @@ impl Weights {
             }
         };
         (0..self.levels).map(by_level).find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
+    }
+
+    /// Up to `most_bytes` of a key that is in the order of [`Weights::compare`]. A zero ends each level, and at a level by
+    /// position each element too. The weights are escaped so that none begins with the least byte or the greatest.
+    pub fn sort_key(&self, text: &str, most_bytes: usize) -> Option<Vec<u8>> {
+        let (by_position, mut key) = (self.by_position.as_ref()?, Vec::new());
+        let mut text = Text { rest: text.as_bytes(), elements: Vec::new() };
+        if text.element(self, 0).is_none() {
+            return Some(key);
+        }
+        'levels: for (level, is_by_position) in by_position.iter().copied().enumerate() {
+            for (ignored, weights) in Level::of(self, &mut text, level) {
+                if is_by_position && ignored > 0 {
+                    key.push(u8::MAX);
+                    key.extend((ignored as u32).to_be_bytes());
+                }
+                for weight in weights.iter().copied() {
+                    let escaped = weight.clamp(1, u8::MAX - 1);
+                    key.push(escaped);
+                    key.extend((escaped == 1 || escaped == u8::MAX - 1).then_some(weight));
+                }
+                key.extend(is_by_position.then_some(0));
+                if key.len() >= most_bytes {
+                    break 'levels;
+                }
+            }
+            key.push(0);
+        }
+        key.truncate(most_bytes);
+        key.shrink_to_fit();
+        Some(key)
     }
 }
 

@@ -102,9 +102,9 @@ impl Bundle {
     pub fn is_watched(self: &Arc<Bundle>, order: &Order, watched: Range<&SortKey>) -> bool {
         self.any_sorted_part(order, &mut Set::default(), &mut |part| match &**part {
             Bundle::Cuts(cuts) => cuts.iter().any(|cut| cut.key < *watched.end),
-            part => part
-                .sorted(order)
-                .is_some_and(|it| !it.unsortable.is_empty() || it.seek(0, &watched).is_some()),
+            part => part.sorted(order).is_some_and(|it| {
+                !it.unsortable.is_empty() || !it.costly.is_empty() || it.seek(0, &watched).is_some()
+            }),
         })
     }
 

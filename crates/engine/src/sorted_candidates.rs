@@ -24,6 +24,8 @@ pub struct Entry {
 pub struct SortedCandidates {
     /// By run, and then by key.
     pub entries: Vec<Entry>,
+    /// Those whose keys are [costly](SortKey::is_costly). A sort cannot pause, so each window looks at these one by one.
+    pub costly: Vec<Entry>,
     /// Those that have no key. That is an error only for the windows whose filters admit them.
     pub unsortable: Vec<Arc<Candidate>>,
     groups: OnceLock<Set<Group>>,
@@ -44,6 +46,7 @@ impl SortedCandidates {
                 }
             }
         }
+        sorted.costly.extend(sorted.entries.extract_if(.., |entry| entry.key.is_costly()));
         if sorted.entries.len() > LARGE_TRANSACTION {
             let mut counts = Map::<Position, usize>::default();
             sorted.entries.iter().for_each(|entry| *counts.entry(entry.candidate.position).or_default() += 1);
@@ -58,7 +61,8 @@ impl SortedCandidates {
     /// The groups of all the candidates.
     pub fn groups(&self) -> &Set<Group> {
         self.groups.get_or_init(|| {
-            let all = self.entries.iter().map(|entry| &entry.candidate).chain(&self.unsortable);
+            let all =
+                self.entries.iter().chain(&self.costly).map(|entry| &entry.candidate).chain(&self.unsortable);
             let mut groups = Set::default();
             all.for_each(|candidate| _ = groups.insert(candidate.group.clone()));
             groups

@@ -4,11 +4,12 @@
 //! table by them. They exist only in memory: what crosses the network is the [`Order`] and a row.
 
 use std::cmp::Ordering;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::value::{Evaluated, INVALID, MISTYPED, TOO_COSTLY, TextOrder, Ty, Value};
+use crate::value::{Evaluated, INVALID, LongText, MISTYPED, TOO_COSTLY, TOO_LONG, TextOrder, Ty, Value};
 use crate::{EvalError, Row, Slot};
 
 /// A total order of one table's rows. Its columns include the primary key's, so no two rows of a table tie.
@@ -117,7 +118,7 @@ impl Order {
     /// reader.
     pub fn key_or_reserved(&self, row: &Row) -> Evaluated<SortKey> {
         match self.key(row) {
-            Err(error) if error == TOO_COSTLY => {
+            Err(error) if error == TOO_COSTLY || error == TOO_LONG => {
                 let bytewise = |column: &SortColumn| SortColumn { ty: SortType::Bytes, ..column.clone() };
                 Ok(SortKey::reserved(SortKey::of(&Vec::from_iter(self.columns.iter().map(bytewise)), row)?))
             }
@@ -169,13 +170,15 @@ struct CollatedText {
     order: TextOrder,
     descending: bool,
     text: Box<str>,
+    long: Option<Arc<LongText>>,
     rest: SortKey,
 }
 
 impl Ord for CollatedText {
     fn cmp(&self, other: &CollatedText) -> Ordering {
         let (a, b) = if self.descending { (other, self) } else { (self, other) };
-        self.order.sort(&a.text, &b.text).then_with(|| self.rest.cmp(&other.rest))
+        let [a, b] = [a, b].map(|it| (&*it.text, it.long.as_deref()));
+        LongText::sort(&self.order, a, b).then_with(|| self.rest.cmp(&other.rest))
     }
 }
 
@@ -205,7 +208,13 @@ impl SortKey {
 
     /// Every other key of a row has a first byte, and this has none.
     pub(crate) fn reserved(rest: SortKey) -> SortKey {
-        let text = CollatedText { order: TextOrder::default(), descending: false, text: "".into(), rest };
+        let text = CollatedText {
+            order: TextOrder::default(),
+            descending: false,
+            text: "".into(),
+            long: None,
+            rest,
+        };
         SortKey(SmallVec::new(), Some(text.into()))
     }
 
@@ -218,11 +227,13 @@ impl SortKey {
             };
             let value = column.ty.read(str::from_utf8(text).map_err(|_| INVALID)?)?;
             if let (SortType::Collated { order, .. }, Value::Text(text)) = (&column.ty, &value) {
+                let long = LongText::of(order, text)?.map(Arc::new);
                 order.check(text)?;
                 let (order, rest) = (order.clone(), SortKey::of(&columns[place + 1..], row)?);
                 key.0.push(MIDDLE);
                 key.1 = Some(
-                    CollatedText { order, descending: column.descending, text: (**text).into(), rest }.into(),
+                    CollatedText { order, descending: column.descending, text: (**text).into(), long, rest }
+                        .into(),
                 );
                 break;
             }
@@ -235,11 +246,33 @@ impl SortKey {
         Ok(key)
     }
 
-    /// The memory that the key takes.
+    fn long_texts(&self) -> impl Iterator<Item = (&CollatedText, &LongText)> {
+        let all = std::iter::successors(self.1.as_deref(), |collated| collated.rest.1.as_deref());
+        all.filter_map(|collated| Some((collated, collated.long.as_deref()?)))
+    }
+
+    /// Whether it has a long text in a collation. A comparison with such a key may first have to [prepare](Self::prepare) it.
+    pub fn is_costly(&self) -> bool {
+        self.long_texts().next().is_some()
+    }
+
+    /// Does now what a comparison might have to do, so that all later ones take only the time of comparing bytes.
+    pub fn prepare(&self) {
+        self.long_texts().for_each(|(it, long)| long.prepare(&it.order, &it.text));
+    }
+
+    /// The work of using a costly key, in units of about a hash lookup. Only the first call includes that of preparing it.
+    pub fn count_work(&self) -> usize {
+        self.long_texts().map(|(it, long)| long.count_work(&it.text)).sum()
+    }
+
+    /// The memory that the key takes, once it has been prepared.
     pub fn bytes(&self) -> usize {
         let collated =
             self.1.as_ref().map_or(0, |it| size_of::<CollatedText>() + it.text.len() + it.rest.bytes());
-        size_of::<SortKey>() + collated + if self.0.spilled() { self.0.capacity() } else { 0 }
+        let long =
+            self.1.iter().filter(|it| it.long.is_some()).map(|it| LongText::bytes(&it.text)).sum::<usize>();
+        size_of::<SortKey>() + collated + long + if self.0.spilled() { self.0.capacity() } else { 0 }
     }
 
     fn push(&mut self, value: &Value<'_>) -> Evaluated<()> {

@@ -12,7 +12,7 @@ use sv_query::EvalError;
 use crate::budget::Budget;
 use crate::bundle::{Bundle, Cut};
 use crate::evaluation::decide;
-use crate::event::{Candidate, Event};
+use crate::event::{Candidate, Event, Operation};
 use crate::ids::Set;
 use crate::probe::{Memo, NOT_HYDRATED, Reader};
 use crate::sorted_candidates::{Entry, SortedCandidates};
@@ -105,30 +105,45 @@ impl Decisions {
                 return Ok(false);
             }
             budget.charge(1);
-            let Entry { key, candidate, .. } = &sorted.entries[place];
-            let is_left_out = match self.transactions.get_mut(&candidate.position) {
-                Some(full) if full.events.len() >= self.most_events => {
-                    full.cut_at(key);
-                    true
-                }
-                _ => candidate.position <= self.after,
-            };
-            if is_left_out {
-                self.place = sorted.skip_transaction(place);
-            } else {
-                self.place = place + 1;
-                match self.decide(reader, candidate, budget) {
-                    // If the candidate has another key that is watched, it comes under that one too.
-                    Err(error) if error != NOT_HYDRATED => {
-                        self.transaction(candidate.position, candidate.xid).cut_at(key)
-                    }
-                    outcome => outcome?,
-                }
+            let is_taken = self.take(reader, &sorted.entries[place], budget)?;
+            self.place = if is_taken { place + 1 } else { sorted.skip_transaction(place) };
+        }
+        // The places after the sorted entries are those of the costly ones.
+        self.place = self.place.max(sorted.entries.len());
+        while let Some(entry) = sorted.costly.get(self.place - sorted.entries.len()) {
+            if budget.is_spent() {
+                return Ok(false);
             }
+            budget.charge(1 + entry.key.count_work());
+            if watched.contains(&&entry.key) {
+                self.take(reader, entry, budget)?;
+            }
+            self.place += 1;
         }
         let after = self.after;
         for candidate in sorted.unsortable.iter().filter(|candidate| candidate.position > after) {
             self.decide(reader, candidate, budget)?;
+        }
+        Ok(true)
+    }
+
+    /// Decides a candidate whose key is watched. Returns false if its transaction is left out from that key on.
+    fn take(&mut self, reader: Reader<'_>, entry: &Entry, budget: &mut Budget) -> Result<bool, EvalError> {
+        let Entry { key, candidate, .. } = entry;
+        match self.transactions.get_mut(&candidate.position) {
+            Some(full) if full.events.len() >= self.most_events => {
+                full.cut_at(key);
+                return Ok(false);
+            }
+            _ if candidate.position <= self.after => return Ok(false),
+            _ => {}
+        }
+        match self.decide(reader, candidate, budget) {
+            // If the candidate has another key that is watched, it comes under that one too.
+            Err(error) if error != NOT_HYDRATED => {
+                self.transaction(candidate.position, candidate.xid).cut_at(key)
+            }
+            outcome => outcome?,
         }
         Ok(true)
     }
@@ -141,10 +156,23 @@ impl Decisions {
     ) -> Result<(), EvalError> {
         let operation = decide(reader, &mut self.memo, candidate);
         budget.charge(reader.plan.cost(1, candidate.row_bytes()) + self.memo.take_steps() / 2);
-        if let Some(operation) = operation? {
-            let event = Event { operation, candidate: candidate.clone() };
-            self.transaction(candidate.position, candidate.xid).events.push(event);
+        let Some(operation) = operation? else { return Ok(()) };
+        let order = reader.plan.plan.window.as_ref().expect("the plan is a window's");
+        let transaction = self.transaction(candidate.position, candidate.xid);
+        // A transaction's events are applied without a pause, so their keys must not be left to be prepared then.
+        match candidate.sort_keys(order) {
+            Ok(keys) => keys.iter().flatten().for_each(|key| {
+                budget.charge(key.count_work());
+                key.prepare()
+            }),
+            // The key of its other row would be made anew, so the window is read instead.
+            Err(_) if has_only_a_costly_key(order, operation, candidate) => {
+                transaction.cut_at(&SortKey::all().start);
+                return Ok(());
+            }
+            Err(_) => {}
         }
+        transaction.events.push(Event { operation, candidate: candidate.clone() });
         Ok(())
     }
 
@@ -161,4 +189,14 @@ impl Decisions {
         }
         std::mem::take(&mut self.transactions)
     }
+}
+
+/// Whether the event needs the key of only one of its rows, and that is costly.
+fn has_only_a_costly_key(order: &Order, operation: Operation, candidate: &Candidate) -> bool {
+    let row = match operation {
+        Operation::Insert => &candidate.after,
+        Operation::Delete => &candidate.before,
+        Operation::Update => &None,
+    };
+    row.as_ref().is_some_and(|row| order.key(row).is_ok_and(|key| key.is_costly()))
 }

@@ -319,12 +319,15 @@ impl FirstRows {
         // A row that is in several of the groups comes once for each.
         let is_new = self.rows.last().is_none_or(|last| last.key != *key);
         let is_included = if is_new { reader.at(self.at, &mut self.memo).includes(row) } else { Ok(false) };
-        budget.charge(reader.plan.cost(1, row.encoded().len()) + self.memo.take_steps() / 2);
+        budget
+            .charge(reader.plan.cost(1, row.encoded().len()) + self.memo.take_steps() / 2 + key.count_work());
         if is_included.is_err_and(|error| error != NOT_HYDRATED) && self.rows.len() >= reader.limit() {
             self.is_stopped = true;
         } else if is_included? {
             if for_margins.get().is_none() {
                 self.ranges[0].order.check(row)?;
+                // A margin compares its keys without a pause.
+                key.prepare();
                 let primary_key = reader.plan.plan.table.primary_key_of(row);
                 for_margins
                     .get_or_init(|| context.windows.share_row(self.asker.task.plan, key, &primary_key, row));

@@ -124,6 +124,7 @@ impl WindowStage {
                 Some(sorted) => {
                     let next = |place: &usize| sorted.seek(place + 1, &watched);
                     std::iter::successors(sorted.seek(0, &watched), next).take(count).count()
+                        + sorted.costly.len()
                 }
             };
             found >= count

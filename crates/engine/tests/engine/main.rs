@@ -6,6 +6,7 @@ mod failures;
 mod large_views;
 mod long_absences;
 mod long_arrays;
+mod long_texts;
 mod moves;
 mod node;
 #[expect(dead_code, reason = "the simulation uses the rest")]

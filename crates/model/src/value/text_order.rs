@@ -36,6 +36,17 @@ pub trait Collator: Send + Sync + 'static {
         self.compare(a, b)
     }
 
+    /// Bytes that are in the order of [`Collator::sort`]. A collator has them for every text, or for none.
+    fn sort_key(&self, _: &str) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// The first few bytes of such a key, if they can be had without reading all the text. Where those of two texts
+    /// differ, they decide the order.
+    fn sort_key_start(&self, _: &str) -> Option<Vec<u8>> {
+        None
+    }
+
     /// Whether a comparison can take time in proportion to the square of the length of a run of such characters.
     fn is_slow(&self, character: char) -> bool;
 
@@ -61,8 +72,6 @@ pub trait Collator: Send + Sync + 'static {
 }
 
 /// An order of strings, in which only equal bytes are equal. The default is the order of the bytes.
-///
-/// There are no sort keys, because those of glibc disagree with its own comparisons.
 #[derive(Clone, Default)]
 pub struct TextOrder(Option<Arc<LibraryOrder>>);
 
@@ -157,6 +166,10 @@ impl TextOrder {
     /// Whether [`TextOrder::sort`] always agrees with [`TextOrder::compare`].
     pub fn is_transitive(&self) -> bool {
         self.0.as_ref().is_none_or(|library| library.collator.as_ref().is_some_and(|it| it.is_transitive()))
+    }
+
+    pub(super) fn collator(&self) -> Option<&dyn Collator> {
+        self.0.as_ref()?.collator.as_deref()
     }
 
     #[inline]

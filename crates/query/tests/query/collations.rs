@@ -156,6 +156,46 @@ async fn rows_are_in_a_total_order_even_if_they_differ_in_marks_and_ignorable_ch
     }
 }
 
+/// Long texts are sorted by keys and short ones by comparisons, so the two must agree.
+#[tokio::test]
+async fn long_texts_are_sorted_as_they_compare_and_only_those_of_over_a_mebibyte_are_refused() {
+    if rerun_with_libraries().unwrap() {
+        return;
+    }
+    let oracle = Oracle::with_locale(18, LIBC, libraries::environment().unwrap()).await;
+    let mut orders = vec![unicode_order()];
+    for definition in DEFINITIONS.iter().map(|it| it.1).chain(["provider = icu, locale = 'fr-CA'"]) {
+        orders.push(reproduce(&define(&oracle, &format!("c{}", orders.len()), definition).await).unwrap());
+    }
+    let random = &mut StdRng::seed_from_u64(1);
+    let paddings = ["x".repeat(250), "é".repeat(130), "\u{1}".repeat(254), "Ab 1-".repeat(50)];
+    let mut texts = vec![String::new()];
+    for _ in 0..setting("SV_QUERY_TEXTS", 5000) / 5 {
+        let [text, other] = [(); 2].map(|()| random_text(random));
+        let (padding, mark) =
+            (paddings.choose(random).unwrap(), ["\u{301}", "\u{300}", "\u{1}", "-"].choose(random).unwrap());
+        for text in [text.clone(), text.to_uppercase(), format!("{mark}{text}"), format!("{text}{mark}")] {
+            texts.extend([
+                format!("{padding}{text}{other}"),
+                format!("{text}{other}{padding}"),
+                text + &other,
+            ]);
+        }
+    }
+    for order in orders.into_iter().filter(|order| !order.is_bytewise()) {
+        let ty = SortType::Collated { order: order.clone(), is_padded: false };
+        let by = Order { columns: vec![SortColumn { slot: 0, ty, descending: false, nulls_first: false }] };
+        let key = |text: &str| by.key(&Row::new([Some(text.as_bytes())]));
+        let mut sorted = Vec::from_iter(texts.iter().map(|text| (key(text).unwrap(), text)));
+        sorted.sort();
+        for ((_, a), (_, b)) in [1, 7].into_iter().flat_map(|gap| sorted.iter().zip(&sorted[gap..])) {
+            assert!(order.sort(a, b).is_le(), "{a:?} and {b:?} in {order:?}");
+        }
+        let longest = "a".repeat(1 << 20);
+        assert!(key(&longest).is_ok() && key(&(longest + "a")).is_err(), "{order:?}");
+    }
+}
+
 #[tokio::test]
 async fn only_text_that_a_library_would_take_quadratic_time_over_is_refused() {
     if rerun_with_libraries().unwrap() {

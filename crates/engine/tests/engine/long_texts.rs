@@ -1,0 +1,146 @@
+//! Windows that are ordered by long texts which differ only in case, so that a comparison reads them to their ends.
+
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use rand::prelude::*;
+use sv_engine::{Effect, Input, Operation};
+use sv_model::collation::CollationId;
+use sv_model::value::{Collator, TextOrder};
+use sv_model::{Change, Collation, Row, TableId};
+use sv_query::{CollationChoice, Collations, KnownCollation, Query};
+
+use crate::database::{Database, shape};
+use crate::node::{LIMITS, Node};
+use crate::stories::TABLES;
+
+/// Ignores case, and counts the bytes that it reads.
+struct Caseless(Arc<AtomicUsize>);
+
+impl Collator for Caseless {
+    fn compare(&self, a: &str, b: &str) -> Ordering {
+        self.sort_key(a).cmp(&self.sort_key(b))
+    }
+
+    fn sort_key(&self, text: &str) -> Option<Vec<u8>> {
+        self.0.fetch_add(text.len(), Relaxed);
+        Some(text.to_ascii_lowercase().into())
+    }
+
+    fn is_slow(&self, character: char) -> bool {
+        character == '!'
+    }
+}
+
+/// A window of the first tasks of project 1, by their third column.
+struct Window {
+    node: Node,
+    read_bytes: Arc<AtomicUsize>,
+    /// The most that the collator has read in one step of the engine, and its sum over all of them.
+    most_in_a_step: usize,
+    in_all_steps: usize,
+    table: BTreeMap<usize, Row>,
+    delivered: BTreeSet<Vec<u8>>,
+}
+
+impl Window {
+    fn follow(limit: usize) -> Window {
+        let (mut database, collation) = (Database::new(&TABLES), Collation::libc("en_US.UTF-8"));
+        let tasks = Arc::make_mut(Arc::make_mut(&mut database.catalog).tables.get_mut(&TableId(0)).unwrap());
+        let column = &mut tasks.columns[2];
+        (column.ty.name, column.ty.oid, column.collation) = ("text".into(), 25, collation.clone());
+        let (mut node, read_bytes) = (Node::new(database, LIMITS), Arc::<AtomicUsize>::default());
+        node.arrange("tasks", "project = 1");
+        let order = Ok(TextOrder::new("caseless", Caseless(read_bytes.clone())));
+        let known =
+            [(CollationChoice::Source(CollationId::Oid(collation.oid)), KnownCollation { collation, order })];
+        let query =
+            Query::parse(&shape("tasks", &format!("project = 1 ORDER BY assignee LIMIT {limit}"))).unwrap();
+        let (plan, params) =
+            query.plan(node.engine.catalog(), &Collations::new(Arc::new(known.into()))).unwrap();
+        node.step(Input::Subscribe { query: query.hash(), plan: plan.into(), params });
+        let Some(Effect::Subscribed { subscription, .. }) = node.effects.pop() else { unreachable!() };
+        let (request, at) = (node.new_request(), node.engine.mark().frontier());
+        node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+        node.settle();
+        let (most_in_a_step, in_all_steps, table, delivered) = Default::default();
+        Window { node, read_bytes, most_in_a_step, in_all_steps, table, delivered }
+    }
+
+    fn count(&mut self, step: impl FnOnce(&mut Node)) {
+        self.read_bytes.store(0, Relaxed);
+        step(&mut self.node);
+        self.most_in_a_step = self.most_in_a_step.max(self.read_bytes.load(Relaxed));
+        self.in_all_steps += self.read_bytes.load(Relaxed);
+    }
+
+    /// Gives each task a project and a text, in one transaction, and checks what is delivered.
+    fn write(&mut self, tasks: BTreeMap<usize, (&str, String)>, limit: usize) {
+        let change = |(id, (project, text)): (usize, (&str, String))| {
+            let new = Row::new([&id.to_string(), project, &text].map(|cell| Some(cell.as_bytes())));
+            Change { table: TableId(0), old: self.table.insert(id, new.clone()), new: Some(new) }
+        };
+        let changes = tasks.into_iter().map(change).filter(|it| it.old != it.new).collect();
+        self.node.log.extend(self.node.database.publish(changes, None, usize::MAX));
+        self.count(Node::follow_all);
+        while self.node.engine.has_work() || !self.node.reads.is_empty() {
+            match self.node.engine.has_work() {
+                true => self.count(|node| node.step(Input::Work)),
+                false => self.node.answer(0),
+            }
+        }
+        for effect in std::mem::take(&mut self.node.effects) {
+            assert!(!matches!(effect, Effect::FellBehind { .. } | Effect::Ended { .. }));
+            let Effect::Deliver { events, .. } = effect else { continue };
+            for event in events.iter() {
+                let row = event.candidate.before.iter().chain(&event.candidate.after).next().unwrap();
+                let id = row.cell(0).unwrap().to_vec();
+                match event.operation {
+                    Operation::Insert => assert!(self.delivered.insert(id)),
+                    Operation::Update => assert!(self.delivered.contains(&id)),
+                    Operation::Delete => assert!(self.delivered.remove(&id)),
+                }
+            }
+        }
+        let mut rows = Vec::from_iter(self.table.values().filter(|row| row.cell(1) == Some(b"1")));
+        rows.sort_by_cached_key(|row| (row.cell(2).unwrap().to_ascii_lowercase(), row.cell(2)));
+        let first = rows.iter().take(limit).map(|row| row.cell(0).unwrap().to_vec());
+        assert_eq!(self.delivered, first.collect());
+    }
+}
+
+fn text(random: &mut StdRng, bytes: usize) -> String {
+    String::from_iter((0..8).map(|_| if random.random() { 'a' } else { 'A' })) + &"a".repeat(bytes)
+}
+
+#[test]
+fn a_turn_reads_only_a_few_long_texts_and_each_is_read_only_a_few_times() {
+    const BYTES: usize = 20_000;
+    let (mut window, random) = (Window::follow(100), &mut StdRng::seed_from_u64(1));
+    for _ in 0..2 {
+        window.write((0..300).map(|id| (id, ("1", text(random, BYTES)))).collect(), 100);
+    }
+    window.write((0..150).map(|id| (id, ("2", "!".repeat(5000)))).collect(), 100);
+    let [most, all] = [window.most_in_a_step, window.in_all_steps].map(|bytes| bytes / BYTES);
+    assert!(most <= 8 && all <= 3 * 600, "{most} texts were read in one step, and {all} in all");
+}
+
+#[test]
+fn a_window_among_short_texts_and_long_ones_stays_exact() {
+    for seed in 0..40 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let limit = *[1, 3, 20].choose(random).unwrap();
+        let mut window = Window::follow(limit);
+        for _ in 0..30 {
+            let count = *[1, 5, 200].choose(random).unwrap();
+            let task = |_| {
+                let bytes = *[0, 1, 300, 300, 301].choose(random).unwrap();
+                let text = ["", "b"].choose(random).unwrap().to_string() + &text(random, bytes);
+                (random.random_range(..200), (*["1", "1", "2"].choose(random).unwrap(), text))
+            };
+            window.write((0..count).map(task).collect(), limit);
+        }
+    }
+}
