@@ -1,5 +1,6 @@
 //! The engine, with the bookkeeping that turns its effects into what clients see. All of it is behind one lock.
 
+mod charges;
 mod late_scans;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -13,7 +14,7 @@ use sv_engine::{
     Effect, Engine, Event, Input, Map, Progress, ReadFailure, ReadId, Reason, RequestId, SubscriptionId,
     SubsetRead,
 };
-use sv_model::{Arrangement, Batch, Checkpoint, ColumnId, Cursor, Page, Position, Row, TableName, Xid};
+use sv_model::{Arrangement, Batch, Checkpoint, ColumnId, Cursor, Position, Row, TableName, Xid};
 use sv_ports::{StoreError, Tab};
 use sv_query::{Digest, Params, Plan};
 use tokio::sync::oneshot;
@@ -186,20 +187,6 @@ impl State {
 
     pub fn shared(&self, id: SubscriptionId) -> Option<&Arc<Shared>> {
         self.subscriptions.get(id).map(|entry| &entry.shared)
-    }
-
-    /// Who pays for a read. One that loads a view may be for several of a subscription's requests, and the first pays.
-    fn tab_for(&self, read: ReadId, asker: SubscriptionId) -> Option<Tab> {
-        let own = self.engine.first_sync_of(read);
-        let (first, last) = own.map_or((RequestId(0), RequestId(u64::MAX)), |own| (own, own));
-        self.tabs.range((asker, first)..=(asker, last)).next().map(|(_, tab)| tab.clone())
-    }
-
-    pub fn take_page(&mut self, read: ReadId, asker: Option<SubscriptionId>, page: Page) {
-        if let Some(shared) = asker.and_then(|id| self.shared(id)) {
-            shared.source_bytes.fetch_add(page.filled_bytes, Relaxed);
-        }
-        self.step(Input::Page { read, page });
     }
 
     pub fn read_failed(&mut self, read: ReadId, failure: ReadFailure, error: &StoreError) {
