@@ -60,6 +60,7 @@ impl SortedRun {
 
     /// Covers less until it fits, but goes on covering `wanted` and the first key from there. It exceeds the
     /// limit to keep `needed` keys from there, for as long as they take no more than `room`.
+    #[expect(clippy::mutable_key_type, reason = "what a key caches does not change its order")]
     pub fn shrink_to(&mut self, limit: usize, wanted: &SortKey, (needed, room): (usize, usize)) {
         if self.bytes > limit && self.covers.start < *wanted {
             let later = self.keys.split_off(wanted);
