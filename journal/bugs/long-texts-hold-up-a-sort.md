@@ -25,7 +25,7 @@ An earlier store node gives a text that is over the limit its true place, where 
 ## What was not done
 
 Texts of up to 256 bytes are still compared by the library, and a transaction's are sorted in one turn. That was not timed for a large transaction of texts that differ only in case. Nor was the fix timed on a real node.
-With a glibc that has no keys, a sort in the store still reads a long text for each comparison, and so does a margin in the engine.
+With a glibc that has no keys, a sort in the store still reads a long text for each comparison, and so does a margin in the engine (`known_issue_…` in `long_texts.rs`).
 
 ## Tests
 

@@ -17,16 +17,25 @@ use crate::node::{LIMITS, Node};
 use crate::stories::TABLES;
 
 /// Ignores case, and counts the bytes that it reads.
-struct Caseless(Arc<AtomicUsize>);
+struct Caseless {
+    read_bytes: Arc<AtomicUsize>,
+    has_keys: bool,
+}
+
+impl Caseless {
+    fn read(&self, text: &str) -> Vec<u8> {
+        self.read_bytes.fetch_add(text.len(), Relaxed);
+        text.to_ascii_lowercase().into()
+    }
+}
 
 impl Collator for Caseless {
     fn compare(&self, a: &str, b: &str) -> Ordering {
-        self.sort_key(a).cmp(&self.sort_key(b))
+        self.read(a).cmp(&self.read(b))
     }
 
     fn sort_key(&self, text: &str) -> Option<Vec<u8>> {
-        self.0.fetch_add(text.len(), Relaxed);
-        Some(text.to_ascii_lowercase().into())
+        self.has_keys.then(|| self.read(text))
     }
 
     fn is_slow(&self, character: char) -> bool {
@@ -46,14 +55,14 @@ struct Window {
 }
 
 impl Window {
-    fn follow(limit: usize) -> Window {
+    fn follow(limit: usize, has_keys: bool) -> Window {
         let (mut database, collation) = (Database::new(&TABLES), Collation::libc("en_US.UTF-8"));
         let tasks = Arc::make_mut(Arc::make_mut(&mut database.catalog).tables.get_mut(&TableId(0)).unwrap());
         let column = &mut tasks.columns[2];
         (column.ty.name, column.ty.oid, column.collation) = ("text".into(), 25, collation.clone());
         let (mut node, read_bytes) = (Node::new(database, LIMITS), Arc::<AtomicUsize>::default());
         node.arrange("tasks", "project = 1");
-        let order = Ok(TextOrder::new("caseless", Caseless(read_bytes.clone())));
+        let order = Ok(TextOrder::new("caseless", Caseless { read_bytes: read_bytes.clone(), has_keys }));
         let known =
             [(CollationChoice::Source(CollationId::Oid(collation.oid)), KnownCollation { collation, order })];
         let query =
@@ -115,10 +124,9 @@ fn text(random: &mut StdRng, bytes: usize) -> String {
     String::from_iter((0..8).map(|_| if random.random() { 'a' } else { 'A' })) + &"a".repeat(bytes)
 }
 
-#[test]
-fn a_turn_reads_only_a_few_long_texts_and_each_is_read_only_a_few_times() {
+fn check_the_reading_of_long_texts(has_keys: bool) {
     const BYTES: usize = 20_000;
-    let (mut window, random) = (Window::follow(100), &mut StdRng::seed_from_u64(1));
+    let (mut window, random) = (Window::follow(100, has_keys), &mut StdRng::seed_from_u64(1));
     for _ in 0..2 {
         window.write((0..300).map(|id| (id, ("1", text(random, BYTES)))).collect(), 100);
     }
@@ -128,11 +136,23 @@ fn a_turn_reads_only_a_few_long_texts_and_each_is_read_only_a_few_times() {
 }
 
 #[test]
+fn a_turn_reads_only_a_few_long_texts_and_each_is_read_only_a_few_times() {
+    check_the_reading_of_long_texts(true);
+}
+
+/// A glibc whose tables the engine cannot read has no keys.
+#[test]
+#[should_panic(expected = "texts were read in one step")]
+fn known_issue_without_sort_keys_they_are_read_for_each_comparison() {
+    check_the_reading_of_long_texts(false);
+}
+
+#[test]
 fn a_window_among_short_texts_and_long_ones_stays_exact() {
     for seed in 0..40 {
         let random = &mut StdRng::seed_from_u64(seed);
         let limit = *[1, 3, 20].choose(random).unwrap();
-        let mut window = Window::follow(limit);
+        let mut window = Window::follow(limit, seed % 4 > 0);
         for _ in 0..30 {
             let count = *[1, 5, 200].choose(random).unwrap();
             let task = |_| {
