@@ -30,7 +30,7 @@ A little of that remains for streams that share one function, as when an app wra
 
 ## What is left
 
-**No fix is left to try,** for these or for [the sharing of one copy](#fourth-reading-of-attach). Without `attach`, two things cannot be seen. Both have expected failures in `cluster/channels.rs`.
+[Asking again](#asking-again) has since cured most of the second, and of [the sharing of one copy](#fourth-reading-of-attach). Without `attach`, two things cannot be seen. Both have expected failures in `cluster/channels.rs`.
 
 - **An end with no sign.** After a refusal, its first `up-to-date` or a pause, a stream can stop or come back after any time, and up to any moment both give the same calls. It stays absent until the app calls `forget`.
   With `attach` that is left for a collection whose `onError` asks for a retry when the client stops all the same, and for a PGlite that is unsubscribed while it is paused. Neither library tells its options.
@@ -155,3 +155,40 @@ Both held, and nothing in them was changed. Without the checks four stories fail
 - **The checks end,** since an empty response starts no more of them. But their number never falls, and `pglite-sync` waits for a timer at each and runs a transaction.
   Against a real node, a PGlite that was not attached had a first sync of about six responses. Each change then cost it 7 transactions where it had cost 1, and its checkpoint came after about 30 ms where it had taken 7 to 17. An attached one still ran 1.
 - **`isBeside` was read beside both clients.** No way was found for one stream to ask with no handle while its live request waits.
+
+## Asking again
+
+**The fourth reading's table had left out a fourth choice.** Two loops make the same request as two streams, but they share their stream's place. So the package answers one, and then tells the other to ask again. A loop comes back from the new place, and a second stream from the old one. See `doubts.ts`.
+
+- The response that does this must change nothing, wherever the stream is. It has every header that the clients require, but each reads as `null`, and its schema is `null`.
+  If the app's code copies it, the newer client sends an empty offset, and is told to refetch.
+- **No request is left unanswered on a guess.** One whose place another has taken is told to ask again, unless both carry the same name. Its shape is absent meanwhile, and a checkpoint that it held back is announced when the doubt ends.
+- **A request from a place that its stream has left is told to ask again too.** Such a request, after a back-off or with parameters that change, also gave *attached* streams rows twice.
+- **An attached stream is now told from a second of its copy by any request that it could not have made:** one with another name, or with no handle, no cursor or another place. `pglite-sync` drops its handle only after `onError`, which the package sees.
+- **The newer client never starts again in silence once it is up to date,** so a new stream beside it needs no refetch. It is known by reading the header `electric-snapshot`. A client that is not seen to is taken for the old one.
+- The newer client does drop its place if it begins five requests of a sync there in 0.5 s. So a request is held for 130 ms at the least, and for up to 2 s while the other is in its sync. Without that wait, asking again caused such drops.
+- A stream that ignores a response with an expired handle was taken for a new one, and left one absent. That was the commonest cause of silence, and is mended.
+
+Random pages of up to four streams ran against the stand-in, with syncs of three pages, about twelve pauses in 3 s, slow listeners and slow headers. Each figure is of 150 pages, and then of 150 that also had both clients, 503s, 401s and refetches.
+
+| | rows twice | torn | a stream stalled | silent at the end |
+|---|---|---|---|---|
+| attached, before and after | 0, 0 | 0, 0 | 0, 0 | 0, 0 |
+| own function, before | 74, 81 | 0, 0 | 0, 0 | 109, 129 |
+| own function | 0, 0 | 0, 0 | 0, 0 | 25, 49 |
+| shared function, before | 87, 108 | 0, 0 | 7, 10 | 99, 133 |
+| shared function | 0, 1 | 0, 0 | 0, 0 | 24, 60 |
+| one copy with another `parser`, before | 57, 74 | 30, 28 | 33, 57 | 68, 78 |
+| one copy with another `parser` | 0, 1 | 0, 0 | 0, 0 | 13, 54 |
+
+No subsets, collections or browser were in these pages.
+
+**What is left.** Each has an expected failure.
+
+- A request that comes back carries no mark, since any mark would move the stream. So an old request that arrives just then is believed in its place. With a function of its own, that takes a wrapper that holds requests up.
+- A second stream of one copy is taken for the first if the first could have made its request: it has no handle yet, or may have dropped it, or is retrying an error. The first is served again when it asks.
+- A new stream still refetches beside a PGlite's of its function, or beside one in a sync.
+
+**Cost.** Streams of one table that share a function wait up to 2 s at each page that another has read, and a page can be fetched twice. The package relies on two more habits of the clients, which the stories run.
+
+**Tests.** They are in `package-sharing.mjs`. Three expected failures became stories with the same assertions. The one about two loops now runs in all three ways.

@@ -5,6 +5,8 @@ import { Shape, ShapeStream } from "@electric-sql/client"
 import { ShapeStream as OldShapeStream } from "./node_modules/@electric-sql/pglite-sync/node_modules/@electric-sql/client/dist/index.mjs"
 import { until } from "./until.mjs"
 
+export { OldShapeStream }
+
 let [passed, pages] = [0, 0]
 const now = performance.now.bind(performance)
 performance.now = () => now() + passed

@@ -36,6 +36,7 @@ export function attach<Options extends StreamOptions>(
     caller.attached = caller.made === 1 ? options : undefined
     if (caller.stream) beginners.delete(caller)
     else beginners.add(caller)
+    ;(caller.starts ??= []).push(performance.now())
     return `${caller.stream?.stamp() ?? 0}`
   }
 
@@ -50,6 +51,7 @@ export function attach<Options extends StreamOptions>(
     let retry
     try {
       retry = (await onError(error)) as { headers?: object } | undefined
+      for (const it of streams.madeFrom(options)) it.isRetrying ||= !caller || it.caller === caller
       // The client in `pglite-sync` replaces all its headers with these.
       return caller && retry?.headers ? { ...retry, headers: stamped(caller, retry.headers) } : retry
     } finally {

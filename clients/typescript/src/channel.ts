@@ -46,6 +46,8 @@ const MAX_SHAPES = 1000
 const MAX_PROBE_TIME = 2000
 /** A client that asks for this many event streams in a row will never go on with long polls. */
 const MAX_EVENT_STREAMS = 10
+/** In milliseconds. */
+const DOUBT_CHECK_INTERVAL = 50
 
 export class Channel {
   readonly #url: string
@@ -64,6 +66,8 @@ export class Channel {
   #isDelivered = true
   /** A checkpoint that the streams have been given, and the listeners have yet to hear of. */
   #unannounced?: string
+  /** Whether the last was announced while a request was in doubt. It is announced again if that was no other stream's. */
+  #wasInDoubt = false
   #timer?: ReturnType<typeof setTimeout>
   /** Set while every stream is away, as in a hidden tab. The channel is then disconnected. */
   #isAsleep = false
@@ -142,15 +146,25 @@ export class Channel {
     const request = new ShapeRequest(new URL(input, globalThis.location?.href), init)
     if (this.#isClosed) return failure("the channel has been closed")
     if (!request.isForStream) return this.#readSubset(caller, request)
-    const stream = this.#streams.noteRequest(caller, request)
+    // The app's code has copied an `askAgainResponse`, which has cost the stream its place.
+    if (request.parameter("offset") === "") return refetchResponse(request.parameter("handle") ?? "")
+    return new Promise((resolve, reject) => {
+      request.answer = resolve
+      const stream = this.#streams.noteRequest(caller, request)
+      ;(stream ? this.#serve(stream, request) : untilAborted(init.signal)).then(resolve, reject)
+    })
+  }
+
+  async #serve(stream: Stream, request: ShapeRequest): Promise<Response> {
+    const { signal } = request.init
     let response
     try {
-      init.signal?.throwIfAborted()
+      signal?.throwIfAborted()
       return (response = await this.#answer(stream, request))
     } finally {
       // Another loop has asked since, or the stream has left. To answer both would give it the same changes twice.
       if (stream.request === request) this.#streams.noteAnswer(stream, response)
-      else await untilAborted(init.signal)
+      else await untilAborted(signal)
     }
   }
 
@@ -210,6 +224,9 @@ export class Channel {
     if (stream.refetchFrom) return this.#orderRefetch(request.from(stream.refetchFrom.handle, stream.refetchFrom.offset))
     // A PGlite's earlier transactions may have used up its `must-refetch`, so it is given another when they have ended.
     const repeats = request.isOldRefetch && (await Promise.race([finishTransactions(), untilAborted(request.init.signal)]))
+    // Of streams that are made together from one function, only the last is answered at first.
+    await undefined
+    throwUnlessLatest(stream, request)
     const outcome = await this.#catchUp(request, repeats ? [{ headers: { control: "must-refetch" } }] : [])
     if (outcome instanceof Response) return outcome
     throwUnlessLatest(stream, request)
@@ -361,7 +378,11 @@ export class Channel {
       this.#announce(this.#unannounced)
       return this.#advance()
     }
-    if (this.#isDelivered || members.length === 0) return
+    if (members.length === 0 || (this.#isDelivered && !this.#wasInDoubt)) return
+    if (this.#isDelivered) {
+      if (this.#streams.doubtful.length === 0) this.#unannounced = this.#cursor
+      return void (this.#timer = setTimeout(() => this.#advance(), DOUBT_CHECK_INTERVAL))
+    }
     ;[this.#unannounced, this.#isDelivered] = [this.#cursor, true]
     members.forEach((member) => this.#deliver(member))
     this.#timer = setTimeout(() => this.#advance(), 0)
@@ -385,7 +406,7 @@ export class Channel {
   }
 
   #announce(position: string) {
-    this.#unannounced = undefined
+    ;[this.#unannounced, this.#wasInDoubt] = [undefined, this.#streams.doubtful.length > 0]
     const checkpoint = { position: BigInt(position), ...this.#streams.divide(position) }
     for (const { listener, partial } of checkpoint.shapes.length > 0 ? [...this.#listeners] : []) {
       try {

@@ -5,6 +5,7 @@
 //   attach.ts       gives each stream options of its own, through which it is known
 //   streams.ts      knows of every stream, and says which of them are at a checkpoint
 //   stream.ts       one stream, and how to be sure that its listeners have finished
+//   doubts.ts       tells a stream's second loop from a second stream
 //   subsets.ts      keeps the subsets of one stream in agreement
 //   member.ts       one shape: its pending request, its changes and its token
 //   request.ts      reads Electric's requests, makes them over HTTP, and writes the responses

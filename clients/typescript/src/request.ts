@@ -36,6 +36,8 @@ export class ShapeRequest {
   readonly credentials: string
   /** How many responses its stream had been given when it began to make the headers. */
   readonly stamp?: number
+  /** Answers it out of turn, if it is a stream's own. */
+  answer?: (response: Response) => void
 
   constructor(url: URL, init: RequestInit) {
     this.url = url
@@ -69,6 +71,10 @@ export class ShapeRequest {
 
   parameter(name: string) {
     return this.url.searchParams.get(name) ?? undefined
+  }
+
+  get table() {
+    return tableOf(this.place.shape)
   }
 
   get isLive() {
@@ -142,6 +148,11 @@ function placeOf(shape: string, handle: string | undefined, offset: string | und
   return { shape, handle: handle?.replace(/\.ahead$/, ""), position: offset?.match(/^(\d+)_[0s]/)?.[1] }
 }
 
+export function tableOf(shape: string) {
+  const { pathname, searchParams } = new URL(shape)
+  return searchParams.get("table") ?? pathname
+}
+
 /** After a restore, a handle can have a number by which its stream is shown positions of its own. See `lift.rs`. */
 export function liftOf(handle: string | undefined) {
   return handle?.match(/\.lift(\d+)$/)?.[1]
@@ -188,6 +199,24 @@ export function messagesResponse(messages: Message[], headers: Record<string, st
 export function emptyEvents(request: ShapeRequest): Response {
   const place = ["handle", "offset", "cursor"].map((name) => [`electric-${name}`, request.parameter(name) ?? ""])
   return new Response("", { headers: { ...Object.fromEntries(place), "content-type": "text/event-stream" } })
+}
+
+/**
+ * It changes nothing in a stream, wherever that is, and so has it make its request anew. Electric's clients require these
+ * headers, and keep what they have if they read nothing from them. A copy of it makes the newer send an empty offset.
+ */
+export function askAgainResponse(): Response {
+  const headers = { "electric-handle": "", "electric-offset": "", "electric-cursor": "", "electric-schema": "null" }
+  const response = new Response("[]", { status: 201, headers })
+  const get = response.headers.get.bind(response.headers)
+  response.headers.get = (name) => get(name) || null
+  return response
+}
+
+/** Calls back if the response is read by a client that keeps its place after an error. Only those look for this header. */
+export function watchForNewerClient({ headers }: Response, onSeen: () => void) {
+  const get = headers.get.bind(headers)
+  headers.get = (name) => (name === "electric-snapshot" && onSeen(), get(name))
 }
 
 /** A node takes a first sync with a handle that it did not issue for one with none, and gives it a new one. A lift is kept. */

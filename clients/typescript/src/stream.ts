@@ -8,12 +8,15 @@
 // a *stray* loop can ask while the listeners have another's response. So after each delivery, as many requests as there may
 // be strays are given an empty response, which is a *check*. The next request must then be from a loop that has waited.
 
+import type { Doubt } from "./doubts.js"
 import type { Member } from "./member.js"
 import { shownTo } from "./request.js"
 import type { Place, ShapeRequest } from "./request.js"
 
 /** Electric's client makes its next request within fewer microtasks than this, if the app's code waits for nothing. */
 const QUICK_MICROTASKS = 200
+/** It drops its place if it begins five requests of a sync there within 500 ms. Each is stamped a little later. */
+const FAST_LOOP = { requests: 5, time: 600 }
 
 /** Whoever calls one `fetchClient`. */
 export interface Caller {
@@ -23,6 +26,10 @@ export interface Caller {
   made?: number
   /** The last listener that was added to their signal before it was made. */
   listener?: unknown
+  /** When it began each request since its last success. Only stamps show that. */
+  starts?: number[]
+  /** Whether it has read a subset, whose reply can move a stream. */
+  hasSubsets?: boolean
   /** Its latest stream. */
   stream?: Stream
   /** For each shape, the subset that others of a first sync are waiting for. */
@@ -37,8 +44,19 @@ export class Stream {
   /** The offset of its latest response. */
   offset?: string
   member?: Member
-  /** The request that it is waiting to have answered. An earlier one, of another loop, is never answered. */
+  /** The request that it is waiting to have answered. An earlier one is given no rows. */
   request?: ShapeRequest
+  /** The request whose answer moved it, until it asks again or has had time to read that. */
+  answered?: { request: ShapeRequest; until: number }
+  /** The requests without a name whose answers have moved it. */
+  readonly left: ShapeRequest[] = []
+  /** Whether another stream of its caller has been answered from its place, since its last request. */
+  mayBeOvertaken = false
+  readonly doubts = new Set<Doubt>()
+  /** Whether its last response was read by a later client than that of `pglite-sync`. */
+  isNewerClient = false
+  /** Whether its `onError` has returned since its last response. Only `attach` knows. */
+  isRetrying = false
   /** The signal of its latest request, while an abort is sure to reach that. A stream that fails lets go of it. */
   signal?: WeakRef<AbortSignal>
   /** How many responses have given it a place. */
@@ -47,6 +65,8 @@ export class Stream {
   isLive = false
   /** Whether its next request will have a `cursor`, as all do once it has been up to date. */
   hasCursor = false
+  /** Whether its last request had one. A stream that is paused as its first `up-to-date` comes takes no notice of that. */
+  isNamed = false
   /** The latest position at which one of its subsets was read. It is at no checkpoint before that. */
   readThrough = 0n
   /** How many of its requests in a row were for server-sent events. */
@@ -61,8 +81,6 @@ export class Stream {
   isPaused = false
   /** Whether its last abort is sure to have left no loop behind, since it ended a request or was no pause. */
   leftNoLoop = false
-  /** Whether it was paused during a listener, and has not named itself since. */
-  mayHaveSplit = false
   /** The place from which it is to be told to refetch. */
   refetchFrom?: { handle: string; offset: string }
   /** The `expired_handle` that it would send if no other stream shared that, once it has asked for a first subset. */
@@ -101,22 +119,37 @@ export class Stream {
     return this.request !== undefined || this.member !== undefined || now < this.expectedUntil || isWatched
   }
 
-  /** Whether the request is sure to be another stream's. A loop whose parameters have changed would have its handle. */
-  isBeside({ place }: ShapeRequest) {
-    // No loop of a live stream loses its handle unless it is answered, and only the latest request is.
-    if (this.request?.isLive && place.handle === undefined) return true
-    const hasItsHandle = place.handle !== undefined && place.handle === this.place.handle
-    return this.request !== undefined && place.shape !== this.place.shape && !hasItsHandle
+  /** The request whose answer it is waiting for, or may not have read yet. */
+  get movesFrom() {
+    return this.request ?? (this.answered && performance.now() < this.answered.until ? this.answered.request : undefined)
   }
 
-  /**
-   * Whether the request may be from its second loop, in a sync. A wrong guess leaves it unanswered for good, so no request
-   * counts with which another stream usually begins.
-   */
-  mayHaveLoopAt(request: ShapeRequest) {
+  isWhere(request: ShapeRequest) {
     const { handle, position } = request.place
-    const isInSync = this.responses > 0 && handle === this.place.handle && !position && !this.place.position
-    return isInSync && (this.mayHaveSplit || this.strays > 0)
+    if (handle !== this.place.handle || position !== this.place.position) return false
+    return position !== undefined || request.parameter("offset") === (this.offset ?? "-1")
+  }
+
+  isRetriedBy({ init }: ShapeRequest) {
+    return this.signal !== undefined && this.signal.deref() === init.signal
+  }
+
+  /** Whether a request that no answer has overtaken is sure to be another stream's, if this one is attached. */
+  isBeside(request: ShapeRequest) {
+    const [{ handle, position }, { starts = [], hasSubsets }] = [request.place, this.caller]
+    if (this.isRetriedBy(request) || request.parameter("cache-buster")) return false
+    if (request.name !== undefined) return this.responses > 0 && request.name !== this.name
+    if (handle === undefined && this.place.handle !== undefined) {
+      const hasHurried = starts.slice(FAST_LOOP.requests - 1).some((time, index) => time - starts[index]! < FAST_LOOP.time)
+      const mayHaveDroppedIt = (this.isRetrying && !this.isNewerClient) || (!this.isNamed && hasHurried)
+      return !mayHaveDroppedIt || this.request?.isLive === true
+    }
+    // A loop whose parameters have changed would have its handle.
+    if (handle === undefined || this.place.handle === undefined) return this.request !== undefined && request.table !== this.request.table
+    // After an error it may not have read its last response.
+    if (this.isRetrying) return false
+    if (this.isNamed) return request.parameter("cursor") === undefined
+    return !hasSubsets && (handle !== this.place.handle || position !== this.place.position)
   }
 
   /** Notes a 409, to the stream or to one of its subsets. */
@@ -126,7 +159,7 @@ export class Stream {
 
   /** Counts the loops that a request shows, before it becomes the stream's latest. */
   countLoops(request: ShapeRequest) {
-    const isRetry = this.signal !== undefined && this.signal.deref() === request.init.signal
+    const isRetry = this.isRetriedBy(request)
     const isResumed = !request.isLive && (this.isPaused || request.parameter("cursor") !== undefined)
     const isLate = this.caller.attached !== undefined && request.stamp !== undefined && request.stamp < this.responses
     if (!isRetry && (isLate || (isResumed && !this.leftNoLoop))) this.addStray()

@@ -4,6 +4,8 @@
 // reaches the signal of its last request. At other times it can end with no such sign, or come back after any time. So one
 // that may have rows has ended only when it is aborted, or its options or the app say so. No clock decides that.
 
+import { areAlike, findOvertaker, holdInDoubt, settleDoubt } from "./doubts.js"
+import { tableOf, watchForNewerClient } from "./request.js"
 import type { Page, Place, ShapeRequest } from "./request.js"
 import { Stream, newName } from "./stream.js"
 import type { Caller } from "./stream.js"
@@ -14,6 +16,8 @@ const FIRST_BACKOFF = 1000
 const MAX_BACKOFF = 32_000
 /** The reasons for which Electric's client aborts a request when it means to come back. */
 const PAUSES = ["pause-stream", "force-disconnect-and-refresh", "system-wake", "live-request-timeout"]
+/** In milliseconds, how long a stream is given to read a response, or to make its request again. */
+const MAX_REPLY_TIME = 2000
 
 export class Streams {
   readonly #patience: number
@@ -33,17 +37,29 @@ export class Streams {
     this.#onLeave = onLeave
   }
 
-  /** Returns the stream that has made the request. */
-  noteRequest(caller: Caller, request: ShapeRequest): Stream {
-    const stream = this.#find(caller, request) ?? this.#add(caller, request.place)
+  /** Returns the stream that has made the request, unless that is in doubt. It is then told to ask again. */
+  noteRequest(caller: Caller, request: ShapeRequest): Stream | undefined {
+    const own = this.#streamsOf(caller)
+    const repeated = settleDoubt(request, own)
+    // It is sent only once, and shows that a stream has refetched or ignored a response.
+    const buster = repeated?.request.parameter("cache-buster")
+    if (buster) request.url.searchParams.set("cache-buster", buster)
+    const overtaker = repeated || request.init.signal?.aborted ? undefined : findOvertaker(request, own)
+    if (overtaker) return void this.#doubt(request, overtaker)
+    const stream = this.#find(caller, request, own, repeated?.wasAccepted === true) ?? this.#add(caller, request.place)
     const [earlier, hasCursor] = [stream.request, request.parameter("cursor") !== undefined]
-    stream.refetchFrom ??= placeToRefetchFrom(stream, request)
+    // A second request at once is that of a loop which was told to ask again, if there is one.
+    const loop = earlier && !repeated ? [...stream.doubts].find((it) => it.askedAt !== undefined) : undefined
+    if (loop) stream.doubts.delete(loop)
+    if (earlier && (earlier.name === undefined || earlier.name !== request.name)) this.#doubt(earlier, stream)
+    const mayBeNew = earlier !== undefined && !loop && !own.some((it) => !it.request && it.isWhere(request))
+    if (!(repeated?.wasAccepted && request.isBetweenPages)) stream.refetchFrom ??= placeToRefetchFrom(stream, request, mayBeNew)
     stream.countLoops(request)
     stream.name = request.name ?? newName()
     stream.mayHaveRows ||= request.place.handle !== undefined
     stream.isLive ||= request.isLive
-    stream.mayHaveSplit &&= !hasCursor
-    Object.assign(stream, { request, hasCursor, place: request.place, isRefused: false, isPaused: false, leftNoLoop: false })
+    ;[stream.answered, stream.mayBeOvertaken] = [undefined, false]
+    Object.assign(stream, { request, hasCursor, isNamed: hasCursor, place: request.place, isRefused: false, isPaused: false, leftNoLoop: false })
     if (earlier) this.#onLeave(stream, false)
     // Electric's client aborts an event stream by itself, once that has ended.
     const signal = request.wantsEvents ? undefined : request.init.signal
@@ -55,8 +71,13 @@ export class Streams {
     return stream
   }
 
-  #find(caller: Caller, request: ShapeRequest) {
-    const own = this.#streamsOf(caller)
+  #doubt(request: ShapeRequest, suspect: Stream) {
+    // Its abort may be another stream's.
+    if (request.init.signal) this.#watched.delete(request.init.signal)
+    holdInDoubt(request, suspect, () => this.#streamsOf(suspect.caller), this.#replyTime)
+  }
+
+  #find(caller: Caller, request: ShapeRequest, own: Stream[], wasAccepted: boolean) {
     // A second stream of one copy of attached options is not counted as it is made, if it has another `parser`.
     if (caller.attached && own[0]?.isBeside(request)) Object.assign(caller, { attached: undefined, made: 2 })
     if (caller.attached) return own[0]
@@ -66,22 +87,28 @@ export class Streams {
     const named = [...this.#all.keys()].find((it) => it.name === name)
     if (named) return named
     const isOfShape = (it: Stream) => it.place.shape === place.shape
-    const unnamed = own.filter((it) => request.parameter("cursor") !== undefined || !it.hasCursor)
+    const mayBeUpToDate = request.parameter("cursor") !== undefined || request.parameter("cache-buster") !== undefined
+    const unnamed = own.filter((it) => mayBeUpToDate || !it.hasCursor || (!it.isNamed && it.strays > 0))
     // One that has a handle may have changed its parameters.
-    const away = unnamed.filter((it) => !it.request && (isOfShape(it) || place.handle !== undefined))
+    const held = own.flatMap((it) => [...it.doubts]).map((it) => it.request)
+    const isFree = (it: Stream) => !it.request && (it.isWhere(request) || !held.some((other) => it.isWhere(other)))
+    const away = unnamed.filter((it) => isFree(it) && (isOfShape(it) || place.handle !== undefined))
     const mayHaveMoved = (it: Stream) => it.isPaused || request.parameter("cache-buster") !== undefined
     const here = away.filter((it) => it.place.handle === place.handle && it.place.position === place.position)
+    const twin = own.find((it) => it.request && areAlike(it.request, request, own))
     const known =
+      twin ??
       here.find((it) => isOfShape(it) && it.offset === request.parameter("offset")) ??
       here.find(isOfShape) ??
       here[0] ??
-      away.find((it) => isOfShape(it) && place.handle !== undefined && mayHaveMoved(it)) ??
-      unnamed.find((it) => isOfShape(it) && it.mayHaveLoopAt(request))
-    if (known || place.handle !== undefined) return known
+      away.find((it) => isOfShape(it) && place.handle !== undefined && mayHaveMoved(it))
+    if (known?.isRetriedBy(request) || place.handle !== undefined) return known
     // It may be one that starts again after an error. Or it is a new one, and the one that failed is yet to come back.
-    const failed = own.filter((it) => !it.request && it.place.handle && tableOf(it.place.shape) === tableOf(place.shape))
+    // A newer client drops its handle only during a sync, if it begins many requests there in a short time.
+    const mayBeIt = (it: Stream) => !it.isNewerClient || (!it.isNamed && !wasAccepted)
+    const failed = own.filter((it) => !it.request && it.place.handle && tableOf(it.place.shape) === request.table && mayBeIt(it))
     const former = failed.filter(isOfShape).at(-1) ?? failed.at(-1)
-    return former && this.#add(caller, former.place)
+    return former ? Object.assign(known ?? this.#add(caller, place), { place: former.place }) : known
   }
 
   #add(caller: Caller, place: Place) {
@@ -121,6 +148,7 @@ export class Streams {
     if (response && (response.ok || status === 409)) {
       ;[stream.place, stream.offset] = [request.placeAfter(response), response.headers.get("electric-offset") ?? undefined]
       stream.responses++
+      this.#noteMove(stream, request, response)
     }
     stream.mayHaveRows ||= response?.ok === true
     if (status === 409) {
@@ -128,7 +156,7 @@ export class Streams {
         if (streams.includes(stream) && (streams.length === 1 || stream.strays > 0)) this.overtaken.add(subset)
       }
       stream.noteRefetch(request)
-      Object.assign(stream, { readThrough: 0n, hasCursor: false, refetchFrom: undefined, firstSubset: undefined })
+      Object.assign(stream, { readThrough: 0n, hasCursor: false, isNamed: false, refetchFrom: undefined, firstSubset: undefined })
     } else if (response?.ok && stream.member) {
       stream.hasCursor = true
       if (stream.caller.attached?.subscribe === false) return this.end(stream)
@@ -140,8 +168,25 @@ export class Streams {
     if (stream.isRefused || (stream.member && !stream.isLive)) stream.signal = undefined
   }
 
+  #noteMove(stream: Stream, request: ShapeRequest, response: Response) {
+    stream.answered = { request, until: performance.now() + this.#replyTime }
+    stream.isRetrying = false
+    if (request.name === undefined) {
+      stream.left.push(request.with({}))
+      // One that is yet to come back may now be overtaken again.
+      const own = this.#streamsOf(stream.caller)
+      while (settleDoubt(request, own));
+      for (const other of own) other.mayBeOvertaken ||= other.isWhere(request)
+    }
+    if (!response.ok) return
+    stream.caller.starts = []
+    stream.isNewerClient = false
+    watchForNewerClient(response, () => (stream.isNewerClient = true))
+  }
+
   #noteAbort(signal: AbortSignal) {
-    const watched = this.#watched.get(signal)!
+    const watched = this.#watched.get(signal)
+    if (!watched) return
     // Electric's client gives up on a request that was never answered, and that loop asks again.
     if (watched.request?.init.signal !== signal && signal.reason === "live-request-timeout") return watched.addStray()
     const isOwn = !watched.request || watched.request.init.signal === signal || watched.caller.attached
@@ -152,8 +197,8 @@ export class Streams {
     if (!PAUSES.includes(signal.reason)) return this.end(stream)
     if (stream.request && stream.request.init.signal !== signal) return stream.addStray()
     stream.leftNoLoop = stream.request !== undefined || signal.reason !== "pause-stream"
-    stream.mayHaveSplit ||= !stream.leftNoLoop
     ;[stream.request, stream.isPaused] = [undefined, true]
+    for (const doubt of stream.doubts) doubt.wasAccepted &&= doubt.askedAt === undefined
     this.#expect(stream)
     this.#onLeave(stream, false)
   }
@@ -162,6 +207,7 @@ export class Streams {
   async readSubset(caller: Caller, request: ShapeRequest, fetch: typeof globalThis.fetch): Promise<[Page, Stream[]]> {
     const own = () => this.#streamsOf(caller).filter((it) => caller.attached || it.place.shape === request.place.shape)
     const sole = () => (own().length === 1 ? own()[0] : undefined)
+    caller.hasSubsets = true
     // Any other stream goes on meanwhile, and takes no notice of the reply.
     const pausesStream = request.parameter("log") === "changes_only"
     if (pausesStream && own().length === 0) this.#add(caller, request.place)
@@ -186,11 +232,22 @@ export class Streams {
     stream.expectedUntil = performance.now() + Math.min(backoff, MAX_BACKOFF) + this.#patience
   }
 
+  /** The URLs of the requests that may yet turn out to be other streams'. One that is slow to ask again counts as a new stream. */
+  get doubtful() {
+    const since = performance.now() - this.#replyTime
+    return [...this.#all.keys()].flatMap(({ doubts, name }) =>
+      [...doubts].filter(({ request, askedAt = since }) => request.name !== name && askedAt >= since).map((it) => it.request.place.shape))
+  }
+
+  get #replyTime() {
+    return Math.min(this.#patience, MAX_REPLY_TIME)
+  }
+
   /** The URLs of the shapes that are at the position, and of those that are not. */
   divide(position: string) {
     const [now, shapes] = [performance.now(), [] as string[]]
     const reading = new Set([...this.#subsets.keys()].map(({ place }) => place.shape))
-    const absent = new Set(reading)
+    const absent = new Set([...reading, ...this.doubtful])
     for (const stream of [...this.#all.keys()]) {
       const { shape } = stream.place
       if (reading.has(shape)) continue
@@ -213,7 +270,7 @@ export class Streams {
 }
 
 /** Where a stream was, if it would end up with the wrong rows unless it is told to refetch. Both cases are `pglite-sync`'s. */
-function placeToRefetchFrom(stream: Stream, request: ShapeRequest) {
+function placeToRefetchFrom(stream: Stream, request: ShapeRequest, mayBeNew: boolean) {
   const [handle, offset] = [request.parameter("handle"), request.parameter("offset")!]
   // Its old client starts again after an error and tells its listeners nothing, so they would keep its old rows.
   if (handle === undefined) {
@@ -223,11 +280,6 @@ function placeToRefetchFrom(stream: Stream, request: ShapeRequest) {
   }
   if (!request.isBetweenPages) return undefined
   // It can save a page's offset without the rows before it, and may be opened again with the function that it had.
-  const isSameStream = stream.caller.attached || (stream.offset === offset && !stream.isPaused && !stream.isRefused)
+  const isSameStream = stream.caller.attached || (stream.offset === offset && !stream.isPaused && !stream.isRefused && !mayBeNew)
   return stream.responses > 0 && isSameStream ? undefined : { handle, offset }
-}
-
-function tableOf(shape: string) {
-  const { pathname, searchParams } = new URL(shape)
-  return searchParams.get("table") ?? pathname
 }

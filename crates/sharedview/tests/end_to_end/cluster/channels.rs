@@ -103,15 +103,14 @@ fn known_issue_a_stream_that_starts_again_after_a_refusal_silences_the_default_l
 
 #[test]
 #[should_panic(expected = "a new stream was told to refetch")]
-fn known_issue_the_second_stream_of_one_fetch_client_refetches_for_nothing() {
+fn known_issue_the_second_stream_of_a_pglites_fetch_client_refetches_for_nothing() {
     tell_known_issue("a function's second stream");
 }
 
 #[test]
 #[should_panic(expected = "the first stream was left behind")]
-fn known_issue_a_second_stream_of_one_copy_of_attached_options_displaces_the_first_if_it_has_another_parser()
-{
-    tell_known_issue("one copy serves a shape twice");
+fn known_issue_a_second_stream_of_one_copy_of_attached_options_can_replace_one_that_is_in_its_sync() {
+    tell_known_issue("a second stream of one copy replaces");
 }
 
 #[test]
@@ -128,8 +127,8 @@ fn known_issue_a_collection_that_gives_up_its_retries_silences_the_default_liste
 
 #[test]
 #[should_panic(expected = "it was given a row twice")]
-fn known_issue_two_loops_of_a_stream_are_both_given_its_first_sync_unless_it_is_attached() {
-    tell_known_issue("two loops are both given");
+fn known_issue_a_stream_gets_rows_twice_if_the_apps_code_holds_up_two_of_its_requests() {
+    tell_known_issue("a request that the app's code holds up");
 }
 
 #[test]

@@ -1,0 +1,66 @@
+// Two loops of one stream make the same requests as two streams that share a function. To answer both would give one
+// stream its rows twice, and to answer one would leave a second stream with nothing. But loops share their stream's place.
+// So one is answered, and the other is then told to *ask again*. A loop comes back from the new place, and another stream
+// from the old one.
+//
+// The same is done with any request that an answer may have overtaken, as while it waited in a back-off.
+
+import { askAgainResponse } from "./request.js"
+import type { ShapeRequest } from "./request.js"
+import type { Stream } from "./stream.js"
+
+/** In milliseconds. Electric's client drops its place in silence if it asks from there five times in half a second. */
+const PAUSE = 130
+
+/** A request that may be from one of a stream's loops, or from another stream. */
+export interface Doubt {
+  request: ShapeRequest
+  /** Whether it was to be answered with no refetch, until another took its place. */
+  wasAccepted: boolean
+  /** When it was told to ask again. */
+  askedAt?: number
+}
+
+/** Holds the request until its stream is past the answers that could overtake it. `own` gives its caller's streams. */
+export async function holdInDoubt(request: ShapeRequest, suspect: Stream, own: () => Stream[], patience: number) {
+  const doubt: Doubt = { request, wasAccepted: suspect.request === request && !suspect.refetchFrom }
+  suspect.doubts.add(doubt)
+  const isMoving = (it: Stream) => it.movesFrom !== undefined && areAlike(it.movesFrom, request, own())
+  // In a sync, a second loop would ask for each page, and bring the client nearer to dropping its place.
+  const until = performance.now() + patience
+  const isSyncing = () => !suspect.isNamed && performance.now() < until && own().includes(suspect)
+  do await new Promise((next) => setTimeout(next, PAUSE))
+  while (!request.init.signal?.aborted && (own().some(isMoving) || isSyncing()))
+  if (request.init.signal?.aborted) return void suspect.doubts.delete(doubt)
+  doubt.askedAt = performance.now()
+  suspect.addStray()
+  request.answer!(askAgainResponse())
+}
+
+/** Ends the doubt about one request like this that was told to ask again. Returns it, if there is one. */
+export function settleDoubt(request: ShapeRequest, own: Stream[]) {
+  for (const { doubts } of own) {
+    const doubt = [...doubts].find((it) => it.askedAt !== undefined && areAlike(it.request, request, own))
+    if (doubt) return (doubts.delete(doubt), doubt)
+  }
+  return undefined
+}
+
+/** A stream of the caller that may have made the request before it was given its present place. */
+export function findOvertaker(request: ShapeRequest, own: Stream[]) {
+  if (own.some((it) => it.isRetriedBy(request) && !it.mayBeOvertaken)) return undefined
+  const hasLeft = (it: Stream) => !it.isWhere(request) && it.left.some((left) => areAlike(left, request, own))
+  // If a client has dropped its place in a sync, the answer to another of its loops puts it back.
+  const mayUndo = (it: Stream) => it.request && it.place.handle && !it.isNamed && !request.place.handle && it.place.shape === request.place.shape
+  if (request.name === undefined) return own.find((it) => hasLeft(it) || mayUndo(it))
+  const named = own.find((it) => it.name === request.name)
+  return named?.isWhere(request) ? undefined : (named ?? own[0])
+}
+
+/** Whether one stream could have made both from one place. Its parameters can be functions, and differ each time. */
+export function areAlike(one: ShapeRequest, other: ShapeRequest, own: Stream[]) {
+  if (["handle", "offset", "cursor"].some((name) => one.parameter(name) !== other.parameter(name))) return false
+  // All the shapes of a table would begin one after another, if they share a function.
+  const isShared = () => own.filter((it) => it.responses > 0).length > 1
+  return one.place.shape === other.place.shape || (one.table === other.table && !isShared())
+}
