@@ -33,7 +33,7 @@ A little of that remains for streams that share one function, as when an app wra
 [Asking again](#asking-again) has since cured most of the second, and of [the sharing of one copy](#fourth-reading-of-attach). Without `attach`, two things cannot be seen. Both have expected failures in `cluster/channels.rs`.
 
 - **An end with no sign.** After a refusal, its first `up-to-date` or a pause, a stream can stop or come back after any time, and up to any moment both give the same calls. It stays absent until the app calls `forget`.
-  With `attach` that is left for a collection whose `onError` asks for a retry when the client stops all the same, and for a PGlite that is unsubscribed while it is paused. Neither library tells its options.
+  With `attach` that is left for [a collection that shares its options](#a-collection-that-gives-up), and for a PGlite that is unsubscribed while it is paused. Neither library tells its options.
 - **A pause while a sync's next request is making its headers.** It aborts nothing, and the new loop's request is the one that the old would have made. The old loop can then be taken for a new stream, and both are answered.
   It [no longer makes a checkpoint early](#fourth-reading-of-attach), and `attach` has neither fault.
 
@@ -192,3 +192,10 @@ No subsets, collections or browser were in these pages.
 **Cost.** Streams of one table that share a function wait up to 2 s at each page that another has read, and a page can be fetched twice. The package relies on two more habits of the clients, which the stories run.
 
 **Tests.** They are in `package-sharing.mjs`. Three expected failures became stories with the same assertions. The one about two loops now runs in all three ways.
+
+## A collection that gives up
+
+Electric's client stops at its 51st error in a row, or at a missing header, whatever `onError` says. A collection gave no sign of that, and stayed absent.
+The package now counts the errors too, and asks for no retry at the same ones. So it knows of the end, even if a later client would have gone on. The expected failure became a story in `package-subsets.mjs`, with another for the header.
+
+What is left is a collection that shares its options, since TanStack DB does not say whose an error is. It has an expected failure.

@@ -100,6 +100,19 @@ These ran against a real node:
 
 The fix's three stories fail without it. The stand-in's `ended` frame is now a node's, in its content type and its body. `PGliteWorker` was only read: it has both methods, and answers no call once it is closed.
 
+### Second reading of the wait
+
+`8a9e406` was read beside PGlite's `transaction`, `close` and queue, and beside `pglite-sync`. No wrong answer was found. The turn comes after every transaction that the library has begun, since both wait for `_checkReady` and then for one lock.
+A PGlite that is closing refuses the turn, and its streams are aborted anyway. `PGliteWorker` was not run.
+
+**One stall is mended.** The wait outlived its request. If the channel was closed during a transaction, its streams were never given their 400, and the wait's timer kept a Node program from ending. The wait now ends with its request or its channel. The story is in `package-pglite.mjs`.
+
+**The deadlock is still there.** Three cures were weighed, and none was built:
+
+- To wait only for what was queued before the stream's last response would spare a transaction that began after it. But an idle channel gives a response every 4 s, and even an empty one queues a transaction that can save the wrong offset.
+- To fail the stream after a time would end a PGlite's sync behind any long transaction, and one that waits for rows would still wait.
+- To roll the transaction back after a time would undo the app's writes, in transactions that would have ended.
+
 ## Which stream a request is
 
 Three readings mended and broke a guess at whether a request between two pages was a new stream's, a paused one's or a second loop's. The last spared a request if any stream of its shape had been paused and one was at that offset.
@@ -150,6 +163,9 @@ A check for `cache-buster` would spare 1.5 in the last two columns, but not the 
 No fix is left to try for any fault in this file. With `refetchUnfinished` and a channel we know of none that remains.
 
 For a cut response there is nothing that we know of, while a node must be able to run beside today's builds. A retry can be told from a new client only by a mark, and only a 409 leaves one. Before the first rows, that stops newer clients behind some proxies. After them, it loses changes at an earlier build.
+
+**No framing makes a cut safe by itself.** The old client retries a cut in its place only if the headers are cut, or the body of an error. A success whose body is cut, by any framing, ends in `onError`, and a redirect only moves the body.
+The body of a 409 is both retried and given to the listeners, so changes could travel in one. But newer clients refetch at any 409, so that needs the mark too, and it sends the client back to `-1` at each change. This was by reading.
 
 If no build that misreads a `-next` handle were supported any more, the form with no handle in its 409 could be used. It would cost every first sync of Electric's clients a second request, and would mend only a cut that comes after the stream's first `up-to-date`:
 

@@ -104,6 +104,13 @@ story("one that is closed during it holds up no refetch", async (page) => {
   await page.agrees()
 }, { patience: HOUR, ways: ["attached"] })
 
+story("a refetch that waits for a transaction fails when the channel is closed", async (page) => {
+  const { local, streams } = await refetchBesideTransaction(page)
+  page.channel.close()
+  await until("they are told", () => streams.every(({ stream }) => stream.error?.status === 400))
+  await local.close()
+}, { patience: HOUR, ways: ["attached"] })
+
 // The library's own transactions may be queued behind it, and must run before it is given the rows.
 story("known issue: a transaction that waits for a refetch never ends", async (page) => {
   const { streams } = await refetchBesideTransaction(page)

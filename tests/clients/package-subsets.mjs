@@ -111,12 +111,29 @@ story("a collection that is refused and stops is not absent", async (page) => {
   await rows.cleanup()
 }, { ways: ["attached"] })
 
-story("known issue: a collection that gives up although `onError` asks for a retry stays absent", async (page) => {
+story("a collection that gives up although `onError` asks for a retry is not absent", async (page) => {
   let errors = 0
   const [a, backoffOptions] = [page.follow("a"), { initialDelay: 0, maxDelay: 0, multiplier: 1 }]
   await collectionOf(page.options("b", { onError: () => (errors++, {}), backoffOptions }), "eager").preload()
   page.node.refuse("b", 403)
   await until("it gives up", () => errors > 50)
+  await assertPresent(page, a, "a collection that has given up is still absent")
+}, { ways: ["attached"] })
+
+story("nor is one that stops since a proxy has dropped a header", async (page) => {
+  let errors = 0
+  const a = page.follow("a")
+  intercept(page, "b", () => Response.json([], { headers: { "electric-handle": "b" } }))
+  collectionOf(page.options("b", { onError: () => (errors++, {}) }), "eager")
+  await until("its error", () => errors > 0)
+  await assertPresent(page, a, "a collection that has given up is still absent")
+}, { ways: ["attached"] })
+
+// TanStack DB does not say which collection an error is of.
+story("known issue: a collection that shares its options stays absent when it stops", async (page) => {
+  const [a, options] = [page.follow("a"), page.options("b")]
+  for (let collections = 0; collections < 2; collections++) await collectionOf(options, "eager").preload()
+  page.node.refuse("b", 403)
   await assertPresent(page, a, "a collection that has given up is still absent")
 }, { ways: ["attached"] })
 

@@ -15,6 +15,10 @@ export interface StreamOptions {
 }
 
 const COUNTER = Symbol("counts streams")
+/** Electric's client stops at the next error in a row, whatever `onError` says. */
+const MAX_RETRIES = 50
+/** It never retries the error that says this, which has no name. */
+const MISSING_HEADERS = "didn't include the following required headers"
 
 export type Attached<Options> = Options & { fetchClient: typeof fetch }
 
@@ -51,7 +55,12 @@ export function attach<Options extends StreamOptions>(
     let retry
     try {
       retry = (await onError(error)) as { headers?: object } | undefined
-      for (const it of streams.madeFrom(options)) it.isRetrying ||= !caller || it.caller === caller
+      const failed = streams.madeFrom(options).filter((it) => !caller || it.caller === caller)
+      for (const it of failed) it.errors++
+      // A collection gives no sign if its stream stops all the same, so it is stopped here at the same errors.
+      const hasMissingHeaders = error instanceof Error && error.message.includes(MISSING_HEADERS)
+      const isLast = hasMissingHeaders || (failed.length === 1 && failed[0]!.errors > MAX_RETRIES)
+      if (!caller && isLast) retry = undefined
       // The client in `pglite-sync` replaces all its headers with these.
       return caller && retry?.headers ? { ...retry, headers: stamped(caller, retry.headers) } : retry
     } finally {

@@ -223,10 +223,12 @@ export class Channel {
   async #sync(stream: Stream, request: ShapeRequest): Promise<Response> {
     if (stream.refetchFrom) return this.#orderRefetch(request.from(stream.refetchFrom.handle, stream.refetchFrom.offset))
     // A PGlite's earlier transactions may have used up its `must-refetch`, so it is given another when they have ended.
-    const repeats = request.isOldRefetch && (await Promise.race([finishTransactions(), untilAborted(request.init.signal)]))
+    const isWanted = () => stream.request === request && !this.#isClosed
+    const repeats = request.isOldRefetch && (await Promise.race([finishTransactions(isWanted), untilAborted(request.init.signal)]))
     // Of streams that are made together from one function, only the last is answered at first.
     await undefined
     throwUnlessLatest(stream, request)
+    if (this.#isClosed) return failure("the channel has been closed")
     const outcome = await this.#catchUp(request, repeats ? [{ headers: { control: "must-refetch" } }] : [])
     if (outcome instanceof Response) return outcome
     throwUnlessLatest(stream, request)

@@ -29,17 +29,17 @@ async function takeTurn(pglite: PGlite) {
   await (pglite._runExclusiveTransaction?.(async () => {}) ?? pglite.exec("SELECT"))
 }
 
-function takeTurnUnlessClosed(pglite: PGlite) {
+function takeTurnUnlessClosed(pglite: PGlite, isWanted: () => boolean) {
   return new Promise<void>((resolve) => {
     const end = () => (clearInterval(timer), resolve())
-    const timer = setInterval(() => pglite.closed && end(), CLOSED_CHECK_INTERVAL)
+    const timer = setInterval(() => (pglite.closed || !isWanted()) && end(), CLOSED_CHECK_INTERVAL)
     takeTurn(pglite).then(end, end)
   })
 }
 
 /** Waits for every transaction that a PGlite has queued, since it runs them in order. Returns whether any PGlite is open. */
-export async function finishTransactions() {
-  return (await Promise.all(openPGlites().map(takeTurnUnlessClosed))).length > 0
+export async function finishTransactions(isWanted: () => boolean) {
+  return (await Promise.all(openPGlites().map((it) => takeTurnUnlessClosed(it, isWanted)))).length > 0
 }
 
 /**

@@ -55,8 +55,8 @@ export class Stream {
   readonly doubts = new Set<Doubt>()
   /** Whether its last response was read by a later client than that of `pglite-sync`. */
   isNewerClient = false
-  /** Whether its `onError` has returned since its last response. Only `attach` knows. */
-  isRetrying = false
+  /** How often its `onError` has returned since its last response. Only `attach` knows. */
+  errors = 0
   /** The signal of its latest request, while an abort is sure to reach that. A stream that fails lets go of it. */
   signal?: WeakRef<AbortSignal>
   /** How many responses have given it a place. */
@@ -141,13 +141,13 @@ export class Stream {
     if (request.name !== undefined) return this.responses > 0 && request.name !== this.name
     if (handle === undefined && this.place.handle !== undefined) {
       const hasHurried = starts.slice(FAST_LOOP.requests - 1).some((time, index) => time - starts[index]! < FAST_LOOP.time)
-      const mayHaveDroppedIt = (this.isRetrying && !this.isNewerClient) || (!this.isNamed && hasHurried)
+      const mayHaveDroppedIt = (this.errors > 0 && !this.isNewerClient) || (!this.isNamed && hasHurried)
       return !mayHaveDroppedIt || this.request?.isLive === true
     }
     // A loop whose parameters have changed would have its handle.
     if (handle === undefined || this.place.handle === undefined) return this.request !== undefined && request.table !== this.request.table
     // After an error it may not have read its last response.
-    if (this.isRetrying) return false
+    if (this.errors > 0) return false
     if (this.isNamed) return request.parameter("cursor") === undefined
     return !hasSubsets && (handle !== this.place.handle || position !== this.place.position)
   }

@@ -170,7 +170,7 @@ export class Streams {
 
   #noteMove(stream: Stream, request: ShapeRequest, response: Response) {
     stream.answered = { request, until: performance.now() + this.#replyTime }
-    stream.isRetrying = false
+    stream.errors = 0
     if (request.name === undefined) {
       stream.left.push(request.with({}))
       // One that is yet to come back may now be overtaken again.

@@ -121,8 +121,8 @@ fn known_issue_a_pglite_that_stops_syncing_in_a_hidden_page_silences_the_default
 
 #[test]
 #[should_panic(expected = "a collection that has given up is still absent")]
-fn known_issue_a_collection_that_gives_up_its_retries_silences_the_default_listener() {
-    tell_known_issue("a collection that gives up");
+fn known_issue_a_collection_that_shares_its_options_silences_the_default_listener_when_it_stops() {
+    tell_known_issue("a collection that shares its options");
 }
 
 #[test]
