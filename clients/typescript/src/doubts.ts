@@ -5,12 +5,15 @@
 //
 // The same is done with any request that an answer may have overtaken, as while it waited in a back-off.
 
-import { askAgainResponse } from "./request.js"
+import { askAgainResponse, tableOf } from "./request.js"
 import type { ShapeRequest } from "./request.js"
 import type { Stream } from "./stream.js"
 
 /** In milliseconds. Electric's client drops its place in silence if it asks from there five times in half a second. */
 const PAUSE = 130
+
+/** Where a request was made from. It does not keep the request's signal alive, since a stream that fails lets go of that. */
+export type Origin = Pick<ShapeRequest, "url" | "place">
 
 /** A request that may be from one of a stream's loops, or from another stream. */
 export interface Doubt {
@@ -58,9 +61,9 @@ export function findOvertaker(request: ShapeRequest, own: Stream[]) {
 }
 
 /** Whether one stream could have made both from one place. Its parameters can be functions, and differ each time. */
-export function areAlike(one: ShapeRequest, other: ShapeRequest, own: Stream[]) {
-  if (["handle", "offset", "cursor"].some((name) => one.parameter(name) !== other.parameter(name))) return false
+export function areAlike(one: Origin, other: Origin, own: Stream[]) {
+  if (["handle", "offset", "cursor"].some((name) => one.url.searchParams.get(name) !== other.url.searchParams.get(name))) return false
   // All the shapes of a table would begin one after another, if they share a function.
   const isShared = () => own.filter((it) => it.responses > 0).length > 1
-  return one.place.shape === other.place.shape || (one.table === other.table && !isShared())
+  return one.place.shape === other.place.shape || (tableOf(one.place.shape) === tableOf(other.place.shape) && !isShared())
 }

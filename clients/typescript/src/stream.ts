@@ -8,7 +8,7 @@
 // a *stray* loop can ask while the listeners have another's response. So after each delivery, as many requests as there may
 // be strays are given an empty response, which is a *check*. The next request must then be from a loop that has waited.
 
-import type { Doubt } from "./doubts.js"
+import type { Doubt, Origin } from "./doubts.js"
 import type { Member } from "./member.js"
 import { shownTo } from "./request.js"
 import type { Place, ShapeRequest } from "./request.js"
@@ -47,9 +47,9 @@ export class Stream {
   /** The request that it is waiting to have answered. An earlier one is given no rows. */
   request?: ShapeRequest
   /** The request whose answer moved it, until it asks again or has had time to read that. */
-  answered?: { request: ShapeRequest; until: number }
+  answered?: { origin: Origin; until: number }
   /** The requests without a name whose answers have moved it. */
-  readonly left: ShapeRequest[] = []
+  readonly left: Origin[] = []
   /** Whether another stream of its caller has been answered from its place, since its last request. */
   mayBeOvertaken = false
   readonly doubts = new Set<Doubt>()
@@ -121,7 +121,7 @@ export class Stream {
 
   /** The request whose answer it is waiting for, or may not have read yet. */
   get movesFrom() {
-    return this.request ?? (this.answered && performance.now() < this.answered.until ? this.answered.request : undefined)
+    return this.request ?? (this.answered && performance.now() < this.answered.until ? this.answered.origin : undefined)
   }
 
   isWhere(request: ShapeRequest) {

@@ -169,10 +169,11 @@ export class Streams {
   }
 
   #noteMove(stream: Stream, request: ShapeRequest, response: Response) {
-    stream.answered = { request, until: performance.now() + this.#replyTime }
+    const origin = { url: request.url, place: request.place }
+    stream.answered = { origin, until: performance.now() + this.#replyTime }
     stream.errors = 0
     if (request.name === undefined) {
-      stream.left.push(request.with({}))
+      stream.left.push(origin)
       // One that is yet to come back may now be overtaken again.
       const own = this.#streamsOf(stream.caller)
       while (settleDoubt(request, own));
