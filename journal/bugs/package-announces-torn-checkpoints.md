@@ -181,7 +181,7 @@ Random pages of up to four streams ran against the stand-in, with syncs of three
 | one copy with another `parser`, before | 57, 74 | 30, 28 | 33, 57 | 68, 78 |
 | one copy with another `parser` | 0, 1 | 0, 0 | 0, 0 | 13, 54 |
 
-No subsets, collections or browser were in these pages.
+No subsets, collections or browser were in these pages. With a parameter that changed at every call, none of 100 pages had rows twice if streams were attached or had their own function. Over half did if they shared one, as two thirds had before.
 
 **What is left.** Each has an expected failure.
 

@@ -64,6 +64,6 @@ export function findOvertaker(request: ShapeRequest, own: Stream[]) {
 export function areAlike(one: Origin, other: Origin, own: Stream[]) {
   if (["handle", "offset", "cursor"].some((name) => one.url.searchParams.get(name) !== other.url.searchParams.get(name))) return false
   // All the shapes of a table would begin one after another, if they share a function.
-  const isShared = () => own.filter((it) => it.responses > 0).length > 1
+  const isShared = () => own.filter((it) => it.responses > 0 && (it.request ?? it.member)).length > 1
   return one.place.shape === other.place.shape || (tableOf(one.place.shape) === tableOf(other.place.shape) && !isShared())
 }

@@ -44,7 +44,9 @@ export class Streams {
     // It is sent only once, and shows that a stream has refetched or ignored a response.
     const buster = repeated?.request.parameter("cache-buster")
     if (buster) request.url.searchParams.set("cache-buster", buster)
-    const overtaker = repeated || request.init.signal?.aborted ? undefined : findOvertaker(request, own)
+    // A client that ignores a stale response goes back on purpose. It counts those, and would lose count if it asked again.
+    const isDeliberate = request.parameter("cache-buster") !== undefined && !this.#watched.has(request.init.signal!)
+    const overtaker = repeated || isDeliberate || request.init.signal?.aborted ? undefined : findOvertaker(request, own)
     if (overtaker) return void this.#doubt(request, overtaker)
     const stream = this.#find(caller, request, own, repeated?.wasAccepted === true) ?? this.#add(caller, request.place)
     const [earlier, hasCursor] = [stream.request, request.parameter("cursor") !== undefined]
