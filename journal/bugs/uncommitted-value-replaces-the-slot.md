@@ -44,7 +44,7 @@ On a very busy machine, 24 such transactions in about 10 s made another table's 
 
 ## Tests
 
-- `postgres`: `a_value_that_cannot_be_streamed_costs_the_slot_only_if_it_commits` in `slot.rs`, and all of `unprintable.rs`, whose four `known_issue_` tests are expected to fail.
+- `postgres`: `a_value_that_cannot_be_streamed_costs_the_slot_only_if_it_commits` in `slot.rs`, and all of `unprintable.rs`, whose three `known_issue_` tests are expected to fail.
 - `protocol`: `a_value_that_postgres_cannot_stream_costs_a_refetch_and_not_the_engine`, which now has a bystander.
 
 With real processes, the other tables' clients kept their rows and ended up right: with that array, without event triggers, and with two ingesters that were killed in turn.
@@ -111,7 +111,7 @@ The spoiled table's client did too, once its bad rows were deleted. The runs of 
 | six times 300, each after inserts | 2, killed in turn | 19 | 4 |
 | 20 a second for 40 s, after inserts | 2, killed in turn | 43 | 1 |
 
-Two things are left, and each has a test in `unprintable.rs` that is expected to fail.
+Two things were left. The first has a test in `unprintable.rs` that is expected to fail, and the second [has been fixed](#sharing-the-verdict).
 
 - **The limit shortens the wait, and does not bring it under 2 s.** It is 5 s or eleven skips, whichever is longer. While such commits come faster than they can be skipped, each new slot has that wait again.
 - **A standby can begin to skip before its leader has dropped the slot.** Only the leader knows that it gave up. The standby counts from nothing, so everybody waits another 6 s.
@@ -135,3 +135,16 @@ A second reading found no wrong answer or lost change.
 - It ends with a drop that succeeds or fails for another reason, and once the slot starts beyond the place of the failure. So it drops one slot at most, and cannot keep a node from leading.
 - It names a position, and not a history. If the database is restored to an earlier position, a node that still has a verdict can drop the new slot when it next leads, unless the slot has passed that position by then.
   That is not new: a leader that found the slot held at its inspection has always kept its verdict. We did not run this case.
+
+### Sharing the verdict
+
+A leader that gives up on a backlog now writes the commit's position to an unlogged sequence, while it still holds the slot (`stuck.sql`). Whoever next finds the slot free drops it, unless it is past that commit.
+So no standby begins the backlog again, even if the leader has died. If the write fails, the leader's own verdict stands as before. Other failures are still counted by each ingester, since another may have more room or more stack.
+This raised the schema's version to 30.
+
+The stale verdict was real. After three failed sessions and a restore from before the commit, the same ingester dropped a sound slot. Its failures now name the server's start time, and it compares them with the slot at every poll, even as a standby.
+They are forgotten once the server has started again, or the slot has gone back or has passed them. So a restart of Postgres costs up to three more failed sessions.
+
+One case remains, and was only read. Postgres is restored with its memory, to a time when the slot was where this ingester last saw it, and the ingester has not seen it anywhere else since. That can still cost one refetch.
+
+The tests are `a_standby_replaces_the_slot_that_its_leader_gave_up`, which was an expected failure, the two `a_verdict_…` in `unprintable.rs`, and those in `stuck.rs`.

@@ -37,8 +37,8 @@ UNION ALL SELECT format('the sequence %s is unreadable, as can happen after a pr
   FROM relations, concat('@name@.', quote_ident(relname)) name
   WHERE relname = 'vouched' AND NOT EXISTS (TABLE @name@.vouched)
     OR relname = 'vouched_run' AND NOT EXISTS (TABLE @name@.vouched_run)
-    -- Earlier versions lack this one, so the query cannot name it.
-    OR CASE WHEN relname = 'cleared' THEN query_to_xml('TABLE ' || name, false, true, '')::text = '' END
+    -- Earlier versions lack these, so the query cannot name them.
+    OR CASE WHEN relname IN ('cleared', 'given_up') THEN query_to_xml('TABLE ' || name, false, true, '')::text = '' END
 
 -- Default privileges give these, and so do scripts that grant on every schema. A right to read is harmless.
 UNION ALL SELECT format('the role %s may change the schema @name@, and so what clients are sent', recipient),

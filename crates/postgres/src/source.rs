@@ -25,7 +25,7 @@ use crate::session::{AcquiredSlot, Session, SessionState};
 use crate::setup::{self, Server, Slot};
 use crate::skipping::{Holder, NEVER};
 use crate::spool::Spools;
-use crate::stuck::Stuck;
+use crate::stuck::{self, Stuck};
 use crate::{monitor, promotion, restarts, stream};
 
 /// The scripts have some 500 commands, and each fires every event trigger in the database, such as another engine's. An
@@ -118,6 +118,7 @@ impl PostgresSource {
         let server = answered(Server::inspect(&mut control, &self.target)).await?;
         self.target.hosts.note_server(server.started_at, address);
         *self.reached.lock() = Some((address.clone(), false));
+        self.stuck.observe(server.started_at, server.slot.as_ref().map(Slot::start).unwrap_or_default());
         // On a standby, the holder is the worker that copies the slot.
         if let Some(slot) = server.slot.as_ref().filter(|slot| slot.is_ours && !server.is_standby)
             && let Some(holder) = slot.holder
@@ -204,8 +205,12 @@ impl PostgresSource {
         let findings = examine(server, found, &self.target);
         refuse_errors(&findings)?;
         findings.iter().for_each(|warning| tracing::warn!("{}", summary(warning)));
-        let start = server.slot.as_ref().map(Slot::start).unwrap_or_default();
-        if self.stuck.is_stuck(start) || server.slot.as_ref().is_some_and(|slot| slot.is_lost) {
+        if found.schema == SchemaState::Current
+            && stuck::drop_given_up_slot(control, &server.slot_name, &self.target).await?
+        {
+            tracing::warn!(slot = server.slot_name, "replacing a slot that a leader has given up");
+            self.stuck.forget();
+        } else if self.stuck.is_stuck() || server.slot.as_ref().is_some_and(|slot| slot.is_lost) {
             tracing::warn!(slot = server.slot_name, "replacing a slot that cannot go on");
             let dropped = setup::drop_slot(control, &server.slot_name).await;
             // A standby that has just taken the slot will fail on it too, and let it go.
@@ -241,8 +246,7 @@ impl PostgresSource {
             messages: messages == "true",
             skipping: false,
         };
-        let Options { streaming, messages, skipping } =
-            self.stuck.choose(wanted, inspected.slot.as_ref().map(Slot::start).unwrap_or_default());
+        let Options { streaming, messages, skipping } = self.stuck.choose(wanted);
         if streaming {
             let [_] = first_row(&mut replication, SMALL_BLOCKS).await?;
         }
@@ -270,7 +274,7 @@ impl PostgresSource {
         let taken = taken.filter(|slot| slot.holder.is_some_and(|holder| holder.to_string() == walsender));
         if taken.is_none_or(|slot| slot.confirmed.is_none()) {
             let error = replication.finish().await.err().unwrap_or(Error::SlotTaken);
-            self.stuck.note(&error, start);
+            self.stuck.note(&error, server.started_at, start);
             return Err(error);
         }
         let messages_end = match wanted.messages {
@@ -299,8 +303,10 @@ impl PostgresSource {
             return Ok((replication, None, acquired));
         }
         let holder = Holder::new(replication, options);
-        let copy =
-            holder.open_copy(&acquired, start).await.inspect_err(|error| self.stuck.note(error, start))?;
+        let copy = holder
+            .open_copy(&acquired, start)
+            .await
+            .inspect_err(|error| self.stuck.note(error, server.started_at, start))?;
         Ok((copy, Some(holder), acquired))
     }
 }

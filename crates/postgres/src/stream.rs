@@ -28,7 +28,7 @@ use crate::savepoints::Savepoints;
 use crate::session::SessionState;
 use crate::skipping::{self, Holder};
 use crate::spool::{Origin, Spools};
-use crate::stuck::Stuck;
+use crate::stuck::{self, Stuck};
 use crate::unsent;
 
 /// How often a status update is sent. Each asks for a reply, which is how an idle source shows that it is alive.
@@ -56,7 +56,7 @@ pub fn spawn(
     has_spool_failed: Arc<AtomicBool>,
 ) -> BoxStream<'static, Result<Vec<SourceEvent>, IngestError>> {
     let (sender, decoded) = mpsc::channel(QUEUED_READS);
-    let shared = session.clone();
+    let (shared, started_at) = (session.clone(), session.acquired.primary.server.started_at);
     tokio::spawn(async move {
         let mut status = interval(STATUS_INTERVAL);
         status.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -80,14 +80,14 @@ pub fn spawn(
             Err(error) = shared.during(stream.run()) => error,
             () = sender.closed() => Error::SlotTaken,
         };
-        stuck.note(&error, stream.position);
+        stuck.note(&error, started_at, stream.position);
         has_spool_failed.store(matches!(error, Error::Spool(_)), Ordering::Relaxed);
         let is_explained = matches!(error, Error::Server { .. });
         shared.end(error);
         // The session may have failed only because the walsender had, with an error that it will meet again.
         if !is_explained && let Ok(Some(error)) = answered(stream.unread_error()).await {
             tracing::warn!(%error, "the walsender had failed");
-            stuck.note(&error, stream.position);
+            stuck.note(&error, started_at, stream.position);
         }
     });
     let mut receiver = gate::spawn(decoded, session.clone());
@@ -174,7 +174,13 @@ impl Stream<'_> {
             decoder.begin(anchor, &mut self.decoded.events);
         }
         let anchor = decoder.transaction().ok_or_else(|| Error::CannotSkip("it had not begun".into()))?;
-        self.holder.as_mut().expect("only a copy is skipped in").count_skip(anchor.position)?;
+        if let Err(too_many) =
+            self.holder.as_mut().expect("only a copy is skipped in").count_skip(anchor.position)
+        {
+            // If Postgres does not hear of it, this ingester's own verdict still stands.
+            _ = self.keeping_alive(stuck::give_up(self.session, anchor.position)).await;
+            return Err(too_many);
+        }
         if !decoder.is_in_catalog(anchor) {
             let tables = unsent::tables(self.session, anchor, change, decoder.followed());
             let tables = Vec::from_iter(self.keeping_alive(tables).await?.map_err(skipping::obstacle)?);

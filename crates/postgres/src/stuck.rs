@@ -1,12 +1,18 @@
 //! Decides that the slot has reached a place that it can never get past. It is then replaced, and every client refetches.
+//!
+//! Each ingester counts its own failures, since another may not have them. But every one would have to work through a
+//! backlog of skips, so the verdict on that is kept in Postgres.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sv_model::Position;
+use sv_model::{Position, Priority};
 
+use crate::client::Connection;
+use crate::config::Target;
 use crate::detours::Options;
-use crate::error::{Error, code};
+use crate::error::{Error, Result, code};
+use crate::session::{AcquiredSlot, SessionState};
 use crate::skipping::unprintable_change;
 
 /// How many sessions in a row must fail at one place, with an error that might have been a passing one.
@@ -26,6 +32,9 @@ pub struct Stuck {
 
 #[derive(Default)]
 struct Failures {
+    /// When the server started, and where its slot last did. The failures say nothing of any other history.
+    server_started_at: i64,
+    slot_start: Position,
     /// The furthest that any of the failed sessions got.
     reached: Position,
     count: u32,
@@ -34,7 +43,19 @@ struct Failures {
 }
 
 impl Stuck {
-    pub fn note(&self, streaming_error: &Error, reached: Position) {
+    /// Takes each sight of the slot. The failures are forgotten once it is past them, as when another ingester has replaced
+    /// it, and at any sign of a restore, after which their positions may name other transactions.
+    pub fn observe(&self, server_started_at: i64, slot_start: Position) {
+        let mut failures = self.failures.lock();
+        if server_started_at != failures.server_started_at
+            || !(failures.slot_start..=failures.reached).contains(&slot_start)
+        {
+            *failures = Failures { server_started_at, ..Failures::default() };
+        }
+        failures.slot_start = slot_start;
+    }
+
+    pub fn note(&self, streaming_error: &Error, server_started_at: i64, reached: Position) {
         let context = match streaming_error {
             Error::Server { context, .. } => context,
             Error::CannotSkip(_) | Error::TooManySkips => "",
@@ -45,6 +66,9 @@ impl Stuck {
         }
         let options = *self.options.lock();
         let mut failures = self.failures.lock();
+        if server_started_at != failures.server_started_at {
+            return;
+        }
         if reached > failures.reached {
             (failures.reached, failures.count) = (reached, 0);
         }
@@ -63,34 +87,67 @@ impl Stuck {
         failures.count = if is_certain { ATTEMPTS } else { failures.count + 1 };
     }
 
-    /// The options for a session whose slot starts here: those `wanted`, less any that the stream has failed on since.
-    pub fn choose(&self, wanted: Options, start: Position) -> Options {
-        let mut failures = self.failures.lock();
-        if start > failures.reached {
-            failures.blamed = Options::default();
-        }
-        let Options { streaming, messages, skipping } = failures.blamed;
+    /// The options for the next session: those `wanted`, less any that the stream has failed on.
+    pub fn choose(&self, wanted: Options) -> Options {
+        let Options { streaming, messages, skipping } = self.failures.lock().blamed;
         let chosen = Options {
             streaming: wanted.streaming && !streaming && !skipping,
             messages: wanted.messages && !messages,
             skipping,
         };
-        drop(failures);
         *self.options.lock() = chosen;
         chosen
     }
 
-    /// Whether to replace a slot that starts here. One that starts further on has been replaced already, by
-    /// another ingester.
-    pub fn is_stuck(&self, start: Position) -> bool {
-        let mut failures = self.failures.lock();
-        if failures.count >= ATTEMPTS && start > failures.reached {
-            *failures = Failures::default();
-        }
-        failures.count >= ATTEMPTS
+    /// Whether to replace the slot that was last observed.
+    pub fn is_stuck(&self) -> bool {
+        self.failures.lock().count >= ATTEMPTS
     }
 
     pub fn forget(&self) {
-        *self.failures.lock() = Failures::default();
+        let mut failures = self.failures.lock();
+        *failures = Failures { server_started_at: failures.server_started_at, ..Failures::default() };
+    }
+}
+
+/// Tells every ingester to replace the slot, unless it is past this commit. The session must still hold the slot.
+pub async fn give_up(session: &SessionState, commit: Position) -> Result<()> {
+    let AcquiredSlot { slot, walsender, .. } = &session.acquired;
+    let sql = "SELECT NULL FROM @name@.give_up_slot($1, $2, $3)";
+    session.call(Priority::Move, sql, &[slot, walsender, &commit.to_string()]).await
+}
+
+/// Drops the slot if a leader has given it up, and returns whether it did.
+pub async fn drop_given_up_slot(connection: &mut Connection, slot: &str, target: &Target) -> Result<bool> {
+    connection.json(&target.sql("SELECT to_json(@name@.drop_given_up_slot($1))"), &[slot]).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a verdict on the slot of server 1, which went from 10 to 20, outlasts these sights of servers and slots.
+    fn lasts(sights: &[(i64, u64)]) -> bool {
+        let stuck = Stuck::default();
+        stuck.observe(1, Position(10));
+        stuck.note(&Error::TooManySkips, 1, Position(20));
+        sights.iter().for_each(|(server, start)| stuck.observe(*server, Position(*start)));
+        stuck.is_stuck()
+    }
+
+    #[test]
+    fn a_verdict_lasts_until_the_slot_passes_it_or_goes_back_or_the_server_starts_again() {
+        assert!(lasts(&[(1, 10), (1, 15), (1, 20)]));
+        for sights in [&[(1, 21), (1, 15)][..], &[(1, 9)], &[(1, 15), (1, 14)], &[(2, 15)]] {
+            assert!(!lasts(sights), "{sights:?}");
+        }
+    }
+
+    #[test]
+    fn a_late_failure_on_one_server_does_not_count_against_the_next() {
+        let stuck = Stuck::default();
+        stuck.observe(2, Position(10));
+        stuck.note(&Error::TooManySkips, 1, Position(20));
+        assert!(!stuck.is_stuck());
     }
 }

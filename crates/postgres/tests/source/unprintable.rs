@@ -1,10 +1,13 @@
 //! A committed change that Postgres cannot print costs a refetch only to the clients of its transaction's tables.
 
+use std::path::Path;
+use std::process::Command;
+
 use anyhow::{Result, bail, ensure};
 use sv_model::{Catalog, Position};
 use sv_ports::{IngestError, Source};
 use sv_postgres::{Config, PostgresSource};
-use sv_testbed::{Postgres, PostgresOptions, eventually};
+use sv_testbed::{Postgres, PostgresOptions, Scratch, eventually};
 
 use crate::follower::{Follower, LIMIT, start, until};
 
@@ -17,6 +20,8 @@ on_each_version!(
     the_slot_is_replaced_if_the_tables_are_not_certain,
     a_change_that_another_leader_could_print_is_not_skipped,
     a_leader_that_gave_up_replaces_the_slot_though_a_standby_took_it_first,
+    a_verdict_does_not_outlive_a_restore,
+    a_verdict_in_postgres_counts_only_while_the_slot_is_before_its_commit,
 );
 
 const TABLES: [&str; 4] = ["bad", "a", "b", "parted"];
@@ -67,6 +72,19 @@ impl Database {
             follower.news().await.map(|news| (follower, news))
         })
         .await
+    }
+
+    /// Opens sessions until one has no room for its copy of the slot.
+    async fn fail_for_lack_of_room(&self, source: &PostgresSource) -> Result<()> {
+        let has_no_room = async || {
+            let reason = match source.open(false).await {
+                Ok(opened) => Follower::of(opened, self.catalog.clone()).end().await?,
+                Err(error) => error.to_string(),
+            };
+            ensure!(reason.contains("all replication slots are in use"), "{reason}");
+            Ok(())
+        };
+        eventually("a copy that fails", LIMIT, has_no_room).await
     }
 
     fn names(&self, follower: &mut Follower) -> Vec<String> {
@@ -235,15 +253,7 @@ async fn a_leader_that_gave_up_replaces_the_slot_though_a_standby_took_it_first(
     // The leader gives up after three attempts without room for a copy. The standby will have room, and keep the slot.
     postgres.execute("SELECT pg_create_physical_replication_slot('spare')").await?;
     for source in [&standby, &leader, &leader, &leader] {
-        let has_no_room = async || {
-            let reason = match source.open(false).await {
-                Ok(opened) => Follower::of(opened, database.catalog.clone()).end().await?,
-                Err(error) => error.to_string(),
-            };
-            ensure!(reason.contains("all replication slots are in use"), "{reason}");
-            Ok(())
-        };
-        eventually("a copy that fails", LIMIT, has_no_room).await?;
+        database.fail_for_lack_of_room(source).await?;
     }
     postgres.execute("SELECT pg_drop_replication_slot('spare')").await?;
 
@@ -272,6 +282,47 @@ async fn a_leader_that_gave_up_replaces_the_slot_though_a_standby_took_it_first(
     until(postgres, IS_FREE).await?;
     let follower = Follower::take(&leader, database.catalog.clone()).await?;
     assert!(follower.opened.start > database.start, "the leader began on the old slot again");
+    Ok(())
+}
+
+async fn a_verdict_does_not_outlive_a_restore(options: PostgresOptions) -> Result<()> {
+    let mut database = Database::new(options.set("max_replication_slots", "1"), "SQL_ASCII").await?;
+    let (source, scratch) = (database.source()?, Scratch::new("backup")?);
+    let (data, backup) = (database.postgres.data_dir().to_owned(), scratch.join("data"));
+    let replace = |from: &Path, to: &Path| {
+        let script = r#"rm -rf "$1" && cp -pR "$0" "$1""#;
+        ensure!(Command::new("sh").args(["-c", script]).args([from, to]).status()?.success());
+        Ok(())
+    };
+    database.postgres.stop().await;
+    replace(&data, &backup)?;
+    database.postgres.restart().await?;
+    database.postgres.execute(BAD).await?;
+    for _ in 0..3 {
+        database.fail_for_lack_of_room(&source).await?;
+    }
+
+    database.postgres.stop().await;
+    replace(&backup, &data)?;
+    database.postgres.restart().await?;
+    let (follower, _) = database.follow(&source).await?;
+    assert!(follower.opened.start <= database.start, "the slot was replaced for a commit that is gone");
+    Ok(())
+}
+
+async fn a_verdict_in_postgres_counts_only_while_the_slot_is_before_its_commit(
+    options: PostgresOptions,
+) -> Result<()> {
+    let database = Database::new(options, "UTF8").await?;
+    let start = database.start.0;
+    // The second is what a dump of an older server may bring.
+    for (commit, is_replaced) in [(start, false), (start + (1 << 40), false), (start + 1, true)] {
+        database.postgres.execute(&format!("SELECT setval('sharedview.given_up', {commit})")).await?;
+        let (follower, _) = database.follow(&database.source()?).await?;
+        assert_eq!(follower.opened.start > database.start, is_replaced, "at {commit}");
+        follower.stop(&database.postgres).await?;
+        until(&database.postgres, "SELECT NOT is_called FROM sharedview.given_up").await?;
+    }
     Ok(())
 }
 
@@ -321,10 +372,9 @@ async fn known_issue_a_few_values_that_cannot_be_streamed_hold_up_every_table() 
     assert!(passes < COMMITS, "the WAL was decoded again for each skipped transaction: {passes} times");
 }
 
-/// Only the leader that gave up knows of it, and a standby can begin to skip before that one has dropped the slot.
+/// The leader never asks for the slot again, as if it had died.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the next leader began on the backlog again")]
-async fn known_issue_a_standby_keeps_the_slot_that_its_leader_gave_up() {
+async fn a_standby_replaces_the_slot_that_its_leader_gave_up() {
     let database = Database::with_backlog(MANY).await.unwrap();
     let leader = database.source().unwrap();
     let gives_up = async || {
