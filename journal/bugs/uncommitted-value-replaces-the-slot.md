@@ -29,7 +29,7 @@ unsynced table or partition counts for all partitioned tables. Where the answer 
 |---|---|
 | There is no spare slot or walsender, or physical replication is refused. | Nothing else says what the rest of the transaction wrote. Row filters send nothing for a table, and a column list would make updates fail under `REPLICA IDENTITY FULL`. |
 | The rest of the transaction has a catalog event or a `TRUNCATE`, or a file that it wrote to is gone. | The event is lost, or the file's table is not known. This takes more than the right to write rows. |
-| Postgres runs out of stack, as for a `jsonpath` of 15,000 steps. | Another leader might print it. |
+| Postgres runs out of stack, though the walsender now [has more](#more-stack) if its role may. | Another leader might print it. |
 
 That last case was at first skipped too. With `max_stack_depth` raised in between, one leader then truncated the table and the next sent the row, so a node that had heard the first would have had another log than the saved one.
 `a_change_that_another_leader_could_print_is_not_skipped` shows it. Writing such a value [needs no privilege](#reading-of-the-stack-depth).
@@ -44,7 +44,7 @@ On a very busy machine, 24 such transactions in about 10 s made another table's 
 
 ## Tests
 
-- `postgres`: `a_value_that_cannot_be_streamed_costs_the_slot_only_if_it_commits` in `slot.rs`, and all of `unprintable.rs`, whose three `known_issue_` tests are expected to fail.
+- `postgres`: `a_value_that_cannot_be_streamed_costs_the_slot_only_if_it_commits` in `slot.rs`, and all of `unprintable.rs`, whose four `known_issue_` tests are expected to fail.
 - `protocol`: `a_value_that_postgres_cannot_stream_costs_a_refetch_and_not_the_engine`, which now has a bystander.
 
 With real processes, the other tables' clients kept their rows and ended up right: with that array, without event triggers, and with two ingesters that were killed in turn.
@@ -75,7 +75,30 @@ The change is right, and its test fails without it. But we had written that only
 With default settings, a role that could only insert made another table's client refetch on Postgres 15 and 18, with a `jsonpath` of 14,000 steps. One of 12,500 was streamed, and 18 refused one of 16,000.
 An `ltxtquery` of 32,000 words can be written and not printed too. The deepest `jsonb` that could be written was printed.
 
-The change stays, since a refetch is better than two logs. `known_issue_a_value_that_is_too_deep_to_print_replaces_the_slot` shows what it costs.
+The change stays, since a refetch is better than two logs.
+
+### More stack
+
+Each walsender now raises its own `max_stack_depth` to 3.5 times the session's, or to as much of that as Postgres allows (`DEEP_STACK` in `source.rs`). With the defaults that is 7 MB of the kernel's 8.
+A leader still either prints such a value or replaces the slot, so two leaders cannot differ. Reads keep the usual stack, so a shape that must read such a row from Postgres gets a 503.
+
+`the_deepest_paths_that_can_be_written_are_streamed` searches for the deepest `jsonpath` and `ltxtquery` that Postgres accepts, and streams them from the slot and from a copy. Two cases are left, each with an expected failure.
+
+- The role is no superuser, and has not been granted the parameter.
+- Postgres reads a `tsquery` of any depth. A column of that type holds only 8 kB, but an array holds more. On Postgres 18, one of 40,000 words was printed with 7 MB, and one of 130,000 was not.
+
+`a_change_that_another_leader_could_print_is_not_skipped` now lowers the first leader's stack, so that it still fails to print.
+
+### Other ways to leave it to one table
+
+These were thought through, and not built.
+
+| way | why not |
+|---|---|
+| Skip a deep value, and record that in Postgres for later leaders. | An earlier leader may have printed and broadcast it. Postgres knows only that a leader may have broadcast up to the end of the WAL. |
+| Stream in binary. | Text is converted there too, and a `jsonpath` is sent as text. |
+| Take the table out of the publication at its first bad value. | Postgres decodes the backlog with the publication as it was. |
+| Move the slot past the backlog, in place of a new one. | Every client refetches all the same. |
 
 ## Many such commits
 

@@ -37,6 +37,15 @@ const INSTALL_TIMEOUT: Duration = Duration::from_secs(300);
 const SMALL_BLOCKS: &str = "SELECT set_config('logical_decoding_work_mem', \
     least(pg_size_bytes(current_setting('logical_decoding_work_mem')) / 1024, 4096)::text, false)";
 
+/// Postgres takes more stack to print some values than to read them, so a walsender needs more than the writers have. This
+/// takes what the role may, and Postgres refuses more than the kernel would give.
+pub const DEEP_STACK: &str = "DO $$ DECLARE halves int; BEGIN \
+    FOR halves IN REVERSE 7..3 LOOP BEGIN \
+        PERFORM set_config('max_stack_depth', \
+            (pg_size_bytes(current_setting('max_stack_depth')) * halves / 2048)::text, false); \
+        RETURN; \
+    EXCEPTION WHEN OTHERS THEN NULL; END; END LOOP; END $$";
+
 /// As in the first part of a session's identity. Some providers refuse this function.
 const DATABASE: &str = "SELECT to_json(format('system %s database %s', \
     (system_identifier + 18446744073709551616) % 18446744073709551616, oid)) \
@@ -241,6 +250,7 @@ impl PostgresSource {
         let [walsender, database, secret_hash, messages] =
             first_row(&mut replication, &self.target.sql(about)).await?;
         let money = MoneyLocale::pin(&mut replication).await?;
+        replication.script(DEEP_STACK).await?;
         let wanted = Options {
             streaming: !self.has_spool_failed.load(Ordering::Relaxed),
             messages: messages == "true",

@@ -9,7 +9,7 @@ use sv_ports::{IngestError, Source};
 use sv_postgres::{Config, PostgresSource};
 use sv_testbed::{Postgres, PostgresOptions, Scratch, eventually};
 
-use crate::follower::{Follower, LIMIT, start, until};
+use crate::follower::{Follower, LIMIT, admit, start, until};
 
 on_each_version!(
     only_the_tables_whose_changes_are_missing_are_truncated,
@@ -19,6 +19,7 @@ on_each_version!(
     the_slot_moves_past_it_and_the_stream_is_then_the_usual_one,
     the_slot_is_replaced_if_the_tables_are_not_certain,
     a_change_that_another_leader_could_print_is_not_skipped,
+    the_deepest_paths_that_can_be_written_are_streamed,
     a_leader_that_gave_up_replaces_the_slot_though_a_standby_took_it_first,
     a_verdict_does_not_outlive_a_restore,
     a_verdict_in_postgres_counts_only_while_the_slot_is_before_its_commit,
@@ -29,6 +30,7 @@ const SCHEMA: &str = "CREATE TABLE bad (id int PRIMARY KEY, v text); CREATE TABL
     CREATE TABLE a (id int PRIMARY KEY, n int); CREATE TABLE b (id int PRIMARY KEY);
     CREATE TABLE parted (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE part PARTITION OF parted DEFAULT";
 const BAD: &str = r"INSERT INTO bad SELECT count(*), E'\x81' FROM bad";
+const DEEP: &str = "('a' || repeat('&a', 32000))::ltxtquery";
 /// Each skip opens connections and reads the WAL so far, so no machine does this many in five seconds.
 const MANY: usize = 5000;
 
@@ -230,6 +232,8 @@ async fn a_change_that_another_leader_could_print_is_not_skipped(options: Postgr
     let database = Database::new(options, "UTF8").await?;
     let postgres = &database.postgres;
     postgres.execute("ALTER TABLE b ADD path jsonpath").await?;
+    // The walsender takes a few times this, which is still under Postgres's default.
+    postgres.execute("ALTER DATABASE postgres SET max_stack_depth = '500kB'").await?;
     let deep = "('$' || repeat('.a', 18000))::jsonpath";
     postgres.execute(&format!("SET LOCAL max_stack_depth = '6MB'; INSERT INTO b VALUES (1, {deep})")).await?;
     let (mut first, _) = database.follow(&database.source()?).await?;
@@ -337,12 +341,86 @@ async fn known_issue_a_value_that_cannot_be_streamed_or_skipped_replaces_the_slo
 
 /// Postgres takes less stack to read such a value than to print it, so any role can write one.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "one table's deep value cost every client a refetch")]
-async fn known_issue_a_value_that_is_too_deep_to_print_replaces_the_slot() {
-    let database = Database::new(PostgresOptions::default(), "UTF8").await.unwrap();
+async fn a_value_that_is_too_deep_for_its_writer_to_print_is_streamed() -> Result<()> {
+    let database = Database::new(PostgresOptions::default(), "UTF8").await?;
     let postgres = &database.postgres;
-    postgres.execute("CREATE EXTENSION ltree; ALTER TABLE b ADD query ltxtquery").await.unwrap();
-    postgres.execute("INSERT INTO b VALUES (1, ('a' || repeat('&a', 32000))::ltxtquery)").await.unwrap();
+    postgres.execute("CREATE EXTENSION ltree; ALTER TABLE b ADD query ltxtquery").await?;
+    postgres.execute(&format!("INSERT INTO b VALUES (1, {DEEP})")).await?;
+    let (follower, _) = database.follow(&database.source()?).await?;
+    assert!(follower.opened.start == database.start, "one table's deep value cost every client a refetch");
+    Ok(())
+}
+
+/// They come first from the slot, and then from a copy of it.
+async fn the_deepest_paths_that_can_be_written_are_streamed(options: PostgresOptions) -> Result<()> {
+    let database = Database::new(options, "SQL_ASCII").await?;
+    let postgres = &database.postgres;
+    let columns = "CREATE EXTENSION ltree; ALTER TABLE a ADD path jsonpath, ADD words ltxtquery";
+    postgres.execute(columns).await?;
+    let mut deepest = Vec::new();
+    for (column, value) in [
+        ("path", "('$' || repeat('.a', n))::jsonpath"),
+        ("path", "('1' || repeat('+$', n))::jsonpath"),
+        ("words", "('a' || repeat('&a', n))::ltxtquery"),
+    ] {
+        let mut depth = 0;
+        for step in (7..16).rev().map(|bit| 1 << bit) {
+            let attempt = format!("SELECT {value} IS NULL FROM (SELECT {depth} + {step}) depth(n)");
+            depth += if postgres.execute(&attempt).await.is_ok() { step } else { 0 };
+        }
+        let row = format!("SELECT (SELECT count(*) FROM a), {value} FROM (SELECT {depth} - 64) depth(n)");
+        deepest.push(format!("INSERT INTO a (id, {column}) {row}"));
+    }
+    for first in ["SELECT", BAD] {
+        postgres.execute(first).await?;
+        for insert in &deepest {
+            postgres.execute(insert).await?;
+        }
+        let (follower, _) = database.follow(&database.source()?).await?;
+        assert_eq!(follower.opened.start, database.start, "the slot was replaced");
+        assert_eq!(follower.changes.len(), deepest.len() * if first == BAD { 2 } else { 1 });
+    }
+    Ok(())
+}
+
+/// Whether a deep value makes a role that is no superuser replace the slot.
+async fn does_a_deep_value_replace_the_slot(grant: &str) -> Result<bool> {
+    let postgres = Postgres::start().await?;
+    postgres.execute("CREATE EXTENSION ltree; CREATE TABLE b (id int PRIMARY KEY, query ltxtquery)").await?;
+    let source = PostgresSource::new(Config::new(admit(&postgres).await?))?;
+    postgres.execute(grant).await?;
+    let mut follower = Follower::take(&source, Catalog::default()).await?;
+    follower.join("b").await?;
+    let (catalog, start) = (follower.catalog.clone(), follower.position);
+    follower.acknowledge(&postgres, start).await?;
+    follower.stop(&postgres).await?;
+    postgres.execute(&format!("INSERT INTO b VALUES (1, {DEEP})")).await?;
+    Ok(Database { postgres, catalog, start }.follow(&source).await?.0.opened.start > start)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_role_that_may_take_more_stack_streams_a_deep_value() -> Result<()> {
+    assert!(!does_a_deep_value_replace_the_slot("GRANT SET ON PARAMETER max_stack_depth TO engine").await?);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "one table's deep value cost every client a refetch")]
+async fn known_issue_a_deep_value_replaces_the_slot_of_a_role_that_may_not_take_more_stack() {
+    let is_replaced = does_a_deep_value_replace_the_slot("").await.unwrap();
+    assert!(!is_replaced, "one table's deep value cost every client a refetch");
+}
+
+/// Postgres reads a `tsquery` of any depth, and only in an array can a long one be stored.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "one table's deep value cost every client a refetch")]
+async fn known_issue_a_value_that_is_too_deep_even_for_that_stack_replaces_the_slot() {
+    // The walsender's stack is a multiple of this, and a value that overflows the usual one takes seconds to write.
+    let options = PostgresOptions::default().set("max_stack_depth", "500kB");
+    let database = Database::new(options, "UTF8").await.unwrap();
+    database.postgres.execute("ALTER TABLE b ADD searches tsquery[]").await.unwrap();
+    let insert = "INSERT INTO b VALUES (1, ARRAY[('a' || repeat('&a', 40000))::tsquery])";
+    database.postgres.execute(insert).await.unwrap();
     let (follower, _) = database.follow(&database.source().unwrap()).await.unwrap();
     assert!(follower.opened.start == database.start, "one table's deep value cost every client a refetch");
 }
