@@ -1,6 +1,6 @@
 # A new leader read up to 30 s of WAL again
 
-This is fixed if the engine's role may call `pg_log_standby_snapshot`. It gave no wrong answer.
+This is fixed if the engine's role may call `pg_log_standby_snapshot`, or three replication slots are free. It gave no wrong answer.
 
 ## How it showed
 
@@ -32,16 +32,24 @@ It had no wrong answer. It failed on lateness, with 143 late changes, of which t
 
 For each record, the walsender saves a snapshot and the slot, which takes a few `fsync`s. Dead catalog rows are kept for less time, as with frequent checkpoints.
 
+## Without the function
+
+The function came with Postgres 16, and is for superusers unless it is granted. The only other way for a role with `REPLICATION` to write the record is to begin making a logical slot. We had thought that this must wait for running transactions.
+But Postgres writes the record first, then loads the plugin, and only then waits. So the leader asks for a temporary slot with a plugin that does not exist, on a connection that it closes at once. That works on Postgres 15 to 18.
+
+The error is caught in a `DO` block, so the server logs nothing. The half-made slot can then last as long as the session, so `idle_session_timeout` ends that after 5 s if the ingester has been paused. The monitor does not wait for any of it.
+Each record costs a connection, and the `fsync`s of making and removing a slot. The failover has not been timed with it.
+
 ## What is open
 
-The function came with Postgres 16, and is for superusers unless it is granted. The only other way for a role with `REPLICATION` to write the record is to begin making a logical slot. That waits for running transactions, and takes the spare slot
-that a transaction which cannot be streamed needs, so it was not built. `doctor` does not yet print the grant.
+The leader leaves two slots free, for a transaction that cannot be streamed and for other users. So with fewer than three, and without the function, it writes no records. Nor does it at a provider that checks the plugin's name first.
+`doctor` prints neither the grant nor a warning.
 
 A standby could open its connections while the leader is still only suspected. That would save part of the 0.35 s, and needs a second walsender. It was not built.
 
 ## Tests
 
-`restart_points.rs` in the source's tests freezes Postgres's background writer, so that only the engine can move `restart_lsn`. Its `known_issue_…` is the role without the grant.
+`restart_points.rs` in the source's tests freezes Postgres's background writer, so that only the engine can move `restart_lsn`. Its `known_issue_…` is the role without the grant, on a server with two free slots.
 
 ## Second reading
 

@@ -19,7 +19,7 @@ use crate::error::{Error, Result};
 use crate::installation::{INSTALLATION, Installation, log_repairs};
 use crate::money::{self, MoneyLocale};
 use crate::promotion::{self, REPLICATION, Replication};
-use crate::restart_points::{self, RestartPoints};
+use crate::restart_points::RestartPoints;
 use crate::session::SessionState;
 use crate::symptoms::Walsender;
 use crate::visibility::Snapshot;
@@ -213,7 +213,7 @@ impl Monitor<'_> {
         self.note_standbys(&survey);
         let retained_bytes = survey.retained_bytes.unwrap_or_default().max(0) as u64;
         if self.restart_points.take_due(survey.head, retained_bytes, unsent_bytes) {
-            restart_points::write(&mut self.connection).await?;
+            self.restart_points.write(&mut self.connection, acquired).await?;
         }
 
         let is_new = |found: &(Arc<Table>, String)| self.checked.get(&found.0.id) != Some(found);

@@ -2,12 +2,14 @@
 //!
 //! A walsender can start only at a record that lists the running transactions. Postgres writes one every 15 seconds,
 //! and the slot is one or two of them behind. Under load that is hundreds of megabytes, which take seconds. So the
-//! leader has more of those records written, if its role may. They change nothing that the stream sends.
+//! leader has more of those records written. They change nothing that the stream sends.
 
 use sv_model::Position;
+use tokio::task::JoinHandle;
 
-use crate::client::Connection;
+use crate::client::{Connection, answered};
 use crate::error::{Error, Result};
+use crate::session::AcquiredSlot;
 
 /// The least WAL between two of the records that the leader asks for.
 const SPACING_BYTES: u64 = 16 << 20;
@@ -18,11 +20,22 @@ const MOST_UNSENT_BYTES: u64 = SPACING_BYTES / 4;
 const MAY_WRITE: &str = "SELECT to_json(has_function_privilege(\
     to_regprocedure('pg_catalog.pg_log_standby_snapshot()'), 'EXECUTE') IS TRUE)";
 const WRITE: &str = "SELECT pg_catalog.pg_log_standby_snapshot()";
+/// Postgres also writes one when it begins to make a logical slot, before it loads the plugin or waits for any
+/// transaction. So this names a plugin that does not exist, and catches the error to keep it out of the server's log. The
+/// half-made slot may last as long as the session, so the timeout ends that of an ingester that has been paused. Two slots
+/// stay free, for [skipping](crate::skipping) and for others.
+const BEGIN_SLOT: &str = "SET idle_session_timeout = '5s'; DO $$ BEGIN \
+    PERFORM pg_create_logical_replication_slot('sharedview_restart_point_' || pg_backend_pid(), \
+        'sharedview_has_no_plugin', true) \
+    WHERE current_setting('max_replication_slots')::int - (SELECT count(*) FROM pg_replication_slots) > 2; \
+    EXCEPTION WHEN OTHERS THEN NULL; END $$";
 
 #[derive(Default)]
 pub struct RestartPoints {
     /// The end of the WAL when one was last due.
     last: Position,
+    /// The last attempt with [`BEGIN_SLOT`]. It needs a new connection, which the monitor must not wait for.
+    attempt: Option<JoinHandle<()>>,
 }
 
 impl RestartPoints {
@@ -35,16 +48,26 @@ impl RestartPoints {
         }
         is_due
     }
-}
 
-pub async fn write(connection: &mut Connection) -> Result<()> {
-    if !connection.json::<bool>(MAY_WRITE, &[]).await? {
-        return Ok(());
-    }
-    match connection.execute(WRITE, &[]).await {
-        // A provider may refuse it all the same.
-        Err(Error::Server { .. }) => Ok(()),
-        written => written,
+    pub async fn write(&mut self, connection: &mut Connection, acquired: &AcquiredSlot) -> Result<()> {
+        if connection.json::<bool>(MAY_WRITE, &[]).await? {
+            match connection.execute(WRITE, &[]).await {
+                // A provider may refuse it all the same.
+                Err(Error::Server { .. }) => {}
+                written => return written,
+            }
+        }
+        if self.attempt.as_ref().is_none_or(JoinHandle::is_finished) {
+            let primary = acquired.primary.clone();
+            self.attempt = Some(tokio::spawn(async move {
+                if let Err(error) =
+                    answered(async { primary.connect().await?.script(BEGIN_SLOT).await }).await
+                {
+                    tracing::debug!(%error, "cannot have a restart point written");
+                }
+            }));
+        }
+        Ok(())
     }
 }
 

@@ -8,11 +8,10 @@ use sv_model::Catalog;
 use sv_testbed::{Postgres, PostgresOptions, eventually};
 use tokio::time::{sleep, timeout};
 
-use crate::follower::{Follower, LIMIT, admit, versions};
+use crate::follower::{Follower, LIMIT, admit, until, versions};
 
 /// Moves the WAL on by a segment a second. Returns whether the slot follows within `patience`.
-async fn slot_keeps_up(version: u32, grant: &str, patience: Duration) -> Result<bool> {
-    let options = PostgresOptions { version, ..Default::default() };
+async fn slot_keeps_up(options: PostgresOptions, grant: &str, patience: Duration) -> Result<bool> {
     let options = options.set("max_wal_size", "4GB").set("checkpoint_timeout", "1h");
     // With no pages to write, the background writer takes a lock only once in its ten seconds.
     let options = options.set("bgwriter_delay", "10s").set("bgwriter_lru_maxpages", 0);
@@ -32,7 +31,8 @@ async fn slot_keeps_up(version: u32, grant: &str, patience: Duration) -> Result<
     // Its last restart point may still be in Postgres's buffers, and must not count.
     let inserted = "SELECT (pg_current_wal_insert_lsn() - '0/0')::int8";
     let start: i64 = client.query_one(inserted, &[]).await?.get(0);
-    let has_passed = format!("SELECT restart_lsn - '0/0' >= {start} FROM pg_replication_slots");
+    let has_passed =
+        format!("SELECT restart_lsn - '0/0' >= {start} FROM pg_replication_slots WHERE NOT temporary");
     // One restart point is not enough if a transaction is open at it.
     let follow = async {
         while !client.query_one(&has_passed, &[]).await?.get::<_, bool>(0) {
@@ -45,14 +45,26 @@ async fn slot_keeps_up(version: u32, grant: &str, patience: Duration) -> Result<
     };
     let outcome = timeout(patience, follow).await;
     postgres.resume();
+    until(&postgres, "SELECT count(*) = 1 FROM pg_replication_slots").await?;
+    ensure!(!postgres.log().contains("no_plugin"), "the server's log has an error");
     outcome.map_or(Ok(false), |followed| followed.map(|()| true))
 }
 
+/// There is no room for the other way.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_slot_keeps_up_if_the_role_may_write_restart_points() {
     for version in versions().into_iter().filter(|version| *version >= 16) {
+        let options = PostgresOptions { version, ..Default::default() }.set("max_replication_slots", 3);
         let grant = "GRANT EXECUTE ON FUNCTION pg_log_standby_snapshot TO engine";
-        assert!(slot_keeps_up(version, grant, LIMIT).await.unwrap());
+        assert!(slot_keeps_up(options, grant, LIMIT).await.unwrap());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn it_keeps_up_without_that_right_if_three_slots_are_free() {
+    for version in versions() {
+        let options = PostgresOptions { version, ..Default::default() }.set("max_replication_slots", 4);
+        assert!(slot_keeps_up(options, "", LIMIT).await.unwrap(), "the next leader would read it all again");
     }
 }
 
@@ -60,7 +72,7 @@ async fn the_slot_keeps_up_if_the_role_may_write_restart_points() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "the next leader would read it all again")]
 async fn known_issue_otherwise_it_waits_for_postgres_to_write_one() {
-    let keeps_up =
-        slot_keeps_up(PostgresOptions::default().version, "", Duration::from_secs(6)).await.unwrap();
+    let options = PostgresOptions::default().set("max_replication_slots", 3);
+    let keeps_up = slot_keeps_up(options, "", Duration::from_secs(6)).await.unwrap();
     assert!(keeps_up, "the next leader would read it all again");
 }

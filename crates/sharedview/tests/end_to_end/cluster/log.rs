@@ -72,8 +72,8 @@ async fn nothing_is_lost_with_the_jetstream_leader_or_with_every_process_at_once
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn without_nats_the_slot_stands_still_and_an_emptied_log_starts_an_epoch() -> Result<()> {
-    const ACKNOWLEDGED: &str =
-        "SELECT (confirmed_flush_lsn - '0/0')::int8 FROM pg_replication_slots WHERE slot_name <> 'checker'";
+    const ACKNOWLEDGED: &str = "SELECT (confirmed_flush_lsn - '0/0')::int8 FROM pg_replication_slots \
+        WHERE slot_name <> 'checker' AND NOT temporary";
     let (mut stage, from) = (Stage::start(small()).await?, now());
     stage.cluster().nats.kill(0);
     let unsaved = stage.scene.commit("UPDATE tasks SET title = 'unsaved' WHERE id = 10").await?;
