@@ -24,10 +24,28 @@ No long sleep was found on their path. A failed read is tried again within 250 m
 
 ## Fix
 
-There is none, and no change was tried. Only the standby's wait is a constant. It would have to lose 0.7 s, and a leader that stalls for 2 s on cores this busy would then be evicted needlessly.
-[The earlier fix](new-leader-reads-the-wal-again.md) has already shortened the walsender's start.
+It is fixed in part. The standby counted each poll as 100 ms of silence, though a poll also asks Postgres. So its wait grew just when the cores were busy. It now counts the time that a poll took, up to 200 ms (`stand_by` in `election.rs`).
+The bound keeps a standby that was itself paused from blaming the leader. These are the waits in 20 runs with a paused clock:
+
+| Postgres answers a poll in | before, s | now, s |
+|---|--:|--:|
+| no time | 2.4 to 3.1 | 2.4 to 3.0 |
+| 30 ms | 3.2 to 4.0 | 2.4 to 3.1 |
+| 90 ms | 4.8 to 5.9 | 2.5 to 3.2 |
+
+Polls of 30 ms would account for the first line of the earlier table. They were not measured, and the run at the full size has not been repeated.
+
+## Cost
+
+A leader still has 2.5 to 3 s. On busy cores it used to get more by accident, so one that stalls for longer than that is now evicted there too.
+
+## What is open
+
+The wait can be 3 s, and the later steps took over 2 s. A shorter wait would evict a leader that stalls for 2 s on cores this busy. Its random half second keeps two standbys from evicting each other's walsender.
+That could go if an eviction named the walsender that it means to end, which was not built.
 
 ## Tests
 
-The run is too large for CI, and no test shows the 5.7 s. [`late/recovery-after-a-pause`](../../tests/known-issues/late/recovery-after-a-pause.mjs) is expected to fail, and shows changes and moves that wait for a backlog.
-A test of the ingester alone would not show it either. By the table, its own steps end at 4.8 s, so its model would pass 5 s only with rates that were chosen to make it.
+In `election.rs` of ingest's tests, `a_busy_database_does_not_stretch_the_wait_for_a_paused_leader` fails without the fix, and `a_few_polls_that_outlast_the_standbys_patience_evict_nobody` guards the bound.
+
+The run is too large for CI. The `known_issue_…` there adds that run's time for the later steps to the real election, and takes 5.3 s. So it shows that the wait leaves too little, and would not notice a faster backlog.

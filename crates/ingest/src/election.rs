@@ -29,6 +29,8 @@ use crate::leader::Leader;
 use crate::{Config, incarnations};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The most that one poll adds to the leader's silence, however long it took.
+const LONGEST_COUNTED_POLL: Duration = Duration::from_millis(200);
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
 /// A leader that has sent this many keepalives has had time to name its server in the saved log.
 const SETTLED_KEEPALIVES: u64 = 4;
@@ -173,14 +175,15 @@ impl Election {
         let mut patience = self.draw_patience();
         let mut note_at = Some(keepalives + SETTLED_KEEPALIVES);
         loop {
+            let polled_at = Instant::now();
             match self.source.open(false).await {
                 Err(IngestError::NotLeader) => _ = self.phase.send_replace(Phase::Standby),
                 opened => return Ok(opened?),
             }
-            // Silence is counted in polls and not by the clock, so that a standby that was itself paused
-            // does not blame the leader for it.
+            // A poll is slower on busy cores, where the wait can least afford to grow. But a standby that was
+            // itself paused must not blame the leader for it.
             sleep(POLL_INTERVAL).await;
-            silence += POLL_INTERVAL;
+            silence += polled_at.elapsed().min(LONGEST_COUNTED_POLL);
             // The walsender of a connection that broke can hold the slot too, and is no rival.
             if self.log.keepalives_heard() != self.keepalives_at_eviction || self.source.is_held_slot_own() {
                 self.evictions = 0;

@@ -107,6 +107,8 @@ pub struct State {
     pub holder: Option<(u64, usize)>,
     /// Processes whose calls hang.
     pub paused: BTreeSet<u64>,
+    /// How long it takes to say that the slot is held.
+    pub refusal_delay: Duration,
     /// How long a stream takes to start, and then each time that it has events.
     pub start_delay: Duration,
     pub stream_delay: Duration,
@@ -197,6 +199,8 @@ impl Source for Connection {
             sleep(EVICTION_TIME).await;
         }
         if self.database.state().holder.is_some() && !evict {
+            let delay = self.database.state().refusal_delay;
+            sleep(delay).await;
             return Err(IngestError::NotLeader);
         }
         self.database.set(|state| state.holder = Some((self.process, state.calls.len())));

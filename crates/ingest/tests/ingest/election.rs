@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use sv_ingest::{Ingester, Status};
 use sv_ports::{Ingest, IngestError};
 use tokio::time::{Instant, sleep};
@@ -35,6 +37,56 @@ async fn one_of_several_standbys_evicts_a_paused_leader_who_wakes_as_a_standby()
     assert_eq!(leader.status(), Status::Standby);
     assert_eq!(standbys.iter().filter(|standby| standby.is_leader()).count(), 1);
     assert_eq!((reader.epochs(), world.database.calls("evict")), (1, 1));
+}
+
+/// The least and the most time for which a paused leader holds up a commit, over several draws of the standby's patience.
+async fn delays_of_a_paused_leader(refusal_delay: Duration, start_delay: Duration) -> (Duration, Duration) {
+    let mut delays = Vec::new();
+    for round in 0..20 {
+        let (world, _leader, reader) = World::running(config()).await;
+        world.database.set(|state| (state.refusal_delay, state.start_delay) = (refusal_delay, start_delay));
+        let _standby = world.ingester();
+        sleep(millis(1000 + 260 * round)).await;
+        world.pause(1);
+        let started = Instant::now();
+        reader.transaction(world.database.commit([write("", "1 a")])).await;
+        delays.push(started.elapsed() - EVICTION_TIME);
+    }
+    delays.sort();
+    (delays[0], delays[delays.len() - 1])
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_database_does_not_stretch_the_wait_for_a_paused_leader() {
+    for refusal_delay in [0, 30, 90].map(millis) {
+        let (least, most) = delays_of_a_paused_leader(refusal_delay, Duration::ZERO).await;
+        // The last keepalive may come a quarter of a second before the pause, and each end of the wait is late by a poll.
+        assert!(least >= millis(2250) && most < millis(3400), "{refusal_delay:?}: {least:?} to {most:?}");
+    }
+}
+
+/// A poll that takes this long may have been a pause of the standby itself.
+#[tokio::test(start_paused = true)]
+async fn a_few_polls_that_outlast_the_standbys_patience_evict_nobody() {
+    let (world, leader, _reader) = World::running(config()).await;
+    world.database.set(|state| state.refusal_delay = seconds(4));
+    let _standby = world.ingester();
+    sleep(seconds(10)).await;
+    world.pause(1);
+    sleep(seconds(10)).await;
+    world.resume(1);
+    sleep(seconds(10)).await;
+    assert!(leader.is_leader());
+    assert_eq!(world.database.calls("evict"), 0);
+}
+
+/// In the one run at 25,000 commits a second, the slowest change came 2 s after the new leader's first, and a walsender
+/// takes 0.35 s to start. This puts that time into the stream's start, so it shows only that the wait leaves too little.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a paused leader cost over 5 s")]
+async fn known_issue_the_wait_for_a_paused_leader_leaves_too_little_time_for_a_large_backlog() {
+    let (_, most) = delays_of_a_paused_leader(Duration::ZERO, millis(2350)).await;
+    assert!(most <= seconds(5), "a paused leader cost over 5 s: {most:?}");
 }
 
 /// A process that is alone hears no keepalives, and its own walsender outlives each broken connection.
