@@ -12,6 +12,7 @@ on_each_version!(
     a_standby_that_lacks_the_check_does_not_miss_an_undoing,
     nor_does_a_server_whose_monitor_is_behind,
     a_promotion_alone_costs_nothing,
+    overlapping_serializable_migrations_cost_only_their_tables,
     a_dead_link_that_no_check_has_seen_does_not_hide_a_partition,
 );
 
@@ -116,6 +117,45 @@ async fn a_promotion_alone_costs_nothing(options: PostgresOptions) -> Result<()>
     world.postgres.execute(&format!("{REASSIGN}; {WITNESS}")).await?;
     assert_eq!(follower.news().await?, ["> 2"]);
     Ok(())
+}
+
+/// Whether the history ends after two such migrations that no check has seen. The second may not look for a hidden one, so
+/// its table is in doubt.
+async fn serializable_migrations_end_the_history(
+    options: PostgresOptions,
+    is_promoted: bool,
+) -> Result<bool> {
+    let mut world = World::start(options).await?;
+    let mut follower = world.follow().await?;
+    follower.rechecked(&world.postgres).await?;
+    follower.news().await?;
+    let (identity, catalog) = (follower.opened.identity.clone(), stop(&world, follower).await?);
+    let (first, begin) = (world.postgres.connect().await?, "BEGIN ISOLATION LEVEL SERIALIZABLE");
+    first.batch_execute(&format!("{begin}; ALTER TABLE s.narrow ADD b int")).await?;
+    world.postgres.execute(&format!("{begin}; ALTER TABLE s.t ALTER a TYPE int USING 5; COMMIT")).await?;
+    first.batch_execute("COMMIT").await?;
+    if is_promoted {
+        promote(&mut world).await?;
+    }
+    let secret = "SELECT left(md5(secret), 16) FROM sharedview.settings";
+    let news = Follower::open(&world.postgres.url(), catalog).await?.news().await;
+    let secret: String = world.postgres.connect().await?.query_one(secret, &[]).await?.get(0);
+    let has_ended = !identity.contains(&secret);
+    ensure!(has_ended || news?.contains(&"left".into()));
+    Ok(has_ended)
+}
+
+async fn overlapping_serializable_migrations_cost_only_their_tables(options: PostgresOptions) -> Result<()> {
+    ensure!(!serializable_migrations_end_the_history(options, false).await?);
+    Ok(())
+}
+
+/// The first check on a new timeline cannot say where a table left.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "one table's migration cost every client a refetch")]
+async fn known_issue_overlapping_serializable_migrations_just_before_a_promotion_end_the_history() {
+    let has_ended = serializable_migrations_end_the_history(PostgresOptions::default(), true).await.unwrap();
+    assert!(!has_ended, "one table's migration cost every client a refetch");
 }
 
 async fn a_dead_link_that_no_check_has_seen_does_not_hide_a_partition(
