@@ -28,3 +28,6 @@ The slot is one transaction further behind.
 It broke. The source holds the slot back to the byte before a commit that is not known to be visible, whatever ingest has acknowledged. If that commit carried a migration, a leader that decoded it again left the migration out.
 The stream now keeps the slot out of the span from a migration to the commit that carries it. The test is `an_invisible_commit_that_carries_a_migration_keeps_the_slot_before_that_migration` in `postgres`. The script still passes.
 A third reader read that mend and found no fault. A span that lies ahead holds nothing back, and a slot at a span's start decodes the migration again.
+
+That test failed once on a very busy machine. A recheck of another table, as the monitor makes, gives the same failure if it commits just after the migration. That commit is visible and carries the migration, so the slot may pass it.
+The test now begins again if another commit has carried the migration, and checks what it did before.

@@ -1,6 +1,6 @@
 //! What a leader must leave to the next, and what the next must do first.
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use sv_model::Catalog;
 use sv_ports::{Kinship, Source, SourceServer};
 use sv_postgres::{Config, PostgresSource};
@@ -46,6 +46,16 @@ async fn an_invisible_commit_that_carries_a_migration_keeps_the_slot_before_that
     options: PostgresOptions,
 ) -> Result<()> {
     let options = options.set("synchronous_standby_names", "absent").set("synchronous_commit", "local");
+    for _ in 0..5 {
+        if is_carried_by_an_invisible_commit_and_decoded_again(options.clone()).await? {
+            return Ok(());
+        }
+    }
+    bail!("another commit always carried the migration")
+}
+
+/// Returns false if a commit of the monitor's has carried it instead. That one is visible, so the slot may pass it.
+async fn is_carried_by_an_invisible_commit_and_decoded_again(options: PostgresOptions) -> Result<bool> {
     let owner = Owner::start(options).await?;
     let (postgres, mut follower) = (&owner.postgres, owner.follow().await?);
     follower.news().await?;
@@ -60,12 +70,15 @@ async fn an_invisible_commit_that_carries_a_migration_keeps_the_slot_before_that
     until(postgres, "SELECT bool_or(wait_event = 'SyncRep') FROM pg_stat_activity").await?;
     holder.batch_execute("COMMIT").await?;
     assert_eq!(follower.news().await?, ["Columns([5])", "> 7"]);
+    if matches!(&follower.history[..], [.., (carrier, _), (invisible, _)] if carrier != invisible) {
+        return Ok(false);
+    }
 
     follower.opened.session.acknowledge(follower.position);
     follower.acknowledge(postgres, before).await?;
     follower.stop(postgres).await?;
     assert_eq!(owner.resume(catalog).await?.news().await?, ["Columns([5])", "> 7"]);
-    Ok(())
+    Ok(true)
 }
 
 /// A standby that copied the slot, just after its promotion, and the server that it followed, which has stopped.
