@@ -29,7 +29,7 @@ unsynced table or partition counts for all partitioned tables. Where the answer 
 |---|---|
 | There is no spare slot or walsender, or physical replication is refused. | Nothing else says what the rest of the transaction wrote. Row filters send nothing for a table, and a column list would make updates fail under `REPLICA IDENTITY FULL`. |
 | The rest of the transaction has a catalog event or a `TRUNCATE`, or a file that it wrote to is gone. | The event is lost, or the file's table is not known. This takes more than the right to write rows. |
-| Postgres runs out of stack, as for a `jsonpath` of 15,000 steps. | Another leader might print it. |
+| Postgres runs out of stack, though the walsender now [has more](#more-stack) if its role may. | Another leader might print it. |
 
 That last case was at first skipped too. With `max_stack_depth` raised in between, one leader then truncated the table and the next sent the row, so a node that had heard the first would have had another log than the saved one.
 `a_change_that_another_leader_could_print_is_not_skipped` shows it. Writing such a value [needs no privilege](#reading-of-the-stack-depth).
@@ -75,7 +75,30 @@ The change is right, and its test fails without it. But we had written that only
 With default settings, a role that could only insert made another table's client refetch on Postgres 15 and 18, with a `jsonpath` of 14,000 steps. One of 12,500 was streamed, and 18 refused one of 16,000.
 An `ltxtquery` of 32,000 words can be written and not printed too. The deepest `jsonb` that could be written was printed.
 
-The change stays, since a refetch is better than two logs. `known_issue_a_value_that_is_too_deep_to_print_replaces_the_slot` shows what it costs.
+The change stays, since a refetch is better than two logs.
+
+### More stack
+
+Each walsender now raises its own `max_stack_depth` to 3.5 times the session's, or to as much of that as Postgres allows (`DEEP_STACK` in `source.rs`). With the defaults that is 7 MB of the kernel's 8.
+A leader still either prints such a value or replaces the slot, so two leaders cannot differ. Reads keep the usual stack, so a shape that must read such a row from Postgres gets a 503.
+
+`the_deepest_paths_that_can_be_written_are_streamed` searches for the deepest `jsonpath` and `ltxtquery` that Postgres accepts, and streams them from the slot and from a copy. Two cases are left, each with an expected failure.
+
+- The role is no superuser, and has not been granted the parameter.
+- Postgres reads a `tsquery` of any depth. A column of that type holds only 8 kB, but an array holds more. On Postgres 18, one of 40,000 words was printed with 7 MB, and one of 130,000 was not.
+
+`a_change_that_another_leader_could_print_is_not_skipped` now lowers the first leader's stack, so that it still fails to print.
+
+### Other ways to leave it to one table
+
+These were thought through, and not built.
+
+| way | why not |
+|---|---|
+| Skip a deep value, and record that in Postgres for later leaders. | An earlier leader may have printed and broadcast it. Postgres knows only that a leader may have broadcast up to the end of the WAL. |
+| Stream in binary. | Text is converted there too, and a `jsonpath` is sent as text. |
+| Take the table out of the publication at its first bad value. | Postgres decodes the backlog with the publication as it was. |
+| Move the slot past the backlog, in place of a new one. | Every client refetches all the same. |
 
 ## Many such commits
 
@@ -111,7 +134,7 @@ The spoiled table's client did too, once its bad rows were deleted. The runs of 
 | six times 300, each after inserts | 2, killed in turn | 19 | 4 |
 | 20 a second for 40 s, after inserts | 2, killed in turn | 43 | 1 |
 
-Two things are left, and each has a test in `unprintable.rs` that is expected to fail.
+Two things were left. The first has a test in `unprintable.rs` that is expected to fail, and the second [has been fixed](#sharing-the-verdict).
 
 - **The limit shortens the wait, and does not bring it under 2 s.** It is 5 s or eleven skips, whichever is longer. While such commits come faster than they can be skipped, each new slot has that wait again.
 - **A standby can begin to skip before its leader has dropped the slot.** Only the leader knows that it gave up. The standby counts from nothing, so everybody waits another 6 s.
@@ -135,3 +158,16 @@ A second reading found no wrong answer or lost change.
 - It ends with a drop that succeeds or fails for another reason, and once the slot starts beyond the place of the failure. So it drops one slot at most, and cannot keep a node from leading.
 - It names a position, and not a history. If the database is restored to an earlier position, a node that still has a verdict can drop the new slot when it next leads, unless the slot has passed that position by then.
   That is not new: a leader that found the slot held at its inspection has always kept its verdict. We did not run this case.
+
+### Sharing the verdict
+
+A leader that gives up on a backlog now writes the commit's position to an unlogged sequence, while it still holds the slot (`stuck.sql`). Whoever next finds the slot free drops it, unless it is past that commit.
+So no standby begins the backlog again, even if the leader has died. If the write fails, the leader's own verdict stands as before. Other failures are still counted by each ingester, since another may have more room or more stack.
+This raised the schema's version to 30.
+
+The stale verdict was real. After three failed sessions and a restore from before the commit, the same ingester dropped a sound slot. Its failures now name the server's start time, and it compares them with the slot at every poll, even as a standby.
+They are forgotten once the server has started again, or the slot has gone back or has passed them. So a restart of Postgres costs up to three more failed sessions.
+
+One case remains, and was only read. Postgres is restored with its memory, to a time when the slot was where this ingester last saw it, and the ingester has not seen it anywhere else since. That can still cost one refetch.
+
+The tests are `a_standby_replaces_the_slot_that_its_leader_gave_up`, which was an expected failure, the two `a_verdict_…` in `unprintable.rs`, and those in `stuck.rs`.
