@@ -24,7 +24,7 @@ In NATS 2.15.3 that replica does this:
 ## Fix
 
 Whoever keeps a stream's settings right, which is every 10 s, now also looks at its replicas ([`replicas.rs`](../../crates/jetstream/src/replicas.rs)). One is stuck if it has been behind and has stored nothing for 15 s, while it answered one leader and the other follower was current.
-The stream is then cut down to two replicas, and NATS drops the one that is furthest behind. The next look adds the third again, as a new copy. The leader and the good follower keep their records throughout.
+The stream is then cut down to two replicas, and NATS drops the one that is furthest behind. The next look adds the third again, as a new copy. If NATS has not finished by the look after that, the repair is called off. The leader and the good follower keep their records throughout.
 
 The wait doubles after each repair, until all three are current. So a large copy that holds up its replica is not begun again for ever.
 
@@ -57,3 +57,20 @@ In `jetstream/tests/servers.rs`, `a_replica_that_has_records_which_the_others_lo
 
 `check history 960105`, with only this fault and a debug build, put the servers back three times. The third time one was stuck, and was healthy after 37 s. Nobody refetched for it.
 With all its faults that seed met no stuck replica, and failed with 210 `NeedlessRefetch`. The check had declared a recovery 1 s after JetStream was emptied, and so before the new epoch which that requires.
+
+## Second reading
+
+We forked the log, cut the stream down by hand, and then let a new writer take over, as if the first had died. No saved record was lost.
+
+| fault | the log was saved again | three equal replicas |
+|---|---|---|
+| none | at once | at once |
+| The good follower is killed, or also emptied, just before. | when it was back | after another repair |
+| The follower or the leader is emptied while there are two replicas. | when it was back | then |
+| The good follower is shut down cleanly just before. | when it was back | **no** |
+
+**The last broke.** NATS ranks a server that has said goodbye last, so it chose the good follower to drop, and waited for the stuck one to catch up. The engine waited for NATS. After two minutes the snapshot came, and the good replica was dropped.
+The engine now calls the repair off if two of its looks in a row find it unfinished. The test is `a_repair_is_called_off_if_the_good_follower_was_away_when_it_began`. A snapshot within those 20 s can still cost the good replica, which is then copied from the leader.
+
+**Only read.** NATS removes no replica unless those that stay are current, so a wrong verdict, or one from a deposed leader, costs only a copy. A server that is paused or cut off is not heard, and is left alone. A large copy counts as progress.
+The third replica comes back only while an ingester leads. Until then the log needs both of its servers.

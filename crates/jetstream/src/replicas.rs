@@ -48,6 +48,7 @@ pub(crate) struct ReplicaWatch {
     /// The laggard as it was when it last made progress.
     laggard: Option<(Laggard, Instant)>,
     repairs: u32,
+    was_shrinking: bool,
 }
 
 impl ReplicaWatch {
@@ -69,15 +70,19 @@ impl ReplicaWatch {
         self.repairs += 1;
         Some(laggard.name)
     }
+
+    /// Whether to let NATS finish taking a replica away, since to add one now would keep the old one. It gets until the
+    /// next report. If the good follower was away just then, NATS has chosen that one, and waits to drop it.
+    pub fn awaits_shrinking(&mut self, info: &Info) -> bool {
+        let followers = followers(info);
+        let is_shrinking =
+            followers.len() >= info.config.num_replicas && followers.iter().any(|peer| peer.current);
+        !std::mem::replace(&mut self.was_shrinking, is_shrinking) && is_shrinking
+    }
 }
 
 fn followers(info: &Info) -> &[PeerInfo] {
     info.cluster.as_ref().map_or(&[], |cluster| &cluster.replicas)
-}
-
-/// Whether NATS is still taking a replica away, and can finish. To add one now would keep the old one.
-pub(crate) fn is_shrinking(info: &Info) -> bool {
-    followers(info).len() >= info.config.num_replicas && followers(info).iter().any(|peer| peer.current)
 }
 
 /// Cuts the stream down to its leader and the follower that is least behind.

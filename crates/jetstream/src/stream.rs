@@ -124,7 +124,7 @@ impl StreamRecords {
                     Err(error) => tracing::warn!(%error, stream, server, "cannot make a stuck replica anew"),
                 }
             }
-            let replicas = if replicas::is_shrinking(info) { 1 } else { replicas };
+            let replicas = if watch.lock().awaits_shrinking(info) { 1 } else { replicas };
             // These are separate updates, so that one which the servers refuse does not hold up the others.
             let changes: [(&str, &(dyn Fn(Config) -> Config + Sync)); 3] = [
                 ("the settings that the log needs", &|config| with_needed_settings(config, &wanted)),

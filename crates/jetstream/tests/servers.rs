@@ -7,7 +7,7 @@ mod script;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use script::{Reader, Writer};
 use sv_jetstream::{Nats, Options};
 use sv_log::{BatchLog, Config};
@@ -228,6 +228,42 @@ async fn a_replica_that_has_records_which_the_others_lost_is_made_anew() -> Resu
     assert_eq!((writer.epoch, writer.position), (epoch, position));
     Reader::new(&*process(servers.url_of(2)).await?, start).reach(position).await;
     Ok(())
+}
+
+/// NATS ranks a server that has said goodbye below any other, and would drop it once the stuck one seemed current.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_repair_is_called_off_if_the_good_follower_was_away_when_it_began() -> Result<()> {
+    let mut servers = sv_testbed::Nats::start(3).await?;
+    drop(fork(&mut servers, 100).await?);
+    let context = async_nats::jetstream::new(Nats::connect(Options::new(servers.url_of(2))).await?.client());
+    let report = || async { Ok(context.get_stream("sharedview_log").await?.cached_info().clone()) };
+    let mut config = eventually("the stream", PATIENCE, report).await?.config;
+    let good = 1 - eventually("a leader", PATIENCE, || servers.stream_leader()).await?;
+    servers.process(good).expect("it runs").terminate();
+    eventually("the follower to have left", PATIENCE, || async {
+        let followers = report().await?.cluster.unwrap_or_default().replicas;
+        ensure!(followers.iter().any(|peer| peer.offline && peer.name == format!("n{good}")));
+        Ok(())
+    })
+    .await?;
+    config.num_replicas = 2;
+    eventually("the update", PATIENCE, || async { Ok(context.update_stream(&config).await?) }).await?;
+    sleep(Duration::from_secs(2)).await;
+    servers.restart(good).await?;
+
+    let mut writer = take_over(&*process(servers.url()).await?).await?;
+    for _ in 0..500 {
+        writer.save(1).await;
+        let info = eventually("the stream", PATIENCE, report).await?;
+        let cluster = info.cluster.unwrap_or_default();
+        let mut names = cluster.replicas.into_iter().map(|peer| peer.name).chain(cluster.leader);
+        ensure!(names.any(|name| name == format!("n{good}")), "the good replica was dropped");
+        if info.config.num_replicas == 3 {
+            return Ok(());
+        }
+        sleep(Duration::from_millis(500)).await;
+    }
+    bail!("the stream never got its third replica back")
 }
 
 /// After 8 MiB the leader has a snapshot. The third server takes that, and asks only for the records after its own.
