@@ -59,3 +59,11 @@ three in six switches of the WAL, and none once the database was idle. The other
 Standbys, other slots and a provider's refusal were only read. Postgres writes the same record at each checkpoint. The engine's SQL compares `restart_lsn` and `catalog_xmin` with positions and transactions, and relies on no delay.
 
 The tests took their start from the WAL that had been written, so a record that was still in Postgres's buffers could have made the expected failure pass. That was not seen. They now start from the WAL that has been inserted.
+
+## Reading of the half-made slot
+
+On Postgres 15 to 18, the statement took 6 to 15 ms beside an open transaction. A session that was then left idle lost its slot after 5 s, with one `FATAL` line in the server's log. A crash left no slot.
+450 attempts on each version, three at a time and mixed with checkpoints and reads of `pg_stat_replication_slots`, logged nothing. A pooler could keep the slot for longer, but the engine does not work through one. No provider was tried.
+
+Each attempt had a name of its own. So attempts that hang on a stalled disk could pile up, and several engines could pass the count of free slots at once. The name is now fixed, so there is one such slot at most.
+The test is `no_second_slot_is_begun_while_one_is_there`. The tests that now ignore temporary slots are as strict as before, since the engine's own slot is never one.

@@ -23,10 +23,10 @@ const WRITE: &str = "SELECT pg_catalog.pg_log_standby_snapshot()";
 /// Postgres also writes one when it begins to make a logical slot, before it loads the plugin or waits for any
 /// transaction. So this names a plugin that does not exist, and catches the error to keep it out of the server's log. The
 /// half-made slot may last as long as the session, so the timeout ends that of an ingester that has been paused. Two slots
-/// stay free, for [skipping](crate::skipping) and for others.
+/// stay free, for [skipping](crate::skipping) and for others. The name is fixed, so that all the engines of a server, and
+/// attempts that hang, hold one slot between them.
 const BEGIN_SLOT: &str = "SET idle_session_timeout = '5s'; DO $$ BEGIN \
-    PERFORM pg_create_logical_replication_slot('sharedview_restart_point_' || pg_backend_pid(), \
-        'sharedview_has_no_plugin', true) \
+    PERFORM pg_create_logical_replication_slot('sharedview_restart_point', 'sharedview_has_no_plugin', true) \
     WHERE current_setting('max_replication_slots')::int - (SELECT count(*) FROM pg_replication_slots) > 2; \
     EXCEPTION WHEN OTHERS THEN NULL; END $$";
 

@@ -182,8 +182,8 @@ impl Follower {
     /// Waits until Postgres has heard.
     pub async fn acknowledge(&self, postgres: &Postgres, position: Position) -> Result<()> {
         self.opened.session.acknowledge(position);
-        until(postgres, &format!("SELECT confirmed_flush_lsn - '0/0' > {position} FROM pg_replication_slots"))
-            .await
+        let slot = "pg_replication_slots WHERE slot_type = 'logical'";
+        until(postgres, &format!("SELECT confirmed_flush_lsn - '0/0' > {position} FROM {slot}")).await
     }
 
     pub async fn reach(&mut self, position: Position) -> Result<()> {

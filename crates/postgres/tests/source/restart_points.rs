@@ -32,7 +32,7 @@ async fn slot_keeps_up(options: PostgresOptions, grant: &str, patience: Duration
     let inserted = "SELECT (pg_current_wal_insert_lsn() - '0/0')::int8";
     let start: i64 = client.query_one(inserted, &[]).await?.get(0);
     let has_passed =
-        format!("SELECT restart_lsn - '0/0' >= {start} FROM pg_replication_slots WHERE NOT temporary");
+        format!("SELECT restart_lsn - '0/0' >= {start} FROM pg_replication_slots WHERE plugin = 'pgoutput'");
     // One restart point is not enough if a transaction is open at it.
     let follow = async {
         while !client.query_one(&has_passed, &[]).await?.get::<_, bool>(0) {
@@ -45,7 +45,7 @@ async fn slot_keeps_up(options: PostgresOptions, grant: &str, patience: Duration
     };
     let outcome = timeout(patience, follow).await;
     postgres.resume();
-    until(&postgres, "SELECT count(*) = 1 FROM pg_replication_slots").await?;
+    until(&postgres, "SELECT NOT bool_or(temporary) FROM pg_replication_slots").await?;
     ensure!(!postgres.log().contains("no_plugin"), "the server's log has an error");
     outcome.map_or(Ok(false), |followed| followed.map(|()| true))
 }
@@ -75,4 +75,11 @@ async fn known_issue_otherwise_it_waits_for_postgres_to_write_one() {
     let options = PostgresOptions::default().set("max_replication_slots", 3);
     let keeps_up = slot_keeps_up(options, "", Duration::from_secs(6)).await.unwrap();
     assert!(keeps_up, "the next leader would read it all again");
+}
+
+/// This slot stands for another engine's attempt, or for one that hangs.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_second_slot_is_begun_while_one_is_there() {
+    let other = "SELECT pg_create_physical_replication_slot('sharedview_restart_point')";
+    assert!(!slot_keeps_up(PostgresOptions::default(), other, Duration::from_secs(6)).await.unwrap());
 }
