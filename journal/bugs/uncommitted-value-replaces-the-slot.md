@@ -79,7 +79,7 @@ The change stays, since a refetch is better than two logs.
 
 ### More stack
 
-Each walsender now raises its own `max_stack_depth` to 3.5 times the session's, or to as much of that as Postgres allows (`DEEP_STACK` in `source.rs`). With the defaults that is 7 MB of the kernel's 8.
+Each walsender now raises its own `max_stack_depth` to 3.5 times the session's, or to as much of that as [is safe](#reading-of-the-stack-and-the-verdict) (`DEEP_STACK` in `source.rs`). With the defaults that is 5.5 MB of the kernel's 8.
 A leader still either prints such a value or replaces the slot, so two leaders cannot differ. Reads keep the usual stack, so a shape that must read such a row from Postgres gets a 503.
 
 `the_deepest_paths_that_can_be_written_are_streamed` searches for the deepest `jsonpath` and `ltxtquery` that Postgres accepts, and streams them from the slot and from a copy. Two cases are left, each with an expected failure.
@@ -171,3 +171,16 @@ They are forgotten once the server has started again, or the slot has gone back 
 One case remains, and was only read. Postgres is restored with its memory, to a time when the slot was where this ingester last saw it, and the ingester has not seen it anywhere else since. That can still cost one refetch.
 
 The tests are `a_standby_replaces_the_slot_that_its_leader_gave_up`, which was an expected failure, the two `a_verdict_…` in `unprintable.rs`, and those in `stuck.rs`.
+
+## Reading of the stack and the verdict
+
+The larger stack broke in two ways. Both are mended, and each has a test in `unprintable.rs` that failed before.
+
+- **A writer could crash Postgres.** The walsender took 7 MB. But the kernel puts a process's environment on its stack, up to a quarter of the limit, and Postgres does not count it. With 1.8 MB of environment, one deep `tsquery` in an array
+  ended the walsender with a segmentation fault, and so restarted the server. The walsender now takes at most three quarters of the limit, less Postgres's own margin of 512 kB. That is still enough for the deepest paths, on Postgres 15 to 18.
+- **A role without `USAGE` on PL/pgSQL could no longer stream,** though its schema was installed. It now streams with the usual stack.
+
+The shared verdict was only read. Setting it takes the right to write to the engine's schema. A new slot starts beyond it, so it drops one slot at most.
+An ingester's own count begins again only when the server starts again or the slot goes back, so a stuck slot is still replaced.
+
+`a_change_that_another_leader_could_print_is_not_skipped` is as strict as before: its first leader has 1.75 MB, where it had 2.

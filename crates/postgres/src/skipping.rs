@@ -17,7 +17,7 @@ use crate::client::{Connection, Reader, answered};
 use crate::error::{Error, Result, code};
 use crate::money::MoneyLocale;
 use crate::session::AcquiredSlot;
-use crate::source::{DEEP_STACK, first_row};
+use crate::source::{deepen_stack, first_row};
 
 /// A walsender that starts here sends only keepalives.
 pub const NEVER: &str = "FFFFFFFF/0";
@@ -74,7 +74,7 @@ impl Holder {
             if MoneyLocale::pin(&mut copy).await? != acquired.money {
                 return Err(Error::MoneyLocaleChanged);
             }
-            copy.script(DEEP_STACK).await?;
+            deepen_stack(&mut copy).await?;
             let (slot, start) = (&acquired.slot, position.0 + 1);
             let make = format!(
                 "SELECT slot_name FROM pg_copy_logical_replication_slot('{slot}', \

@@ -37,12 +37,14 @@ const INSTALL_TIMEOUT: Duration = Duration::from_secs(300);
 const SMALL_BLOCKS: &str = "SELECT set_config('logical_decoding_work_mem', \
     least(pg_size_bytes(current_setting('logical_decoding_work_mem')) / 1024, 4096)::text, false)";
 
-/// Postgres takes more stack to print some values than to read them, so a walsender needs more than the writers have. This
-/// takes what the role may, and Postgres refuses more than the kernel would give.
-pub const DEEP_STACK: &str = "DO $$ DECLARE halves int; BEGIN \
-    FOR halves IN REVERSE 7..3 LOOP BEGIN \
-        PERFORM set_config('max_stack_depth', \
-            (pg_size_bytes(current_setting('max_stack_depth')) * halves / 2048)::text, false); \
+/// Postgres takes more stack to print some values than to read them, so a walsender needs more than the writers have.
+/// Postgres allows all but 512 kB of the kernel's limit, yet the environment may have taken a quarter of that, and an
+/// overflow restarts the server. So the first setting only asks whether the second is safe even then.
+const DEEP_STACK: &str = "DO $$ DECLARE kb int8; BEGIN \
+    FOR quarters IN REVERSE 14..5 LOOP BEGIN \
+        kb := pg_size_bytes(current_setting('max_stack_depth')) * quarters / 4096; \
+        PERFORM set_config('max_stack_depth', ((kb + 512) * 4 / 3 - 512)::text, false); \
+        PERFORM set_config('max_stack_depth', kb::text, false); \
         RETURN; \
     EXCEPTION WHEN OTHERS THEN NULL; END; END LOOP; END $$";
 
@@ -250,7 +252,7 @@ impl PostgresSource {
         let [walsender, database, secret_hash, messages] =
             first_row(&mut replication, &self.target.sql(about)).await?;
         let money = MoneyLocale::pin(&mut replication).await?;
-        replication.script(DEEP_STACK).await?;
+        deepen_stack(&mut replication).await?;
         let wanted = Options {
             streaming: !self.has_spool_failed.load(Ordering::Relaxed),
             messages: messages == "true",
@@ -399,6 +401,14 @@ fn summary(finding: &Finding) -> String {
     let fix =
         if finding.fix.lines().count() > 2 { "`sharedview doctor` prints the SQL" } else { &finding.fix };
     format!("{}. Fix: {}", one_line(&finding.problem), fix.trim_start_matches("-- ").replace('\n', " "))
+}
+
+/// Gives a walsender as much of [`DEEP_STACK`] as its role may have, which is none if it may not use PL/pgSQL.
+pub async fn deepen_stack(walsender: &mut Connection) -> Result<()> {
+    match walsender.script(DEEP_STACK).await {
+        Err(error) if error.is(code::INSUFFICIENT_PRIVILEGE) => Ok(()),
+        deepened => deepened,
+    }
 }
 
 pub async fn first_row<const N: usize>(connection: &mut Connection, command: &str) -> Result<[String; N]> {

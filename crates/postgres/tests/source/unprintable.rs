@@ -464,3 +464,27 @@ async fn a_standby_replaces_the_slot_that_its_leader_gave_up() {
     let standby = Follower::open(&database.postgres.url(), database.catalog.clone()).await.unwrap();
     assert!(standby.opened.start > database.start, "the next leader began on the backlog again");
 }
+
+/// The kernel lets a process's environment take a quarter of its stack, and Postgres does not count that part.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_deep_value_does_not_crash_a_server_with_a_large_environment() -> Result<()> {
+    let environment = (0..15).map(|index| (format!("FILLER_{index}"), "x".repeat(120_000))).collect();
+    let database = Database::new(PostgresOptions { environment, ..Default::default() }, "UTF8").await?;
+    let postgres = &database.postgres;
+    postgres.execute("ALTER TABLE b ADD searches tsquery[]").await?;
+    postgres.execute("INSERT INTO b VALUES (1, ARRAY[('a' || repeat('&a', 130000))::tsquery])").await?;
+    let source = database.source()?;
+    let mut follower = Follower::take(&source, database.catalog.clone()).await?;
+    let error = follower.end().await?;
+    assert!(error.contains("stack depth limit exceeded"), "{error}: {}", postgres.log());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_role_that_may_not_run_anonymous_code_still_streams() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let source = PostgresSource::new(Config::new(admit(&postgres).await?))?;
+    Follower::take(&source, Catalog::default()).await?.stop(&postgres).await?;
+    postgres.execute("REVOKE USAGE ON LANGUAGE plpgsql FROM PUBLIC").await?;
+    Follower::of(source.open(false).await?, Catalog::default()).news().await.map(drop)
+}
