@@ -49,3 +49,7 @@ That could go if an eviction named the walsender that it means to end, which was
 In `election.rs` of ingest's tests, `a_busy_database_does_not_stretch_the_wait_for_a_paused_leader` fails without the fix, and `a_few_polls_that_outlast_the_standbys_patience_evict_nobody` guards the bound.
 
 The run is too large for CI. The `known_issue_…` there adds that run's time for the later steps to the real election, and takes 5.3 s. So it shows that the wait leaves too little, and would not notice a faster backlog.
+
+## Second reading
+
+It was only read. The counted silence is never more than the time that has passed, so no leader is evicted before its 2.5 s. A standby needs at least 13 polls in a row without a keepalive.

@@ -164,3 +164,6 @@ To end every stream each minute would narrow the first, and make every SSE clien
 **Cost.** An event stream's cursor is a number of up to 128 bits. Those of long polls are as before. An earlier build ignores a cursor that long.
 
 **Test.** `an_event_stream_that_opened_in_another_history_is_told_to_refetch`, in `protocol/check_values.rs`.
+
+**Second reading.** It was only read, and no false 409 was found. A node has no value for a position that it has not reached or has forgotten, and then checks nothing. A cursor that a client has rounded, or kept for another handle, no longer matches its own hash, and is ignored.
+Caches do not store event streams.

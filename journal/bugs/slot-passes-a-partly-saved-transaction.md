@@ -31,3 +31,4 @@ A third reader read that mend and found no fault. A span that lies ahead holds n
 
 That test failed once on a very busy machine. A recheck of another table, as the monitor makes, gives the same failure if it commits just after the migration. That commit is visible and carries the migration, so the slot may pass it.
 The test now begins again if another commit has carried the migration, and checks what it did before.
+Another reader found it as strict. It decides to begin again before the slot is moved, and fails if all five attempts do.
