@@ -17,8 +17,9 @@ The table still leaves at the first transaction, and may now join again at once.
 - **The partition stays a member.** So every check of the catalog still watches its link, and the end of the detach is found like any other removal. A join notes which links are pending, and any other makes the table leave.
 - **Reads leave it out,** since their snapshots are newer than the mark. A read from before is thrown away, since its table has left.
 - **The stream has to be made to leave it out.** A walsender remembers under which table it publishes a partition, and the mark does not make it forget. With only the refusal taken away, writes to the partition reached the table's clients.
-  So the join's last transaction makes walsenders forget every relation. It adds one of the engine's tables to the publication of events and drops it again, for Postgres 15, and grants the engine's schema to its owner, for later versions.
+  So the join makes walsenders forget every relation. It adds one of the engine's tables to the publication of events and drops it again, for Postgres 15, and grants the engine's schema to its owner, for later versions.
 - **A write from before the mark** would be streamed as the table's, and would make the walsender remember again. A join waits for such writers, and starts again if a link has become pending since it listed them.
+  Once walsenders have forgotten, it waits for writers a second time, since part of a large transaction may have been streamed before.
   Later writes, whether direct or through an old snapshot, are neither streamed nor read. A row that such a write moves in or out is an insert or a delete.
 - **A join does not wait for the detach itself,** while its last transaction or a `FINALIZE` waits for a reader.
 - **The partition is not prepared,** since Postgres refuses to alter it.
@@ -26,7 +27,7 @@ The table still leaves at the first transaction, and may now join again at once.
 ## Cost
 
 The table's clients refetch twice if they come back before the detach ends. Some commands on the pending partition cost them a needless refetch, such as a `TRUNCATE` without event triggers.
-At such a join every walsender of the database describes its relations again, as after any grant on a schema. The schema has one more column.
+At such a join every walsender of the database describes its relations again, as after any grant on a schema. The join takes about 0.1 s longer. The schema has two more columns.
 
 ## What is open
 
@@ -40,3 +41,14 @@ The join would make it forget, so a database that has such a publication keeps t
 
 [`detaching.rs`](../../crates/postgres/tests/source/detaching.rs) has these cases as a superuser, as an owner without event triggers and as a role that owns nothing, with sub-partitions, `FINALIZE`, a new leader and attaching again.
 Three of its tests get the partition's changes if the walsender is not made to forget. Two are expected to fail, one for each open case. `partitions` in `migrations.rs` asserted the refusal, and now asserts the join.
+
+## Second reading
+
+**The fix gave a wrong answer.** The walsender sends a transaction of over 4 MB while it is open. One that wrote to the pending partition after the join had listed its writers, and before the walsender forgot, was sent as the table's.
+If it committed after the join, clients got thousands of rows that the table did not have, and kept them. That showed with and without event triggers, for a sub-partition, and for a prepared transaction.
+Forgetting is now a step of its own, after which the join lists the writers again. A join that listed them before that step starts again too.
+`a_join_waits_for_a_write_to_the_partition_that_was_streamed_while_it_waited` gets 676 of the partition's changes without that.
+
+These held, with real processes judged against Postgres: a killed engine, a killed walsender, a detach while the engine is down, a `FINALIZE` at five moments of the join, a second detach after the first,
+and a publication that also names the partition or its schema. A promotion, and the locks that `writers` leaves out, were only read. A write always holds a lock that still counts.
+`partitions` is as strict as it was: it asserted the refusal that was the bug, and now asserts the join.

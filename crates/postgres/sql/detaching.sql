@@ -5,7 +5,8 @@
 -- of its `members`, so that every change to the link is found as for any other. But reads and the stream both leave it out.
 
 -- A member's `detached_by` is the transaction that had made its link pending when the table joined.
-ALTER TABLE @name@.followed ADD IF NOT EXISTS detached_by xid;
+-- A root's `refreshed_by` is the one that has made walsenders forget such members. See `refresh_walsenders`.
+ALTER TABLE @name@.followed ADD IF NOT EXISTS detached_by xid, ADD IF NOT EXISTS refreshed_by xid8;
 
 CREATE OR REPLACE FUNCTION @name@.pending_links(root oid) RETURNS TABLE (child oid, parent oid, made xid) LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -48,6 +49,7 @@ $$;
 -- of any publication, and 18 only at a change to a schema. Neither locks the partition, which the detach may hold or wait for.
 --
 -- It would remember again if it then decoded a write from before the link was pending, so a join first waits for such writers.
+-- And it may already have streamed part of a later transaction as the table's, so the join then waits for writers once more.
 CREATE OR REPLACE FUNCTION @name@.refresh_walsenders() RETURNS void LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp AS $$
 BEGIN

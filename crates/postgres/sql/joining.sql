@@ -175,12 +175,15 @@ BEGIN
   END IF;
 END $$;
 
--- A value that changes with the commands that can overtake a writer of the table: those on its types, and a concurrent detach.
+-- A value that changes with the commands that can overtake a writer of the table: those on its types, a concurrent detach,
+-- and the `refresh_walsenders` that follows one.
 CREATE OR REPLACE FUNCTION @name@.overtaking_versions(root oid) RETURNS text LANGUAGE sql STABLE AS $$
-  SELECT concat(@name@.type_versions(root), (SELECT string_agg(' ' || made, '' ORDER BY child) FROM @name@.pending_links(root)))
+  SELECT concat(@name@.type_versions(root), (SELECT string_agg(' ' || made, '' ORDER BY child) FROM @name@.pending_links(root)),
+    (SELECT ' ' || refreshed_by FROM @name@.followed WHERE member = overtaking_versions.root))
 $$;
 
--- The last step of a join. Returns false if the table has changed since the first, so that the join must start again.
+-- The last step of a join. Returns false if the table has changed since the first, or if walsenders had yet to forget
+-- a partition that is being detached. The join must then start again.
 -- The caller read `overtaking_versions` before it listed the table's writers. If they have changed, a writer that it did
 -- not wait for may have written values that print the old way, or to a partition that has gone.
 CREATE OR REPLACE FUNCTION @name@.announce_join(root oid, type_versions text) RETURNS bool LANGUAGE plpgsql AS $$
@@ -190,6 +193,13 @@ BEGIN
   PERFORM @name@.forget_departed();
   IF NOT @name@.is_intact(root) OR @name@.has_departed(root) THEN RETURN false; END IF;
   IF @name@.overtaking_versions(root) <> type_versions THEN RETURN false; END IF;
+  UPDATE @name@.followed SET refreshed_by = pg_current_xact_id() WHERE member = announce_join.root AND refreshed_by IS NULL
+    AND EXISTS (SELECT FROM @name@.followed f WHERE f.root = announce_join.root AND detached_by IS NOT NULL);
+  IF FOUND THEN
+    IF @name@.must_await_detach(root) THEN RAISE lock_not_available; END IF;
+    PERFORM @name@.refresh_walsenders();
+    RETURN false;
+  END IF;
   IF @name@.event_trigger_versions() IS NULL THEN
     UPDATE @name@.followed SET joined_by = pg_current_xact_id(), row_versions = coalesce(row_versions, @name@.current_row_versions(member))
       WHERE member = announce_join.root;
@@ -205,8 +215,7 @@ BEGIN
     END IF;
   END IF;
   -- A detach that no trigger holds up may have begun since the test above, and be part of what has just been recorded.
-  IF @name@.is_detaching(root) OR @name@.must_await_detach(root) THEN RAISE lock_not_available; END IF;
-  IF EXISTS (SELECT FROM @name@.pending_links(root)) THEN PERFORM @name@.refresh_walsenders(); END IF;
+  IF @name@.is_detaching(root) THEN RAISE lock_not_available; END IF;
   PERFORM @name@.begin_counting_dead_rows(root);
   -- An unannounced migration may commit before this does, and be checked while the table is not watched yet.
   PERFORM @name@.request_check();

@@ -11,6 +11,7 @@ on_each_version!(
     a_table_is_followed_while_a_concurrent_detach_waits,
     a_table_is_followed_until_an_interrupted_detach_is_finalized,
     a_join_waits_for_whoever_wrote_to_the_partition_before_its_detach,
+    a_join_waits_for_a_write_to_the_partition_that_was_streamed_while_it_waited,
     a_join_that_a_detach_and_another_join_overtake_starts_again,
     a_join_does_not_wait_for_a_detach_that_waits_for_its_partition,
     a_table_joins_for_the_first_time_with_a_pending_partition,
@@ -187,6 +188,36 @@ async fn a_join_waits_for_whoever_wrote_to_the_partition_before_its_detach(
         tokio::try_join!(async { Ok(session.join(name("t")).await?) }, commit)?;
         postgres.execute("UPDATE leaf SET n = 1").await?;
         assert_eq!(follower.news().await?, ["joined"]);
+    }
+    Ok(())
+}
+
+/// The walsender sends a large transaction before it commits, under the table that it remembers then.
+async fn a_join_waits_for_a_write_to_the_partition_that_was_streamed_while_it_waited(
+    options: PostgresOptions,
+) -> Result<()> {
+    for role in ROLES {
+        let (postgres, url) = start(&options.clone().set("logical_decoding_work_mem", "64kB"), role).await?;
+        let mut follower = follow(&postgres, &url).await?;
+        interrupt_detach(&postgres, "t", "old").await?;
+        assert_eq!(follower.news().await?, ["left"]);
+        let listed = begin(&postgres, "UPDATE kept SET n = 1").await?;
+        let session = follower.opened.session.clone();
+        let meanwhile = async {
+            let has_listed = "query LIKE 'SELECT to_json(sharedview.writers%' AND state = 'idle'";
+            until(&postgres, &format!("SELECT bool_or({has_listed}) FROM pg_stat_activity")).await?;
+            let updates = "DO 'BEGIN FOR i IN 1..1000 LOOP UPDATE old SET n = i; END LOOP; END'";
+            let large = begin(&postgres, updates).await?;
+            follower.news().await?;
+            let grant = "SELECT xmin::text FROM pg_namespace WHERE nspname = 'sharedview'";
+            let before: String = listed.query_one(grant, &[]).await?.get(0);
+            listed.batch_execute("COMMIT").await?;
+            until(&postgres, &format!("SELECT ({grant}) <> '{before}'")).await?;
+            anyhow::Ok(large.batch_execute("COMMIT").await?)
+        };
+        tokio::try_join!(async { Ok(session.join(name("t")).await?) }, meanwhile)?;
+        let news = follower.news().await?;
+        assert!(news == ["joined"], "{} pieces of news, and the last is {:?}", news.len(), news.last());
     }
     Ok(())
 }
