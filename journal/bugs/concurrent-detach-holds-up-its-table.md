@@ -35,12 +35,12 @@ At such a join every walsender of the database describes its relations again, as
 Writers of other partitions are waited for too, as at any join.
 
 **Postgres crashes** if it decodes a write to a pending partition for a publication `FOR ALL TABLES` with `publish_via_partition_root`, unless it still remembers that partition. That was seen with psql alone, on 15.18 and 18.7.
-The join would make it forget, so a database that has such a publication keeps the refusal. The engine makes none itself.
+The join would make it forget, so a database that has such a publication keeps the refusal. The engine makes none itself. [The crash has its own page.](pending-partition-crashes-postgres.md)
 
 ## Tests
 
 [`detaching.rs`](../../crates/postgres/tests/source/detaching.rs) has these cases as a superuser, as an owner without event triggers and as a role that owns nothing, with sub-partitions, `FINALIZE`, a new leader and attaching again.
-Three of its tests get the partition's changes if the walsender is not made to forget. Two are expected to fail, one for each open case. `partitions` in `migrations.rs` asserted the refusal, and now asserts the join.
+Three of its tests get the partition's changes if the walsender is not made to forget. Each open case has one that is expected to fail. `partitions` in `migrations.rs` asserted the refusal, and now asserts the join.
 
 ## Second reading
 

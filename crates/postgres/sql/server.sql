@@ -31,6 +31,8 @@ SELECT json_build_object(
   'max_slots', current_setting('max_replication_slots')::int,
   'free_slots', current_setting('max_replication_slots')::int - (SELECT count(*) FROM pg_replication_slots),
   'has_publication', EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@'),
+  -- Postgres discards its statistics when it recovers from a crash.
+  'last_recovery', (SELECT pg_stat_get_bgwriter_stat_reset_time()::text FROM pg_publication WHERE pubname = '@name@' AND puballtables),
   'is_restoring', EXISTS (SELECT FROM pg_stat_get_activity(NULL)
     WHERE datid = db.oid AND application_name = 'pg_restore' AND pg_has_role(usesysid, db.datdba, 'MEMBER')),
   'all_tables_publication', (SELECT min(pubname::text) FROM pg_publication WHERE puballtables AND pubname NOT LIKE 'sharedview%'),

@@ -41,6 +41,9 @@ pub struct Server {
     pub max_slots: i64,
     pub free_slots: i64,
     pub has_publication: bool,
+    /// A value that changes when Postgres recovers from a crash. It is set only if the engine's publication is
+    /// `FOR ALL TABLES`, since its own walsender can then be the cause. See `sql/detaching.sql`.
+    pub last_recovery: Option<String>,
     /// Someone else's publication `FOR ALL TABLES`, which takes in the engine's own tables too.
     pub all_tables_publication: Option<String>,
     /// Whether something else reads publications of this database. Postgres does not say which.

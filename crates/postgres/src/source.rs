@@ -205,6 +205,7 @@ impl PostgresSource {
         refuse_errors(&findings)?;
         findings.iter().for_each(|warning| tracing::warn!("{}", summary(warning)));
         let start = server.slot.as_ref().map(Slot::start).unwrap_or_default();
+        self.stuck.note_recovery(server.last_recovery.as_deref());
         if self.stuck.is_stuck(start) || server.slot.as_ref().is_some_and(|slot| slot.is_lost) {
             tracing::warn!(slot = server.slot_name, "replacing a slot that cannot go on");
             let dropped = setup::drop_slot(control, &server.slot_name).await;

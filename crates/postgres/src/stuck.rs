@@ -20,6 +20,7 @@ const NOT_THE_LOGS_FAULT: [&str; 6] = ["08", "25", "40", "53", "55", "57"];
 #[derive(Clone, Default)]
 pub struct Stuck {
     failures: Arc<Mutex<Failures>>,
+    crashes: Arc<Mutex<Crashes>>,
     /// Those of the latest session.
     options: Arc<Mutex<Options>>,
 }
@@ -33,8 +34,36 @@ struct Failures {
     blamed: Options,
 }
 
+/// A walsender that crashes Postgres leaves no error, and would crash it again in every session.
+#[derive(Default)]
+struct Crashes {
+    /// The furthest that any session got.
+    reached: Position,
+    /// How often Postgres has recovered since.
+    count: u32,
+    last_recovery: Option<String>,
+}
+
+impl Crashes {
+    fn reach(&mut self, position: Position) {
+        if position > self.reached {
+            (self.reached, self.count) = (position, 0);
+        }
+    }
+}
+
 impl Stuck {
+    /// Takes [`Server::last_recovery`](crate::setup::Server::last_recovery) before each session.
+    pub fn note_recovery(&self, last_recovery: Option<&str>) {
+        let mut crashes = self.crashes.lock();
+        if crashes.last_recovery.as_deref().zip(last_recovery).is_some_and(|(old, new)| old != new) {
+            crashes.count += 1;
+        }
+        crashes.last_recovery = last_recovery.map(String::from);
+    }
+
     pub fn note(&self, streaming_error: &Error, reached: Position) {
+        self.crashes.lock().reach(reached);
         let context = match streaming_error {
             Error::Server { context, .. } => context,
             Error::CannotSkip(_) | Error::TooManySkips => "",
@@ -87,10 +116,13 @@ impl Stuck {
         if failures.count >= ATTEMPTS && start > failures.reached {
             *failures = Failures::default();
         }
-        failures.count >= ATTEMPTS
+        let mut crashes = self.crashes.lock();
+        crashes.reach(start);
+        failures.count.max(crashes.count) >= ATTEMPTS
     }
 
     pub fn forget(&self) {
         *self.failures.lock() = Failures::default();
+        *self.crashes.lock() = Crashes::default();
     }
 }

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use sv_model::Catalog;
+use sv_postgres::{Config, PostgresSource};
 use sv_testbed::{Postgres, PostgresOptions, eventually};
 use tokio_postgres::Client;
 
@@ -16,6 +17,7 @@ on_each_version!(
     a_join_does_not_wait_for_a_detach_that_waits_for_its_partition,
     a_table_joins_for_the_first_time_with_a_pending_partition,
     a_detach_behind_a_pending_link_costs_only_its_table,
+    a_slot_whose_walsender_keeps_crashing_postgres_is_replaced,
 );
 
 /// The constraints keep the detach from adding its own, which would make the walsender forget the partition.
@@ -290,6 +292,32 @@ async fn a_detach_behind_a_pending_link_costs_only_its_table(options: PostgresOp
         follower.join("t").await?;
     }
     Ok(())
+}
+
+/// Has the engine decode a write to a pending partition, which crashes Postgres by a bug of its own. Returns whether a
+/// session of the application has outlived that.
+async fn stream_past_a_crash(options: PostgresOptions) -> Result<bool> {
+    let (postgres, url) = start(&options, Role::Superuser).await?;
+    postgres.execute("CREATE PUBLICATION sharedview FOR ALL TABLES").await?;
+    follow(&postgres, &url).await?.stop(&postgres).await?;
+    interrupt_detach(&postgres, "t", "old").await?;
+    let application = postgres.connect().await?;
+    // The first command makes the walsender forget the partition.
+    application.batch_execute("ANALYZE old; INSERT INTO old VALUES (12, 0)").await?;
+    let source = PostgresSource::new(Config::new(url))?;
+    let streams = async || Follower::take(&source, Catalog::default()).await?.news().await;
+    eventually("a stream that works", LIMIT, streams).await?;
+    Ok(application.batch_execute("SELECT").await.is_ok())
+}
+
+async fn a_slot_whose_walsender_keeps_crashing_postgres_is_replaced(options: PostgresOptions) -> Result<()> {
+    stream_past_a_crash(options).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "Postgres has crashed")]
+async fn known_issue_a_write_to_a_pending_partition_crashes_postgres_if_all_tables_are_published() {
+    assert!(stream_past_a_crash(PostgresOptions::default()).await.unwrap(), "Postgres has crashed");
 }
 
 /// A join waits for every open writer of its table, and so does the detach.
