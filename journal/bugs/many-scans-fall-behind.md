@@ -20,22 +20,26 @@ The second was at first 15 ticks, and each cut kept a quarter of only the late o
 
 A first attempt always kept 64, and planned each refused request. On a busy machine the retries left too little time for those 64, which were 16 s late.
 
-## Resumes
+## Refusing resumes (tried and undone)
 
-Only live scans counted as late. So a wave of scans that resumed on a node which had refused none was served slowly, and in silence. So were scans that had overflowed the buffer.
+We also tried a limit on the scans that catch up at once. If over 64 of a table had been catching up on a long history for a second, most got the 503 until the others had finished. Each client was then current or refused within 2 s.
+But a refusal saves no work, and costs its client a second of `Retry-After`. A second reader measured waves on a simulated clock, and we undid the limit:
 
-`serve/src/scan_resumes.rs` now notes each scan that is catching up on over about a thousand changes of its table, or from before the node started. If scans have kept the engine busy for a second, and over 64 of a table have been catching up for that long,
-it keeps an eighth of them, and at least 64. That is then the number that may catch up at once, and the others get the same 503. It doubles like the other limit, and makes the same refetches due.
-It is a limit of its own, and those that are kept have a new second. With the limit for live scans, each round would be cut down to 8, and the wave would take many times as long.
+| scans | the last is current, without the limit | with it | refused |
+|---|---|---|---|
+| 300 | 1.1 s | 1.1 s | 0 |
+| 400 | 1.5 s | 2.6 s | 29 |
+| 500 | 1.8 s | 4.6 s | 129 |
+| 700 | 2.6 s | 7.8 s | 329 |
 
-On a simulated clock, the slowest of 1,500 such clients was told nothing for 5.4 s. Now each is current or refused within 1.7 s. The cost is that the last is current after 8.2 s, since a refused client waits before it asks again.
-A subscription is ended with all its clients, even those that were live. Up to 64 scans can still be [late for the size of what they missed](resumes-across-large-transactions.md).
+So it made clients late who would have been in time. If the table had few rows, all who were refused had to refetch too. A limit would have to know that a wave will be far too late, and a second's wait does not show that.
 
 ## What remains
 
 The script wants all 2,000 to be given every change in time, which one core cannot do, so it still fails. A variant that accepts a refusal was run once, on five cores of a busy machine.
 No client waited over 1.5 s for a change or a refusal. Twenty-three were never refused, and all 2,000 were back 29 s after the load had ended. With a cut every 0.2 s, and not at each tick, those that were kept were still 2.5 s late.
 
+A node that has not refused a table's scans does not order refetches, and does not count a resume as late. So a wave of scans that resume there is still served slowly, and in silence.
 Routing `LIKE '%word%'` by substrings would serve this script's shapes. We did not try it, since it helps no other scan, and would cost much for a long text.
 
 ## Cost
@@ -45,7 +49,8 @@ A burst that would have been served in 1 to 2 s is refused as well. The refetch 
 
 ## Tests
 
-Four in `crates/serve/tests/serve/overload.rs`: that scans are refused and let in again, that each has a change or a refusal within 2 s, that a refetch depends on the table's size, and that waiting for the store is no reason to refuse. Three more in `scan_resumes.rs` beside it.
+Four in `crates/serve/tests/serve/overload.rs`: that scans are refused and let in again, that each has a change or a refusal within 2 s, that a refetch depends on the table's size, and that waiting for the store is no reason to refuse.
+`scan_resumes.rs` beside it has one that a wave which can be in time is not refused, and the expected failure `known_issue_a_larger_wave_is_late_in_silence`.
 Expected to fail: [`late/many-scans-fall-behind`](../../tests/known-issues/late/many-scans-fall-behind.mjs).
 
 ## Second reading

@@ -36,7 +36,6 @@ mod refusal;
 mod replanning;
 mod resume;
 mod scan_limit;
-mod scan_resumes;
 mod scans;
 mod serve;
 mod shared;

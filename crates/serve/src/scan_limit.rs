@@ -14,7 +14,6 @@ use sv_query::Digest;
 use tokio::time::Instant;
 
 use crate::refusal::Refusal;
-use crate::scan_resumes::ScanResumes;
 
 pub(crate) const TOO_MANY_SCANS: Refusal =
     Refusal::Unavailable("this node cannot keep up with so many shapes that scan the table");
@@ -85,9 +84,6 @@ pub(crate) struct ScanLimits {
     /// The frontier when each table last had a limit.
     limited_at: BTreeMap<TableName, Position>,
     changes: Map<TableId, Changes>,
-    /// The changes after this position have been counted.
-    counted_from: Option<Position>,
-    pub resumes: ScanResumes,
 }
 
 impl ScanLimits {
@@ -96,7 +92,6 @@ impl ScanLimits {
     }
 
     pub fn count_changes(&mut self, batch: &Batch) {
-        self.counted_from.get_or_insert(batch.from.frontier());
         for transaction in &batch.transactions {
             for same in transaction.changes.chunk_by(|one, next| one.table == next.table) {
                 self.changes.entry(same[0].table).or_default().add(transaction.position, same.len() as u64);
@@ -109,18 +104,9 @@ impl ScanLimits {
 
     /// Whether a client that scans a table of so many rows should start again, and not resume from the position.
     pub fn is_refetch_due(&self, table: &Table, rows: u64, from: Position) -> bool {
+        let missed = || self.changes.get(&table.id).map_or(0, |changes| changes.after(from));
         self.limited_at.get(&table.name).is_some_and(|at| from <= *at)
-            && self.changes_after(table, from) > MANY_CHANGES.max(rows.saturating_mul(2))
-    }
-
-    /// Whether a scan that resumes from the position may have to be tested against many changes.
-    pub fn is_long_resume(&self, table: &Table, from: Position) -> bool {
-        self.counted_from.is_none_or(|first| from < first)
-            || self.changes_after(table, from) > CHANGES_PER_NOTE
-    }
-
-    fn changes_after(&self, table: &Table, from: Position) -> u64 {
-        self.changes.get(&table.id).map_or(0, |changes| changes.after(from))
+            && missed() > MANY_CHANGES.max(rows.saturating_mul(2))
     }
 
     /// Whether so many subscriptions may scan the table.
@@ -141,8 +127,7 @@ impl ScanLimits {
 
     /// Returns something if late scans are to be [cut](ScanLimits::cut) now.
     pub fn tick(&mut self, frontier: Position, has_work: bool) -> Option<Due> {
-        let limited = self.limits.keys().chain(self.resumes.limited_tables());
-        self.limited_at.extend(limited.map(|table| (table.clone(), frontier)));
+        self.limited_at.extend(self.limits.keys().map(|table| (table.clone(), frontier)));
         let [others, scans] = std::mem::take(&mut self.turns);
         if !has_work || scans <= others {
             self.busy_ticks.clear();
@@ -150,7 +135,6 @@ impl ScanLimits {
             if self.calm_ticks.is_multiple_of(TICKS_BETWEEN_RAISES) {
                 self.limits.values_mut().for_each(|limit| *limit *= 2);
                 self.limits.retain(|_, limit| *limit < NO_LIMIT);
-                self.resumes.raise(NO_LIMIT);
                 self.ended.retain(|_, table| self.limits.contains_key(table));
             }
             return None;
@@ -163,11 +147,6 @@ impl ScanLimits {
         let due = Due { late: self.busy_ticks[late].1, behind: self.busy_ticks[behind].1 };
         self.busy_ticks.drain(..late);
         Some(due)
-    }
-
-    /// Returns the scans to end among those that are catching up, once [`ScanLimits::tick`] has said that scans are late.
-    pub fn cut_resumes(&mut self) -> Vec<SubscriptionId> {
-        self.resumes.cut(LATE, FEW, KEPT_SHARE)
     }
 
     /// Is given those of a table's `count` scans that are behind, each with whether it is late. If enough are, it keeps

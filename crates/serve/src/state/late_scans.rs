@@ -1,9 +1,8 @@
 //! Carries out the [limits on scans](crate::scan_limit).
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::collections::BTreeMap;
 
-use sv_engine::{Input, Progress, Reason, SubscriptionId};
+use sv_engine::{Input, Progress, Reason};
 use sv_model::TableName;
 use sv_query::Digest;
 
@@ -25,13 +24,8 @@ impl State {
 
     /// Ends most of a table's scans if the engine is too busy with them to deliver in time. It is called at each tick.
     pub fn end_late_scans(&mut self) {
-        if !self.scan_limits.resumes.is_empty() {
-            let waiting = BTreeSet::from_iter(self.waiting_for_catch_up(Duration::ZERO));
-            self.scan_limits.resumes.tick(|id| waiting.contains(&id));
-        }
         let (frontier, has_work) = (self.engine.mark().frontier(), self.engine.has_work());
         let Some(due) = self.scan_limits.tick(frontier, has_work) else { return };
-        self.scan_limits.cut_resumes().into_iter().for_each(|id| self.end_scan(id));
         let mut behind = BTreeMap::<TableName, Vec<_>>::new();
         for (id, Entry { shared, scanned_tables, .. }) in &self.subscriptions {
             let table = &shared.plan.table.name;
@@ -43,36 +37,22 @@ impl State {
         for (table, behind) in behind {
             for id in self.scan_limits.cut(&table, self.scans.count(&table), behind) {
                 self.scan_limits.note_ended(self.subscriptions[id].name, &table);
-                self.end_scan(id);
+                self.subscriptions[id].shared.ended.get_or_init(|| Box::new(TOO_MANY_SCANS));
+                self.step(Input::Unsubscribe(id));
             }
         }
     }
 
-    fn end_scan(&mut self, id: SubscriptionId) {
-        if let Some(entry) = self.subscriptions.get(id) {
-            entry.shared.ended.get_or_init(|| Box::new(TOO_MANY_SCANS));
-            self.step(Input::Unsubscribe(id));
-        }
-    }
-
-    /// Fails if the client is to refetch instead of catching up, or is to come back when others have.
-    pub(super) fn check_scan_resumes(&mut self, shared: &Shared, from: &Progress) -> Result<(), Refusal> {
-        let (table, limits) = (&shared.plan.table, &mut self.scan_limits);
-        if !self.subscriptions.get(shared.id).is_some_and(|entry| entry.scanned_tables.contains(&table.name))
-        {
-            return Ok(());
-        }
-        let rows = self.engine.expected_rows(shared.id).unwrap_or(u64::MAX);
+    /// Fails if the client is to refetch instead of catching up.
+    pub(super) fn check_scan_resumes(&self, shared: &Shared, from: &Progress) -> Result<(), Refusal> {
+        let (table, rows) = (&shared.plan.table, self.engine.expected_rows(shared.id).unwrap_or(u64::MAX));
         // Inside a transaction, the client's response has begun.
-        let (has_begun, from) = (matches!(from, Progress::Within(_)), from.complete());
-        if !has_begun && limits.is_refetch_due(table, rows, from) {
-            Err(Reason::TooFarBehind.into())
-        } else if limits.is_long_resume(table, from)
-            && !limits.resumes.admit(&table.name, shared.id, has_begun)
+        if let (Progress::Through(from), Some(entry)) = (from, self.subscriptions.get(shared.id))
+            && entry.scanned_tables.contains(&table.name)
+            && self.scan_limits.is_refetch_due(table, rows, *from)
         {
-            Err(TOO_MANY_SCANS)
-        } else {
-            Ok(())
+            return Err(Reason::TooFarBehind.into());
         }
+        Ok(())
     }
 }
