@@ -38,7 +38,7 @@ Now a cohort is also looked at for each 0.4 s that it has waited for rows (`engi
 - Members who need nothing from the read go on as one cohort. Those who need the same groups stay together. So if all need the same, nothing happens.
 - Those who need different groups become up to 16 cohorts, and those again. That is done only while it leaves a quarter of their priority's pages free, and only if the parts would not read over twice as many groups, plus 1,024.
 - A cohort is not divided until the read has taken twice as long as the reading of its changes, which the parts must repeat.
-- A slow load of views that several wait for is divided into 32, while the node has under 64 reads under way. A tick later, the members whose views have come go on together.
+- A slow load of views that several wait for is divided into 32, while the node has under 64 reads under way, and no read of changes has lately taken 0.2 s. A tick later, the members whose views have come go on together.
 
 Each step takes 0.4 to 0.5 s. One is enough for 16 members, and three for a thousand. The cost is that a divided cohort begins its page again, and that its parts no longer share their reads of the changes.
 
@@ -76,3 +76,13 @@ The division of windows' cohorts was only read, and held. An ended cohort stays 
 
 A resume's taking its views out of a stuck load held. Such a load has had no page, so no row is loaded twice. With no room for any parts, 1,200 new seeds of the random test with locks moved over 500 views, and all states were exact.
 The store's memory of a lock was only read. For 12 s after a lock has gone, a fill that takes over 250 ms to send its first part is reported as locked, and is asked for again.
+
+## Reading of the slow reads
+
+- **Broken and mended:** a load was begun again in parts even if the store was slow with everything. With 0.45 s for each read, 900 resumes took 3.05 s and 188 reads, where they had taken 1.8 s and 6.
+  Now no load is divided just after a slow read of changes, and they take 1.8 s and 6 again. The test is `nor_is_a_load_begun_again_in_parts_if_every_read_is_slow`. Nobody else has read this.
+- **A cost that remains:** if changes are quick and rows are slow, those 900 make up to 236 reads. That takes no longer if the rows are being filled, since a fill goes on without its reader.
+  If each read of rows takes 0.45 s however small it is, and however often it was asked for, they take 3.1 s in place of 1.4 s. All these figures are from a simulated store.
+- **Held:** 2,000 seeds of a variant of the random test, with up to 140 clients of one query, slow rows, windows, locks and ended subscriptions. They had 15,000 divisions, and all states were exact.
+  Each part has fewer subscriptions or groups than its whole, so dividing always ends. Each new test fails without the fix, or without the limit that it guards.
+- **Only read:** channels, whose shapes catch up like any other.

@@ -107,6 +107,8 @@ pub struct CatchUps {
     last_tick: Duration,
     /// The cohorts that were then waiting for a slow load.
     awaiting_slow_loads: BTreeSet<CohortId>,
+    /// Just after a read of changes was last seen to be slow. Those never wait for a lock.
+    store_is_slow_until: Duration,
 }
 
 impl CatchUps {

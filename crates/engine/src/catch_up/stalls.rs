@@ -12,6 +12,7 @@ use super::CatchUps;
 use crate::context::Context;
 use crate::ids::{CohortId, LoadId, Map};
 use crate::page_size::pages_for;
+use crate::reads::Read;
 use crate::scheduler::{Job, Task};
 
 /// Those who share a read are looked at whenever it has taken this much longer.
@@ -31,16 +32,20 @@ impl CatchUps {
             return;
         }
         let spells = |until: Duration, began| until.saturating_sub(began).as_micros() / PATIENCE.as_micros();
-        let slow = context.reads.iter().filter(|read| {
-            !matches!(read.request.want, Want::Changes { .. })
-                && spells(now, read.began) > spells(before, read.began)
-        });
+        let is_of_changes = |read: &Read| matches!(read.request.want, Want::Changes { .. });
+        if context.reads.iter().any(|read| is_of_changes(read) && now - read.began >= PATIENCE / 2) {
+            self.store_is_slow_until = now + PATIENCE;
+        }
+        let slow = context
+            .reads
+            .iter()
+            .filter(|read| !is_of_changes(read) && spells(now, read.began) > spells(before, read.began));
         let mut cohorts = std::mem::take(&mut self.awaiting_slow_loads);
         cohorts.retain(|id| self.running.get(*id).is_some_and(|(_, it)| it.reading_since().is_none()));
         for (task, began) in Vec::from_iter(slow.map(|read| (read.task, read.began))) {
             match task.job {
-                // By the next tick the store may have answered some of its parts.
-                Job::Load(id) => {
+                // By the next tick the store may have answered some of its parts, unless it is slow with everything.
+                Job::Load(id) if now >= self.store_is_slow_until => {
                     let waiting = self.divide_slow_load(context, task, id);
                     self.awaiting_slow_loads.extend(waiting);
                 }

@@ -113,6 +113,26 @@ fn a_cohort_is_not_divided_if_the_store_was_as_slow_with_its_changes() {
 }
 
 #[test]
+fn nor_is_a_load_begun_again_in_parts_if_every_read_is_slow() {
+    for (count, ticks) in [(10, 5), (900, 5), (900, 12)] {
+        let (mut node, _) = resume(count, 0, "", Some);
+        node.work_until_idle();
+        while !node.reads.is_empty() {
+            let asked = Vec::from_iter(node.reads.iter().map(|(id, _)| *id));
+            for _ in 0..ticks {
+                node.now += Duration::from_millis(100);
+                node.step(Input::Tick);
+                node.work_until_idle();
+            }
+            assert!(node.reads.iter().map(|(id, _)| id).eq(&asked), "a read was begun again");
+            asked.iter().for_each(|_| node.answer(0));
+            node.work_until_idle();
+        }
+        assert_eq!(node.engine.statistics().counters.cohorts, 1);
+    }
+}
+
+#[test]
 #[should_panic(expected = "waits for the lock")]
 fn known_issue_a_resume_waits_if_hundreds_of_its_cohort_each_need_other_locked_rows() {
     check(900, 0, "", |user| Some(user + user % 2 * UNREAD));
