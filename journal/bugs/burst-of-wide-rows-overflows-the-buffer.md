@@ -113,3 +113,9 @@ On four cores of a busy machine they took 1.9 to 2.4 s before in a release build
 Expected to fail: `known_issue_the_largest_transaction_outgrows_its_room_if_it_is_read_by_sixteen_keys`.
 
 **Tests.** `large_transactions.rs` in the engine's tests, which has the former expected failure, and `the_largest_transaction_stays_in_the_tails_until_its_clients_have_read_it` in `crates/serve/tests/serve/overload.rs`.
+
+**Second reading of the room.** Nothing broke. Each new test fails without the room, or without the limit that it guards.
+
+- The million rows took 280 to 338 MiB in 21 runs, three or four at once on four busy cores, and 261 to 277 MiB in four without the room. The process has four worker threads on any larger machine too. With five or eight it took up to 357 MiB.
+- A stream of large transactions keeps both bounds raised for as long as it lasts, and a larger transaction can use the room that an earlier one was given. Neither passes eight buffers. The limits and the guide to sizing now say what to plan for.
+- From reading only: a stalled client keeps no room open, and holds at most 4,096 events of a tail.
