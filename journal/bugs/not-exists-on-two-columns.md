@@ -10,7 +10,7 @@ The engine treated every negated subquery like `NOT IN`, where a value of severa
 
 ## Fix
 
-A term records that it was an `EXISTS`, which is never unknown. Its values then name their groups under a negation too, at any depth. `NOT IN` with several columns was [fixed later](#not-in).
+A term records that it was an `EXISTS`, which is never unknown. Its values then name their groups under a negation too, at any depth. `NOT IN` with several columns was later [fixed in part](#not-in).
 
 ## Cost
 
@@ -28,19 +28,28 @@ The evaluator and the binding of scalar subqueries were read: a term with no lis
 
 **How it showed.** Three commits that each hid one of 2,000 tasks read all of them each time. A correlated `NOT IN` did the same.
 
-**Cause.** The value `(1, 5)` also matters to rows with `(1, NULL)`, `(NULL, 5)` and `(NULL, NULL)`, and no arrangement had rows with a NULL.
+**Cause.** The value `(1, 5)` also matters to rows with `(1, NULL)`, `(NULL, 5)` and `(NULL, NULL)`, and no arrangement has rows with a NULL.
 
-**Fix.** Such a term now has an arrangement in which NULL is a key (`KeyForm::OrNull`), in place of its ordinary one. A column that the shape's access paths use cannot be NULL, and stays plain.
-A value names its own group and those with NULLs. One of the latter is left out if another value, among the first thousand, keeps its rows unknown. A probe remembers its answer for a left side with a NULL, which it used to find again for each row.
+**Fix, in part.** Only the value's own group is read if no row with a NULL can move. A column of the primary key, or one that the shape's access paths use, cannot be NULL.
+And `(1, NULL)` stays unknown if another value `(1, x)`, among the subquery's first thousand, was there all along. A probe also remembers its answer for a left side with a NULL, which it used to find again for each row.
 
 **What it does not cover.** All the shape's rows are still read:
 
-- for a value that has a NULL itself (`known_issue_it_reads_all_the_rows_for_a_value_that_has_a_null`). Finding the rows `(anything, 5)` would take an arrangement for each subset of the columns;
-- if Postgres has no index on any of the columns, or its statistics allow a group of over 100,000 rows, unless the shape is a scan. Those groups have all users' rows, and could cost more than the shape;
-- for a transaction that names over 4,096 groups, for over four columns that may be NULL, and for a left side that is an expression.
+- for the first value `(1, x)` to come and the last to go, if the second column may be NULL, and the same the other way round (`known_issue_not_in_on_two_columns_reads_all_the_rows`). `NOT NULL` does not help, since a plan also serves the history from before the constraint;
+- for a value that has a NULL itself (`known_issue_it_reads_all_the_rows_for_a_value_that_has_a_null`);
+- if Postgres has no index on any of the columns, or its statistics expect a group of over 100,000 rows, unless the shape is a scan. Those groups have all users' rows, and could cost more than the shape;
+- for a transaction that changes over 4,096 values, for over four columns that may be NULL, and for a left side that is an expression.
 
-**Cost.** Each new value costs Postgres a fill of up to four small groups, for two columns. The key form is new in the log, so a node of an earlier build stops at the first such arrangement until it is upgraded.
-Clients of these queries may refetch once, since the arrangement has no earlier history.
+**Cost.** A fill of the value's group, as under `NOT EXISTS`. Formats and handles are unchanged.
 
-**Tests.** In the engine, `not_in_on_two_columns_does_not_read_all_the_rows` and `it_reads_the_rows_with_a_null_only_when_they_move` count rows, and `every_state_is_right_under_not_in_with_several_columns` checks random answers.
+**Tests.** In the engine, `not_in_reads_only_a_values_group_if_no_row_with_a_null_can_move` counts rows, and `every_state_is_right_under_not_in_with_several_columns` checks random answers.
 `rows_with_nulls_move_under_not_in_with_several_columns` compares every state with Postgres's.
+
+### Second reading
+
+The first fix gave such a term an arrangement of a new kind, in which NULL was a key. It covered the first case above too, but was undone.
+[The rules for formats](../../docs/formats.md#adding-a-field) allow a new variant only behind an operator's switch, and this one came into use for a filter that earlier builds accept. So an upgrade failed that filter's clients,
+any client could make the earlier nodes stop following the log, and there was no way back. That is worse than lateness. The upgrade tests now follow such a filter, and fail with that arrangement.
+
+Reading also showed that nothing bounded a group of NULLs in a table without statistics, though it has the rows of all users. No such group is read now.
+A full fix needs that arrangement behind a switch, and a bound on those groups.

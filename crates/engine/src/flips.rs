@@ -18,9 +18,9 @@ use crate::views::Supports;
 pub const MOST_VALUES: usize = 1 << 18;
 /// Like a subquery's own failures, it [means](or_perhaps) that any row may have moved.
 const TOO_MANY_VALUES: EvalError = EvalError("a change leads to too many values");
-/// Postgres is asked for such groups a few at a time. For more than this many, the subscription's rows are read instead.
-const MOST_GROUPS_WITH_NULLS: usize = 1 << 12;
-/// So many of a subquery's values are asked whether they make it needless to read a group with NULLs.
+/// Under `NOT IN`, each has up to 15 left sides with a NULL. For more than this many, the subscription's rows are read.
+const MOST_VALUES_OF_SEVERAL_COLUMNS: usize = 1 << 12;
+/// So many of a subquery's values are asked whether they make it needless to read the rows with a NULL.
 const VALUES_ASKED: usize = 1 << 10;
 
 pub struct Flips<'a> {
@@ -61,12 +61,13 @@ impl Flips<'_> {
     pub fn moved(&self, limit: usize) -> Result<Option<Moved>, EvalError> {
         let mut moved = Moved::default();
         for child in self.plan.children(Plan::OUTER) {
-            if let Some(sides) = NullSides::of(&self.plan.plan, child) {
-                let Some(groups) = self.groups_with_nulls(child, &sides, limit)? else { return Ok(None) };
-                moved.groups.extend(groups);
-                continue;
-            }
-            match (self.of(child, limit)?, &self.plan.term(child).index) {
+            let sides = match NullSides::of(&self.plan.plan, child) {
+                Some(sides) => self
+                    .of_several_columns(child, &sides, limit)?
+                    .map(|values| LeftSides { values, null: false }),
+                None => self.of(child, limit)?,
+            };
+            match (sides, &self.plan.term(child).index) {
                 (Some(sides), _) if sides.values.is_empty() => {}
                 (Some(LeftSides { values, null }), Some(index)) => {
                     moved
@@ -80,17 +81,20 @@ impl Flips<'_> {
         Ok(Some(moved))
     }
 
-    /// The groups in which `NOT IN` with several columns may have changed. `None` is as for [`Flips::moved`].
-    fn groups_with_nulls(
+    /// The values whose groups have all the rows for which `NOT IN` with several columns changed. It is `None` if a row
+    /// with a NULL may have moved, since those are in no group, or if there are more than `limit`.
+    fn of_several_columns(
         &self,
         select: SelectId,
         sides: &NullSides<'_>,
         limit: usize,
-    ) -> Result<Option<Vec<Group>>, EvalError> {
-        let limit = limit.min(MOST_GROUPS_WITH_NULLS);
-        let Some(flips) = self.values(select, limit)?.filter(|it| !it.iter().any(Key::has_null)) else {
+    ) -> Result<Option<Vec<Key>>, EvalError> {
+        let Some(flips) = self.values(select, limit.min(MOST_VALUES_OF_SEVERAL_COLUMNS))? else {
             return Ok(None);
         };
+        if flips.iter().any(Key::has_null) || !flips.is_empty() && !sides.has_cheap_groups() {
+            return Ok(None);
+        }
         // A left side with a NULL stays unknown if another value that it might equal was there all along.
         let mut unsettled = BTreeSet::from_iter(flips.iter().flat_map(|value| sides.around(value)));
         let mut to_ask = VALUES_ASKED + flips.len();
@@ -103,9 +107,7 @@ impl Flips<'_> {
                 unsettled.is_empty() || to_ask == 0
             })?;
         }
-        let group = |left| Some(Group { arrangement: sides.index.arrangement, key: sides.key(left)? });
-        let groups: Option<Vec<_>> = flips.iter().chain(&unsettled).map(group).collect();
-        Ok(groups.filter(|groups| groups.len() <= limit))
+        Ok(unsettled.is_empty().then_some(flips))
     }
 
     /// The values that flipped, in order, and perhaps others. `None` means more than `limit`.

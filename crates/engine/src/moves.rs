@@ -400,7 +400,7 @@ impl<'a> Locator<'a> {
             class.iter().filter_map(|id| Some((*id, self.reader(*id, position)?))).peekable(),
         );
         let Some((_, first)) = readers.peek() else { return Ok(()) };
-        let term_indexes = plan.children(Plan::OUTER).filter_map(|child| plan.term(child).move_index());
+        let term_indexes = plan.children(Plan::OUTER).filter_map(|child| plan.term(child).index.as_ref());
         let value_cost = term_indexes.map(|index| self.sizes.cost(index.arrangement)).max().unwrap_or(1);
         let limit =
             if plan.has_own_groups() { class.len() * self.own_cost() / value_cost } else { usize::MAX };

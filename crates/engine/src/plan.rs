@@ -166,7 +166,7 @@ impl SharedPlan {
 
     /// The row's groups in every arrangement that a move may read.
     pub fn movable_groups(&self, row: &Row) -> SmallVec<[Group; 2]> {
-        let terms = self.children(Plan::OUTER).filter_map(|child| self.term(child).move_index());
+        let terms = self.children(Plan::OUTER).filter_map(|child| self.term(child).index.as_ref());
         let indexes = self.outer().paths.iter().map(|path| &path.index).chain(terms);
         let mut groups: SmallVec<[Group; 2]> = indexes.flat_map(|index| groups_in(index, row)).collect();
         groups.sort_unstable();

@@ -11,7 +11,7 @@ use crate::row::write_cell;
 use crate::value::array::Array;
 use crate::value::text::Casing;
 use crate::value::{Ty, Value, json, printed};
-use crate::{Cell, Column, Grid, Key, Row, Slot};
+use crate::{Column, Grid, Key, Row, Slot};
 
 /// How a column's text becomes one part of a key.
 ///
@@ -41,8 +41,6 @@ pub enum KeyForm {
     Prefix(u8),
     /// The number of the stretch of values that the column's is in, for a range.
     Bucket(Grid),
-    /// A plain form that gives NULL a part too, for `NOT IN` with several columns. See [`KeyForm::mark`].
-    OrNull(Box<KeyForm>),
 }
 
 /// The right side of `->` or `#>`. The three are kept apart so that a fill is spelled as the index is.
@@ -128,7 +126,6 @@ impl KeyForm {
         };
         match self {
             KeyForm::Verbatim | KeyForm::Numeric | KeyForm::Float | KeyForm::Padded => has_operator("="),
-            KeyForm::OrNull(_) => true,
             KeyForm::Elements(_) | KeyForm::JsonLeaves => has_operator("@>"),
             KeyForm::JsonNames => has_operator("?"),
             KeyForm::JsonText(steps) => {
@@ -154,16 +151,6 @@ impl KeyForm {
         }
     }
 
-    /// The part that [`KeyForm::OrNull`] makes of a plain form's. NULL's is empty, and any other begins with `=`.
-    pub fn mark(plain: Cell<'_>) -> Vec<u8> {
-        plain.map_or(Vec::new(), |text| [b"=", text].concat())
-    }
-
-    /// The opposite of [`KeyForm::mark`].
-    pub fn unmark(part: &[u8]) -> Cell<'_> {
-        part.strip_prefix(b"=")
-    }
-
     /// Visits the results of any form, some perhaps more than once.
     fn each_part(&self, cell: &[u8], visit: &mut dyn FnMut(&[u8])) {
         let text = || str::from_utf8(cell).ok();
@@ -172,7 +159,6 @@ impl KeyForm {
                 return visit(self.canonical(cell));
             }
             KeyForm::Elements(form) => return printed::each_element(cell, |it| visit(form.canonical(it))),
-            KeyForm::OrNull(form) => return visit(&KeyForm::mark(Some(form.canonical(cell)))),
             KeyForm::JsonLeaves => return printed::each_leaf(cell, visit),
             KeyForm::JsonNames => {
                 return text().into_iter().flat_map(json::names).for_each(|name| visit(name.as_bytes()));
@@ -268,19 +254,14 @@ impl KeySpec {
     /// Visits the key's first so many parts, followed by each combination of the others.
     fn each_key_after(&self, key: &mut KeyBuffer, parts: usize, row: &Row, visit: &mut dyn FnMut(&[u8])) {
         let Some((slot, form)) = self.0.get(parts) else { return visit(key) };
-        let length = key.len();
-        let mut extend = |part: &[u8]| {
+        let (Some(cell), length) = (row.cell(*slot), key.len()) else { return };
+        form.each_part(cell, &mut |part| {
             if !self.is_too_long(form, part) {
                 key.truncate(length);
                 write_cell(Some(part), |bytes| key.extend_from_slice(bytes));
                 self.each_key_after(key, parts + 1, row, visit);
             }
-        };
-        match (row.cell(*slot), form) {
-            (Some(cell), _) => form.each_part(cell, &mut extend),
-            (None, KeyForm::OrNull(_)) => extend(&KeyForm::mark(None)),
-            (None, _) => {}
-        }
+        });
     }
 
     /// The same keys, ascending and distinct.

@@ -51,11 +51,6 @@ fn an_unknown_variant_is_refused_by_name() {
     assert!(matches!(&error, DecodeError::Unsupported(what) if what.contains("`Lowercase`")), "{error}");
 }
 
-#[test]
-fn other_builds_can_read_a_key_that_includes_nulls() {
-    golden::check("key-form-or-null", &sv_model::KeyForm::OrNull(sv_model::KeyForm::Numeric.into()));
-}
-
 /// Disks file groups under this hash.
 #[test]
 fn an_arrangement_keeps_its_id() {

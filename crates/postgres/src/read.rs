@@ -206,9 +206,8 @@ impl Read {
         let sql = self.session.target.sql("SELECT @name@.invalid_keys($1, $2, $3)");
         let mut invalid = HashSet::<usize>::default();
         for (index, (Column { ty, .. }, (_, form))) in self.columns.iter().zip(&self.by.0).enumerate() {
-            let is_marked = matches!(form, KeyForm::OrNull(_));
             let (oid, is_array) = match form {
-                _ if form.is_plain() || is_marked => (ty.oid, ty.dimensions > 0),
+                _ if form.is_plain() => (ty.oid, ty.dimensions > 0),
                 KeyForm::Elements(_) | KeyForm::JsonLeaves => (ty.oid, false),
                 // Any text will do as the key, if the database's encoding has its characters.
                 _ => (TEXT_OID, false),
@@ -218,14 +217,12 @@ impl Read {
                 KeyForm::JsonText(steps) => String::from_iter(steps.iter().filter_map(JsonStep::constant)),
                 _ => String::new(),
             };
-            let values = self.key_column(index).enumerate().filter_map(|(place, cell)| {
-                let value = if is_marked { KeyForm::unmark(cell)? } else { cell };
-                Some((place, hex(&[names.as_bytes(), value].concat())))
-            });
-            let (places, values): (Vec<_>, Vec<_>) = values.unzip();
-            let found: Vec<usize> =
-                connection.json(&sql, &[&array(values), &oid.to_string(), &is_array.to_string()]).await?;
-            invalid.extend(found.into_iter().filter_map(|number| places.get(number)));
+            let cells = array(self.key_column(index).map(|cell| hex(&[names.as_bytes(), cell].concat())));
+            invalid.extend(
+                connection
+                    .json::<Vec<usize>>(&sql, &[&cells, &oid.to_string(), &is_array.to_string()])
+                    .await?,
+            );
         }
         let keys = self.keys.iter().enumerate().filter(|(place, _)| !invalid.contains(place));
         self.keys = keys.map(|(_, key)| key.clone()).collect();

@@ -6,7 +6,7 @@
 
 use sv_model::{Column, JsonStep, Key, KeyForm, Table, TypeKind};
 
-use crate::client::{array, array_with_nulls, quote};
+use crate::client::{array, quote};
 use crate::decoder::available;
 
 const FIRST_KEY_PARAMETER: usize = 3;
@@ -60,8 +60,6 @@ impl KeyPart {
             KeyForm::Verbatim | KeyForm::Numeric | KeyForm::Float | KeyForm::Padded => {
                 format!("{column} = %L::{type_name}")
             }
-            // Postgres drops the side that cannot be true before it chooses an index.
-            KeyForm::OrNull(_) => format!("({column} = %L::{type_name} OR %L::bool AND {column} IS NULL)"),
             KeyForm::Elements(_) => format!("{column} @> ARRAY[%L]::{type_name}"),
             KeyForm::JsonLeaves => format!("{column} @> %L::jsonb"),
             KeyForm::JsonNames => format!("{column} ? %L"),
@@ -73,13 +71,8 @@ impl KeyPart {
         }
     }
 
-    fn constants(&self, key: String) -> Vec<Option<String>> {
-        let texts = match &self.form {
-            KeyForm::OrNull(_) => {
-                let value = KeyForm::unmark(key.as_bytes()).map(|text| String::from_utf8_lossy(text).into());
-                let is_null = value.is_none().to_string();
-                return vec![value, Some(is_null)];
-            }
+    fn constants(&self, key: String) -> Vec<String> {
+        match &self.form {
             KeyForm::JsonText(steps) => steps.iter().filter_map(JsonStep::constant).chain([key]).collect(),
             KeyForm::Prefix(_) => {
                 vec![key.replace('\\', "\\\\").replace('%', "\\%").replace('_', "\\_") + "%"]
@@ -87,8 +80,7 @@ impl KeyPart {
             // A key that is no number is no bucket's, and the rows that are read for it are dropped.
             KeyForm::Bucket(grid) => grid.bounds(key.parse().unwrap_or(0)).into(),
             _ => vec![key],
-        };
-        texts.into_iter().map(Some).collect()
+        }
     }
 }
 
@@ -108,9 +100,8 @@ pub fn condition(parts: &[KeyPart], keys: &[&Key]) -> (String, Vec<String>) {
     let constants = Vec::from_iter(keys.iter().map(|key| {
         Vec::from_iter(parts.iter().enumerate().flat_map(|(index, part)| part.constants(text(key, index))))
     }));
-    let arrays = Vec::from_iter(
-        (0..constants[0].len()).map(|index| array_with_nulls(constants.iter().map(|it| it[index].as_ref()))),
-    );
+    let arrays =
+        Vec::from_iter((0..constants[0].len()).map(|index| array(constants.iter().map(|it| &it[index]))));
     let names = list((0..arrays.len()).map(|index| format!("k{index}")));
     let parameters = list((0..arrays.len()).map(|index| format!("${}::text[]", FIRST_KEY_PARAMETER + index)));
     let tests = format!(

@@ -165,7 +165,7 @@ impl Plan {
             .iter()
             .flat_map(|select| select.paths.iter().map(|path| (select.table, &path.index)));
         let terms = self.selects.iter().filter_map(|select| select.term.as_ref());
-        let terms = terms.filter(|term| term.parent == Plan::OUTER).filter_map(Term::move_index);
+        let terms = terms.filter(|term| term.parent == Plan::OUTER).filter_map(|term| term.index.as_ref());
         let indexes = paths.chain(terms.map(|index| (self.table.id, index)));
         let distinct: BTreeSet<_> =
             indexes.map(|(table, index)| Arrangement { table, by: index.by.clone() }).collect();
@@ -317,21 +317,12 @@ pub struct Term {
     /// so too, so a digest need not.
     #[serde(skip)]
     pub listed: usize,
-    /// For the outer query's `NOT IN` with several columns, an index that also has the rows with a NULL in some of them.
-    /// It follows from the filter and the access paths.
-    #[serde(skip)]
-    pub with_nulls: Option<Index>,
 }
 
 impl Term {
     /// Whether a value of the subquery matters only to the rows whose left side equals it.
     pub fn ignores_nulls(&self) -> bool {
         self.positive || self.listed == 0
-    }
-
-    /// The index in which a move finds the rows of the values that flipped.
-    pub fn move_index(&self) -> Option<&Index> {
-        self.with_nulls.as_ref().or(self.index.as_ref())
     }
 }
 

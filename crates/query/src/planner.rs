@@ -10,7 +10,6 @@ use sv_model::{Column, Key, KeySpec, Order, Position, Slot, SortColumn, SortType
 use crate::dependencies::{Dependencies, description};
 use crate::expr::{Expr, Op};
 use crate::function::Function;
-use crate::null_sides;
 use crate::parse::Checked;
 use crate::paths::{AccessPathChooser, Choice, Origins};
 use crate::value::{Allowance, TOO_MUCH_WORK, Ty};
@@ -45,8 +44,7 @@ pub fn plan(
     if allowance.left() == 0 {
         return Err(TOO_MUCH_WORK.to_string());
     }
-    let Planner { mut selects, tables, mut constants, nodes, mut dependencies, .. } = planner;
-    null_sides::add_indexes(&mut selects);
+    let Planner { selects, tables, mut constants, nodes, mut dependencies, .. } = planner;
     constants.extend(query.limit().map(|limit| vec![Key::new([Some(limit.to_string().as_bytes())])]));
     let params = Params::new(constants);
     if selects.len() > MAX_SELECTS || nodes > MAX_NODES || params.bytes() > MAX_PARAMS_BYTES {
@@ -330,8 +328,7 @@ impl Planner<'_> {
             }
             Op::Subquery(subquery) => {
                 let index = subquery.left.map(|by| Index::new(self.selects[select].table, by));
-                let term =
-                    Term { parent: select, index, positive, listed: subquery.listed, with_nulls: None };
+                let term = Term { parent: select, index, positive, listed: subquery.listed };
                 let select = self.select(
                     &subquery.table,
                     subquery.filter,

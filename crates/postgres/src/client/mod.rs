@@ -245,13 +245,8 @@ pub fn quote(identifier: &str) -> String {
 
 /// Formats the elements as a Postgres array literal, for use as a parameter.
 pub fn array(elements: impl IntoIterator<Item = impl AsRef<str>>) -> String {
-    array_with_nulls(elements.into_iter().map(Some))
-}
-
-pub fn array_with_nulls(elements: impl IntoIterator<Item = Option<impl AsRef<str>>>) -> String {
     let quoted = |element: &str| format!("\"{}\"", element.replace('\\', "\\\\").replace('"', "\\\""));
-    let elements: Vec<String> =
-        elements.into_iter().map(|element| element.map_or("NULL".into(), |it| quoted(it.as_ref()))).collect();
+    let elements: Vec<String> = elements.into_iter().map(|element| quoted(element.as_ref())).collect();
     format!("{{{}}}", elements.join(","))
 }
 

@@ -5,7 +5,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use sv_checker::{Capture, Client, Refetches, Transport, now};
+use sv_checker::{Capture, Client, Query, Refetches, Transport, now};
 use sv_testbed::{Cluster, ClusterOptions, EngineOptions, Node, Postgres, earlier_engine, engine_binary};
 
 use super::{MORE_TEAMS, Stage, small};
@@ -15,6 +15,10 @@ use crate::scene::{Scene, TEAMS, catch_up, visible_to};
 const OLDEST: &str = "869e205";
 /// An ingester must be newer, because the SQL that it installs in Postgres was last broken by this commit.
 const OLDEST_INGESTER: &str = "6c16b74";
+
+/// A filter that earlier builds accept may not come to need an arrangement that they cannot read.
+const NOT_IN: &str =
+    "(project_id, priority) NOT IN (SELECT project_id, team_id FROM team_projects WHERE team_id = 1)";
 
 /// Each node's role, and its index among those of that role.
 const NODES: [(&str, usize); 7] =
@@ -56,7 +60,8 @@ async fn start_earlier(postgres: Postgres, url: &str) -> Result<Stage> {
     }
     cluster.wait_until_healthy().await?;
     cluster.wait_until_placed(3).await?;
-    let stage = Stage::around(Scene::around(cluster.serve_urls(), cluster, postgres, capture)?).await?;
+    let mut stage = Stage::around(Scene::around(cluster.serve_urls(), cluster, postgres, capture)?).await?;
+    stage.scene.follow(&Query::new("tasks", NOT_IN)).await?;
     stage.flows().await?;
     Ok(stage)
 }
