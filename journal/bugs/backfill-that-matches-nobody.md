@@ -48,3 +48,5 @@ The expression's own constants may still have only four variants. An order on te
 **Cost.** An entry for each distinct value of such a constant, unless the log is already sifted by it.
 
 **Tests.** `it_does_if_each_compares_an_expression_with_a_constant_of_its_own` fails without it. `a_row_is_kept_if_it_passes_for_any_subscription_while_they_come_and_go` checks that nothing is lost.
+
+**Second reading.** The screen makes keys and compares values with the filter's own code, and lets through a row on which the expression fails. `what_many_clients_share_of_a_filter_gives_each_the_answers_of_postgres` checks five constants each for five types against Postgres, with NULLs, NaN, `-0` and several scales. Nothing broke.

@@ -46,3 +46,7 @@ A decision was also charged as if the filter read every column of a wide row, wh
 **Cost.** Each test of such a row hashes it. The cache takes no new row once it has about 500 or 32 MiB, which no flag counts, and none of over 4 MiB. Each member's view still counts its own copy of the array. The round has not been run again.
 
 **Tests.** `a_subquery_with_several_tests_of_a_long_array_does_not_read_it_for_each_member` and `a_filter_that_has_no_spread_does_not_read_it_for_each_member` count turns. `each_member_is_given_exactly_what_happened_to_the_row` has both kinds of filter.
+
+**Second reading.** A memo cannot serve another row or plan: it is found by the row's bytes and the plan's address, keeps the plan alive, and compares each result's constants.
+But it copies those constants, and so went on growing after the cache was full: 26 filters of 50 KB on 200 rows took 186 MB. No memo is now used while they all take 64 MiB, and two ticks then empty the cache (`memos_stop_growing_if_subscriptions_have_long_constants`).
+The new charge for a decision is right. A filter cannot read a column outside `reads`, the two rows are compared once, and the filter's own steps are still counted. With that charge and no cache, the subquery's test still fails.

@@ -48,3 +48,4 @@ That costs a parse when the row is loaded or changed, and the memory of each fie
 Still open: a large field, and a column that holds an array, are read whole, so about 200 MB of those behind one value are refused (`known_issue_…` in `cost.rs`). Only a probe that can be interrupted would answer that without stopping the node, and every caller of a probe would have to be able to pause.
 
 A reader only read the outlines. They come from the parser that `->` uses, and are made only of `jsonb` objects. Arrays, numbers as places and NULLs take the old path. No filter reads the added cell as a column, and digests leave the list out.
+A second read the outline's `@>`, `?` and `#>` against the same operators on the whole text, and found no difference. No new case was run.

@@ -72,3 +72,5 @@ The items have room of their own in the memo, where the first members' results c
 The `known_issue_` test in `long_arrays.rs` shows the first.
 
 **Tests.** `nor_for_each_member_s_own_constant_under_any_comparison` counts turns, and `row_memos.rs` compares the answers with a memo and without.
+
+**Second reading.** `what_many_clients_share_of_a_filter_gives_each_the_answers_of_postgres` compares orders under `ANY` and `ALL` with Postgres, for text in an ICU collation, `numeric`, `float8`, `char(n)` and `interval`, with NULLs, NaN and equal values in other spellings. Nothing broke. An item that the collation cannot order was only read.

@@ -16,6 +16,9 @@ use sv_query::{Plan, RowMemo, SelectId};
 const LONG_ARRAY_BYTES: usize = 2048;
 /// No row is added while the others take this much, and none that has over an eighth of it.
 const MOST_BYTES: usize = 32 << 20;
+/// A memo grows after its row is added, since it copies the constants of each result. None is used while all take this much,
+/// so the next ticks forget them.
+const MOST_GROWN_BYTES: usize = 2 * MOST_BYTES;
 /// A row is added when it is tested for this many times in one tick. One subscription alone tests a moved row twice.
 const TESTS: u64 = 3;
 /// A hash of the plan and the row chooses a bucket, which has room for a few rows.
@@ -65,6 +68,9 @@ impl LongRows {
 
     /// Runs a test of the row, and gives it the row's memo if it has one.
     pub fn with_memo<T>(&self, plan: &Arc<Plan>, row: &Row, test: impl FnOnce(Option<&RowMemo>) -> T) -> T {
+        if self.bytes.load(Relaxed) >= MOST_GROWN_BYTES {
+            return test(None);
+        }
         let hash = foldhash::quality::FixedState::default().hash_one((plan.digest, row));
         let bucket = &self.buckets[hash as usize % BUCKETS];
         let mut entries = bucket.entries.iter().filter_map(|it| it.get().map(Box::as_ref));
@@ -108,5 +114,58 @@ impl LongRows {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sv_model::{Key, TypeKind};
+    use sv_query::{EvalError, Query, Shape, Subqueries};
+
+    use super::*;
+
+    struct Sharing<'a>(Option<&'a RowMemo>);
+
+    impl Subqueries for Sharing<'_> {
+        fn contains(&self, _: SelectId, _: &Key) -> Result<bool, EvalError> {
+            unreachable!()
+        }
+
+        fn any(&self, _: SelectId, _: &mut dyn FnMut(&Key) -> bool) -> Result<bool, EvalError> {
+            unreachable!()
+        }
+
+        fn row_memo(&self, _: &Row) -> Option<&RowMemo> {
+            self.0
+        }
+    }
+
+    #[test]
+    fn memos_stop_growing_if_subscriptions_have_long_constants() {
+        let mut catalog = Arc::unwrap_or_clone(sv_fixtures::sample::catalog());
+        let ty = &mut Arc::make_mut(catalog.tables.values_mut().next().unwrap()).columns[0].ty;
+        (ty.name, ty.oid, ty.kind) = ("text".into(), 25, TypeKind::Builtin);
+        let plan = |letter: char| {
+            let filter = format!("cardinality(c0 || '{{{}}}') = 2", letter.to_string().repeat(50_000));
+            let shape = Shape {
+                table: "tasks".into(),
+                filter: Some(filter),
+                columns: Some("c0".into()),
+                ..Shape::default()
+            };
+            Query::parse(&shape).unwrap().plan(&catalog, &Default::default()).unwrap()
+        };
+        let row = |id: usize| Row::new([Some(format!("{{{id:0LONG_ARRAY_BYTES$}}}").as_bytes()), None]);
+        let (shared, mut cache) = (Arc::new(plan('a').0), LongRows::default());
+        for (_, params) in ('a'..='z').map(plan) {
+            for row in (0..200).map(row) {
+                let test = |memo: Option<&RowMemo>| shared.selects[0].matches(&row, &params, &Sharing(memo));
+                assert_eq!(cache.with_memo(&shared, &row, test), Ok(true));
+            }
+        }
+        let bytes = *cache.bytes.get_mut();
+        assert!((MOST_BYTES..3 * MOST_BYTES).contains(&bytes), "the memos take {bytes} bytes");
+        (0..2).for_each(|_| cache.tick());
+        assert_eq!(*cache.bytes.get_mut(), 0);
     }
 }

@@ -294,3 +294,53 @@ async fn live_windows_move_past_hidden_texts_that_cannot_be_ordered() -> Result<
     assert_eq!(scene.judge().await?.refetches, 0);
     Ok(())
 }
+
+/// Enough clients share each plan for it to keep a memo of each row, and for its screen to look their constants up.
+#[tokio::test]
+async fn what_many_clients_share_of_a_filter_gives_each_the_answers_of_postgres() -> Result<()> {
+    let postgres = source(18).await?;
+    let types = [
+        ("text COLLATE natural_numbers", ["a9", "a10", "B", "é", "b", "A9"]),
+        ("numeric", ["1.0", "1.00", "NaN", "-Infinity", "0.0", "-1.5"]),
+        ("float8", ["0", "-0", "NaN", "Infinity", "1.5", "-1e300"]),
+        ("char(3)", ["a", "a ", "B", "b", "", "ab"]),
+        ("interval", ["1 day", "24:00:00", "1 mon", "30 days", "00:00:00", "-1 days"]),
+    ];
+    for (number, (ty, _)) in types.iter().enumerate() {
+        let items = ty.replace(" C", "[] C") + if ty.contains(" C") { "" } else { "[]" };
+        postgres
+            .execute(&format!("CREATE TABLE t{number} (id int PRIMARY KEY, one {ty}, items {items})"))
+            .await?;
+    }
+    let capture = Capture::begin(&postgres.url()).await?;
+    let options = having(libraries::environment()?).flag("--database-url", postgres.admit("engine").await?);
+    let engine = Engine::start_with(options).await?;
+    let mut scene = Scene::around(vec![engine.url()], engine, postgres, capture)?;
+    let filters = [
+        "'#' < ANY (items)",
+        "NOT '#' <= ALL (items)",
+        "'#' > ALL (items)",
+        "nullif(one, NULL) = '#'",
+        "'#' < nullif(one, NULL)",
+    ];
+    for (number, (_, values)) in types.iter().enumerate() {
+        for filter in filters.iter().flat_map(|filter| values[..5].iter().map(|it| filter.replace('#', it))) {
+            scene.follow(&Query::new(&format!("t{number}"), &filter)).await?;
+        }
+    }
+    for round in 0..7 {
+        for (number, (_, values)) in types.iter().enumerate() {
+            let value =
+                |place: usize| values.get((place + round) % 7).map_or("NULL".into(), |it| format!("'{it}'"));
+            let row = |id: usize| {
+                let items = [value(id), value(2 * id)].join(",").replace('\'', "\"");
+                format!("({id}, {}, '{{{}}}')", value(id), vec![items; 600].join(","))
+            };
+            let rows = Vec::from_iter((0..3).map(row)).join(",");
+            let upsert = "ON CONFLICT (id) DO UPDATE SET one = excluded.one, items = excluded.items";
+            scene.commit(&format!("INSERT INTO t{number} VALUES {rows} {upsert}")).await?;
+        }
+    }
+    assert_eq!(scene.judge().await?.refetches, 0);
+    Ok(())
+}
