@@ -73,7 +73,7 @@ The warning comes too late for someone who starts the engine without running `do
 - NATS credentials and the listener's certificate are read once, so rotating them takes a rolling restart.
 - A transaction that Postgres has no disk to decode is retried for ever, since a new slot is the wrong cure for a disk that can be grown.
 - A response that takes longer than its token's whole lifetime is cut off each time. That takes a very large transaction, a slow client and short tokens together.
-- A role can set `sharedview.departed` in its own transaction, and so, by the code, hide from the gate a migration whose trigger it made fail. It must own the table, and can harm only that table's clients.
+- A role can set `sharedview.departed` in its own transaction, and so, by the code, hide from the gate a migration whose trigger it made fail. It must own the table, and can harm only that table's clients. (That has [since been fixed](bugs/roles-mislead-the-triggers.md).)
 - `pg_restore --data-only --disable-triggers` of a dump that includes the engine's schema reports a duplicate key there. `-N sharedview` avoids it.
 - A table with exactly 1,600 columns, which is Postgres's limit, can no longer be synced. It was a 503 for good, and is now refused with the reason. A fill needs one column more than the table has, and a function's result has the same limit.
 - If the engine's role cannot give tables their own readers, and has no `USAGE` on an enum's schema, a fill by that enum fails. Health names the missing right.

@@ -15,3 +15,7 @@ The parameters are parsed from their text, and a number is passed on as it was w
 ## Tests
 
 `a_number_keeps_every_digit`, in [`subset_request.rs`](../../crates/http/src/subset_request.rs).
+
+## Second reading
+
+The script passes, and reading found no fault. A URL's parameters take the same path, deep nesting is still refused by the parser's limit, and a null, a list or an object as a value is still a 400.

@@ -19,3 +19,8 @@ The trigger ignores the session's `lock_timeout`, and catches nothing. A truncat
 ## Tests
 
 Both tests in [`truncations.rs`](../../crates/postgres/tests/source/truncations.rs) saw no event before the fix.
+
+## Second reading
+
+The script passes. No way was found, by reading, to commit a truncation without its event. A caught error or a timeout undoes both, a read-only transaction fails in the trigger, and disabling the trigger makes the table leave.
+The event triggers could not quite afford to swallow their errors either: see [the next bug](roles-mislead-the-triggers.md).

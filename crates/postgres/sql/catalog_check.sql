@@ -228,6 +228,8 @@ CREATE OR REPLACE FUNCTION @name@.check_catalog(slot text, walsender int, writer
 RETURNS json LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   checked pg_snapshot := (SELECT snapshot FROM @name@.judged);
+  -- These are read first, so that `checking` sees what their commands did.
+  failures tid[] := ARRAY(SELECT ctid FROM @name@.trigger_failures);
   checking pg_snapshot := pg_current_snapshot();
   writer_id xid8 := @name@.full_xid(writer[1], pg_snapshot_xmax(checking));
   this_timeline text := @name@.current_timeline();
@@ -260,6 +262,7 @@ BEGIN
     changed := @name@.changed_tables(@name@.changed_buckets());
     inferred := @name@.examine_tables(changed, writer, checked, after, slot, has_position);
     inferred := inferred || @name@.infer_passing_children(writer, after, has_position);
+    DELETE FROM @name@.trigger_failures WHERE ctid = ANY (failures);
     checked := checking;
   END IF;
   RETURN json_build_object('secret', (SELECT secret FROM @name@.settings), 'snapshot', checked::text, 'inferred', inferred,
@@ -293,6 +296,7 @@ BEGIN
   IF raises_limit THEN PERFORM @name@.raise_broadcast_limit(slot, walsender); END IF;
   RETURN (SELECT json_build_object('snapshot', pg_current_snapshot()::text,
       'digest', md5(concat((SELECT secret FROM @name@.settings), array_agg(made), ARRAY(SELECT xmin FROM @name@.lapses),
+        ARRAY(SELECT xmin FROM @name@.trigger_failures),
         -- A table that has just joined is not among the objects yet.
         ARRAY(SELECT xmin FROM @name@.followed WHERE member = root),
         -- A link that was open at one poll may be dead at the next, and a new one may have taken the place of an old one.

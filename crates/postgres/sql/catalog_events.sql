@@ -58,8 +58,9 @@ CREATE OR REPLACE FUNCTION @name@.record_departure(leaving oid, kept oid[] DEFAU
 BEGIN
   INSERT INTO @name@.lapses VALUES (leaving, kept);
   -- Such a transaction has not looked for an unannounced migration, which the departure would hide.
-  IF leaving IS NOT NULL AND current_setting('@name@.access', true) = 'none' THEN PERFORM @name@.put_in_doubt(leaving); END IF;
-  PERFORM set_config('@name@.departed', concat_ws(' ', current_setting('@name@.departed', true), leaving), true);
+  IF leaving IS NOT NULL AND (current_setting('@name@.access', true) = 'none' OR @name@.has_own_failure()) THEN
+    PERFORM @name@.put_in_doubt(leaving);
+  END IF;
   PERFORM @name@.emit_in(NULL, CASE WHEN kept IS NULL
     THEN json_build_object('Fact', json_build_object('Left', leaving::int8))
     ELSE json_build_object('Only', kept::int8[]) END);

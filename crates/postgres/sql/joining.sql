@@ -1,21 +1,31 @@
 -- The functions with which the engine joins a table, and later checks that it can still be followed. A join calls
 -- `publish`, prepares whatever that returns, waits for the table's `writers`, and then calls `announce_join`.
 
--- Runs our own DDL without our event triggers acting on it. They recognise a setting whose value comes from the
--- secret. A role that can read the secret gains nothing by it, since the catalog check finds what the triggers miss.
-CREATE OR REPLACE FUNCTION @name@.run_without_triggers(statements text[]) RETURNS void LANGUAGE plpgsql AS $$
+-- Runs our own DDL without our event triggers acting on it. Any role can set the setting that tells them, so it only
+-- points to a row, which no other role can write.
+CREATE OR REPLACE FUNCTION @name@.run_without_triggers(statements text[]) RETURNS void LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
   statement text;
+  place tid;
 BEGIN
-  PERFORM set_config('@name@.quiet', md5(secret || pg_current_xact_id()), true) FROM @name@.settings;
+  IF statements = '{}' THEN RETURN; END IF;
+  INSERT INTO @name@.lapses (is_quiet) VALUES (true) RETURNING ctid INTO place;
+  PERFORM set_config('@name@.quiet', place::text, true);
   FOREACH statement IN ARRAY statements LOOP EXECUTE statement; END LOOP;
   PERFORM set_config('@name@.quiet', '', true);
+  DELETE FROM @name@.lapses WHERE ctid = place;
 END $$;
 
-CREATE OR REPLACE FUNCTION @name@.are_triggers_suppressed() RETURNS bool LANGUAGE sql AS $$
-  SELECT CASE WHEN current_setting('@name@.quiet', true) <> '' THEN EXISTS (
-    SELECT FROM @name@.settings WHERE current_setting('@name@.quiet', true) = md5(secret || pg_current_xact_id())) ELSE false END
-$$;
+-- An installation may find no such table, so its proof is a lock that no other role can take.
+CREATE OR REPLACE FUNCTION @name@.are_triggers_suppressed() RETURNS bool LANGUAGE plpgsql SET enable_seqscan = off AS $$
+DECLARE
+  quiet text := coalesce(current_setting('@name@.quiet', true), '');
+BEGIN
+  IF quiet = '' THEN RETURN false; END IF;
+  IF starts_with(quiet, '(') THEN RETURN EXISTS (SELECT FROM @name@.lapses WHERE ctid = quiet::tid AND is_quiet); END IF;
+  RETURN EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = '@name@.settings'::regclass
+    AND mode = 'AccessExclusiveLock' AND granted);
+END $$;
 
 -- Raises the error that reaches a client as a 400, unless `problem` is NULL.
 CREATE OR REPLACE FUNCTION @name@.refuse(problem text) RETURNS void LANGUAGE plpgsql AS $$

@@ -16,8 +16,11 @@ END $$;
 CREATE TABLE IF NOT EXISTS @name@.settings (secret text NOT NULL, version int NOT NULL);
 INSERT INTO @name@.settings SELECT gen_random_uuid()::text || gen_random_uuid(), 0
   WHERE NOT EXISTS (SELECT FROM @name@.settings);
--- The event triggers ignore the rest of this transaction, in which their functions are half replaced. See `run_without_triggers`.
-DO $$ BEGIN PERFORM set_config('@name@.quiet', md5(secret || pg_current_xact_id()), true) FROM @name@.settings; END $$;
+-- The event triggers ignore the rest of this transaction, in which their functions are half replaced. See `are_triggers_suppressed`.
+DO $$ BEGIN
+  LOCK @name@.settings;
+  PERFORM set_config('@name@.quiet', md5(secret || pg_current_xact_id()), true) FROM @name@.settings;
+END $$;
 -- `channel` is the value that `events_publication_version` had when the history began.
 ALTER TABLE @name@.settings ADD IF NOT EXISTS channel text;
 -- Any role can write a logical message that the walsender fails on, so the engine does not ask for them. Earlier builds
@@ -51,6 +54,11 @@ CREATE INDEX IF NOT EXISTS followed_root ON @name@.followed (root);
 CREATE TABLE IF NOT EXISTS @name@.lapses (leaving oid, kept oid[], misled text);
 -- Or it says that the table `doubted` is in doubt. See doubts.sql.
 ALTER TABLE @name@.lapses ADD IF NOT EXISTS doubted oid;
+-- Or it is the proof that `run_without_triggers` is running, which is never committed.
+ALTER TABLE @name@.lapses ADD IF NOT EXISTS is_quiet bool;
+
+-- A row for each trigger that has failed and let its command go on, until a check has seen what that command did.
+CREATE TABLE IF NOT EXISTS @name@.trigger_failures ();
 
 -- This table has one row. Every transaction that the snapshot sees has been through catalog_check.sql, which last ran
 -- on `timeline`. That is NULL if it ran for a session that polls. `written_by` differs from the row's `xmin` in a copy.
@@ -80,6 +88,7 @@ CREATE TABLE IF NOT EXISTS @name@.withdrawn (root regclass NOT NULL);
 ALTER TABLE @name@.withdrawn REPLICA IDENTITY FULL;
 ALTER TABLE @name@.settings REPLICA IDENTITY FULL;
 ALTER TABLE @name@.lapses REPLICA IDENTITY FULL;
+ALTER TABLE @name@.trigger_failures REPLICA IDENTITY FULL;
 ALTER TABLE @name@.judged REPLICA IDENTITY FULL;
 ALTER TABLE @name@.inferred REPLICA IDENTITY FULL;
 
@@ -367,7 +376,7 @@ BEGIN
   RETURN (SELECT problem FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, format(CASE
       WHEN c.oid < 16384 OR nspname = 'information_schema' OR nspname LIKE 'pg\_%'
           OR nspname LIKE 'sharedview%' AND relname IN ('settings', 'followed', 'facts', 'lapses', 'judged', 'watched', 'inferred',
-            'lives', 'detaching', 'withdrawn', 'harmless_writers')
+            'lives', 'detaching', 'withdrawn', 'harmless_writers', 'trigger_failures')
         THEN '%s is a system table, which cannot be synced'
       WHEN relkind NOT IN ('r', 'p') THEN '%s is not an ordinary table: sync the tables that it reads instead'
       WHEN relpersistence <> 'p' THEN '%1$s is unlogged, so its changes are never streamed. Fix: ALTER TABLE %1$s SET LOGGED'

@@ -1,7 +1,8 @@
 -- The event triggers' functions. They run inside the application's own transactions, with the rights of whoever
--- installed them, so they trust no search path, wait for no lock for long, and let no error out.
+-- installed them, so they trust no search path, wait for no lock for long, and let no error out that they can record.
 --
--- Any role can fire them and can make them fail, so only a command that really changed something has an effect.
+-- Any role can fire them and can make them fail, so only a command that really changed something has an effect. Any role
+-- can also set or clear their settings, at any moment. So those are only hints, and what must be true is kept in rows.
 --
 -- They must not make SERIALIZABLE transactions conflict either. See serializable.sql.
 
@@ -104,6 +105,7 @@ DECLARE
   novelties text[];
   definition json;
 BEGIN
+  IF @name@.has_own_failure() THEN RAISE 'a new baseline would hide what the failed trigger missed'; END IF;
   PERFORM @name@.claim_followed();
   -- This row lock orders a migration of the table and one of its types, which share no other lock and would each
   -- describe the table without the other's change. The write also tells an older snapshot that it is stale.
@@ -119,8 +121,7 @@ BEGIN
   IF @name@.why_unsupported(root) IS NULL THEN repartitioned := @name@.update_partitions(root); END IF;
   IF EXISTS (SELECT FROM @name@.followed, unnest(@name@.custom_types(member)) used
       WHERE member = announce_migration.root AND 'in ' || used <> ALL (premises)) THEN
-    PERFORM set_config('@name@.retyped', concat_ws(' ', nullif(current_setting('@name@.retyped', true), ''), root), true);
-    PERFORM @name@.check_at_commit();
+    PERFORM @name@.check_at_commit(root);
   END IF;
   novelties := @name@.update_baseline(root, true);
   -- If a partition's TRUNCATE trigger has changed, it may have been disabled, and so have missed a truncation.
@@ -344,7 +345,7 @@ SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on
 SET lock_timeout = '1s' SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   -- The setting has a dot for each command that this one is nested in. Their work has yet to be announced, so a
-  -- nested command must not check for unannounced migrations.
+  -- nested command must look only for the unannounced migrations of other transactions.
   depth text := coalesce(current_setting('@name@.depth', true), '');
 BEGIN
   PERFORM set_config('@name@.depth', depth || '.', true);
@@ -352,13 +353,17 @@ BEGIN
     -- This command fails if its transaction has written anything, and it changes no table's values.
     IF TG_TAG = 'DROP INDEX' AND current_query() COLLATE "C" ~* '\mconcurrently\M' THEN RETURN; END IF;
     IF @name@.are_triggers_suppressed() THEN RETURN; END IF;
-    IF depth = '' AND NOT @name@.must_avoid_followed() THEN
-      PERFORM @name@.record_unannounced_migration(@name@.changed_tables());
-      PERFORM set_config('@name@.excused', array_to_string(ARRAY(SELECT member FROM @name@.replaced_storage()), ' '), true);
+    IF NOT @name@.must_avoid_followed() THEN
+      IF depth = '' OR EXISTS (SELECT FROM @name@.trigger_failures) THEN
+        PERFORM @name@.record_unannounced_migration(@name@.changed_tables());
+        PERFORM set_config('@name@.excused', array_to_string(ARRAY(SELECT member FROM @name@.replaced_storage()), ' '), true);
+      ELSE
+        PERFORM @name@.record_unannounced_migration(@name@.migrated_by_others(@name@.changed_tables()));
+      END IF;
     END IF;
     -- DETACH PARTITION CONCURRENTLY cannot run inside a function, so its text is the client's query.
     IF TG_TAG = 'ALTER TABLE' AND current_query() COLLATE "C" ~* '\mdetach\M.*\mconcurrently\M' THEN
-      PERFORM @name@.check_at_commit();
+      PERFORM @name@.check_at_commit(NULL);
     END IF;
   EXCEPTION WHEN OTHERS THEN
     PERFORM @name@.give_up(NULL, SQLERRM);
@@ -368,42 +373,57 @@ END $$;
 -- DETACH PARTITION CONCURRENTLY hides the partition in a first transaction, at whose end no event trigger fires.
 -- A deferred trigger does, so a row is passed through this table to queue one.
 CREATE TABLE IF NOT EXISTS @name@.detaching ();
-ALTER TABLE @name@.detaching REPLICA IDENTITY FULL;
+ALTER TABLE @name@.detaching REPLICA IDENTITY FULL, ADD IF NOT EXISTS retyped oid, ADD IF NOT EXISTS is_probe bool;
 
-CREATE OR REPLACE FUNCTION @name@.check_at_commit() RETURNS void LANGUAGE plpgsql SET enable_seqscan = off AS $$
+CREATE OR REPLACE FUNCTION @name@.check_at_commit(retyped oid) RETURNS void LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
   place tid;
 BEGIN
-  INSERT INTO @name@.detaching DEFAULT VALUES RETURNING ctid INTO place;
+  INSERT INTO @name@.detaching VALUES (retyped) RETURNING ctid INTO place;
   DELETE FROM @name@.detaching WHERE ctid = place;
 END $$;
 
--- Runs at commit, and makes the table leave if this transaction has begun to detach one of its partitions. So does one in
+-- Whether SET CONSTRAINTS has made that trigger fire before the commit.
+CREATE OR REPLACE FUNCTION @name@.is_fired_early() RETURNS bool LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO @name@.detaching (is_probe) VALUES (true);
+  RAISE SQLSTATE 'SV003';
+EXCEPTION
+  WHEN SQLSTATE 'SV003' THEN RETURN false;
+  WHEN SQLSTATE 'SV004' THEN RETURN true;
+END $$;
+
+-- Runs at commit, and makes the table leave if this transaction has begun to detach one of its partitions. So does the table
 -- `retyped`, which has begun to use a type, if a change to that type may have overlapped and so not seen the table.
 CREATE OR REPLACE FUNCTION @name@.on_detach() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET lock_timeout = '1s' AS $$
-<<on_commit>> DECLARE
-  root oid;
+DECLARE
+  detached oid;
 BEGIN
-  SELECT @name@.root_beyond_pending_links(inhparent) INTO root FROM pg_inherits
-    WHERE CASE WHEN inhdetachpending THEN @name@.transaction_status(xmin) = 'in progress' END;
-  IF FOUND THEN
-    -- See `block_migrations`.
-    LOCK @name@.settings IN ROW EXCLUSIVE MODE;
-    PERFORM @name@.record_departure(root);
-  END IF;
-  FOREACH root IN ARRAY coalesce(string_to_array(current_setting('@name@.retyped', true), ' '), '{}') LOOP
+  IF NEW.is_probe THEN RAISE SQLSTATE 'SV004'; END IF;
+  BEGIN
+    IF @name@.is_fired_early() THEN
+      SET CONSTRAINTS @name@.on_detach DEFERRED;
+      PERFORM @name@.check_at_commit(NEW.retyped);
+      RETURN NULL;
+    END IF;
+    SELECT @name@.root_beyond_pending_links(inhparent) INTO detached FROM pg_inherits
+      WHERE CASE WHEN inhdetachpending THEN @name@.transaction_status(xmin) = 'in progress' END;
+    IF FOUND THEN
+      -- See `block_migrations`.
+      LOCK @name@.settings IN ROW EXCLUSIVE MODE;
+      PERFORM @name@.record_departure(detached);
+    END IF;
+    IF NEW.retyped IS NULL THEN RETURN NULL; END IF;
     IF EXISTS (SELECT FROM pg_locks WHERE relation = '@name@.settings'::regclass AND mode = 'RowExclusiveLock'
         AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND pid IS DISTINCT FROM pg_backend_pid()) THEN
-      PERFORM @name@.record_departure(root);
-    ELSIF EXISTS (SELECT FROM @name@.followed f, @name@.deviations(member, premises) WHERE member = on_commit.root AND subject LIKE 'in %') THEN
-      PERFORM @name@.record_departure(root);
+      PERFORM @name@.record_departure(NEW.retyped);
+    ELSIF EXISTS (SELECT FROM @name@.followed, @name@.deviations(member, premises) WHERE member = NEW.retyped AND subject LIKE 'in %') THEN
+      PERFORM @name@.record_departure(NEW.retyped);
     END IF;
-  END LOOP;
-  PERFORM set_config('@name@.retyped', '', true);
-  RETURN NULL;
-EXCEPTION WHEN OTHERS THEN
-  PERFORM @name@.give_up(root, SQLERRM);
+  EXCEPTION WHEN OTHERS THEN
+    PERFORM @name@.give_up(coalesce(NEW.retyped, detached), SQLERRM);
+  END;
   RETURN NULL;
 END $$;
 
@@ -426,11 +446,22 @@ BEGIN
 END $$;
 
 -- Ends a trigger that has failed, and lets the application's command go on. If the trigger knew its table, that table
--- leaves. Otherwise the command counts as unannounced, and the catalog check finds what it changed.
+-- leaves. Otherwise the catalog check finds what the command changed, and those tables leave.
+--
+-- A role that could make the record fail too could hide a migration, so then the command fails. That is unless our table is
+-- locked or the schema is damaged, which only an administrator can bring about.
 CREATE OR REPLACE FUNCTION @name@.give_up(root oid, reason text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   RAISE LOG '@name@ could not follow a command: %', reason;
-  IF root IS NOT NULL THEN PERFORM @name@.record_departure(root); END IF;
-EXCEPTION WHEN OTHERS THEN
+  BEGIN
+    IF root IS NOT NULL THEN
+      PERFORM @name@.record_departure(root);
+      RETURN;
+    END IF;
+  EXCEPTION WHEN OTHERS THEN
+    NULL;
+  END;
+  INSERT INTO @name@.trigger_failures DEFAULT VALUES;
+EXCEPTION WHEN lock_not_available OR deadlock_detected OR syntax_error_or_access_rule_violation OR invalid_schema_name THEN
   NULL;
 END $$;

@@ -127,11 +127,23 @@ LANGUAGE sql STABLE AS $$
     WHERE concat_ws(' ', subject, state) NOT IN (SELECT unnest(premises)) AND subject IN (SELECT unnest(premises))
 $$;
 
--- Whether a trigger has made the table leave. This transaction's own departures are known without reading `lapses`.
+-- Whether a trigger has made the table leave.
 CREATE OR REPLACE FUNCTION @name@.has_departed(root oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  IF root::text = ANY (string_to_array(current_setting('@name@.departed', true), ' ')) THEN RETURN true; END IF;
   RETURN EXISTS (SELECT FROM @name@.lapses WHERE root = leaving OR root <> ALL (kept));
+END $$;
+
+-- Whether a trigger has failed in this transaction, which may therefore have made a migration that nothing has announced.
+CREATE OR REPLACE FUNCTION @name@.has_own_failure() RETURNS bool LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM @name@.trigger_failures WHERE @name@.transaction_status(xmin) = 'in progress');
+END $$;
+
+-- Whether the signs of an unannounced migration may be the work of a role that cannot switch the triggers off. It can make
+-- them fail, or clear the settings by which they know its running command. That must cost no table but its own.
+CREATE OR REPLACE FUNCTION @name@.may_be_misled_by_an_owner() RETURNS bool LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM @name@.trigger_failures) OR NOT pg_has_role(session_user, current_user, 'MEMBER');
 END $$;
 
 -- Whether the signs of an unannounced migration of the table are accounted for by its departure. If that is not certain, this
@@ -139,9 +151,13 @@ END $$;
 -- all other tables leave may not have looked at this one first.
 CREATE OR REPLACE FUNCTION @name@.excuse(root oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  IF root::text = ANY (string_to_array(current_setting('@name@.departed', true), ' ')) THEN RETURN true; END IF;
   IF NOT @name@.is_serializable() THEN
-    IF NOT EXISTS (SELECT FROM @name@.lapses WHERE root <> ALL (kept)) THEN RETURN @name@.has_departed(root); END IF;
+    IF NOT EXISTS (SELECT FROM @name@.lapses WHERE root <> ALL (kept)) THEN
+      IF @name@.has_departed(root) THEN RETURN true; END IF;
+      IF NOT @name@.may_be_misled_by_an_owner() THEN RETURN false; END IF;
+      -- A doubt alone would leave the table its baseline, and so the signs.
+      PERFORM @name@.record_departure(root);
+    END IF;
   END IF;
   PERFORM @name@.put_in_doubt(root);
   RETURN true;
@@ -188,6 +204,13 @@ BEGIN
   INSERT INTO @name@.lapses (misled) SELECT secret FROM @name@.settings
     WHERE @name@.has_unannounced_migration(roots) AND NOT @name@.is_unannounced_migration_recorded();
   PERFORM @name@.record_doubts(roots);
+END $$;
+
+-- Those of the tables that deviate by the work of a transaction that has committed.
+CREATE OR REPLACE FUNCTION @name@.migrated_by_others(roots oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN ARRAY(SELECT member FROM @name@.followed WHERE member = ANY (roots)
+    AND EXISTS (SELECT FROM @name@.deviations(member, premises) WHERE @name@.transaction_status(made) = 'committed'));
 END $$;
 
 -- Replaces the baseline of a table, whose row the caller has locked, and returns the subjects that deviated. A

@@ -28,3 +28,17 @@ async fn a_table_is_refused_while_its_primary_key_is_invalid(options: PostgresOp
     assert_eq!(follower.news().await?, ["> 1"]);
     Ok(())
 }
+
+/// Postgres checks a deferrable key in a trigger, and fires none under this setting.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a second row of one key was passed on")]
+async fn known_issue_a_deferrable_key_can_get_a_second_row() {
+    let schema = "CREATE TABLE t (id int PRIMARY KEY DEFERRABLE, n int); INSERT INTO t VALUES (1, 1)";
+    let (postgres, mut follower) = start(PostgresOptions::default(), schema).await.unwrap();
+    follower.join("t").await.unwrap();
+    postgres
+        .execute("SET LOCAL session_replication_role = replica; INSERT INTO t VALUES (1, 9)")
+        .await
+        .unwrap();
+    assert_ne!(follower.news().await.unwrap(), ["> 1|9"], "a second row of one key was passed on");
+}

@@ -1,0 +1,45 @@
+# Any role could mislead the event triggers
+
+## How it showed
+
+The independent check of `6299762` found three things:
+
+- `owner-hides-a-rewrite-with-settings`: a table's owner changed values unseen, and clients kept the old ones for good.
+- `any-role-makes-a-table-refetch`: a role that could only connect made any table's clients refetch.
+- `owner-makes-every-client-refetch`: the owner of one table began a new epoch. So did an honest migration while `facts` was locked.
+
+## Cause
+
+The triggers kept their state in settings, which any role can set or clear. And any role can make a trigger fail, by running near the end of its stack, which left no trace.
+So an owner could make one migration unannounced, and have a second, harmless one replace the baseline without looking first. If nothing covered it up, the check took it for a superuser's, and ended the history.
+
+## Fix
+
+**A failure leaves a row** in `trigger_failures`, or else the command fails. A transaction with such a row announces nothing more: its tables leave, and are in doubt.
+Signs of an unannounced migration cost only their table while such a row exists, or if they are found by the command of a role that cannot switch the triggers off. The next check removes the row.
+
+**No setting is believed:**
+
+| setting | now |
+|---|---|
+| `quiet` | It only points to a row that no other role can write. An installation proves itself by a lock. |
+| `retyped` | It is a column of the row that queues the deferred trigger. If `SET CONSTRAINTS` fires that early, it defers itself again. |
+| `departed` | It is gone. |
+| `depth` | A nested command still looks for other transactions' migrations, and for all after a failure. Clearing it makes the command's own table leave. |
+| `excused` | A rewrite also writes a column's row, which is checked apart from it. Clearing it makes the command's own table leave. |
+| `access` | Unchanged. `none` announces less by making more leave, and the other values can only cause a 40001 at `SERIALIZABLE`. |
+| `digests`, `outcome` | Unchanged. Only the engine's own session reads them, and no other role's code runs there. |
+
+## Cost
+
+- A command fails if its trigger fails and cannot insert that row, unless the cause is a lock on that table or damage to the schema.
+- Nested commands, such as those of an extension's script, now compare the watched catalog rows as other commands do.
+- The engine's own DDL inserts and deletes one row more.
+- At `SERIALIZABLE`, a table that a transaction has made leave may be put in doubt too.
+- The schema has one more table, so a role that does not own it needs the doctor's grants again.
+
+`PREPARE TRANSACTION` also fires the deferred trigger before the commit. By reading, a change to a type that a prepared migration has begun to use is then found by the check, which begins a new epoch.
+
+## Tests
+
+The tests in [`misleading.rs`](../../crates/postgres/tests/source/misleading.rs) all failed before the fix. The three scripts pass.
