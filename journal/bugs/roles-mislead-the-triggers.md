@@ -27,15 +27,15 @@ Signs of an unannounced migration cost only their table while such a row exists,
 | `departed` | It is gone. |
 | `depth` | A nested command still looks for other transactions' migrations, and for all after a failure. Clearing it makes the command's own table leave. |
 | `excused` | A rewrite also writes a column's row, which is checked apart from it. Clearing it makes the command's own table leave. |
-| `access` | Unchanged. `none` announces less by making more leave, and the other values can only cause a 40001 at `SERIALIZABLE`. |
-| `digests`, `outcome` | Unchanged. Only the engine's own session reads them, and no other role's code runs there. |
+| `access` | A command that began with `none` has not looked first, and could then hide a migration by changing it. Now `none` takes a lock, which lasts. The other values can only cause a 40001 at `SERIALIZABLE`. |
+| `digests`, `outcome` | Unchanged. Only the engine's own sessions read them. |
 
 ## Cost
 
 - A command fails if its trigger fails and cannot insert that row, unless the cause is a lock on that table or damage to the schema.
 - Nested commands, such as those of an extension's script, now compare the watched catalog rows as other commands do.
 - The engine's own DDL inserts and deletes one row more.
-- At `SERIALIZABLE`, a table that a transaction has made leave may be put in doubt too.
+- At `SERIALIZABLE`, a table that a transaction has made leave may be put in doubt too, and each announcement reads `pg_locks` once more.
 - The schema has one more table, so a role that does not own it needs the doctor's grants again.
 
 `PREPARE TRANSACTION` also fires the deferred trigger before the commit. By reading, a change to a type that a prepared migration has begun to use is then found by the check, which begins a new epoch.

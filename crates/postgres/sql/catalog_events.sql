@@ -58,7 +58,7 @@ CREATE OR REPLACE FUNCTION @name@.record_departure(leaving oid, kept oid[] DEFAU
 BEGIN
   INSERT INTO @name@.lapses VALUES (leaving, kept);
   -- Such a transaction has not looked for an unannounced migration, which the departure would hide.
-  IF leaving IS NOT NULL AND (current_setting('@name@.access', true) = 'none' OR @name@.has_own_failure()) THEN
+  IF leaving IS NOT NULL AND (@name@.has_avoided_followed() OR @name@.has_own_failure()) THEN
     PERFORM @name@.put_in_doubt(leaving);
   END IF;
   PERFORM @name@.emit_in(NULL, CASE WHEN kept IS NULL

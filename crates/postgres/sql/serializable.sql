@@ -13,7 +13,14 @@ CREATE OR REPLACE FUNCTION @name@.is_read_by_others(marker regclass) RETURNS boo
     AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))
 $$;
 
--- Whether this transaction has no access. The answer does not change once it has been given.
+-- Whether this transaction has been told that it has no access. Any role can change the setting, but cannot give up a lock.
+CREATE OR REPLACE FUNCTION @name@.has_avoided_followed() RETURNS bool LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT @name@.is_serializable() THEN RETURN false; END IF;
+  RETURN EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = '@name@.withdrawn'::regclass AND mode = 'RowShareLock');
+END $$;
+
+-- Whether this transaction has no access. The answer does not change once it has been given, unless the setting is changed.
 CREATE OR REPLACE FUNCTION @name@.must_avoid_followed() RETURNS bool LANGUAGE plpgsql AS $$
 BEGIN
   IF NOT @name@.is_serializable() THEN RETURN false; END IF;
@@ -21,14 +28,16 @@ BEGIN
     PERFORM FROM @name@.judged;
     PERFORM set_config('@name@.access', CASE WHEN @name@.is_read_by_others('@name@.inferred') THEN 'none' ELSE 'read' END, true);
   END IF;
-  RETURN current_setting('@name@.access') = 'none';
+  IF current_setting('@name@.access') <> 'none' THEN RETURN false; END IF;
+  LOCK @name@.withdrawn IN ROW SHARE MODE;
+  RETURN true;
 END $$;
 
 -- Raises an error if this transaction is SERIALIZABLE and may not write to `followed`.
 CREATE OR REPLACE FUNCTION @name@.claim_followed() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   IF NOT @name@.is_serializable() THEN RETURN; END IF;
-  IF @name@.must_avoid_followed() THEN RAISE lock_not_available; END IF;
+  IF @name@.must_avoid_followed() OR @name@.has_avoided_followed() THEN RAISE lock_not_available; END IF;
   IF current_setting('@name@.access') <> 'write' THEN
     IF @name@.is_read_by_others('@name@.judged') THEN RAISE lock_not_available; END IF;
     PERFORM FROM @name@.inferred LIMIT 1;

@@ -314,7 +314,7 @@ $$;
 -- Postgres does not say which columns a rewrite changes, so they are found by elimination. Changing a column
 -- writes its catalog row, removes its statistics, and takes a statement that names it.
 CREATE OR REPLACE FUNCTION @name@.on_rewrite() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
-SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET jit = off AS $$
+SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET lock_timeout = '1s' SET jit = off AS $$
 DECLARE
   rewritten oid := pg_event_trigger_table_rewrite_oid();
   top oid := coalesce(pg_partition_root(rewritten)::oid, rewritten);

@@ -114,6 +114,8 @@ async fn an_owner_cannot_hide_one_for_which_they_were_switched_off(options: Post
         ALTER TABLE t ALTER n SET STATISTICS 7, ADD CHECK (run('SET LOCAL sharedview.access = write') > 0); COMMIT";
     for cover_up in [COVER_UP, changes_access] {
         let (postgres, mut follower) = start_with_other(options.clone()).await?;
+        let narrow = "DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)";
+        run_as(&postgres, "app", narrow).await?;
         follower.join("t").await?;
         follower.acknowledge(&postgres, follower.position).await?;
         let catalog = follower.catalog.clone();
