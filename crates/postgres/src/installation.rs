@@ -17,6 +17,7 @@ const SCRIPTS: &[&str] = &[
     include_str!("../sql/schema.sql"),
     include_str!("../sql/catalog_events.sql"),
     include_str!("../sql/incarnations.sql"),
+    include_str!("../sql/stuck.sql"),
     include_str!("../sql/catalog_check.sql"),
     include_str!("../sql/detaching.sql"),
     include_str!("../sql/joining.sql"),
