@@ -22,5 +22,6 @@ Both tests in [`truncations.rs`](../../crates/postgres/tests/source/truncations.
 
 ## Second reading
 
-The script passes. No way was found, by reading, to commit a truncation without its event. A caught error or a timeout undoes both, a read-only transaction fails in the trigger, and disabling the trigger makes the table leave.
+The script ends its backup only after the `TRUNCATE`, which now waits for that backup, so it stops at its own timeout. A copy that ends the backup after a second passes. The wait keeps the partition locked.
+No way was found, by reading, to commit a truncation without its event. A caught error or a timeout undoes both, a read-only transaction fails in the trigger, and disabling the trigger makes the table leave.
 The event triggers could not quite afford to swallow their errors either: see [the next bug](roles-mislead-the-triggers.md).
