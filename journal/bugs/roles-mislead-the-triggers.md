@@ -38,6 +38,8 @@ Signs of an unannounced migration cost only their table while such a row exists,
 - At `SERIALIZABLE`, a table that a transaction has made leave may be put in doubt too, and each announcement reads `pg_locks` once more.
 - The schema has one more table, so a role that does not own it needs the doctor's grants again.
 
+A role that may lock the engine's tables, as `pg_maintain` may, counts as an administrator: it can still keep a failure from being recorded, or pass for an installation.
+
 `PREPARE TRANSACTION` also fires the deferred trigger before the commit. By reading, a change to a type that a prepared migration has begun to use is then found by the check, which begins a new epoch.
 
 ## Tests
