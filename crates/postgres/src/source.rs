@@ -216,6 +216,7 @@ impl PostgresSource {
         let findings = examine(server, found, &self.target);
         refuse_errors(&findings)?;
         findings.iter().for_each(|warning| tracing::warn!("{}", summary(warning)));
+        self.stuck.note_recovery(server.last_recovery.as_deref());
         if found.schema == SchemaState::Current
             && stuck::drop_given_up_slot(control, &server.slot_name, &self.target).await?
         {

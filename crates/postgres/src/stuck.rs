@@ -26,6 +26,7 @@ const NOT_THE_LOGS_FAULT: [&str; 6] = ["08", "25", "40", "53", "55", "57"];
 #[derive(Clone, Default)]
 pub struct Stuck {
     failures: Arc<Mutex<Failures>>,
+    crashes: Arc<Mutex<Crashes>>,
     /// Those of the latest session.
     options: Arc<Mutex<Options>>,
 }
@@ -42,7 +43,34 @@ struct Failures {
     blamed: Options,
 }
 
+/// A walsender that crashes Postgres leaves no error, and would crash it again in every session.
+#[derive(Default)]
+struct Crashes {
+    /// The furthest that any session got.
+    reached: Position,
+    /// How often Postgres has recovered since.
+    count: u32,
+    last_recovery: Option<String>,
+}
+
+impl Crashes {
+    fn reach(&mut self, position: Position) {
+        if position > self.reached {
+            (self.reached, self.count) = (position, 0);
+        }
+    }
+}
+
 impl Stuck {
+    /// Takes [`Server::last_recovery`](crate::setup::Server::last_recovery) before each session.
+    pub fn note_recovery(&self, last_recovery: Option<&str>) {
+        let mut crashes = self.crashes.lock();
+        if crashes.last_recovery.as_deref().zip(last_recovery).is_some_and(|(old, new)| old != new) {
+            crashes.count += 1;
+        }
+        crashes.last_recovery = last_recovery.map(String::from);
+    }
+
     /// Takes each sight of the slot. The failures are forgotten once it is past them, as when another ingester has replaced
     /// it, and at any sign of a restore, after which their positions may name other transactions.
     pub fn observe(&self, server_started_at: i64, slot_start: Position) {
@@ -53,9 +81,11 @@ impl Stuck {
             *failures = Failures { server_started_at, ..Failures::default() };
         }
         failures.slot_start = slot_start;
+        self.crashes.lock().reach(slot_start);
     }
 
     pub fn note(&self, streaming_error: &Error, server_started_at: i64, reached: Position) {
+        self.crashes.lock().reach(reached);
         let context = match streaming_error {
             Error::Server { context, .. } => context,
             Error::CannotSkip(_) | Error::TooManySkips => "",
@@ -101,10 +131,11 @@ impl Stuck {
 
     /// Whether to replace the slot that was last observed.
     pub fn is_stuck(&self) -> bool {
-        self.failures.lock().count >= ATTEMPTS
+        self.failures.lock().count >= ATTEMPTS || self.crashes.lock().count >= ATTEMPTS
     }
 
     pub fn forget(&self) {
+        *self.crashes.lock() = Crashes::default();
         let mut failures = self.failures.lock();
         *failures = Failures { server_started_at: failures.server_started_at, ..Failures::default() };
     }
