@@ -10,7 +10,7 @@ import type { ShapeRequest } from "./request.js"
 import type { Stream } from "./stream.js"
 
 /** In milliseconds. Electric's client drops its place in silence if it asks from there five times in half a second. */
-const PAUSE = 130
+export const PAUSE = 130
 
 /** Where a request was made from. It does not keep the request's signal alive, since a stream that fails lets go of that. */
 export type Origin = Pick<ShapeRequest, "url" | "place">
@@ -26,12 +26,16 @@ export interface Doubt {
 
 /** Holds the request until its stream is past the answers that could overtake it. `own` gives its caller's streams. */
 export async function holdInDoubt(request: ShapeRequest, suspect: Stream, own: () => Stream[], patience: number) {
-  const doubt: Doubt = { request, wasAccepted: suspect.request === request && !suspect.refetchFrom }
+  const isReplaced = suspect.request === request
+  const doubt: Doubt = { request, wasAccepted: isReplaced && !suspect.refetchFrom }
   suspect.doubts.add(doubt)
-  const isMoving = (it: Stream) => it.movesFrom !== undefined && areAlike(it.movesFrom, request, own())
+  const hasDroppedAnswer = (it: Stream) => it.mayHaveDroppedRefetch && it.hasJustBegun(request)
+  const isMoving = (it: Stream) => it.movesFrom !== undefined && !hasDroppedAnswer(it) && areAlike(it.movesFrom, request, own())
   // In a sync, a second loop would ask for each page, and bring the client nearer to dropping its place.
   const until = performance.now() + patience
-  const isSyncing = () => !suspect.isNamed && performance.now() < until && own().includes(suspect)
+  const mayBeAlone = () => !isReplaced && suspect.hasJustBegun(request)
+  const hasOtherLoop = () => (suspect.caller.attached && suspect.isBeingServed) || (!mayBeAlone() && performance.now() < until)
+  const isSyncing = () => !suspect.isNamed && hasOtherLoop() && own().includes(suspect)
   do await new Promise((next) => setTimeout(next, PAUSE))
   while (!request.init.signal?.aborted && (own().some(isMoving) || isSyncing()))
   if (request.init.signal?.aborted) return void suspect.doubts.delete(doubt)
@@ -47,6 +51,14 @@ export function settleDoubt(request: ShapeRequest, own: Stream[]) {
     if (doubt) return (doubts.delete(doubt), doubt)
   }
   return undefined
+}
+
+/** Whether the request is from another place than its stream was given, for a reason that is known. */
+export function isDeliberate(request: ShapeRequest, own: Stream[]) {
+  // The client in `pglite-sync` has only one loop, and starts again after an error.
+  if (!request.place.handle) return own.every((it) => !it.request && !it.isNewerClient && (it.isRefused || it.errors > 0))
+  // A subset's reply has moved it.
+  return own.some((it) => it.caller.hasSubsets && it.hasCursor && it.name === request.name && it.hasJustBegun(request))
 }
 
 /** A stream of the caller that may have made the request before it was given its present place. */

@@ -57,6 +57,8 @@ export class Stream {
   isNewerClient = false
   /** How often its `onError` has returned since its last response. Only `attach` knows. */
   errors = 0
+  /** Whether its last response was a 409. */
+  wasToldToRefetch = false
   /** The signal of its latest request, while an abort is sure to reach that. A stream that fails lets go of it. */
   signal?: WeakRef<AbortSignal>
   /** How many responses have given it a place. */
@@ -121,7 +123,23 @@ export class Stream {
 
   /** The request whose answer it is waiting for, or may not have read yet. */
   get movesFrom() {
-    return this.request ?? (this.answered && performance.now() < this.answered.until ? this.answered.origin : undefined)
+    if (this.isBeingServed) return this.request
+    return this.answered && performance.now() < this.answered.until ? this.answered.origin : undefined
+  }
+
+  /** Whether it has a request that will be answered, even if no other loop asks. */
+  get isBeingServed() {
+    return this.request !== undefined && !this.awaitsOtherLoop
+  }
+
+  /** Electric's client takes no notice of a 409 if it is paused while it reads the body. */
+  get mayHaveDroppedRefetch() {
+    return this.wasToldToRefetch && this.isPaused
+  }
+
+  /** Whether the request is known to have been begun since its last response. */
+  hasJustBegun({ stamp }: ShapeRequest) {
+    return this.caller.attached !== undefined && stamp === this.responses
   }
 
   isWhere(request: ShapeRequest) {
@@ -139,6 +157,7 @@ export class Stream {
     const [{ handle, position }, { starts = [], hasSubsets }] = [request.place, this.caller]
     if (this.isRetriedBy(request) || request.parameter("cache-buster")) return false
     if (request.name !== undefined) return this.responses > 0 && request.name !== this.name
+    if (this.mayHaveDroppedRefetch) return false
     if (handle === undefined && this.place.handle !== undefined) {
       const hasHurried = starts.slice(FAST_LOOP.requests - 1).some((time, index) => time - starts[index]! < FAST_LOOP.time)
       const mayHaveDroppedIt = (this.errors > 0 && !this.isNewerClient) || (!this.isNamed && hasHurried)

@@ -4,7 +4,7 @@
 // reaches the signal of its last request. At other times it can end with no such sign, or come back after any time. So one
 // that may have rows has ended only when it is aborted, or its options or the app say so. No clock decides that.
 
-import { areAlike, findOvertaker, holdInDoubt, settleDoubt } from "./doubts.js"
+import { PAUSE, areAlike, findOvertaker, holdInDoubt, isDeliberate, settleDoubt } from "./doubts.js"
 import { tableOf, watchForNewerClient } from "./request.js"
 import type { Page, Place, ShapeRequest } from "./request.js"
 import { Stream, newName } from "./stream.js"
@@ -45,8 +45,9 @@ export class Streams {
     const buster = repeated?.request.parameter("cache-buster")
     if (buster) request.url.searchParams.set("cache-buster", buster)
     // A client that ignores a stale response goes back on purpose. It counts those, and would lose count if it asked again.
-    const isDeliberate = request.parameter("cache-buster") !== undefined && !this.#watched.has(request.init.signal!)
-    const overtaker = repeated || isDeliberate || request.init.signal?.aborted ? undefined : findOvertaker(request, own)
+    const hasIgnoredOne = request.parameter("cache-buster") !== undefined && !this.#watched.has(request.init.signal!)
+    const isBelieved = repeated || hasIgnoredOne || isDeliberate(request, own) || request.init.signal?.aborted
+    const overtaker = isBelieved ? undefined : findOvertaker(request, own)
     if (overtaker) return void this.#doubt(request, overtaker)
     const stream = this.#find(caller, request, own, repeated?.wasAccepted === true) ?? this.#add(caller, request.place)
     const [earlier, hasCursor] = [stream.request, request.parameter("cursor") !== undefined]
@@ -173,7 +174,7 @@ export class Streams {
   #noteMove(stream: Stream, request: ShapeRequest, response: Response) {
     const origin = { url: request.url, place: request.place }
     stream.answered = { origin, until: performance.now() + this.#replyTime }
-    stream.errors = 0
+    ;[stream.errors, stream.wasToldToRefetch] = [0, !response.ok]
     if (request.name === undefined) {
       stream.left.push(origin)
       // One that is yet to come back may now be overtaken again.
@@ -237,9 +238,11 @@ export class Streams {
 
   /** The URLs of the requests that may yet turn out to be other streams'. One that is slow to ask again counts as a new stream. */
   get doubtful() {
-    const since = performance.now() - this.#replyTime
-    return [...this.#all.keys()].flatMap(({ doubts, name }) =>
-      [...doubts].filter(({ request, askedAt = since }) => request.name !== name && askedAt >= since).map((it) => it.request.place.shape))
+    return [...this.#all.keys()].flatMap(({ caller, doubts, name }) => {
+      // An attached stream's is nearly always its own loop's, which ends with no sign if the stream is paused.
+      const since = performance.now() - (caller.attached ? PAUSE : this.#replyTime)
+      return [...doubts].filter(({ request, askedAt = since }) => request.name !== name && askedAt >= since).map((it) => it.request.place.shape)
+    })
   }
 
   get #replyTime() {

@@ -12,7 +12,7 @@ use sv_testbed::{Process, Scratch, eventually, install};
 
 use crate::scene::{PATIENCE, Processes, Scene, TEAMS, tiny_pages, visible_to};
 
-const FILES: [(&str, &str); 19] = [
+const FILES: [(&str, &str); 20] = [
     ("package.json", include_str!("../../../../tests/clients/package.json")),
     ("package-lock.json", include_str!("../../../../tests/clients/package-lock.json")),
     ("follow.mjs", include_str!("../../../../tests/clients/follow.mjs")),
@@ -24,6 +24,7 @@ const FILES: [(&str, &str); 19] = [
     ("channel-browser.mjs", include_str!("../../../../tests/clients/channel-browser.mjs")),
     ("channel-page.mjs", include_str!("../../../../tests/clients/channel-page.mjs")),
     ("package.mjs", include_str!("../../../../tests/clients/package.mjs")),
+    ("package-doubts.mjs", include_str!("../../../../tests/clients/package-doubts.mjs")),
     ("package-page.mjs", include_str!("../../../../tests/clients/package-page.mjs")),
     ("package-pglite.mjs", include_str!("../../../../tests/clients/package-pglite.mjs")),
     ("package-restarts.mjs", include_str!("../../../../tests/clients/package-restarts.mjs")),

@@ -1,0 +1,142 @@
+// The stories of package.mjs in which a stream asks from an unexpected place, and must not pay as two streams would.
+
+import assert from "node:assert/strict"
+import { mock } from "node:test"
+import { setTimeout as sleep } from "node:timers/promises"
+import { Gate, passTime } from "./package-page.mjs"
+import { HOUR, controlsOf, followVisibly, servePages, story } from "./package-story.mjs"
+import { until } from "./until.mjs"
+
+const ATTACHED = { patience: HOUR, ways: ["attached"] }
+const refetch = () => Response.json([{ headers: { control: "must-refetch" } }], { status: 409, headers: { "electric-handle": "b" } })
+
+/** Stops the package's clock, so that no time passes but what the story says. */
+const withoutTime = (tell) => async (page) => {
+  let now = performance.now()
+  const clock = mock.method(performance, "now", () => now)
+  await tell(page, (milliseconds) => (now += milliseconds)).finally(() => clock.mock.restore())
+}
+
+/** Lets a request in doubt be told to ask again. A test can miss a bug if this is too short, but cannot fail for it. */
+const outlastHold = () => sleep(400)
+
+/** Has the node answer the first request for an offset with something else. */
+function answerOnce({ node }, offset, answer) {
+  const fetch = node.fetch.bind(node)
+  node.fetch = async (url, init) => {
+    if (new URL(url).searchParams.get("offset") !== offset) return fetch(url, init)
+    node.fetch = fetch
+    return answer()
+  }
+}
+
+/** Pauses and resumes a stream while its listener has its first page. Both of its loops then ask for the second. */
+async function splitInSync(page) {
+  const b = followVisibly(page, "b")
+  const listener = b.stall()
+  await listener.reached
+  b.setVisibility("hidden")
+  b.setVisibility("visible")
+  await until("the new loop's request", () => page.asked.length === 2)
+  listener.open()
+  await until("the old loop's", () => page.asked.length >= 3)
+  return b
+}
+
+story("a PGlite's stream that starts again after a refusal in its sync is not told to ask again", async (page) => {
+  servePages(page)
+  answerOnce(page, "1_pA", () => Response.json({}, { status: 401 }))
+  assert((await controlsOf(page.follow("b", { isOld: true, onError: () => ({}) }))).includes("must-refetch"))
+  assert.equal(page.asked.filter((url) => !url.includes("handle=")).length, 2)
+})
+
+story("its refusals do not make each later change cost more", async (page) => {
+  let [refusals, batches] = [0, 0]
+  const b = page.follow("b", { isOld: true, onError: () => (refusals++, delete page.node.refusals.b, {}) })
+  b.stream.subscribe(() => (batches++, sleep(0)))
+  await page.agrees()
+  while (refusals < 3) {
+    const earlier = refusals
+    page.node.refuse("b", 403)
+    await until("its error", () => refusals > earlier)
+    await page.agrees()
+  }
+  const batchesOfChange = async () => {
+    const [earlier, version] = [batches, page.node.version + 1]
+    page.node.commit()
+    await until("its checkpoint", () => page.agreed === version)
+    return batches - earlier
+  }
+  // The first may have heartbeats before it.
+  await batchesOfChange()
+  assert.equal(await batchesOfChange(), 1)
+}, ATTACHED)
+
+for (const offset of ["-1", "1_pA"]) {
+  story(`a stream that is paused as it reads a 409 at ${offset} does not wait, and is still attached`, withoutTime(async (page) => {
+    servePages(page)
+    answerOnce(page, offset, refetch)
+    const paused = new Gate()
+    let failures = 0
+    // The client calls this when it has read the body, and then looks at its signal.
+    const onFailedAttempt = () => failures++ === 0 && (b.setVisibility("hidden"), paused.reach())
+    const b = followVisibly(page, "b", { backoffOptions: { initialDelay: 1, maxDelay: 1, multiplier: 1, onFailedAttempt } })
+    await paused.reached
+    await page.settle()
+    b.setVisibility("visible")
+    page.follow("a")
+    await page.agrees()
+    // Only an attached stream is seen to end while it is paused.
+    b.setVisibility("hidden")
+    b.abort()
+    await page.agrees()
+  }), ATTACHED)
+}
+
+story("a stream that a subset's reply has moved is not told to ask again", async (page) => {
+  const b = page.follow("b", { log: "changes_only" })
+  await page.agrees()
+  const fetch = page.node.fetch.bind(page.node)
+  page.node.fetch = async (url, init) => {
+    const response = await fetch(url, init)
+    if (url.includes("subset__")) response.headers.set("electric-offset", "1_0")
+    return response
+  }
+  const earlier = page.asked.length
+  await b.stream.requestSnapshot({ where: "true" })
+  await page.agrees()
+  assert.equal(page.asked.slice(earlier).filter((url) => url.includes("offset=1_0")).length, 1)
+}, ATTACHED)
+
+story("a second loop does not have the later pages of a slow sync fetched twice", async (page) => {
+  const gates = { "1_pA": new Gate(), "1_pB": new Gate() }
+  servePages(page)
+  const [fetch, offsets] = [page.node.fetch, []]
+  page.node.fetch = async (url, init) => {
+    offsets.push(new URL(url).searchParams.get("offset"))
+    await gates[offsets.at(-1)]?.pass()
+    return fetch(url, init)
+  }
+  await splitInSync(page)
+  passTime(HOUR)
+  gates["1_pA"].open()
+  await gates["1_pB"].reached
+  await outlastHold()
+  assert.equal(offsets.filter((offset) => offset === "1_pB").length, 1)
+  gates["1_pB"].open()
+  await page.agrees()
+}, ATTACHED)
+
+story("a second loop that ends in a pause does not keep its stream absent", withoutTime(async (page, pass) => {
+  const secondPage = new Gate()
+  servePages(page, (offset) => offset === "1_pA" && secondPage.pass())
+  const b = await splitInSync(page)
+  const unsubscribe = b.stream.subscribe(() => b.stream.isUpToDate && setTimeout(() => (unsubscribe(), b.setVisibility("hidden"))))
+  secondPage.open()
+  await until("a pause", () => b.stream.isPaused())
+  await outlastHold()
+  // A stream that is not attached is given longer than this to ask again.
+  pass(500)
+  b.setVisibility("visible")
+  await page.agrees()
+}), ATTACHED)
