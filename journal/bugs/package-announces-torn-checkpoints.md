@@ -199,3 +199,32 @@ Electric's client stops at its 51st error in a row, or at a missing header, what
 The package now counts the errors too, and asks for no retry at the same ones. So it knows of the end, even if a later client would have gone on. The expected failure became a story in `package-subsets.mjs`, with another for the header.
 
 What is left is a collection that shares its options, since TanStack DB does not say whose an error is. It has an expected failure.
+
+## Second reading of asking again
+
+The question was whether attached streams are as exact and as prompt as before. Each case was run against the stand-in, with the package from before and after. These had become worse, and are mended:
+
+| an attached stream that | before | with asking again | now |
+|---|---|---|---|
+| is a PGlite's, and retries an error in its sync | 70 ms | 2.2 s | 70 ms |
+| is a PGlite's, and has retried five errors | 1 batch a change | 6, and one more for each error | 1 |
+| is paused as it reads a 409, which the client then drops | 40 to 100 ms | 2.1 s, and no longer attached if in a sync | about 200 ms |
+| drops its place after many pauses | 180 ms | 2.3 s | 310 ms |
+| has two loops, and five pages that take over 2 s | 6 fetches | 9 | 6 |
+| is paused while its second loop is in doubt | 330 ms to a checkpoint | 2.2 s | 310 ms |
+| is moved by a subset's reply | 50 ms | 170 ms | 50 ms |
+
+- A PGlite that starts again is believed, and so is a stream that a subset has moved.
+- A request waits for a sync only if there may be another loop. If the stream is attached, it waits for as long as that loop is asking.
+- A request no longer waits for one that is itself waiting for another loop. That deadlock was only read.
+
+**An older bug is fixed too.** A loop that ends can hide another's request from a subset's pause. That request was answered, the subset's reply took the stream back, and it was given the same changes again. Random pages with subsets showed it once in 400, and a story shows it in the package from before.
+A request that was made before a subset is now told to ask again in place of its answer. One that has just come back is spared, or `fetchSnapshot`, which pauses nothing, could starve a stream. So are streams of one shape that share a function.
+
+**Cost.** After a `fetchSnapshot` with `log=changes_only`, the stream's next response is 130 ms late and comes over HTTP. Two loops in a sync can delay the first checkpoint by 180 ms. A second stream of one copy with another `parser` can wait for the whole sync of the first.
+
+**Tests.** They are in `package-doubts.mjs`. The dropped place has no story, since it depends on the client's own clock.
+
+**Not found.** An earlier run of random pages had not ended. No such run came again, and every request that is told to ask again first waits for a timer.
+
+**Only read.** The client counts its requests at one offset through a success, and the package does not. So five refetches in 0.5 s could make a stream count as not attached.

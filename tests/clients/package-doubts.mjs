@@ -4,7 +4,7 @@ import assert from "node:assert/strict"
 import { mock } from "node:test"
 import { setTimeout as sleep } from "node:timers/promises"
 import { Gate, passTime } from "./package-page.mjs"
-import { HOUR, controlsOf, followVisibly, servePages, story } from "./package-story.mjs"
+import { HOUR, controlsOf, followVisibly, servePages, slowHeaders, story } from "./package-story.mjs"
 import { until } from "./until.mjs"
 
 const ATTACHED = { patience: HOUR, ways: ["attached"] }
@@ -140,3 +140,48 @@ story("a second loop that ends in a pause does not keep its stream absent", with
   b.setVisibility("visible")
   await page.agrees()
 }), ATTACHED)
+
+// A loop that ends hides the other's request from a subset's pause, and the subset's reply takes the stream back.
+story("a change comes once if the request for it outlasts a subset's pause", async (page) => {
+  const [{ headers, hold }, changes, reply, versions] = [slowHeaders(), new Gate(), new Gate(), []]
+  page.follow("a")
+  const b = followVisibly(page, "b", { log: "changes_only", headers })
+  await page.agrees()
+  const listener = b.stall()
+  await page.misses("b")
+
+  const fetch = page.node.fetch.bind(page.node)
+  page.node.fetch = async (url, init) => {
+    const response = await fetch(url, init)
+    await (url.includes("subset__") ? reply : changes).pass()
+    return response
+  }
+  b.setVisibility("hidden")
+  b.setVisibility("visible")
+  await changes.reached
+  const oldLoop = hold()
+  listener.open()
+  await oldLoop.reached
+  b.stream.subscribe((messages) => {
+    if (messages.at(-1).headers.control === "up-to-date") messages.forEach(({ value }) => value && versions.push(value.version))
+  })
+  const subset = b.stream.requestSnapshot({ where: "true" })
+  await reply.reached
+  changes.open()
+  await outlastHold()
+  reply.open()
+  await subset
+  await until("the change", () => versions.length > 0)
+  await page.settle()
+  await page.agrees()
+  assert.deepEqual(versions, [...new Set(versions)], "it was given a change twice")
+})
+
+story("a stream goes on although each of its requests meets a subset that does not pause it", async (page) => {
+  const b = page.follow("b", { log: "changes_only" })
+  await page.agrees()
+  const [fetch, read] = [page.node.fetch.bind(page.node), () => b.stream.fetchSnapshot({ where: "true" })]
+  page.node.fetch = async (url, init) => (url.includes("subset__") || (await read()), fetch(url, init))
+  await read()
+  for (let commits = 0; commits < 2; commits++) await page.agrees()
+})

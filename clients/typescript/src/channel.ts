@@ -162,6 +162,10 @@ export class Channel {
       signal?.throwIfAborted()
       return (response = await this.#answer(stream, request))
     } finally {
+      if (stream.request === request && response?.ok && this.#streams.beforeSubsets.has(signal!)) {
+        this.#streams.askAgain(stream)
+        this.#takeOff(stream)
+      }
       // Another loop has asked since, or the stream has left. To answer both would give it the same changes twice.
       if (stream.request === request) this.#streams.noteAnswer(stream, response)
       else await untilAborted(signal)

@@ -53,6 +53,8 @@ export class Stream {
   /** Whether another stream of its caller has been answered from its place, since its last request. */
   mayBeOvertaken = false
   readonly doubts = new Set<Doubt>()
+  /** Whether its latest request is one that it was told to make again. */
+  hasAskedAgain = false
   /** Whether its last response was read by a later client than that of `pglite-sync`. */
   isNewerClient = false
   /** How often its `onError` has returned since its last response. Only `attach` knows. */

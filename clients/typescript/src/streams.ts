@@ -28,6 +28,8 @@ export class Streams {
   readonly #subsets = new Map<ShapeRequest, Stream[]>()
   /** The subsets during which their stream has refetched, by a loop that they did not pause. */
   readonly overtaken = new WeakSet<ShapeRequest>()
+  /** The signals of requests that were made before a subset, whose reply would take their stream back from any answer. */
+  readonly beforeSubsets = new WeakSet<AbortSignal>()
   /** A request that is tried again has the same signal. */
   readonly #watched = new WeakMap<AbortSignal, Stream>()
 
@@ -61,7 +63,7 @@ export class Streams {
     stream.name = request.name ?? newName()
     stream.mayHaveRows ||= request.place.handle !== undefined
     stream.isLive ||= request.isLive
-    ;[stream.answered, stream.mayBeOvertaken] = [undefined, false]
+    ;[stream.answered, stream.mayBeOvertaken, stream.hasAskedAgain] = [undefined, false, repeated !== undefined]
     Object.assign(stream, { request, hasCursor, isNamed: hasCursor, place: request.place, isRefused: false, isPaused: false, leftNoLoop: false })
     if (earlier) this.#onLeave(stream, false)
     // Electric's client aborts an event stream by itself, once that has ended.
@@ -72,6 +74,14 @@ export class Streams {
     this.#watched.set(signal, stream)
     if (signal.aborted) this.#noteAbort(signal)
     return stream
+  }
+
+  /** Has the stream make its latest request again, in place of the answer that it was to be given. */
+  askAgain(stream: Stream) {
+    const request = stream.request!
+    stream.request = undefined
+    this.#expect(stream)
+    this.#doubt(request, stream)
   }
 
   #doubt(request: ShapeRequest, suspect: Stream) {
@@ -216,6 +226,9 @@ export class Streams {
     const pausesStream = request.parameter("log") === "changes_only"
     if (pausesStream && own().length === 0) this.#add(caller, request.place)
     const streams = pausesStream ? own() : []
+    // A loop that ends can hide another's request from the pause. But subsets that pause nothing must not starve a stream.
+    const signal = streams.length === 1 && !streams[0]!.hasAskedAgain && streams[0]!.signal?.deref()
+    if (signal) this.beforeSubsets.add(signal)
     this.#subsets.set(request, streams)
     try {
       const [stream, syncing] = [sole(), () => (sole()?.hasCursor ? undefined : sole())]
