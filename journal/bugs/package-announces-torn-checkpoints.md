@@ -225,6 +225,9 @@ A request that was made before a subset is now told to ask again in place of its
 
 **Tests.** They are in `package-doubts.mjs`. The dropped place has no story, since it depends on the client's own clock.
 
+With four copies to a core, the story of 1,000 streams on one function ran out of its minute. Each request parsed every other stream's URL again, which it no longer does.
+The expected failure that stands in for five pauses fails in the same way with real ones.
+
 **Not found.** An earlier run of random pages had not ended. No such run came again, and every request that is told to ask again first waits for a timer.
 
 **Only read.** The client counts its requests at one offset through a success, and the package does not. So five refetches in 0.5 s could make a stream count as not attached.

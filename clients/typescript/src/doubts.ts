@@ -5,7 +5,7 @@
 //
 // The same is done with any request that an answer may have overtaken, as while it waited in a back-off.
 
-import { askAgainResponse, tableOf } from "./request.js"
+import { askAgainResponse } from "./request.js"
 import type { ShapeRequest } from "./request.js"
 import type { Stream } from "./stream.js"
 
@@ -46,7 +46,7 @@ export async function holdInDoubt(request: ShapeRequest, suspect: Stream, own: (
 
 /** Ends the doubt about one request like this that was told to ask again. Returns it, if there is one. */
 export function settleDoubt(request: ShapeRequest, own: Stream[]) {
-  for (const { doubts } of own) {
+  for (const { doubts } of own.filter((it) => it.doubts.size > 0)) {
     const doubt = [...doubts].find((it) => it.askedAt !== undefined && areAlike(it.request, request, own))
     if (doubt) return (doubts.delete(doubt), doubt)
   }
@@ -63,13 +63,13 @@ export function isDeliberate(request: ShapeRequest, own: Stream[]) {
 
 /** A stream of the caller that may have made the request before it was given its present place. */
 export function findOvertaker(request: ShapeRequest, own: Stream[]) {
-  if (own.some((it) => it.isRetriedBy(request) && !it.mayBeOvertaken)) return undefined
+  const named = own.find((it) => it.name === request.name)
+  if (named?.isWhere(request) || own.some((it) => it.isRetriedBy(request) && !it.mayBeOvertaken)) return undefined
+  if (request.name !== undefined) return named ?? own[0]
   const hasLeft = (it: Stream) => !it.isWhere(request) && it.left.some((left) => areAlike(left, request, own))
   // If a client has dropped its place in a sync, the answer to another of its loops puts it back.
   const mayUndo = (it: Stream) => it.request && it.place.handle && !it.isNamed && !request.place.handle && it.place.shape === request.place.shape
-  if (request.name === undefined) return own.find((it) => hasLeft(it) || mayUndo(it))
-  const named = own.find((it) => it.name === request.name)
-  return named?.isWhere(request) ? undefined : (named ?? own[0])
+  return own.find((it) => hasLeft(it) || mayUndo(it))
 }
 
 /** Whether one stream could have made both from one place. Its parameters can be functions, and differ each time. */
@@ -77,5 +77,5 @@ export function areAlike(one: Origin, other: Origin, own: Stream[]) {
   if (["handle", "offset", "cursor"].some((name) => one.url.searchParams.get(name) !== other.url.searchParams.get(name))) return false
   // All the shapes of a table would begin one after another, if they share a function.
   const isShared = () => own.filter((it) => it.responses > 0 && (it.request ?? it.member)).length > 1
-  return one.place.shape === other.place.shape || (tableOf(one.place.shape) === tableOf(other.place.shape) && !isShared())
+  return one.place.shape === other.place.shape || (one.place.table === other.place.table && !isShared())
 }

@@ -22,6 +22,7 @@ export interface Page {
 export interface Place {
   /** The URL without the parameters that change from one request to the next. */
   shape: string
+  table: string
   handle?: string
   position?: string
 }
@@ -32,6 +33,8 @@ export class ShapeRequest {
   readonly given: RequestInit
   readonly init: RequestInit
   readonly place: Place
+  /** The stream's name in the `cursor` that a member was given. */
+  readonly name?: string
   /** Its headers, as a text that is the same for two requests that are sure to be given the same shape. */
   readonly credentials: string
   /** How many responses its stream had been given when it began to make the headers. */
@@ -52,6 +55,7 @@ export class ShapeRequest {
     }
     const [handle, offset] = [this.parameter("handle"), this.parameter("offset")]
     this.place = placeOf(shape.href, handle, offset)
+    this.name = this.parameter("cursor")?.split(".")[1]
     // A node lifts a first sync only if it names an expired handle. A stream that had forgotten its own has none.
     if (offset === "-1" && liftOf(handle) && !this.parameter("expired_handle")) url.searchParams.set("expired_handle", "none")
     const [headers, claims] = [new Headers(this.init.headers), claimsOf(this.bearerToken)]
@@ -74,16 +78,11 @@ export class ShapeRequest {
   }
 
   get table() {
-    return tableOf(this.place.shape)
+    return this.place.table
   }
 
   get isLive() {
     return this.parameter("live") === "true"
-  }
-
-  /** The stream's name in the `cursor` that a member was given. */
-  get name() {
-    return this.parameter("cursor")?.split(".")[1]
   }
 
   get isBetweenPages() {
@@ -145,10 +144,10 @@ export class ShapeRequest {
 }
 
 function placeOf(shape: string, handle: string | undefined, offset: string | undefined): Place {
-  return { shape, handle: handle?.replace(/\.ahead$/, ""), position: offset?.match(/^(\d+)_[0s]/)?.[1] }
+  return { shape, table: tableOf(shape), handle: handle?.replace(/\.ahead$/, ""), position: offset?.match(/^(\d+)_[0s]/)?.[1] }
 }
 
-export function tableOf(shape: string) {
+function tableOf(shape: string) {
   const { pathname, searchParams } = new URL(shape)
   return searchParams.get("table") ?? pathname
 }

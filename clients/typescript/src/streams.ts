@@ -5,7 +5,7 @@
 // that may have rows has ended only when it is aborted, or its options or the app say so. No clock decides that.
 
 import { PAUSE, areAlike, findOvertaker, holdInDoubt, isDeliberate, settleDoubt } from "./doubts.js"
-import { tableOf, watchForNewerClient } from "./request.js"
+import { watchForNewerClient } from "./request.js"
 import type { Page, Place, ShapeRequest } from "./request.js"
 import { Stream, newName } from "./stream.js"
 import type { Caller } from "./stream.js"
@@ -119,7 +119,7 @@ export class Streams {
     // It may be one that starts again after an error. Or it is a new one, and the one that failed is yet to come back.
     // A newer client drops its handle only during a sync, if it begins many requests there in a short time.
     const mayBeIt = (it: Stream) => !it.isNewerClient || (!it.isNamed && !wasAccepted)
-    const failed = own.filter((it) => !it.request && it.place.handle && tableOf(it.place.shape) === request.table && mayBeIt(it))
+    const failed = own.filter((it) => !it.request && it.place.handle && it.place.table === request.table && mayBeIt(it))
     const former = failed.filter(isOfShape).at(-1) ?? failed.at(-1)
     return former ? Object.assign(known ?? this.#add(caller, place), { place: former.place }) : known
   }
@@ -279,7 +279,7 @@ export class Streams {
         stream.expectedUntil = Infinity
         const advice = "If it has stopped for good, pass its entry in `absent` to `channel.forget`."
         // The rest of the URL may have a secret.
-        console.warn(`A stream of ${tableOf(shape)} holds up \`onCheckpoint\`. ${advice}`)
+        console.warn(`A stream of ${stream.place.table} holds up \`onCheckpoint\`. ${advice}`)
       } else {
         this.end(stream)
       }
