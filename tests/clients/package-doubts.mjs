@@ -4,7 +4,7 @@ import assert from "node:assert/strict"
 import { mock } from "node:test"
 import { setTimeout as sleep } from "node:timers/promises"
 import { Gate, passTime } from "./package-page.mjs"
-import { HOUR, controlsOf, followVisibly, servePages, slowHeaders, story } from "./package-story.mjs"
+import { HOUR, controlsOf, followVisibly, hideRequest, servePages, slowHeaders, story } from "./package-story.mjs"
 import { until } from "./until.mjs"
 
 const ATTACHED = { patience: HOUR, ways: ["attached"] }
@@ -156,12 +156,7 @@ story("a change comes once if the request for it outlasts a subset's pause", asy
     await (url.includes("subset__") ? reply : changes).pass()
     return response
   }
-  b.setVisibility("hidden")
-  b.setVisibility("visible")
-  await changes.reached
-  const oldLoop = hold()
-  listener.open()
-  await oldLoop.reached
+  await hideRequest(b, { listener, request: changes, hold })
   b.stream.subscribe((messages) => {
     if (messages.at(-1).headers.control === "up-to-date") messages.forEach(({ value }) => value && versions.push(value.version))
   })

@@ -63,6 +63,16 @@ export function slowHeaders() {
   return { headers: { slow }, hold: () => (next = new Gate()) }
 }
 
+/** Begins a second loop while a listener holds up the first, which then hides the second's request from any pause. */
+export async function hideRequest({ setVisibility }, { listener, request, hold }) {
+  setVisibility("hidden")
+  setVisibility("visible")
+  await request.reached
+  const oldLoop = hold()
+  listener.open()
+  await oldLoop.reached
+}
+
 /** Has the node answer a first sync with three pages. `beforePage` is given the offset that is asked for. */
 export function servePages({ node }, beforePage) {
   const fetch = node.fetch.bind(node)

@@ -5,7 +5,7 @@ import { ShapeStream } from "@electric-sql/client"
 import { createCollection, createLiveQueryCollection, eq } from "@tanstack/db"
 import { electricCollectionOptions } from "@tanstack/electric-db-collection"
 import { Gate } from "./package-page.mjs"
-import { assertPresent, followVisibly, slowHeaders, story } from "./package-story.mjs"
+import { assertPresent, followVisibly, hideRequest, slowHeaders, story } from "./package-story.mjs"
 import { until } from "./until.mjs"
 
 const metadata = { xmin: "0", xmax: "0", xip_list: [], database_lsn: "0", snapshot_mark: 1 }
@@ -180,12 +180,7 @@ async function overtakeSubset(page) {
     await refetch.pass()
     return Response.json([], { status: 409, headers: { "electric-handle": "b'" } })
   }
-  b.setVisibility("hidden")
-  b.setVisibility("visible")
-  await refetch.reached
-  const oldLoop = hold()
-  listener.open()
-  await oldLoop.reached
+  await hideRequest(b, { listener, request: refetch, hold })
   b.stream.subscribe((messages) => messages.forEach(({ headers }) => controls.push(headers.control)))
   const subset = b.stream.requestSnapshot({ where: "true" }).catch(() => {})
   await reply.reached
