@@ -4,8 +4,8 @@
 // reaches the signal of its last request. At other times it can end with no such sign, or come back after any time. So one
 // that may have rows has ended only when it is aborted, or its options or the app say so. No clock decides that.
 
-import { areAlike, findOvertaker, holdInDoubt, settleDoubt } from "./doubts.js"
-import { tableOf, watchForNewerClient } from "./request.js"
+import { PAUSE, areAlike, findOvertaker, holdInDoubt, isDeliberate, settleDoubt } from "./doubts.js"
+import { watchForNewerClient } from "./request.js"
 import type { Page, Place, ShapeRequest } from "./request.js"
 import { Stream, newName } from "./stream.js"
 import type { Caller } from "./stream.js"
@@ -28,6 +28,8 @@ export class Streams {
   readonly #subsets = new Map<ShapeRequest, Stream[]>()
   /** The subsets during which their stream has refetched, by a loop that they did not pause. */
   readonly overtaken = new WeakSet<ShapeRequest>()
+  /** The signals of requests that were made before a subset, whose reply would take their stream back from any answer. */
+  readonly beforeSubsets = new WeakSet<AbortSignal>()
   /** A request that is tried again has the same signal. */
   readonly #watched = new WeakMap<AbortSignal, Stream>()
 
@@ -45,8 +47,9 @@ export class Streams {
     const buster = repeated?.request.parameter("cache-buster")
     if (buster) request.url.searchParams.set("cache-buster", buster)
     // A client that ignores a stale response goes back on purpose. It counts those, and would lose count if it asked again.
-    const isDeliberate = request.parameter("cache-buster") !== undefined && !this.#watched.has(request.init.signal!)
-    const overtaker = repeated || isDeliberate || request.init.signal?.aborted ? undefined : findOvertaker(request, own)
+    const hasIgnoredOne = request.parameter("cache-buster") !== undefined && !this.#watched.has(request.init.signal!)
+    const isBelieved = repeated || hasIgnoredOne || isDeliberate(request, own) || request.init.signal?.aborted
+    const overtaker = isBelieved ? undefined : findOvertaker(request, own)
     if (overtaker) return void this.#doubt(request, overtaker)
     const stream = this.#find(caller, request, own, repeated?.wasAccepted === true) ?? this.#add(caller, request.place)
     const [earlier, hasCursor] = [stream.request, request.parameter("cursor") !== undefined]
@@ -60,7 +63,7 @@ export class Streams {
     stream.name = request.name ?? newName()
     stream.mayHaveRows ||= request.place.handle !== undefined
     stream.isLive ||= request.isLive
-    ;[stream.answered, stream.mayBeOvertaken] = [undefined, false]
+    ;[stream.answered, stream.mayBeOvertaken, stream.hasAskedAgain] = [undefined, false, repeated !== undefined]
     Object.assign(stream, { request, hasCursor, isNamed: hasCursor, place: request.place, isRefused: false, isPaused: false, leftNoLoop: false })
     if (earlier) this.#onLeave(stream, false)
     // Electric's client aborts an event stream by itself, once that has ended.
@@ -71,6 +74,14 @@ export class Streams {
     this.#watched.set(signal, stream)
     if (signal.aborted) this.#noteAbort(signal)
     return stream
+  }
+
+  /** Has the stream make its latest request again, in place of the answer that it was to be given. */
+  askAgain(stream: Stream) {
+    const request = stream.request!
+    stream.request = undefined
+    this.#expect(stream)
+    this.#doubt(request, stream)
   }
 
   #doubt(request: ShapeRequest, suspect: Stream) {
@@ -108,7 +119,7 @@ export class Streams {
     // It may be one that starts again after an error. Or it is a new one, and the one that failed is yet to come back.
     // A newer client drops its handle only during a sync, if it begins many requests there in a short time.
     const mayBeIt = (it: Stream) => !it.isNewerClient || (!it.isNamed && !wasAccepted)
-    const failed = own.filter((it) => !it.request && it.place.handle && tableOf(it.place.shape) === request.table && mayBeIt(it))
+    const failed = own.filter((it) => !it.request && it.place.handle && it.place.table === request.table && mayBeIt(it))
     const former = failed.filter(isOfShape).at(-1) ?? failed.at(-1)
     return former ? Object.assign(known ?? this.#add(caller, place), { place: former.place }) : known
   }
@@ -173,7 +184,7 @@ export class Streams {
   #noteMove(stream: Stream, request: ShapeRequest, response: Response) {
     const origin = { url: request.url, place: request.place }
     stream.answered = { origin, until: performance.now() + this.#replyTime }
-    stream.errors = 0
+    ;[stream.errors, stream.wasToldToRefetch] = [0, !response.ok]
     if (request.name === undefined) {
       stream.left.push(origin)
       // One that is yet to come back may now be overtaken again.
@@ -215,6 +226,9 @@ export class Streams {
     const pausesStream = request.parameter("log") === "changes_only"
     if (pausesStream && own().length === 0) this.#add(caller, request.place)
     const streams = pausesStream ? own() : []
+    // A loop that ends can hide another's request from the pause. But subsets that pause nothing must not starve a stream.
+    const signal = streams.length === 1 && !streams[0]!.hasAskedAgain && streams[0]!.signal?.deref()
+    if (signal) this.beforeSubsets.add(signal)
     this.#subsets.set(request, streams)
     try {
       const [stream, syncing] = [sole(), () => (sole()?.hasCursor ? undefined : sole())]
@@ -237,9 +251,11 @@ export class Streams {
 
   /** The URLs of the requests that may yet turn out to be other streams'. One that is slow to ask again counts as a new stream. */
   get doubtful() {
-    const since = performance.now() - this.#replyTime
-    return [...this.#all.keys()].flatMap(({ doubts, name }) =>
-      [...doubts].filter(({ request, askedAt = since }) => request.name !== name && askedAt >= since).map((it) => it.request.place.shape))
+    return [...this.#all.keys()].flatMap(({ caller, doubts, name }) => {
+      // An attached stream's is nearly always its own loop's, which ends with no sign if the stream is paused.
+      const since = performance.now() - (caller.attached ? PAUSE : this.#replyTime)
+      return [...doubts].filter(({ request, askedAt = since }) => request.name !== name && askedAt >= since).map((it) => it.request.place.shape)
+    })
   }
 
   get #replyTime() {
@@ -263,7 +279,7 @@ export class Streams {
         stream.expectedUntil = Infinity
         const advice = "If it has stopped for good, pass its entry in `absent` to `channel.forget`."
         // The rest of the URL may have a secret.
-        console.warn(`A stream of ${tableOf(shape)} holds up \`onCheckpoint\`. ${advice}`)
+        console.warn(`A stream of ${stream.place.table} holds up \`onCheckpoint\`. ${advice}`)
       } else {
         this.end(stream)
       }
