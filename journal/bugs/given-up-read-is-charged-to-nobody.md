@@ -30,3 +30,10 @@ A store node that crashes or is cut off cannot say what it had read, so that is 
 ## Tests
 
 The last three in [`huge_rows.rs`](../../crates/cluster/tests/cluster/huge_rows.rs), the last in the cluster's `network.rs`, the last two in the store's `bystanders.rs`, the last in the `serve` crate's `stories.rs`, and one in `quota.rs`.
+
+## Second reading
+
+A store node repeats an ordered read of many groups for a while, and kept its tab. That held the call open for as long. It now keeps the read without the tab (`many_groups.rs`).
+
+We only read the rest. Nobody pays for a fill that they joined, or twice for one fill. A group that is refused at the default 2 GiB costs 32 minutes of the default budget, as one just under that size always has.
+The read whose store node is cut off has an expected failure in `huge_rows.rs`. A flat charge for it would refuse innocent users after every failure of a node, so we made none.

@@ -13,21 +13,33 @@ A sort compares each text many times, and each comparison read both texts to the
 - **A text of over 256 bytes is read once.** It gets a sort key when a comparison first needs one, and keys are compared as bytes (`long_text.rs` in `sv-model`). The first 64 bytes of a key are made apart, and decide most comparisons.
   ICU makes its own keys. For glibc, whose keys disagree with its comparisons, the engine makes them from the locale's tables. The store's sorts gain by this too.
 - **The engine does not sort such rows in one turn.** Each window takes them one by one, is charged for making their keys, and can pause after any. A key is made before its row enters a margin, since that cannot pause.
-- **One key takes bounded time.** `ORDER BY` refuses a text of over 1 MiB, in the way that it refuses a long run of symbols. Only shapes whose filter admits the row fail. With a glibc whose tables the engine cannot read there are no keys, and the limit is 32 KiB.
+- **One key takes bounded time.** The engine does not compare a text of over 1 MiB. The store places the row, and only a shape that needs it fails. With a glibc whose tables the engine cannot read there are no keys, and the limit is 32 KiB.
 
 ## Cost
 
 Windows and subsets that are ordered by such long texts get a 400, unless their collation orders by bytes. Filters are as they were.
 A text of over 256 bytes counts as nine times its size in the caches of sort keys and of windows. Each window that a changed row with such a text is routed to looks at it, even if it is far beyond the fence.
 
-An earlier store node gives a text that is over the limit its true place, where a newer serve node expects a reserved key. Do not sort by such texts while the builds are mixed.
+A window is read again for each change to a row that it admits and that is over the limit. One that merges several streams may fail for such a row although it lies beyond its end.
 
 ## What was not done
 
 Texts of up to 256 bytes are still compared by the library, and a transaction's are sorted in one turn. That was not timed for a large transaction of texts that differ only in case. Nor was the fix timed on a real node.
 With a glibc that has no keys, a sort in the store still reads a long text for each comparison, and so does a margin in the engine (`known_issue_…` in `long_texts.rs`).
+A store also reads a text of over 1 MiB for each comparison, since its key would take too much memory.
 
 ## Tests
 
 `long_texts.rs` in the engine's tests counts the texts that are read in each turn, and checks windows among short and long texts.
 In `sv-query`, `collations.rs` checks that keys and comparisons agree in each kind of collation, and `costly_orders.rs` checks glibc's keys against Postgres, and the limit.
+
+## Second reading
+
+We compared keys with comparisons for millions of pairs around 256 bytes, in 29 collations, with marks, contractions and ignorable characters. Those of glibc and ICU4X always agreed. These things broke, and have been mended:
+
+- **ICU's keys disagreed with its comparisons,** and so with Postgres, on marks that are out of their usual order. That takes the strength `identic`, or a collation that normalizes, such as `vi`. Those now have no keys.
+- **ICU never finished the key of `и` with three such marks,** in Thai. That collation is sorted by keys at any length, so one short row could stop a node, even before this fix. ICU is now given the text in NFD.
+- **Builds disagreed on where a text of over 1 MiB goes,** since it had a reserved key. By reading, a read that took pages from two builds could skip rows. The store now gives it its true place, as earlier builds do.
+- **One such row ended every window that admitted it,** however far beyond the window it lay. Now the window is read again, and stops before the row.
+
+The tests are the last four in `long_texts.rs`, and `so_are_those_on_which_icus_keys_disagree_with_its_comparisons`. No cluster of two builds was run, and a large transaction of short texts was not timed.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use sv_model::OrderedRange;
 use sv_ports::{Item, Outage, Page, Read, StoreError, Want};
+use tokio::task::spawn_blocking;
 
 /// The answer for some of a read's groups.
 pub(crate) struct PartialPage {
@@ -29,9 +30,18 @@ fn misfit() -> StoreError {
     Outage::Peer("a store node's page does not fit the read".into()).into()
 }
 
+/// Merges the pages, on another thread if comparing their rows could hold up this one.
+pub(crate) async fn merge(read: Read, parts: Vec<PartialPage>) -> Result<Page, StoreError> {
+    let mut rows = parts.iter().flat_map(|part| &part.page.items).flat_map(|item| &item.new);
+    if matches!(&read.want, Want::Ordered { range, .. } if rows.any(|row| range.order.is_too_long(row))) {
+        return spawn_blocking(move || merge_now(&read, parts)).await.map_err(|_| misfit())?;
+    }
+    merge_now(&read, parts)
+}
+
 /// The merged page ends at the earliest point where some part was cut short. The other parts' items beyond that are
 /// dropped, because that part's would be missing among them.
-pub(crate) fn merge(read: &Read, parts: Vec<PartialPage>) -> Result<Page, StoreError> {
+fn merge_now(read: &Read, parts: Vec<PartialPage>) -> Result<Page, StoreError> {
     let more = parts.iter().filter_map(|part| part.page.more.as_ref()).min().cloned();
     let filled_bytes = parts.iter().fold(0, |sum, part| part.page.filled_bytes.saturating_add(sum));
     if let Want::Ordered { range, .. } = &read.want {

@@ -130,7 +130,7 @@ async fn read_page(cluster: &Cluster, read: Read, may_fill: bool) -> Result<Page
         }
         parts => parts?,
     };
-    let page = merge(&read, parts)?;
+    let page = merge(read, parts).await?;
     Ok(Page { filled_bytes: page.filled_bytes.saturating_add(dropped_fills.into_inner()), ..page })
 }
 

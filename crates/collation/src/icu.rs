@@ -20,6 +20,10 @@ const UCOL_DEFAULT_STRENGTH: i32 = 2;
 /// shifted. With either, what a character weighs depends on those far before it. A comparison skips the prefix that two
 /// texts share and can then miss that, so it is not transitive.
 const INTRANSITIVE_ATTRIBUTES: [(i32, i32); 2] = [(0, 17), (1, 20)];
+/// `UCOL_STRENGTH` identical. At that last level, keys and comparisons disagree on marks that are out of their usual order.
+const IDENTICAL_STRENGTH: (i32, i32) = (5, 15);
+/// `UCOL_NORMALIZATION_MODE` on. They disagree on such marks then too, and making a key may never end.
+const NORMALIZES: (i32, i32) = (4, 17);
 
 /// They are never unloaded, so their functions stay valid.
 static INSTALLED: LazyLock<Vec<Icu>> = LazyLock::new(|| MAJOR_VERSIONS.filter_map(Icu::load).collect());
@@ -55,6 +59,8 @@ struct Icu {
     get_version: unsafe extern "C" fn(Handle, *mut [u8; 4]),
     get_attribute: unsafe extern "C" fn(Handle, i32, *mut Status) -> i32,
     get_sort_key: unsafe extern "C" fn(Handle, *const u16, i32, *mut u8, i32) -> i32,
+    get_nfd: unsafe extern "C" fn(*mut Status) -> *const c_void,
+    normalize: unsafe extern "C" fn(*const c_void, *const u16, i32, *mut u16, i32, *mut Status) -> i32,
     set_utf8: unsafe extern "C" fn(*mut Characters, *const u8, i32),
     next_sort_key_part:
         unsafe extern "C" fn(Handle, *mut Characters, *mut [u32; 2], *mut u8, i32, *mut Status) -> i32,
@@ -76,6 +82,8 @@ impl Icu {
                 get_version: function(&library, "ucol_getVersion", major)?,
                 get_attribute: function(&library, "ucol_getAttribute", major)?,
                 get_sort_key: function(&library, "ucol_getSortKey", major)?,
+                get_nfd: function(&library, "unorm2_getNFDInstance", major)?,
+                normalize: function(&library, "unorm2_normalize", major)?,
                 set_utf8: function(&library, "uiter_setUTF8", major)?,
                 next_sort_key_part: function(&library, "ucol_nextSortKeyPart", major)?,
                 strcoll_utf8: function(&library, "ucol_strcollUTF8", major)?,
@@ -141,8 +149,37 @@ impl IcuCollator {
         Some(IcuCollator { icu, handle }).filter(|_| status <= 0)
     }
 
+    fn has(&self, (attribute, value): (i32, i32)) -> bool {
+        // SAFETY: the collator is open.
+        unsafe { (self.icu.get_attribute)(self.handle, attribute, &mut 0) == value }
+    }
+
+    /// Whether its keys are in the order of [`Collator::sort`].
+    fn has_keys(&self) -> bool {
+        !self.has(IDENTICAL_STRENGTH) && !self.has(NORMALIZES) || !self.is_transitive()
+    }
+
+    /// The text in NFD, which leaves the collator nothing to normalize.
+    fn decomposed(&self, text: &[u16]) -> Vec<u16> {
+        let mut decomposed = vec![0; 2 * text.len() + 16];
+        loop {
+            let [length, room] = [text.len(), decomposed.len()].map(|it| it.try_into().unwrap_or(i32::MAX));
+            // SAFETY: neither length is more than that of its buffer. After an error, the form is not used.
+            let needed = unsafe {
+                let mut status = 0;
+                let form = (self.icu.get_nfd)(&mut status);
+                (self.icu.normalize)(form, text.as_ptr(), length, decomposed.as_mut_ptr(), room, &mut status)
+            };
+            decomposed.resize(needed.try_into().unwrap_or(0), 0);
+            if needed <= room {
+                return decomposed;
+            }
+        }
+    }
+
     fn whole_key(&self, text: &str) -> Vec<u8> {
         let text = Vec::from_iter(text.encode_utf16());
+        let text = if self.has(NORMALIZES) { self.decomposed(&text) } else { text };
         let mut key = vec![0; 2 * text.len() + 16];
         loop {
             let [length, room] = [text.len(), key.len()].map(|it| it.try_into().unwrap_or(i32::MAX));
@@ -180,9 +217,7 @@ impl Collator for IcuCollator {
     }
 
     fn is_transitive(&self) -> bool {
-        // SAFETY: the collator is open.
-        let value_of = |attribute| unsafe { (self.icu.get_attribute)(self.handle, attribute, &mut 0) };
-        INTRANSITIVE_ATTRIBUTES.iter().all(|(attribute, value)| value_of(*attribute) != *value)
+        !INTRANSITIVE_ATTRIBUTES.into_iter().any(|attribute| self.has(attribute))
     }
 
     fn sort(&self, a: &str, b: &str) -> Ordering {
@@ -190,10 +225,11 @@ impl Collator for IcuCollator {
     }
 
     fn sort_key(&self, text: &str) -> Option<Vec<u8>> {
-        Some(self.whole_key(text))
+        self.has_keys().then(|| self.whole_key(text))
     }
 
     fn sort_key_start(&self, text: &str) -> Option<Vec<u8>> {
+        (self.has_keys() && !self.has(NORMALIZES)).then_some(())?;
         let (icu, length) = (self.icu, text.len().try_into().ok()?);
         let (mut characters, mut start, mut status) = ([0; 32], vec![0; KEY_START_BYTES], 0);
         // SAFETY: the collator is open, each length is that of its buffer, and the text outlives its iterator.

@@ -110,15 +110,26 @@ impl SortType {
 
 impl Order {
     pub fn key(&self, row: &Row) -> Evaluated<SortKey> {
-        self.prefix_key(self.columns.len(), row)
+        if self.is_too_long(row) { Err(TOO_LONG) } else { SortKey::of(&self.columns, row) }
+    }
+
+    /// Whether the row has a text that is too long for the engine to compare. A store still gives it its true place.
+    pub fn is_too_long(&self, row: &Row) -> bool {
+        self.columns.iter().any(|column| {
+            let SortType::Collated { order, .. } = &column.ty else { return false };
+            row.cell(column.slot).is_some_and(|text| LongText::is_too_long(order, text.len()))
+        })
     }
 
     /// The row's key, or a reserved one if it has a text that is too costly to order. Reserved keys come before all
     /// others. A store cannot tell whose filter admits such a row, so it returns the row and leaves the error to the
     /// reader.
+    ///
+    /// Every build must reserve keys for the same rows. One read takes pages from several nodes, and would skip a row
+    /// that they put in different places.
     pub fn key_or_reserved(&self, row: &Row) -> Evaluated<SortKey> {
-        match self.key(row) {
-            Err(error) if error == TOO_COSTLY || error == TOO_LONG => {
+        match SortKey::of(&self.columns, row) {
+            Err(error) if error == TOO_COSTLY => {
                 let bytewise = |column: &SortColumn| SortColumn { ty: SortType::Bytes, ..column.clone() };
                 Ok(SortKey::reserved(SortKey::of(&Vec::from_iter(self.columns.iter().map(bytewise)), row)?))
             }
@@ -130,7 +141,7 @@ impl Order {
         self.columns.iter().any(|column| matches!(column.ty, SortType::Collated { .. }))
     }
 
-    /// Fails if the row's key is a reserved one, since its true place is then unknown.
+    /// Fails if the row's key is a reserved one, since its true place is then unknown, or if it is too long.
     pub fn check(&self, row: &Row) -> Evaluated<()> {
         if self.may_have_reserved_keys() { self.key(row).map(drop) } else { Ok(()) }
     }
@@ -227,8 +238,8 @@ impl SortKey {
             };
             let value = column.ty.read(str::from_utf8(text).map_err(|_| INVALID)?)?;
             if let (SortType::Collated { order, .. }, Value::Text(text)) = (&column.ty, &value) {
-                let long = LongText::of(order, text)?.map(Arc::new);
                 order.check(text)?;
+                let long = LongText::of(order, text).map(Arc::new);
                 let (order, rest) = (order.clone(), SortKey::of(&columns[place + 1..], row)?);
                 key.0.push(MIDDLE);
                 key.1 = Some(

@@ -98,3 +98,16 @@ async fn so_is_one_that_is_given_up_before_or_loses_to_its_hedge_or_fails_elsewh
         assert!(filled > 0 && charged == filled as u64, "{charged} of {filled} were charged");
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "nobody was charged")]
+async fn known_issue_one_whose_store_node_is_cut_off_before_it_can_report_is_not() {
+    let (world, copies, cluster) = World::with_stores(3).await;
+    copies[0].state.lock().filled_bytes = 1;
+    world.cut_off(0);
+    let (before, (tab, charges)) = (copies[0].state.lock().reads, Tab::open());
+    cluster.read(Read { tab: Some(tab), ..world.everything() }).await.unwrap();
+    let charged: u64 = charges.collect::<Vec<_>>().await.iter().sum();
+    let filled = (copies[0].state.lock().reads - before) as u64;
+    assert!(charged == filled, "nobody was charged for {} of {filled}", filled - charged);
+}

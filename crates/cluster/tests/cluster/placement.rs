@@ -30,6 +30,8 @@ struct Network {
     rosters: Vec<Arc<Roster>>,
     /// They announce nothing, and a new call to one fails after a second, or three if it is bulk work.
     paused: Vec<u64>,
+    /// Calls reach it, and fail when it begins to reply.
+    cut_off: Option<u64>,
     nats_is_down: bool,
     calls_fail: bool,
     member_list: (u64, Bytes),
@@ -51,6 +53,9 @@ impl PeerTransport for World {
             return sleep(patience).map(|()| Err(Unreachable("paused".into()))).into_stream().boxed();
         }
         match network.nodes.get(&to.id.0) {
+            Some(node) if network.cut_off == Some(to.id.0) => {
+                node.clone().answer(request).take(1).map(|_| Err(Unreachable("cut off".into()))).boxed()
+            }
             Some(node) => node.clone().answer(request).map(Ok).boxed(),
             None => futures::stream::iter([Err(Unreachable("down".into()))]).boxed(),
         }
@@ -143,6 +148,10 @@ impl World {
 
     pub fn pause(&self, ids: &[u64]) {
         self.network.lock().paused = ids.to_vec();
+    }
+
+    pub fn cut_off(&self, id: u64) {
+        self.network.lock().cut_off = Some(id);
     }
 
     pub fn everything(&self) -> Read {

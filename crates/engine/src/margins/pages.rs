@@ -110,11 +110,14 @@ impl Pages {
             let rows = items.into_iter().map(|item| item.new.expect("a page of rows has only rows"));
             let rows = rows
                 .map(|row| {
-                    Ok(PageRow {
-                        key: request.range.order.key_or_reserved(&row)?,
-                        row,
-                        for_margins: OnceLock::new(),
-                    })
+                    // A row that is too long to compare is taken as soon as those before it in the page have been.
+                    let order = &request.range.order;
+                    let key = if order.is_too_long(&row) {
+                        SortKey::all().start
+                    } else {
+                        order.key_or_reserved(&row)?
+                    };
+                    Ok(PageRow { key, row, for_margins: OnceLock::new() })
                 })
                 .collect::<Result<Vec<_>, _>>();
             page.get_or_init(|| {

@@ -165,8 +165,7 @@ impl Decisions {
                 budget.charge(key.count_work());
                 key.prepare()
             }),
-            // The key of its other row would be made anew, so the window is read instead.
-            Err(_) if has_only_a_costly_key(order, operation, candidate) => {
+            Err(_) if is_read_instead(order, operation, candidate) => {
                 transaction.cut_at(&SortKey::all().start);
                 return Ok(());
             }
@@ -191,12 +190,11 @@ impl Decisions {
     }
 }
 
-/// Whether the event needs the key of only one of its rows, and that is costly.
-fn has_only_a_costly_key(order: &Order, operation: Operation, candidate: &Candidate) -> bool {
-    let row = match operation {
-        Operation::Insert => &candidate.after,
-        Operation::Delete => &candidate.before,
-        Operation::Update => &None,
-    };
-    row.as_ref().is_some_and(|row| order.key(row).is_ok_and(|key| key.is_costly()))
+/// Whether the window is read, in place of an event one of whose rows has no key. Only the store can place a row that is
+/// too long, and a costly key of the other row would be made anew.
+fn is_read_instead(order: &Order, operation: Operation, candidate: &Candidate) -> bool {
+    let before = candidate.before.iter().filter(|_| operation != Operation::Insert);
+    let mut needed = before.chain(candidate.after.iter().filter(|_| operation != Operation::Delete));
+    let is_costly = |row| operation != Operation::Update && order.key(row).is_ok_and(|key| key.is_costly());
+    needed.any(|row| order.is_too_long(row) || is_costly(row))
 }

@@ -68,7 +68,7 @@ pub struct FirstRows {
     memo: Memo,
     rows: Vec<Arc<SortedRow>>,
     bytes: usize,
-    /// Whether it has stopped at a row beyond the window's end, on which the filter fails.
+    /// Whether it has stopped at a row beyond the window's end, on which the filter fails or which is too long.
     is_stopped: bool,
 }
 
@@ -321,7 +321,11 @@ impl FirstRows {
         let is_included = if is_new { reader.at(self.at, &mut self.memo).includes(row) } else { Ok(false) };
         budget
             .charge(reader.plan.cost(1, row.encoded().len()) + self.memo.take_steps() / 2 + key.count_work());
-        if is_included.is_err_and(|error| error != NOT_HYDRATED) && self.rows.len() >= reader.limit() {
+        let fails = match is_included {
+            Ok(is_included) => is_included && self.ranges[0].order.is_too_long(row),
+            Err(error) => error != NOT_HYDRATED,
+        };
+        if fails && self.rows.len() >= reader.limit() {
             self.is_stopped = true;
         } else if is_included? {
             if for_margins.get().is_none() {

@@ -9,7 +9,7 @@ use rand::prelude::*;
 use sv_engine::{Effect, Input, Operation};
 use sv_model::collation::CollationId;
 use sv_model::value::{Collator, TextOrder};
-use sv_model::{Change, Collation, Row, TableId};
+use sv_model::{Change, Collation, Order, Row, SortColumn, SortType, TableId};
 use sv_query::{CollationChoice, Collations, KnownCollation, Query};
 
 use crate::database::{Database, shape};
@@ -85,8 +85,8 @@ impl Window {
         self.in_all_steps += self.read_bytes.load(Relaxed);
     }
 
-    /// Gives each task a project and a text, in one transaction, and checks what is delivered.
-    fn write(&mut self, tasks: BTreeMap<usize, (&str, String)>, limit: usize) {
+    /// Gives each task a project and a text, in one transaction.
+    fn commit(&mut self, tasks: BTreeMap<usize, (&str, String)>) {
         let change = |(id, (project, text)): (usize, (&str, String))| {
             let new = Row::new([&id.to_string(), project, &text].map(|cell| Some(cell.as_bytes())));
             Change { table: TableId(0), old: self.table.insert(id, new.clone()), new: Some(new) }
@@ -100,6 +100,11 @@ impl Window {
                 false => self.node.answer(0),
             }
         }
+    }
+
+    /// Does that, and checks what is delivered.
+    fn write(&mut self, tasks: BTreeMap<usize, (&str, String)>, limit: usize) {
+        self.commit(tasks);
         for effect in std::mem::take(&mut self.node.effects) {
             assert!(!matches!(effect, Effect::FellBehind { .. } | Effect::Ended { .. }));
             let Effect::Deliver { events, .. } = effect else { continue };
@@ -163,4 +168,61 @@ fn a_window_among_short_texts_and_long_ones_stays_exact() {
             window.write((0..count).map(task).collect(), limit);
         }
     }
+}
+
+const TOO_LONG: usize = (1 << 20) + 1;
+
+#[test]
+fn a_text_that_is_too_long_does_not_end_a_window_that_it_lies_beyond() {
+    for seed in 0..10 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let limit = *[1, 3].choose(random).unwrap();
+        let mut window = Window::follow(limit, true);
+        window.write((20..23).map(|id| (id, ("1", format!("b{id}")))).collect(), limit);
+        for _ in 0..30 {
+            let count = random.random_range(1..4);
+            let task = |_| {
+                let kinds = [("1", "a", 0), ("1", "d", 300), ("1", "c", TOO_LONG), ("2", "a", TOO_LONG)];
+                let (project, start, bytes) = *kinds.choose(random).unwrap();
+                (random.random_range(..8), (project, start.to_string() + &text(random, bytes)))
+            };
+            window.write((0..count).map(task).collect(), limit);
+        }
+        assert_eq!(window.most_in_a_step / TOO_LONG, 0, "the engine has compared such a text");
+    }
+}
+
+#[test]
+fn it_ends_one_that_needs_it() {
+    let mut window = Window::follow(1, true);
+    window.write([(0, ("1", "b".into()))].into(), 1);
+    window.commit([(1, ("1", "a".repeat(TOO_LONG)))].into());
+    let has_failed = |effect: &Effect| matches!(effect, Effect::FellBehind { cause: "filter_failed", .. });
+    assert!(window.node.effects.iter().any(has_failed));
+}
+
+/// Sorts the texts as a store does, and returns how many bytes the collator has read.
+fn sort_as_a_store(texts: &mut [String]) -> usize {
+    let read_bytes = Arc::<AtomicUsize>::default();
+    let order = TextOrder::new("caseless", Caseless { read_bytes: read_bytes.clone(), has_keys: true });
+    let ty = SortType::Collated { order, is_padded: false };
+    let by = Order { columns: vec![SortColumn { slot: 0, ty, descending: false, nulls_first: false }] };
+    texts.sort_by_cached_key(|text| by.key_or_reserved(&Row::new([Some(text.as_bytes())])).unwrap());
+    read_bytes.load(Relaxed)
+}
+
+/// A read that took pages from two builds would otherwise skip rows.
+#[test]
+fn a_store_puts_such_a_text_where_earlier_builds_do() {
+    let mut texts = ["c".into(), "B".repeat(TOO_LONG), "a".repeat(300), "b".repeat(300)];
+    sort_as_a_store(&mut texts);
+    assert_eq!(texts.map(|text| text.len()), [300, 300, TOO_LONG, 1]);
+}
+
+#[test]
+#[should_panic(expected = "times each")]
+fn known_issue_a_store_reads_such_texts_for_each_comparison() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let reads = sort_as_a_store(&mut [(); 16].map(|()| text(random, TOO_LONG))) / TOO_LONG / 16;
+    assert!(reads <= 2, "they were read {reads} times each");
 }

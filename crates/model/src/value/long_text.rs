@@ -9,12 +9,12 @@ use std::cmp::Ordering;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use super::{Collator, Evaluated, TextOrder};
+use super::{Collator, TextOrder};
 use crate::EvalError;
 
 const LONG_BYTES: usize = 256;
-/// A longer text is not sorted, since making its key cannot be interrupted. Without keys the limit is lower, because
-/// every comparison may then take as long.
+/// A longer text is given no whole key, since making one cannot be interrupted, and so no window may hold it. Without
+/// keys the limit is lower, because every comparison may then take as long.
 const MOST_BYTES: usize = 1 << 20;
 const MOST_BYTES_WITHOUT_KEYS: usize = 32 << 10;
 /// About the most that a key takes for each byte of its text.
@@ -36,19 +36,23 @@ pub(crate) type Sortable<'a> = (&'a str, Option<&'a LongText>);
 
 impl LongText {
     /// It is `None` for a text that is short enough for the library to compare each time.
-    pub fn of(order: &TextOrder, text: &str) -> Evaluated<Option<LongText>> {
-        let Some(collator) = order.collator().filter(|_| text.len() > LONG_BYTES) else { return Ok(None) };
-        let has_keys = || collator.sort_key("").is_some();
-        if text.len() > MOST_BYTES || text.len() > MOST_BYTES_WITHOUT_KEYS && !has_keys() {
-            Err(TOO_LONG)
-        } else {
-            Ok(Some(LongText::default()))
-        }
+    pub fn of(order: &TextOrder, text: &str) -> Option<LongText> {
+        order.collator().filter(|_| text.len() > LONG_BYTES)?;
+        let key = if text.len() > MOST_BYTES { OnceLock::from(None) } else { OnceLock::new() };
+        Some(LongText { key, ..LongText::default() })
+    }
+
+    /// Whether a text of so many bytes may take longer to compare than the engine can spare.
+    pub fn is_too_long(order: &TextOrder, bytes: usize) -> bool {
+        let Some(collator) = order.collator().filter(|_| bytes > MOST_BYTES_WITHOUT_KEYS) else {
+            return false;
+        };
+        bytes > MOST_BYTES || collator.sort_key("").is_none()
     }
 
     /// The memory that it may come to take.
     pub fn bytes(text: &str) -> usize {
-        size_of::<LongText>() + KEY_BYTES_PER_BYTE * text.len()
+        size_of::<LongText>() + if text.len() > MOST_BYTES { 0 } else { KEY_BYTES_PER_BYTE * text.len() }
     }
 
     /// The first call counts the work of making the key, and later ones that of comparing it. A unit is about the time

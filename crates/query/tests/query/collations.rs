@@ -197,6 +197,34 @@ async fn long_texts_are_sorted_as_they_compare_and_only_those_of_over_a_mebibyte
 }
 
 #[tokio::test]
+async fn so_are_those_on_which_icus_keys_disagree_with_its_comparisons() {
+    if rerun_with_libraries().unwrap() {
+        return;
+    }
+    let oracle = Oracle::with_locale(18, LIBC, libraries::environment().unwrap()).await;
+    for (name, locale, a, b) in [
+        ("identic", "und-u-ks-identic", "\u{300}\u{1d165}\u{1d165}", "\u{1d165}\u{300}"),
+        ("vietnamese", "vi", "a\u{344}\u{1d165}\u{344}", "aå"),
+    ] {
+        let report = define(&oracle, name, &format!("provider = icu, locale = '{locale}'")).await;
+        let [a, b] = [a, b].map(|it| it.to_string() + &"1".repeat(300));
+        let is_less = oracle.ask(&format!("SELECT '{a}' < '{b}' COLLATE {name}")).await.unwrap();
+        let [a, b] = [a, b].map(|text| key_in(&report, &text));
+        assert_eq!(is_less[0][0].as_deref() == Some("t"), a < b, "{locale}");
+    }
+
+    // ICU never finishes the key of this text, unless it is given it in NFD.
+    let thai = define(&oracle, "thai", "provider = icu, locale = 'th'").await;
+    assert!(key_in(&thai, "1и\u{344}\u{1d165}\u{344}") > key_in(&thai, "1"));
+}
+
+fn key_in(report: &CollationReport, text: &str) -> sv_model::SortKey {
+    let ty = SortType::Collated { order: reproduce(report).unwrap(), is_padded: false };
+    let by = Order { columns: vec![SortColumn { slot: 0, ty, descending: false, nulls_first: false }] };
+    by.key(&Row::new([Some(text.as_bytes())])).unwrap()
+}
+
+#[tokio::test]
 async fn only_text_that_a_library_would_take_quadratic_time_over_is_refused() {
     if rerun_with_libraries().unwrap() {
         return;

@@ -36,9 +36,14 @@ impl WideReads {
     /// Takes note of a read that has been answered.
     pub fn note(&self, read: &Arc<Read>) {
         if matches!(read.want, Want::Ordered { .. }) && read.groups.len() >= FEWEST_GROUPS {
+            // The read's call stays open for as long as anybody keeps its tab.
+            let read = match read.tab {
+                Some(_) => Arc::new(Read { tab: None, ..Read::clone(read) }),
+                None => read.clone(),
+            };
             let mut reads = self.0.lock();
-            reads.retain(|(other, _)| !is_like(read, other));
-            reads.push_front((read.clone(), REPETITIONS));
+            reads.retain(|(other, _)| !is_like(&read, other));
+            reads.push_front((read, REPETITIONS));
             reads.truncate(MOST_READS);
         }
     }

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use sv_model::{Edge, Group, Key, Order, OrderedRange, SortColumn, SortType};
-use sv_ports::{Store, Want};
+use sv_ports::{Read, Store, Tab, Want};
 use sv_store::Config;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::database::*;
 use crate::scenarios::alone;
@@ -91,6 +92,12 @@ async fn a_wide_ordered_read_is_right_at_any_position_while_it_is_repeated_in_th
             assert_eq!(cluster.check(0, &groups, Want::Ordered { at, range: range.clone() }).await, Ok(rows));
         }
     }
+
+    let (tab, charges) = Tab::open();
+    let want = Want::Ordered { at: cluster.database.head_now(), range };
+    let read = Read { tab: Some(tab), ..cluster.request(&groups, want, 4096) };
+    cluster.call(0, async |node| node.read(read).await).await.unwrap().unwrap();
+    timeout(SECOND, charges.count()).await.expect("the repetitions keep the tab, and so its call, open");
 }
 
 #[tokio::test(start_paused = true)]
