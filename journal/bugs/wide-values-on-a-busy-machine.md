@@ -35,23 +35,17 @@ We ran the script on six busy cores and a shared disk, with the two builds in tu
 A single process can keep up to 480 MiB more of broadcasts while one of its readers lags, and no more than one second of the log. The highest peak in these runs was 574 MB, against 557 MB before.
 The process can grow by more than it keeps. With a stalled store and a backlog of wide values, the second reading below saw a peak of 901 MiB, against 236 MiB before.
 
-## Keeping the value once
-
-The store's history had the unchanged value twice for each update, in the old row and in the new, and LZ4 cannot see that far back.
-Now, if the old row has over 48 KiB, the new one is *spliced*: it refers to the old row for each value of 1 KiB or more that has not changed. That halves what the store compresses, checksums and writes for such an update.
-
-It changes the format of history. A segment that has such a record says so in a critical field, `!spliced`. An earlier build refuses to start on that disk until the segment has expired, so a store node that goes back sooner needs an empty data directory.
-Calls between nodes are as they were. Reading such a record copies the new row.
-
 ## What is still open
 
-The load wrote 600 MB a second, of which the splices save about a third. A disk or cores that cannot take the rest delay everybody, and a store that lags by about a second still replays the log. The script has not been run on a busy machine since.
+The load still writes 600 MB a second. A disk or cores that cannot take that delay everybody, and a store that lags by about a second still replays the log.
+
+The store's history has the unchanged value twice for each update, in the old row and in the new, and LZ4 cannot see that far back. Keeping it once would halve the store's work, and needs a new format of history, which would prevent going back to an earlier build. We built that in `eda1a075`, and undid it. It saves about a third of the writes, and was never shown to end the delay. But after one update of a row of over 48 KiB, an earlier build could not start on the disk.
 
 ## Tests
 
 `a_reader_that_stalls_for_a_moment_among_wide_values_does_not_wait_for_the_disk` in the log's tests fails without the fix. A test in `heard.rs` checks the bounds on memory.
 
-`wide_values.rs` in the store's tests checks that each update adds the value's size to the history once, where it added twice that. Tests in `record.rs` and `saved.rs` check the encoding. The delay itself needs a busy machine and 4 GB of writes, so CI does not show it.
+`wide_values.rs` in the store's tests is expected to fail: each update adds twice the value's size to the history. The delay itself needs a busy machine and 4 GB of writes, so CI does not show it.
 
 ## A second reading
 

@@ -1,77 +1,17 @@
 //! One change as the history keeps it.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use sv_model::{Catalog, Change, Group, Key, Position, Row, TableId, WIDE_VALUE_BYTES, Xid};
+use sv_model::{Catalog, Change, Group, Key, Position, Row, TableId, Xid};
 
 use crate::disk::DiskError;
-
-/// Up to this size of the old row, LZ4 sees far enough back to find what the new one repeats.
-const SPLICED_ROW_BYTES: usize = 48 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub struct ChangeRecord {
     pub position: Position,
     pub xid: Xid,
     pub change: Change,
-}
-
-/// A change's new row, as a block has it. The first two variants are encoded as an `Option` is, which is all that earlier
-/// builds can read.
-#[derive(Serialize, Deserialize)]
-enum NewRow<'a> {
-    None,
-    Whole(#[serde(serialize_with = "as_bytes")] &'a [u8]),
-    /// It repeats wide values of the old row.
-    Spliced(Vec<Splice<'a>>),
-}
-
-/// Some of a new row's bytes, followed by some of the old row's.
-#[derive(Serialize, Deserialize)]
-struct Splice<'a> {
-    #[serde(serialize_with = "as_bytes")]
-    own: &'a [u8],
-    repeated: Range<usize>,
-}
-
-fn as_bytes<S: serde::Serializer>(bytes: &[u8], output: S) -> Result<S::Ok, S::Error> {
-    output.serialize_bytes(bytes)
-}
-
-impl<'a> NewRow<'a> {
-    fn of(change: &'a Change) -> NewRow<'a> {
-        let Some(new) = &change.new else { return NewRow::None };
-        let Some(old) = change.old.as_ref().filter(|old| old.encoded().len() > SPLICED_ROW_BYTES) else {
-            return NewRow::Whole(new.encoded());
-        };
-        let offset = |row: &Row, value: &[u8]| value.as_ptr().addr() - row.encoded().as_ptr().addr();
-        let (mut splices, mut done) = (Vec::new(), 0);
-        for (was, is) in old.cells().zip(new.cells()).filter_map(|(was, is)| was.zip(is)) {
-            if is.len() >= WIDE_VALUE_BYTES && was == is {
-                let (from, to) = (offset(old, was), offset(new, is));
-                splices.push(Splice { own: &new.encoded()[done..to], repeated: from..from + is.len() });
-                done = to + is.len();
-            }
-        }
-        if splices.is_empty() {
-            return NewRow::Whole(new.encoded());
-        }
-        splices.push(Splice { own: &new.encoded()[done..], repeated: 0..0 });
-        NewRow::Spliced(splices)
-    }
-}
-
-/// It is `None` unless the splices repeat parts of the old row, and no more than all of it.
-fn spliced_row(old: &[u8], splices: &[Splice<'_>]) -> Option<Row> {
-    let (mut parts, mut left) = (Vec::new(), old.len());
-    for Splice { own, repeated } in splices {
-        parts.extend([*own, old.get(repeated.clone())?]);
-        left = left.checked_sub(repeated.len())?;
-    }
-    Some(Row::from_encoded(parts.concat().into()))
 }
 
 /// The order of the records in a segment. Within one group, it is also the order of cursors.
@@ -98,31 +38,16 @@ impl ChangeRecord {
         (self.position, self.change.table, key.unwrap_or_default())
     }
 
-    /// Returns whether the new row was spliced, which earlier builds cannot read.
-    pub fn encode(&self, block: &mut Vec<u8>) -> bool {
-        let (ChangeRecord { position, xid, change }, new) = (self, NewRow::of(&self.change));
-        block.reserve(change.bytes());
-        postcard::to_io(&(position, xid, change.table, &change.old, &new), block)
-            .expect("plain data encodes");
-        matches!(new, NewRow::Spliced(_))
+    pub fn encode(&self, block: &mut Vec<u8>) {
+        block.reserve(self.change.bytes());
+        postcard::to_io(self, block).expect("plain data encodes");
     }
 
-    /// Decodes the record at an offset of a block, and returns where it ends. The rows are slices of the block, unless
-    /// the new one was spliced.
+    /// Decodes the record at an offset of a block, and returns where it ends. The rows are slices of the block.
     pub fn decode(block: &Bytes, offset: usize) -> Result<(ChangeRecord, usize), DiskError> {
-        let row = |encoded: &[u8]| Row::from_encoded(block.slice_ref(encoded));
-        let ((position, xid, table, old, new), rest): ((_, _, _, Option<&[u8]>, _), _) =
-            postcard::take_from_bytes(&block[offset..])?;
-        let new = match new {
-            NewRow::None => None,
-            NewRow::Whole(encoded) => Some(row(encoded)),
-            NewRow::Spliced(splices) => {
-                let damaged =
-                    || DiskError::Corrupt("a change in the history does not fit its old row".into());
-                Some(spliced_row(old.unwrap_or_default(), &splices).ok_or_else(damaged)?)
-            }
-        };
-        let change = Change { table, old: old.map(row), new };
+        let row = |encoded: Option<&[u8]>| encoded.map(|encoded| Row::from_encoded(block.slice_ref(encoded)));
+        let ((position, xid, table, old, new), rest) = postcard::take_from_bytes(&block[offset..])?;
+        let change = Change { table, old: row(old), new: row(new) };
         Ok((ChangeRecord { position, xid, change }, block.len() - rest.len()))
     }
 
@@ -152,29 +77,6 @@ pub fn each_group(catalog: &Catalog, change: &Change, mut visit: impl FnMut(Grou
         }
         for key in &to {
             visit(group(key), [old.filter(|_| from.binary_search(key).is_ok()), new]);
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn every_pair_of_rows_is_decoded_as_it_was() {
-        let (wide, other, small) = (vec![b'a'; 50_000], vec![b'b'; 50_000], vec![b'c'; WIDE_VALUE_BYTES]);
-        let cells = [None, Some(&b""[..]), Some(&b"1"[..]), Some(&small), Some(&wide), Some(&other)];
-        let pairs = cells.iter().flat_map(|a| cells.map(|b| Row::new([*a, b])));
-        let others = [Row::new([Some(&wide[..])]), Row::new([Some(&wide[..]), Some(&small), Some(&other)])];
-        let rows = Vec::from_iter(pairs.chain(others).map(Some).chain([None]));
-        for (old, new) in rows.iter().flat_map(|old| rows.iter().map(move |new| (old, new))) {
-            let change = Change { table: TableId(1), old: old.clone(), new: new.clone() };
-            let (record, mut block) = (ChangeRecord { position: Position(300), xid: 7, change }, Vec::new());
-            let is_spliced = record.encode(&mut block);
-            assert_eq!(is_spliced, block != postcard::to_io(&record, Vec::new()).unwrap());
-            record.encode(&mut block);
-            let decoded = ChangeRecord::decode_all(&block.into()).unwrap();
-            assert!(decoded.len() == 2 && decoded.iter().all(|it| it.change == record.change));
         }
     }
 }

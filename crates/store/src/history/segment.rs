@@ -37,9 +37,6 @@ pub struct Extent {
     /// Each record is indexed under all of its groups that are in these shards. It is empty if that is not known.
     #[serde(default, skip_serializing_if = "ShardSet::is_empty")]
     pub shards: ShardSet,
-    /// Whether any record's new row is spliced from its old one.
-    #[serde(rename = "!spliced", default, skip_serializing_if = "std::ops::Not::not")]
-    has_spliced_rows: bool,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -119,8 +116,7 @@ fn frame(table: &[BlockEntry], block: usize, blocks_end: u64) -> Option<Range<u6
 
 impl Segment {
     pub fn new(file: u64, first: Position, shards: ShardSet) -> Segment {
-        let extent =
-            Extent { file, first, last: first, blocks_end: 0, seal: None, shards, has_spliced_rows: false };
+        let extent = Extent { file, first, last: first, blocks_end: 0, seal: None, shards };
         Segment(RwLock::new(SegmentState { extent, open: OpenIndex::default(), filter: None }))
     }
 
@@ -160,7 +156,7 @@ impl Segment {
             open.table.push([extent.blocks_end, record.position.0]);
         }
         let start = open.tail.len();
-        extent.has_spliced_rows |= record.encode(&mut open.tail);
+        record.encode(&mut open.tail);
         open.clustered.push(&open.tail[start..], record.position, groups, &open.postings);
         groups.iter().for_each(|group| open.postings.add(group.hash as u32, open.table.len() as u32 - 1));
         extent.last = record.position;

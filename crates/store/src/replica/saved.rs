@@ -109,26 +109,6 @@ mod tests {
     }
 
     #[test]
-    fn a_spliced_row_keeps_its_layout_and_its_segment_is_marked_for_earlier_builds() {
-        let (keys, wide) = (sample::full_row(), [b'x'; 50_000]);
-        let row = |edit: &[u8]| Some(sv_model::Row::new(keys.cells().chain([Some(&wide[..]), Some(edit)])));
-        let (mut block, change) =
-            (Vec::new(), sv_model::Change { old: row(b"a"), new: row(b"b"), ..sample::change() });
-        let record = ChangeRecord { position: Position(12), xid: 7, change };
-        record.encode(&mut block);
-        let on_file = golden::bytes("store-history-spliced", &lz4_flex::compress_prepend_size(&block));
-        assert_eq!(lz4_flex::decompress_size_prepended(&on_file).unwrap(), block);
-
-        let (volume, batch) = (MemoryDisk::default().open().unwrap(), sample::batch());
-        let start = Checkpoint { epoch: batch.epoch, position: Position(20), catalog: sample::catalog() };
-        let replica = Replica::create(volume.clone(), &Config::default(), start, ShardSet::ALL).unwrap();
-        crate::replica::transfer::import(&replica, ShardSet::ALL, vec![record]).unwrap();
-        replica.save(Duration::from_secs(1)).unwrap();
-        let manifest = format::encode(&SavedState::read(&*volume).unwrap().unwrap().history);
-        assert!(manifest.windows(8).any(|name| name == b"!spliced"));
-    }
-
-    #[test]
     fn a_block_of_history_keeps_its_layout() {
         let (mut block, position, change) = (Vec::new(), Position(300), sample::change());
         ChangeRecord { position, xid: 7, change: change.clone() }.encode(&mut block);
