@@ -30,7 +30,6 @@ struct Network {
     rosters: Vec<Arc<Roster>>,
     /// They announce nothing, and a new call to one fails after a second, or three if it is bulk work.
     paused: Vec<u64>,
-    /// Calls reach it, and fail when it begins to reply.
     cut_off: Option<u64>,
     nats_is_down: bool,
     calls_fail: bool,
