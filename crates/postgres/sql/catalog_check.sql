@@ -5,6 +5,9 @@
 -- 2. `changed_tables` compares the versions (`xmin`) of those rows with the ones in `watched`.
 -- 3. The tables that differ are examined: by unannounced.sql if they joined with event triggers, and otherwise by
 --    inference.sql.
+--
+-- What a step remembers must be read no later than what the next one examines. A migration that commits in between is then
+-- found again by the next check, and not by neither.
 
 -- A partition counts as soon as it has been prepared. If the engine reconnected only after preparing thousands, Postgres
 -- would first decode all of that again, and nothing would be delivered meanwhile.
@@ -234,6 +237,7 @@ DECLARE
   is_harmless bool := EXISTS (SELECT FROM @name@.harmless_writers WHERE id = writer_id);
   has_position bool := writer <> '{}' AND (skips_harmless OR NOT is_harmless)
     AND EXISTS (SELECT FROM @name@.judged WHERE timeline = this_timeline);
+  buckets int[];
   changed oid[] := '{}';
   inferred json[] := '{}';
 BEGIN
@@ -257,7 +261,9 @@ BEGIN
     DELETE FROM @name@.harmless_writers WHERE pg_visible_in_snapshot(id, checking);
     PERFORM @name@.await_invalidations(checking);
     PERFORM @name@.forget_departed();
-    changed := @name@.changed_tables(@name@.changed_buckets());
+    -- In one statement, the stable `changed_tables` would read an older snapshot than the digests that are remembered.
+    buckets := @name@.changed_buckets();
+    changed := @name@.changed_tables(buckets);
     inferred := @name@.examine_tables(changed, writer, checked, after, slot, has_position);
     inferred := inferred || @name@.infer_passing_children(writer, after, has_position);
     checked := checking;

@@ -36,6 +36,7 @@ mod one_tables_trouble;
 mod ordinary_commands;
 mod other_histories;
 mod others_objects;
+mod overtaken;
 mod passing;
 mod planted_code;
 mod primary_keys;

@@ -49,7 +49,7 @@ impl World {
         })
     }
 
-    async fn start_large(options: PostgresOptions) -> Result<World> {
+    pub async fn start_large(options: PostgresOptions) -> Result<World> {
         let world = World::start(options.set("track_functions", "pl").set("autovacuum", "off")).await?;
         let many = "CREATE TABLE many (id int PRIMARY KEY) PARTITION BY LIST (id); DO $$ BEGIN FOR n IN 1..40 LOOP
             EXECUTE format('CREATE TABLE many_%s PARTITION OF many FOR VALUES IN (%1$s)', n); END LOOP; END $$";

@@ -1,0 +1,19 @@
+# A migration that committed during a check was missed for good
+
+## How it showed
+
+The independent check of `6299762` found it, with its scripts `interleavings` and `migration-that-commits-during-a-check`. It took over 32 followed tables and partitions, and no event trigger to announce the migration.
+An `ALTER COLUMN TYPE` or an `ALTER TYPE` committed a few milliseconds after another write to the catalog, such as an `ANALYZE`. Old and new clients kept the old values, and health said 200.
+
+## Cause
+
+`changed_tables(changed_buckets())` was one statement. `changed_buckets` is volatile, so the digests that it remembered were from new snapshots. `changed_tables` is stable, so it compared the tables in the statement's older one.
+It did not see the migration, and the next check found the same digests.
+
+## Fix
+
+They are two statements. The rule is that **what is remembered is read no later than what is examined.** It costs nothing.
+
+## Tests
+
+[`overtaken.rs`](../../crates/postgres/tests/source/overtaken.rs) holds a check at that point while a migration commits, without event triggers and with them switched off.
