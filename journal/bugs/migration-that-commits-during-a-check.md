@@ -17,3 +17,11 @@ They are two statements. The rule is that **what is remembered is read no later 
 ## Tests
 
 [`overtaken.rs`](../../crates/postgres/tests/source/overtaken.rs) holds a check at that point while a migration commits, without event triggers and with them switched off.
+
+## Others of its kind
+
+Reading the rest of the SQL by that rule found [an object that was never watched](object-that-is-never-watched.md) and [a join that took a migration in](migration-that-commits-during-a-join.md).
+
+- A check that fails remembers nothing. Its digests are in a setting, which is rolled back with its rows, and its prepared statements are made before it writes.
+- The poll and the monitor read their digests before they look.
+- An announced command can remember the storage of a hidden rewrite that overtakes it. The column's versions still show that, and `a_command_does_not_excuse_a_rewrite_that_overtakes_it` tests it.

@@ -62,25 +62,35 @@ CREATE OR REPLACE FUNCTION @name@.object_versions(objects oid[]) RETURNS TABLE (
   SELECT object, (sum(hash_array_extended(ARRAY[made], 0)) % 9223372036854775807)::int8 FROM @name@.rows_of(objects) GROUP BY object
 $$;
 
--- Records the objects that the tables depend on, and their present versions.
+-- The objects that the table depends on, and their versions. Being stable, it reads both from one snapshot. With newer
+-- versions, a migration that gave the table another object would count as seen, and that object would never be watched.
+CREATE OR REPLACE FUNCTION @name@.dependency_versions(table_root oid) RETURNS TABLE (dependency oid, version int8) LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  types oid[] := @name@.custom_types(table_root);
+  objects oid[];
+BEGIN
+  IF NOT EXISTS (SELECT FROM @name@.followed WHERE member = table_root AND (premises IS NOT NULL OR row_versions IS NOT NULL)) THEN RETURN; END IF;
+  objects := ARRAY(SELECT member FROM @name@.followed WHERE root = table_root
+    UNION SELECT relnamespace FROM pg_class WHERE oid = table_root
+    UNION SELECT unnest(ARRAY[oid, typnamespace]) FROM pg_type WHERE oid = ANY (types) AND typtype = 'e'
+    UNION SELECT typrelid FROM pg_type WHERE oid = ANY (types) AND typrelid <> 0
+    UNION SELECT object FROM @name@.printers(types)
+    UNION SELECT oid FROM pg_publication WHERE pubname = '@name@');
+  RETURN QUERY SELECT * FROM @name@.object_versions(objects);
+END $$;
+
+-- Records each table's `dependency_versions`.
 CREATE OR REPLACE FUNCTION @name@.watch(roots oid[]) RETURNS void LANGUAGE plpgsql
 SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off AS $$
 DECLARE
   table_root oid;
-  types oid[];
   objects oid[];
+  versions int8[];
 BEGIN
   FOREACH table_root IN ARRAY roots LOOP
-    types := @name@.custom_types(table_root);
-    objects := CASE WHEN EXISTS (SELECT FROM @name@.followed WHERE member = table_root AND (premises IS NOT NULL OR row_versions IS NOT NULL)) THEN ARRAY(
-      SELECT member FROM @name@.followed WHERE root = table_root
-      UNION SELECT relnamespace FROM pg_class WHERE oid = table_root
-      UNION SELECT unnest(ARRAY[oid, typnamespace]) FROM pg_type WHERE oid = ANY (types) AND typtype = 'e'
-      UNION SELECT typrelid FROM pg_type WHERE oid = ANY (types) AND typrelid <> 0
-      UNION SELECT object FROM @name@.printers(types)
-      UNION SELECT oid FROM pg_publication WHERE pubname = '@name@') ELSE '{}' END;
+    SELECT array_agg(dependency), array_agg(version) INTO objects, versions FROM @name@.dependency_versions(table_root);
     DELETE FROM @name@.watched WHERE root = table_root AND object NOT IN (SELECT unnest(objects));
-    INSERT INTO @name@.watched AS w SELECT table_root, object, @name@.bucket_of(object), version FROM @name@.object_versions(objects)
+    INSERT INTO @name@.watched AS w SELECT table_root, object, @name@.bucket_of(object), version FROM unnest(objects, versions) now(object, version)
       ON CONFLICT (root, object) DO UPDATE SET version = excluded.version WHERE w.version <> excluded.version;
   END LOOP;
 END $$;

@@ -120,6 +120,8 @@ BEGIN
       FROM jsonb_each(@name@.current_row_versions(parent))
       WHERE key IN (SELECT unnest(ARRAY['partition ' || relation, 'storage ' || relation]) FROM unnest(added) relation))
     WHERE member = parent;
+  -- This has the next check watch them. The row's `xmin` may not, since this transaction may have written it before `watch`.
+  UPDATE @name@.watched SET version = 0 WHERE root = parent AND object = parent;
 EXCEPTION WHEN OTHERS THEN
   NULL;
 END $$;

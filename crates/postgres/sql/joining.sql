@@ -208,6 +208,8 @@ BEGIN
   IF @name@.is_detaching(root) OR @name@.must_await_detach(root) THEN RAISE lock_not_available; END IF;
   IF EXISTS (SELECT FROM @name@.pending_links(root)) THEN PERFORM @name@.refresh_walsenders(); END IF;
   PERFORM @name@.begin_counting_dead_rows(root);
+  -- No check would find a migration that has committed since the first tests, and is part of what has been remembered.
+  IF NOT @name@.is_intact(root) OR @name@.overtaking_versions(root) <> type_versions THEN RAISE lock_not_available; END IF;
   -- An unannounced migration may commit before this does, and be checked while the table is not watched yet.
   PERFORM @name@.request_check();
   PERFORM @name@.emit_event('Joined', @name@.describe(root));

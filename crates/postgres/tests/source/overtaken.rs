@@ -9,7 +9,46 @@ use crate::follower::{Follower, until};
 use crate::inferred::{self, Owner, REWRITE};
 use crate::switched_off::{self, World};
 
-on_each_version!(a_migration_that_overtakes_a_check_is_inferred, an_unannounced_one_ends_the_history);
+on_each_version!(
+    a_migration_that_overtakes_a_check_is_inferred,
+    an_unannounced_one_ends_the_history,
+    a_type_that_a_table_gains_during_a_check_is_watched,
+    so_is_a_partition_that_the_check_of_a_join_adopts,
+    a_join_that_a_migration_overtakes_starts_again,
+    a_command_does_not_excuse_a_rewrite_that_overtakes_it,
+);
+
+/// Unlike `switched_off` on Postgres 15, this leaves the event triggers as they are, so only the migration can be noticed.
+fn unannounced(sql: &str) -> String {
+    format!("SET search_path = s; SELECT sharedview.run_without_triggers(ARRAY[$sql${sql}$sql$])")
+}
+
+/// Runs `look`, and commits the migration once that has come to the text `place` in one of the engine's functions.
+/// Returns whether `look` succeeded.
+async fn overtake(
+    postgres: &Postgres,
+    look: &str,
+    (function, place): (&str, &str),
+    migration: &str,
+) -> Result<bool> {
+    let holder = postgres.connect().await?;
+    let definition = format!("SELECT pg_get_functiondef('sharedview.{function}'::regproc)");
+    let definition: String = holder.query_one(&definition, &[]).await?.get(0);
+    assert!(definition.contains(place), "{function} has no {place}");
+    let pause = "CREATE OR REPLACE FUNCTION public.pause() RETURNS void
+        LANGUAGE sql SET lock_timeout = 0 AS 'SELECT pg_advisory_xact_lock_shared(1)'";
+    let held = definition.replacen(place, &format!("PERFORM public.pause(); {place}"), 1);
+    holder.batch_execute(&format!("SELECT pg_advisory_lock(1); {pause}; {held}")).await?;
+    let migrate = async {
+        until(postgres, "SELECT bool_or(wait_event = 'advisory') FROM pg_stat_activity").await?;
+        holder.batch_execute(migration).await?;
+        anyhow::Ok(holder.batch_execute("SELECT pg_advisory_unlock(1)").await?)
+    };
+    let (looked, migrated) = tokio::join!(postgres.execute(look), migrate);
+    migrated?;
+    postgres.execute(&definition).await?;
+    Ok(looked.is_ok())
+}
 
 /// Commits the migration once a check has begun to look for changed buckets, and before it has read their digests.
 async fn overtake_check(postgres: &Postgres, migration: &str) -> Result<()> {
@@ -51,9 +90,79 @@ async fn an_unannounced_one_ends_the_history(options: PostgresOptions) -> Result
     let world = World::start_large(options).await?;
     let mut follower = world.follow().await?;
     settle(&world.postgres, &mut follower).await?;
-    // The secret switches the triggers off in a way that no other check notices.
-    let unannounced =
-        format!("SET search_path = s; SELECT sharedview.run_without_triggers(ARRAY['{REWRITE}'])");
-    overtake_check(&world.postgres, &format!("{unannounced}; {}", switched_off::WITNESS)).await?;
+    overtake_check(&world.postgres, &format!("{}; {}", unannounced(REWRITE), switched_off::WITNESS)).await?;
     world.assert_starts_over(follower, REWRITE).await
+}
+
+async fn a_type_that_a_table_gains_during_a_check_is_watched(options: PostgresOptions) -> Result<()> {
+    let world = World::start(options).await?;
+    let catalog = world.follow_and_stop().await?;
+    let look = "SELECT sharedview.watch(ARRAY['s.narrow'::regclass::oid])";
+    let migration = "CREATE TYPE s.hue AS ENUM ('red'); ALTER TABLE s.narrow ADD h s.hue";
+    assert!(overtake(&world.postgres, look, ("watch", "DELETE FROM"), migration).await?);
+    let mut follower = world.resume(catalog).await?;
+    follower.news().await?;
+    let rename = "ALTER TYPE hue RENAME VALUE 'red' TO 'pink'";
+    world.postgres.execute(&format!("{}; {}", unannounced(rename), switched_off::WITNESS)).await?;
+    world.assert_starts_over(follower, rename).await
+}
+
+/// The grant has the check write the table's row in `followed` once more, which gives it back the `xmin` that is watched.
+async fn so_is_a_partition_that_the_check_of_a_join_adopts(options: PostgresOptions) -> Result<()> {
+    let owner = Owner::start(options).await?;
+    let join = "SELECT sharedview.announce_join(root, sharedview.overtaking_versions(root))
+        FROM CAST('parted'::regclass AS oid) root, sharedview.skip_check(root)";
+    let migration = "CREATE TABLE high PARTITION OF parted DEFAULT; GRANT USAGE ON SCHEMA s TO PUBLIC";
+    let mut follower = owner.unattended(owner.follow().await?, &[join, migration]).await?;
+    assert_eq!(follower.news().await?, ["joined"]);
+    let unlogged = "ALTER TABLE high SET UNLOGGED; INSERT INTO high VALUES (10); ALTER TABLE high SET LOGGED";
+    owner.run(&format!("{unlogged}; {}", inferred::WITNESS)).await?;
+    assert_eq!(follower.news().await?, ["left", "> 7"]);
+    Ok(())
+}
+
+/// What the table is compared with from then on would include the migration.
+async fn a_join_that_a_migration_overtakes_starts_again(options: PostgresOptions) -> Result<()> {
+    let owner = Owner::start(options).await?;
+    for (table, migration) in [
+        ("t", ""),
+        ("t", "ALTER TYPE s.mood RENAME VALUE 'ok' TO 'fine'"),
+        ("t", "ALTER PUBLICATION sharedview DROP TABLE s.t"),
+        ("parted", "ALTER TABLE s.parted ATTACH PARTITION s.loose DEFAULT"),
+        ("parted", "ALTER TABLE s.leaf DISABLE TRIGGER USER"),
+    ] {
+        owner.follow().await?.stop(&owner.postgres).await?;
+        let publish = format!("DELETE FROM sharedview.followed; SELECT sharedview.publish('s', '{table}')");
+        owner.run(&publish).await?;
+        let join = format!(
+            "DO $$ BEGIN ASSERT sharedview.announce_join(root, sharedview.overtaking_versions(root))
+                FROM CAST('s.{table}'::regclass AS oid) root; END $$"
+        );
+        let place = ("announce_join", "IF sharedview.event_trigger_versions() IS NULL");
+        let has_joined = overtake(&owner.postgres, &join, place, migration).await?;
+        assert_eq!(has_joined, migration.is_empty(), "{migration}");
+    }
+    Ok(())
+}
+
+/// Rewriting a column that was added with a default leaves the same row as a vacuum does. The command remembers the new
+/// storage, so only the versions in between show it.
+async fn a_command_does_not_excuse_a_rewrite_that_overtakes_it(options: PostgresOptions) -> Result<()> {
+    let world = World::start(options).await?;
+    for place in [("record_doubts", "IF roots"), ("remember_storage", "UPDATE")] {
+        let mut follower = world.follow().await?;
+        world
+            .postgres
+            .execute("ALTER TABLE s.t ADD b int DEFAULT 1; ALTER TABLE s.t ALTER b DROP DEFAULT")
+            .await?;
+        follower.news().await?;
+        follower.acknowledge(&world.postgres, follower.position).await?;
+        let catalog = follower.catalog.clone();
+        follower.stop(&world.postgres).await?;
+        let migration =
+            format!("{}; {}", unannounced("ALTER TABLE t ALTER b TYPE int USING 5"), switched_off::WITNESS);
+        assert!(overtake(&world.postgres, "ALTER TYPE s.mood ADD VALUE 'new'", place, &migration).await?);
+        world.assert_gives_up(catalog, "s.t").await?;
+    }
+    Ok(())
 }
