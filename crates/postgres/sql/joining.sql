@@ -1,21 +1,31 @@
 -- The functions with which the engine joins a table, and later checks that it can still be followed. A join calls
 -- `publish`, prepares whatever that returns, waits for the table's `writers`, and then calls `announce_join`.
 
--- Runs our own DDL without our event triggers acting on it. They recognise a setting whose value comes from the
--- secret. A role that can read the secret gains nothing by it, since the catalog check finds what the triggers miss.
-CREATE OR REPLACE FUNCTION @name@.run_without_triggers(statements text[]) RETURNS void LANGUAGE plpgsql AS $$
+-- Runs our own DDL without our event triggers acting on it. Any role can set the setting that tells them, so it only
+-- points to a row, which no other role can write.
+CREATE OR REPLACE FUNCTION @name@.run_without_triggers(statements text[]) RETURNS void LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
   statement text;
+  place tid;
 BEGIN
-  PERFORM set_config('@name@.quiet', md5(secret || pg_current_xact_id()), true) FROM @name@.settings;
+  IF statements = '{}' THEN RETURN; END IF;
+  INSERT INTO @name@.lapses (is_quiet) VALUES (true) RETURNING ctid INTO place;
+  PERFORM set_config('@name@.quiet', place::text, true);
   FOREACH statement IN ARRAY statements LOOP EXECUTE statement; END LOOP;
   PERFORM set_config('@name@.quiet', '', true);
+  DELETE FROM @name@.lapses WHERE ctid = place;
 END $$;
 
-CREATE OR REPLACE FUNCTION @name@.are_triggers_suppressed() RETURNS bool LANGUAGE sql AS $$
-  SELECT CASE WHEN current_setting('@name@.quiet', true) <> '' THEN EXISTS (
-    SELECT FROM @name@.settings WHERE current_setting('@name@.quiet', true) = md5(secret || pg_current_xact_id())) ELSE false END
-$$;
+-- An installation may find no such table, so its proof is a lock that no other role can take.
+CREATE OR REPLACE FUNCTION @name@.are_triggers_suppressed() RETURNS bool LANGUAGE plpgsql SET enable_seqscan = off AS $$
+DECLARE
+  quiet text := coalesce(current_setting('@name@.quiet', true), '');
+BEGIN
+  IF quiet = '' THEN RETURN false; END IF;
+  IF starts_with(quiet, '(') THEN RETURN EXISTS (SELECT FROM @name@.lapses WHERE ctid = quiet::tid AND is_quiet); END IF;
+  RETURN EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = '@name@.settings'::regclass
+    AND mode = 'AccessExclusiveLock' AND granted);
+END $$;
 
 -- Raises the error that reaches a client as a 400, unless `problem` is NULL.
 CREATE OR REPLACE FUNCTION @name@.refuse(problem text) RETURNS void LANGUAGE plpgsql AS $$
@@ -175,12 +185,15 @@ BEGIN
   END IF;
 END $$;
 
--- A value that changes with the commands that can overtake a writer of the table: those on its types, and a concurrent detach.
+-- A value that changes with the commands that can overtake a writer of the table: those on its types, a concurrent detach,
+-- and the `refresh_walsenders` that follows one.
 CREATE OR REPLACE FUNCTION @name@.overtaking_versions(root oid) RETURNS text LANGUAGE sql STABLE AS $$
-  SELECT concat(@name@.type_versions(root), (SELECT string_agg(' ' || made, '' ORDER BY child) FROM @name@.pending_links(root)))
+  SELECT concat(@name@.type_versions(root), (SELECT string_agg(' ' || made, '' ORDER BY child) FROM @name@.pending_links(root)),
+    (SELECT ' ' || refreshed_by FROM @name@.followed WHERE member = overtaking_versions.root))
 $$;
 
--- The last step of a join. Returns false if the table has changed since the first, so that the join must start again.
+-- The last step of a join. Returns false if the table has changed since the first, or if walsenders had yet to forget
+-- a partition that is being detached. The join must then start again.
 -- The caller read `overtaking_versions` before it listed the table's writers. If they have changed, a writer that it did
 -- not wait for may have written values that print the old way, or to a partition that has gone.
 CREATE OR REPLACE FUNCTION @name@.announce_join(root oid, type_versions text) RETURNS bool LANGUAGE plpgsql AS $$
@@ -190,6 +203,13 @@ BEGIN
   PERFORM @name@.forget_departed();
   IF NOT @name@.is_intact(root) OR @name@.has_departed(root) THEN RETURN false; END IF;
   IF @name@.overtaking_versions(root) <> type_versions THEN RETURN false; END IF;
+  UPDATE @name@.followed SET refreshed_by = pg_current_xact_id() WHERE member = announce_join.root AND refreshed_by IS NULL
+    AND EXISTS (SELECT FROM @name@.followed f WHERE f.root = announce_join.root AND detached_by IS NOT NULL);
+  IF FOUND THEN
+    IF @name@.must_await_detach(root) THEN RAISE lock_not_available; END IF;
+    PERFORM @name@.refresh_walsenders();
+    RETURN false;
+  END IF;
   IF @name@.event_trigger_versions() IS NULL THEN
     UPDATE @name@.followed SET joined_by = pg_current_xact_id(), row_versions = coalesce(row_versions, @name@.current_row_versions(member))
       WHERE member = announce_join.root;
@@ -205,8 +225,7 @@ BEGIN
     END IF;
   END IF;
   -- A detach that no trigger holds up may have begun since the test above, and be part of what has just been recorded.
-  IF @name@.is_detaching(root) OR @name@.must_await_detach(root) THEN RAISE lock_not_available; END IF;
-  IF EXISTS (SELECT FROM @name@.pending_links(root)) THEN PERFORM @name@.refresh_walsenders(); END IF;
+  IF @name@.is_detaching(root) THEN RAISE lock_not_available; END IF;
   PERFORM @name@.begin_counting_dead_rows(root);
   -- No check would find a migration that has committed since the first tests, and is part of what has been remembered.
   IF NOT @name@.is_intact(root) OR @name@.overtaking_versions(root) <> type_versions THEN RAISE lock_not_available; END IF;

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use sv_model::Catalog;
+use sv_postgres::{Config, PostgresSource};
 use sv_testbed::{Postgres, PostgresOptions, eventually};
 use tokio_postgres::Client;
 
@@ -11,10 +12,12 @@ on_each_version!(
     a_table_is_followed_while_a_concurrent_detach_waits,
     a_table_is_followed_until_an_interrupted_detach_is_finalized,
     a_join_waits_for_whoever_wrote_to_the_partition_before_its_detach,
+    a_join_waits_for_a_write_to_the_partition_that_was_streamed_while_it_waited,
     a_join_that_a_detach_and_another_join_overtake_starts_again,
     a_join_does_not_wait_for_a_detach_that_waits_for_its_partition,
     a_table_joins_for_the_first_time_with_a_pending_partition,
     a_detach_behind_a_pending_link_costs_only_its_table,
+    a_slot_whose_walsender_keeps_crashing_postgres_is_replaced,
 );
 
 /// The constraints keep the detach from adding its own, which would make the walsender forget the partition.
@@ -191,6 +194,36 @@ async fn a_join_waits_for_whoever_wrote_to_the_partition_before_its_detach(
     Ok(())
 }
 
+/// The walsender sends a large transaction before it commits, under the table that it remembers then.
+async fn a_join_waits_for_a_write_to_the_partition_that_was_streamed_while_it_waited(
+    options: PostgresOptions,
+) -> Result<()> {
+    for role in ROLES {
+        let (postgres, url) = start(&options.clone().set("logical_decoding_work_mem", "64kB"), role).await?;
+        let mut follower = follow(&postgres, &url).await?;
+        interrupt_detach(&postgres, "t", "old").await?;
+        assert_eq!(follower.news().await?, ["left"]);
+        let listed = begin(&postgres, "UPDATE kept SET n = 1").await?;
+        let session = follower.opened.session.clone();
+        let meanwhile = async {
+            let has_listed = "query LIKE 'SELECT to_json(sharedview.writers%' AND state = 'idle'";
+            until(&postgres, &format!("SELECT bool_or({has_listed}) FROM pg_stat_activity")).await?;
+            let updates = "DO 'BEGIN FOR i IN 1..1000 LOOP UPDATE old SET n = i; END LOOP; END'";
+            let large = begin(&postgres, updates).await?;
+            follower.news().await?;
+            let grant = "SELECT xmin::text FROM pg_namespace WHERE nspname = 'sharedview'";
+            let before: String = listed.query_one(grant, &[]).await?.get(0);
+            listed.batch_execute("COMMIT").await?;
+            until(&postgres, &format!("SELECT ({grant}) <> '{before}'")).await?;
+            anyhow::Ok(large.batch_execute("COMMIT").await?)
+        };
+        tokio::try_join!(async { Ok(session.join(name("t")).await?) }, meanwhile)?;
+        let news = follower.news().await?;
+        assert!(news == ["joined"], "{} pieces of news, and the last is {:?}", news.len(), news.last());
+    }
+    Ok(())
+}
+
 /// It has listed the table's writers too early.
 async fn a_join_that_a_detach_and_another_join_overtake_starts_again(options: PostgresOptions) -> Result<()> {
     let (postgres, url) = start(&options, Role::Superuser).await?;
@@ -259,6 +292,32 @@ async fn a_detach_behind_a_pending_link_costs_only_its_table(options: PostgresOp
         follower.join("t").await?;
     }
     Ok(())
+}
+
+/// Has the engine decode a write to a pending partition, which crashes Postgres by a bug of its own. Returns whether a
+/// session of the application has outlived that.
+async fn stream_past_a_crash(options: PostgresOptions) -> Result<bool> {
+    let (postgres, url) = start(&options, Role::Superuser).await?;
+    postgres.execute("CREATE PUBLICATION sharedview FOR ALL TABLES").await?;
+    follow(&postgres, &url).await?.stop(&postgres).await?;
+    interrupt_detach(&postgres, "t", "old").await?;
+    let application = postgres.connect().await?;
+    // The first command makes the walsender forget the partition.
+    application.batch_execute("ANALYZE old; INSERT INTO old VALUES (12, 0)").await?;
+    let source = PostgresSource::new(Config::new(url))?;
+    let streams = async || Follower::take(&source, Catalog::default()).await?.news().await;
+    eventually("a stream that works", LIMIT, streams).await?;
+    Ok(application.batch_execute("SELECT").await.is_ok())
+}
+
+async fn a_slot_whose_walsender_keeps_crashing_postgres_is_replaced(options: PostgresOptions) -> Result<()> {
+    stream_past_a_crash(options).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "Postgres has crashed")]
+async fn known_issue_a_write_to_a_pending_partition_crashes_postgres_if_all_tables_are_published() {
+    assert!(stream_past_a_crash(PostgresOptions::default()).await.unwrap(), "Postgres has crashed");
 }
 
 /// A join waits for every open writer of its table, and so does the detach.
