@@ -5,6 +5,9 @@
 -- 2. `changed_tables` compares the versions (`xmin`) of those rows with the ones in `watched`.
 -- 3. The tables that differ are examined: by unannounced.sql if they joined with event triggers, and otherwise by
 --    inference.sql.
+--
+-- What a step remembers must be read no later than what the next one examines. A migration that commits in between is then
+-- found again by the next check, and not by neither.
 
 -- A partition counts as soon as it has been prepared. If the engine reconnected only after preparing thousands, Postgres
 -- would first decode all of that again, and nothing would be delivered meanwhile.
@@ -59,25 +62,35 @@ CREATE OR REPLACE FUNCTION @name@.object_versions(objects oid[]) RETURNS TABLE (
   SELECT object, (sum(hash_array_extended(ARRAY[made], 0)) % 9223372036854775807)::int8 FROM @name@.rows_of(objects) GROUP BY object
 $$;
 
--- Records the objects that the tables depend on, and their present versions.
+-- The objects that the table depends on, and their versions. Being stable, it reads both from one snapshot. With newer
+-- versions, a migration that gave the table another object would count as seen, and that object would never be watched.
+CREATE OR REPLACE FUNCTION @name@.dependency_versions(table_root oid) RETURNS TABLE (dependency oid, version int8) LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  types oid[] := @name@.custom_types(table_root);
+  objects oid[];
+BEGIN
+  IF NOT EXISTS (SELECT FROM @name@.followed WHERE member = table_root AND (premises IS NOT NULL OR row_versions IS NOT NULL)) THEN RETURN; END IF;
+  objects := ARRAY(SELECT member FROM @name@.followed WHERE root = table_root
+    UNION SELECT relnamespace FROM pg_class WHERE oid = table_root
+    UNION SELECT unnest(ARRAY[oid, typnamespace]) FROM pg_type WHERE oid = ANY (types) AND typtype = 'e'
+    UNION SELECT typrelid FROM pg_type WHERE oid = ANY (types) AND typrelid <> 0
+    UNION SELECT object FROM @name@.printers(types)
+    UNION SELECT oid FROM pg_publication WHERE pubname = '@name@');
+  RETURN QUERY SELECT * FROM @name@.object_versions(objects);
+END $$;
+
+-- Records each table's `dependency_versions`.
 CREATE OR REPLACE FUNCTION @name@.watch(roots oid[]) RETURNS void LANGUAGE plpgsql
 SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off AS $$
 DECLARE
   table_root oid;
-  types oid[];
   objects oid[];
+  versions int8[];
 BEGIN
   FOREACH table_root IN ARRAY roots LOOP
-    types := @name@.custom_types(table_root);
-    objects := CASE WHEN EXISTS (SELECT FROM @name@.followed WHERE member = table_root AND (premises IS NOT NULL OR row_versions IS NOT NULL)) THEN ARRAY(
-      SELECT member FROM @name@.followed WHERE root = table_root
-      UNION SELECT relnamespace FROM pg_class WHERE oid = table_root
-      UNION SELECT unnest(ARRAY[oid, typnamespace]) FROM pg_type WHERE oid = ANY (types) AND typtype = 'e'
-      UNION SELECT typrelid FROM pg_type WHERE oid = ANY (types) AND typrelid <> 0
-      UNION SELECT object FROM @name@.printers(types)
-      UNION SELECT oid FROM pg_publication WHERE pubname = '@name@') ELSE '{}' END;
+    SELECT array_agg(dependency), array_agg(version) INTO objects, versions FROM @name@.dependency_versions(table_root);
     DELETE FROM @name@.watched WHERE root = table_root AND object NOT IN (SELECT unnest(objects));
-    INSERT INTO @name@.watched AS w SELECT table_root, object, @name@.bucket_of(object), version FROM @name@.object_versions(objects)
+    INSERT INTO @name@.watched AS w SELECT table_root, object, @name@.bucket_of(object), version FROM unnest(objects, versions) now(object, version)
       ON CONFLICT (root, object) DO UPDATE SET version = excluded.version WHERE w.version <> excluded.version;
   END LOOP;
 END $$;
@@ -236,6 +249,7 @@ DECLARE
   is_harmless bool := EXISTS (SELECT FROM @name@.harmless_writers WHERE id = writer_id);
   has_position bool := writer <> '{}' AND (skips_harmless OR NOT is_harmless)
     AND EXISTS (SELECT FROM @name@.judged WHERE timeline = this_timeline);
+  buckets int[];
   changed oid[] := '{}';
   inferred json[] := '{}';
 BEGIN
@@ -259,7 +273,9 @@ BEGIN
     DELETE FROM @name@.harmless_writers WHERE pg_visible_in_snapshot(id, checking);
     PERFORM @name@.await_invalidations(checking);
     PERFORM @name@.forget_departed();
-    changed := @name@.changed_tables(@name@.changed_buckets());
+    -- In one statement, the stable `changed_tables` would read an older snapshot than the digests that are remembered.
+    buckets := @name@.changed_buckets();
+    changed := @name@.changed_tables(buckets);
     inferred := @name@.examine_tables(changed, writer, checked, after, slot, has_position);
     inferred := inferred || @name@.infer_passing_children(writer, after, has_position);
     DELETE FROM @name@.trigger_failures WHERE ctid = ANY (failures);
