@@ -54,7 +54,17 @@ Ordinary long texts stay on this path, since finding out that one is ordinary wo
 A second reader checked the range. It is applied to what `gnu_get_libc_version` returns, which is the library that is running, whichever one the binary was linked against. The source must have that same release.
 So a binary built for 2.17 reads the tables on 2.36, and a node on 2.28, as in RHEL 8, refuses such texts.
 
-In ICU a text must average runs of over 60 marks to be refused, which no language has. By reading, an older store node sorts such a text where a newer serve node expects a reserved key. That was not tried.
+In ICU a text must average runs of over 60 marks to be refused, which no language has.
+
+### Two builds
+
+This bug is open. From `c850b071` on, a text that is refused for its runs has a reserved key, which comes before all others. Earlier builds give it its true place. Each page of an ordered read begins after the last row of the one before, and may come from another node.
+So if an earlier store gives the first page and a later one the next, neither returns the row, and a window or a subset lacks it with no error. By reading, other rows can be skipped too, if a page ends with such a row and the other build is asked for what follows it.
+
+`known_issue_a_read_from_two_builds_skips_a_text_with_many_runs` in the engine's `long_texts.rs` shows the first case, with the two rules in one process. No cluster of two builds was run.
+
+No fix has been built. Giving the text its true place again would bring back the slow comparisons in the store, and disagree with the builds since `c850b071`. Failing the read would let one row end the shapes that do not admit it.
+What is left to try is for a read and its reply to name their rule, and for each side to refuse the other's. Earlier builds of both kinds name none, so ordered reads in such a collation would then fail during an upgrade from any of them.
 
 ## What was left
 

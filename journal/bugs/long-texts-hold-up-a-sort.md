@@ -43,3 +43,11 @@ We compared keys with comparisons for millions of pairs around 256 bytes, in 29 
 - **One such row ended every window that admitted it,** however far beyond the window it lay. Now the window is read again, and stops before the row.
 
 The tests are the last four in `long_texts.rs`, and `so_are_those_on_which_icus_keys_disagree_with_its_comparisons`. No cluster of two builds was run, and a large transaction of short texts was not timed.
+
+## Third reading
+
+Nothing in those mends broke. Windows of 1 to 90 rows stayed exact through 7,200 random transactions with texts over the limit, of which about 600 left one just beyond the fence. By reading, a window that stops before such a row has its limit, so it does not read again.
+The merge on another thread was only read.
+
+The limit of 32 KiB refuses sort columns that used to work, in 28 of the locales that ICU 72 lists. They include `el`, `fa`, `he`, `hi` and `vi`, but not the root or `en`.
+Two builds do [disagree on a text with many runs](costly-constants-in-a-collation.md#two-builds), which is an older bug and is open.

@@ -53,3 +53,8 @@ any client could make the earlier nodes stop following the log, and there was no
 
 Reading also showed that nothing bounded a group of NULLs in a table without statistics, though it has the rows of all users. No such group is read now.
 A full fix needs that arrangement behind a switch, and a bound on those groups.
+
+### Third reading
+
+The smaller fix was read, and nothing broke. A term's index has only plain columns, with the listed ones first, and the subscriptions that share flips have the same subqueries. A value that settles a left side with a NULL is present and has not flipped, so it was there before too.
+`known_issue_not_in_on_two_columns_reads_all_the_rows` has the same rows, commits and limit as before either fix. The other tests that changed were the first fix's own.
