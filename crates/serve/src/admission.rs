@@ -91,6 +91,8 @@ pub enum Received {
     Through(Position),
     /// The offset was issued by another sync engine.
     Foreign,
+    /// A part of a transaction whose rest cannot be sent, for this reason for a refetch.
+    Unfinishable(&'static str),
 }
 
 impl Received {
@@ -235,6 +237,7 @@ async fn judge(
     let (handle, position) = match (client.received, client.handle) {
         (Received::Nothing, _) => return start_afresh(serve, shape, client, detour).await,
         (_, None) => return Err(Refusal::Refetch("unknown_handle")),
+        (Received::Unfinishable(reason), _) => return Err(Refusal::Refetch(reason)),
         (Received::Foreign, _) => return Err(foreign_offset("engine")),
         (Received::Pages { at: position, .. } | Received::Through(position), Some(handle)) => {
             (handle, position)

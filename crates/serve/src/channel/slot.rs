@@ -186,10 +186,11 @@ impl<S: ChannelShape> Slot<S> {
                 (feed, Err(refusal @ Refusal::Unavailable(_))) if feed.is_open() => {
                     self.source = Source::Failed(refusal);
                 }
-                // Admission reads only the transaction's first page, so it would not meet this failure again. No shape's
-                // history begins at zero, which gets the client a refetch with its next handle.
-                (feed, Err(_)) if feed.is_open() && matches!(self.progress, Progress::Within(_)) => {
-                    self.source = Source::Admission(self.admission_from(Position::default()));
+                // Admission reads only the transaction's first page, so it would not meet this failure again. It is
+                // needed only to give the client its next handle.
+                (feed, Err(refusal)) if feed.is_open() && matches!(self.progress, Progress::Within(_)) => {
+                    let reason = if let Refusal::Refetch(reason) = refusal { reason } else { "unreadable" };
+                    self.source = Source::Admission(self.admission(Received::Unfinishable(reason)));
                 }
                 (_, Err(_)) => self.admit_again(serve),
             },
@@ -216,7 +217,7 @@ impl<S: ChannelShape> Slot<S> {
     /// It goes on where it was, so the events that the client has kept aside stay good.
     fn admit_again(&mut self, serve: &Serve) {
         self.path_change = PathChange::default();
-        let admission = self.admission_from(self.complete());
+        let admission = self.admission(Received::Through(self.complete()));
         self.source = Source::Admission(match self.progress.clone() {
             Progress::Through(_) => admission,
             progress => {
@@ -229,9 +230,9 @@ impl<S: ChannelShape> Slot<S> {
         });
     }
 
-    fn admission_from(&self, position: Position) -> BoxFuture<'static, Result<Admitted, S::Error>> {
+    fn admission(&self, received: Received) -> BoxFuture<'static, Result<Admitted, S::Error>> {
         let (handle, expired_handle) = (self.handle, self.expired_handle);
-        self.shape.admit(Resumption { received: Received::Through(position), handle, expired_handle })
+        self.shape.admit(Resumption { received, handle, expired_handle })
     }
 
     /// Reads what live delivery has for it, or begins a catch-up if that does not reach back far enough.

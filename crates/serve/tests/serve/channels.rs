@@ -24,7 +24,8 @@ impl ChannelShape for Tasks {
     type Error = Rejection;
 
     fn admit(&self, client: Resumption) -> BoxFuture<'static, Result<Admitted, Rejection>> {
-        let (serve, shape, offset) = (self.0.clone(), self.1.clone(), client.received.position().unwrap());
+        let (serve, shape, offset) =
+            (self.0.clone(), self.1.clone(), client.received.position().unwrap_or_default());
         Box::pin(async move {
             sleep(Duration::from_secs(1)).await;
             let respond = |subscription, handle| Admitted::new(subscription, &shape, handle, offset);
@@ -197,7 +198,7 @@ async fn a_shape_whose_history_is_gone_inside_a_transaction_refetches() {
     world.0.lock().later_pages_are_too_old = true;
     loop {
         if let Update::Ended(_, Rejection { refusal, next_handle }) = next(&mut channel).await {
-            return assert!(matches!(refusal, Refusal::Refetch(_)) && next_handle.is_some(), "{refusal}");
+            return assert!(refusal == Refusal::Refetch("retention") && next_handle.is_some(), "{refusal}");
         }
     }
 }
