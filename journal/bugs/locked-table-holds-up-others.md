@@ -80,9 +80,11 @@ The store's memory of a lock was only read. For 12 s after a lock has gone, a fi
 ## Reading of the slow reads
 
 - **Broken and mended:** a load was begun again in parts even if the store was slow with everything. With 0.45 s for each read, 900 resumes took 3.05 s and 188 reads, where they had taken 1.8 s and 6.
-  Now no load is divided just after a slow read of changes, and they take 1.8 s and 6 again. The test is `nor_is_a_load_begun_again_in_parts_if_every_read_is_slow`. Nobody else has read this.
+  Now no load is divided just after a slow read of changes, and they take 1.8 s and 6 again. The test is `nor_is_a_load_begun_again_in_parts_if_every_read_is_slow`.
 - **A cost that remains:** if changes are quick and rows are slow, those 900 make up to 236 reads. That takes no longer if the rows are being filled, since a fill goes on without its reader.
   If each read of rows takes 0.45 s however small it is, and however often it was asked for, they take 3.1 s in place of 1.4 s. All these figures are from a simulated store.
 - **Held:** 2,000 seeds of a variant of the random test, with up to 140 clients of one query, slow rows, windows, locks and ended subscriptions. They had 15,000 divisions, and all states were exact.
   Each part has fewer subscriptions or groups than its whole, so dividing always ends. Each new test fails without the fix, or without the limit that it guards.
 - **Only read:** channels, whose shapes catch up like any other.
+- **A second reader of that mend** found a cost: one slow read of changes, by any client of any query, stops the division of every load on the node. A bystander then waits for the locked read to fail, as it did before loads were divided.
+  `known_issue_a_resume_waits_for_locked_views_while_any_read_of_changes_is_slow` is expected to fail. Quick reads cannot vouch for the store, since it answers most reads of changes from memory. The mend only skips a division, so it cannot make an answer wrong.

@@ -43,6 +43,18 @@ One run of `make test`, on 12 cores at a load of 100 to 150, failed `deep`, the 
 A request without `live` gets one page of missed changes. So with pages as small as these, a client whose round trips take a second gains little on the log.
 Gathering several pages, as a long poll does, was not tried, since it would change when a client is told that it is too far behind.
 
+## A client that stays behind
+
+`promises/check.mjs nodes+tight 1030116`, on three cores, had 14 clients behind 60 s after a store's disk was emptied. A second run, with more logging, had the same 14.
+It showed that one query was behind by up to 26 s, and that the others only shared a channel with it. That query gets about a thousand changed or moved rows every few seconds, and the run has pages of 2 KiB.
+Each page had about ten rows, and took several reads of busy store nodes. So the query hardly gained on the log, although it never stood still.
+
+Now a feed counts the pages that have left it behind, and each is twice as large as the last, up to 64 KiB. Pages of moved rows and of views already grew like that. The count ends when the client is up to date, or its response ends.
+The cost is that a page of missed changes can have 64 KiB if `--page-bytes` is less. The default is not affected.
+
+`small_pages_grow_while_a_client_stays_behind`, in the serve crate's `outages.rs`, counts the reads for 2,000 rows with pages of 100 bytes. They were 160, and must be under 20.
+With the fix, a debug build passed that seed's first fault, and its slowest change then took 1.5 s, where a release build's had taken 27 s.
+
 ## A tiny buffer (open)
 
 Runs like that of seed 7721 (`SV_SEEDS=7721..7722`) are still late. A buffer of 2 KiB cannot hold a commit that changes several levels, so its subscriptions fall behind, and those that come back apart share no reads.

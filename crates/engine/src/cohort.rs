@@ -201,7 +201,8 @@ impl Cohort {
             reach.span = span;
         }
         let values = reach.values(&context.views);
-        let page_bytes = page_size::widened(self.pages * context.limits.page_bytes, values);
+        let members = self.members.values().flatten();
+        let page_bytes = page_size::widened(self.pages * context.limits.page_bytes, values, members);
         reach.span = reach.with_deltas(&context.views, page_size::most_deltas(page_bytes));
         let plan = context.plans.get(self.task.plan);
         self.opens_together = plan.plan.window.is_some() && values >= MANY_VALUES;

@@ -82,6 +82,10 @@ impl Engine {
             Input::CatchUp { request, subscription, from } => {
                 self.catch_ups.request(context, Member::new(request, subscription, from), None)
             }
+            Input::NextPage { request, subscription, from, earlier_pages } => {
+                let member = Member { earlier_pages, ..Member::new(request, subscription, from) };
+                self.catch_ups.request(context, member, None)
+            }
             Input::Hydrate { request, subscription } => {
                 let from = Progress::Through(context.frontier());
                 self.catch_ups.request(context, Member::new(request, subscription, from), Some(subscription))

@@ -60,6 +60,13 @@ pub enum Input {
         subscription: SubscriptionId,
         from: Progress,
     },
+    /// The same for a client that some earlier pages have left behind. Small pages then grow.
+    NextPage {
+        request: RequestId,
+        subscription: SubscriptionId,
+        from: Progress,
+        earlier_pages: u32,
+    },
     /// Asks for an empty catch-up at the frontier, which makes the subscription live. It shares no read with another
     /// subscription's, so each read names the subscription as its [`ReadRequest::asker`].
     Hydrate {

@@ -8,6 +8,8 @@ pub struct Member {
     pub request: RequestId,
     pub subscription: SubscriptionId,
     pub from: Progress,
+    /// How many pages in a row have left the client behind.
+    pub earlier_pages: u32,
     /// A window's margin from the end of the client's last page. It waits here for however long the request does.
     pub margin: Option<Box<Margin>>,
     /// Whether its filter has failed in a cohort that may have opened its window before `from`.
@@ -18,6 +20,7 @@ pub struct Member {
 
 impl Member {
     pub fn new(request: RequestId, subscription: SubscriptionId, from: Progress) -> Member {
-        Member { request, subscription, from, margin: None, opens_alone: false, needs_whole_quotas: false }
+        let (earlier_pages, margin, opens_alone, needs_whole_quotas) = Default::default();
+        Member { request, subscription, from, earlier_pages, margin, opens_alone, needs_whole_quotas }
     }
 }

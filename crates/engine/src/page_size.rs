@@ -2,8 +2,10 @@
 
 use sv_model::{Cursor, Group, Key, Position};
 
+use crate::member::Member;
 use crate::plan::SharedPlan;
 use crate::progress::Progress;
+use crate::scan::grown;
 
 /// A cohort's page is as large as this many of its members' pages, at most.
 const MOST_PAGES: usize = 4;
@@ -29,8 +31,11 @@ pub fn pages_for(members: usize) -> usize {
 
 /// Every page walks its members' views, and lists the groups that their values name, however few rows it then has
 /// room for. It must have room in proportion, or a backlog would take time in the product of the two sizes.
-pub fn widened(page_bytes: usize, values: usize) -> usize {
-    page_bytes.max(WIDENED_PAGE_BYTES.min(BYTES_PER_VALUE * values))
+///
+/// It also takes several round trips, so small pages grow for a client that stays behind.
+pub fn widened<'m>(page_bytes: usize, values: usize, members: impl Iterator<Item = &'m Member>) -> usize {
+    let earlier_pages = members.map(|member| member.earlier_pages).max().unwrap_or(0);
+    grown(page_bytes, earlier_pages).max(WIDENED_PAGE_BYTES.min(BYTES_PER_VALUE * values))
 }
 
 pub fn most_deltas(page_bytes: usize) -> usize {

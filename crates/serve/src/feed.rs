@@ -29,6 +29,8 @@ pub struct Feed {
     is_current: bool,
     /// The subscription's count of wakes when [`Feed::take_live`] last found the end of its tail.
     drained_at: Option<u64>,
+    /// How many pages of catch-up it has asked for since it was last current.
+    pages_asked: u32,
     /// A catch-up goes on even while nobody polls the feed, since other clients may be sharing it.
     catching_up: Option<oneshot::Receiver<Result<CaughtUp, Refusal>>>,
 }
@@ -50,7 +52,8 @@ impl Feed {
     }
 
     pub(crate) fn at(client: Client, progress: Progress) -> Feed {
-        Feed { head: client.head(), client, progress, is_current: false, drained_at: None, catching_up: None }
+        let (head, (is_current, drained_at, pages_asked, catching_up)) = (client.head(), Default::default());
+        Feed { client, progress, head, is_current, drained_at, pages_asked, catching_up }
     }
 
     /// Returns as soon as it has made any progress, until it has returned a chunk that is `current`. After that it
@@ -212,8 +215,11 @@ impl Feed {
             Some(answer) => answer,
             None => {
                 self.client.reach(self.progress.complete()).await?;
+                let earlier = if self.is_current { 0 } else { self.pages_asked };
                 (self.head, self.is_current) = (self.client.head(), false);
-                self.catching_up.insert(node.submit(|state| state.catch_up(shared, self.progress.clone()))?)
+                self.pages_asked = earlier.saturating_add(1);
+                let from = self.progress.clone();
+                self.catching_up.insert(node.submit(|state| state.catch_up(shared, from, earlier))?)
             }
         };
         let outcome = self.client.answer(answer).await;

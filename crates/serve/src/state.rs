@@ -271,11 +271,19 @@ impl State {
         Ok(answer)
     }
 
-    pub fn catch_up(&mut self, shared: &Arc<Shared>, from: Progress) -> Result<Receiver<CaughtUp>, Refusal> {
+    pub fn catch_up(
+        &mut self,
+        shared: &Arc<Shared>,
+        from: Progress,
+        earlier_pages: u32,
+    ) -> Result<Receiver<CaughtUp>, Refusal> {
         self.check_scan_resumes(shared, &from)?;
         let (reply, answer) = oneshot::channel();
         let request = self.register(shared, None, Reply::CatchUp(reply, from.clone(), Instant::now()))?;
-        self.step(Input::CatchUp { request, subscription: shared.id, from });
+        self.step(match earlier_pages {
+            0 => Input::CatchUp { request, subscription: shared.id, from },
+            _ => Input::NextPage { request, subscription: shared.id, from, earlier_pages },
+        });
         Ok(answer)
     }
 

@@ -132,6 +132,29 @@ fn nor_is_a_load_begun_again_in_parts_if_every_read_is_slow() {
     }
 }
 
+/// Whether a user is answered in 1.5 s, while another waits for a locked view and a client of another plan reads changes.
+fn is_answered_beside_a_stranger(is_stranger_slow: bool) -> bool {
+    let (mut node, requests) = resume(2, 1, "", |user| Some(user + user * UNREAD));
+    let (stranger, from) = (node.subscribe("tasks", "project = 77"), node.engine.mark().frontier());
+    commit(&mut node, [row(0, 77, [77, 77])]);
+    resume_all(&mut node, &[stranger], from);
+    node.work_until_idle();
+    let is_strangers = |(_, read): &(_, ReadRequest)| read.groups.iter().any(|group| key_of(group) == 77);
+    let slow = node.reads.iter().position(is_strangers).expect("the stranger reads its changes");
+    if is_stranger_slow {
+        node.reads.remove(slow);
+    }
+    run_while_reads_queue(&mut node, 1, 15);
+    answer_to(&node, requests[0]).is_some()
+}
+
+#[test]
+#[should_panic(expected = "waits for the lock")]
+fn known_issue_a_resume_waits_for_locked_views_while_any_read_of_changes_is_slow() {
+    assert!(is_answered_beside_a_stranger(false));
+    assert!(is_answered_beside_a_stranger(true), "the first user waits for the lock");
+}
+
 #[test]
 #[should_panic(expected = "waits for the lock")]
 fn known_issue_a_resume_waits_if_hundreds_of_its_cohort_each_need_other_locked_rows() {

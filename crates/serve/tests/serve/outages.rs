@@ -205,6 +205,57 @@ async fn clients_share_a_catch_up_of_many_pages() {
     assert!(reads < 30, "{reads}");
 }
 
+/// The reads that a client takes to catch up on 2,000 rows, and the rows in its first page.
+async fn catch_up_with_small_pages(transactions: i64) -> (usize, usize) {
+    let (world, rows) = (kestrel(), 2000 / transactions);
+    let left_at = world.commit([]);
+    for first in (0..2000).step_by(rows as usize) {
+        world.commit((first..first + rows).map(|task| put(TASKS, task, 7, 1)));
+    }
+    let serve = world.serve(Config { page_bytes: 100, ..Config::default() }).await;
+    let mut feed = serve.subscribe(&shape("tasks", "assignee = 1")).await.unwrap().follow(left_at);
+    let mut sizes = Vec::new();
+    while sizes.iter().sum::<usize>() < 2000 {
+        sizes.push(feed.next().await.unwrap().events.len());
+    }
+    assert_eq!(sizes.iter().sum::<usize>(), 2000);
+    (world.0.lock().reads, sizes[0])
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_pages_grow_while_a_client_stays_behind() {
+    for transactions in [1, 2000] {
+        let (reads, first_rows) = catch_up_with_small_pages(transactions).await;
+        assert!(reads < 20 && first_rows < 20, "{reads} reads, and {first_rows} rows in the first page");
+    }
+}
+
+/// Each row fills a page, and takes a second to read, although the rows take little of the log. Huge values that
+/// compress well are like that. The clients ask for the same page, a fifth of a second apart.
+async fn reads_of_slow_pages(clients: u32) -> usize {
+    let world = kestrel();
+    let left_at = world.commit([]);
+    (0..3).for_each(|task| _ = world.commit([put(TASKS, task, 7, 1)]));
+    let serve = world.serve(Config { page_bytes: 1, ..Config::default() }).await;
+    let subscription = serve.subscribe(&shape("tasks", "assignee = 1")).await.unwrap();
+    limit_store(&world, 100, SECOND);
+    let resume = async |client| {
+        sleep(client * SECOND / 5).await;
+        expect(subscription.follow(left_at), 3)
+    };
+    let clients = join_all((0..clients).map(resume)).await;
+    pass_time(&world, 10).await;
+    last_of(clients).await;
+    world.0.lock().reads
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "each reads the same rows")]
+async fn known_issue_clients_at_one_offset_share_no_slow_page() {
+    let (one, four) = (reads_of_slow_pages(1).await, reads_of_slow_pages(4).await);
+    assert!(four <= 2 * one, "each reads the same rows: {four} reads for four clients, and {one} for one");
+}
+
 #[tokio::test(start_paused = true)]
 async fn small_pages_do_not_make_a_view_slow_to_load() {
     let world = kestrel();

@@ -1,0 +1,27 @@
+# Huge rows are read again for each client (open)
+
+## How it showed
+
+`tried/sizes.mjs m20` makes five commits of rows of 20 to 80 MB, under 9 queries with 36 clients. Some have the 20 MB value in a subquery or in a window's order.
+In a cluster on two cores, three queries had not caught up after 130 s. One query alone takes 1 to 3 s. No state was wrong.
+
+## Cause
+
+It is slow, and it ends. We ran it with the nodes' counters, and every client was exact after 115 s.
+
+- The rows do not fit in the buffer, so their subscriptions catch up from the store. Each row fills a page, and the store sends all its columns, even for a query that needs only its key.
+- Clients hardly share those pages: 254 pages took 244 cohorts and 498 reads. A cohort waits only 50 ms for a similar one, unless its clients are over 16 MiB of WAL behind. These values compress to almost nothing there, although a page takes seconds.
+- In the first half minute the cores were too busy to answer pings in time, and 160 of 932 calls between nodes failed. Their reads began again. None failed after that, in this run or in two others.
+- The hedges made no calls, since there was only one store node.
+
+One client did begin again for ever, but by its own choice. The script's SSE client hangs up after 0.5 to 6.5 s, even inside a transaction, and took longer than that to parse the window's row.
+The run of 115 s had a client that reads to the next `up-to-date` first, and parses each event once. With the original, all the others had caught up after about 160 s.
+
+## What was not done
+
+A request could join a running cohort that has the same subscription and offset. In this script only about half of the clients have such a twin, so that would not bring it near 2 s.
+The larger saving is for the store to send only the columns that a plan needs, which changes what a read is. We tried neither.
+
+## Tests
+
+`known_issue_clients_at_one_offset_share_no_slow_page`, in the serve crate's `outages.rs`, is expected to fail. Four clients that ask a fifth of a second apart take 20 reads, and one takes 5.
