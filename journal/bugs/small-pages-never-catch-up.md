@@ -53,7 +53,7 @@ Now a feed counts the pages that have left it behind, and each is twice as large
 The cost is that a page of missed changes can have 64 KiB if `--page-bytes` is less. The default is not affected.
 
 `small_pages_grow_while_a_client_stays_behind`, in the serve crate's `outages.rs`, counts the reads for 2,000 rows with pages of 100 bytes. They were 160, and must be under 20.
-With the fix, a debug build passed that seed's first fault, and its slowest change then took 1.5 s, where a release build's had taken 27 s.
+With the fix, a debug build passed that seed. Its slowest change during that fault took 1.7 s, where a release build's had taken 27 s.
 
 ## A tiny buffer (open)
 

@@ -239,13 +239,13 @@ async fn reads_of_slow_pages(clients: u32) -> usize {
     let serve = world.serve(Config { page_bytes: 1, ..Config::default() }).await;
     let subscription = serve.subscribe(&shape("tasks", "assignee = 1")).await.unwrap();
     limit_store(&world, 100, SECOND);
-    let resume = async |client| {
-        sleep(client * SECOND / 5).await;
-        expect(subscription.follow(left_at), 3)
-    };
-    let clients = join_all((0..clients).map(resume)).await;
+    let mut following = Vec::new();
+    for _ in 0..clients {
+        following.push(expect(subscription.follow(left_at), 3));
+        sleep(SECOND / 5).await;
+    }
     pass_time(&world, 10).await;
-    last_of(clients).await;
+    last_of(following).await;
     world.0.lock().reads
 }
 
