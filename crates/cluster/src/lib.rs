@@ -13,6 +13,7 @@ mod node;
 mod remote_ingest;
 mod roster;
 mod sharded;
+mod twins;
 pub mod wire;
 
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use tokio::sync::Semaphore;
 
 pub use node::{ClusterNode, LocalIngester};
 pub use roster::{Placement, Roster, ShardHolders};
+pub use twins::until_displaced;
 use wire::{Announcement, NodeReply, NodeRequest};
 
 /// A call got no answer. The other node may or may not have carried it out.

@@ -81,9 +81,16 @@ async fn serve(arguments: &ServeArguments) -> Result<()> {
         if node.running.get().is_none() {
             start.await?;
         }
+        let running = node.running.get().expect("the roles have started");
+        let watch_directory = async {
+            match &running.membership {
+                Some(membership) => membership.watch_id(&arguments.data_dir).await,
+                None => data_directory::watch_log(&arguments.data_dir).await,
+            }
+        };
         tokio::select! {
-            outcome = node.running.get().expect("the roles have started").supervise() => outcome,
-            outcome = data_directory::watch_log(&arguments.data_dir), if arguments.is_single_process() => outcome,
+            outcome = running.supervise() => outcome,
+            outcome = watch_directory => outcome,
         }
     };
     tokio::select! {

@@ -4,6 +4,7 @@
 //! Serve nodes only listen. The announcements that each node receives therefore do not grow with the number of serve
 //! nodes.
 
+use std::future::ready;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,8 +18,8 @@ use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
-use crate::wire::Secret;
-use crate::{ClusterNode, Roster};
+use crate::wire::{Announcement, Secret};
+use crate::{ClusterNode, Roster, until_displaced};
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 const CONCURRENT_REPORTS: usize = 16;
@@ -53,6 +54,14 @@ impl AnnouncementChannel {
                 Err(_) => {}
             }
         }
+    }
+
+    /// Resolves, with the other node's address, once this node must give way to one that has the same id.
+    pub async fn displaced(&self, node: &ClusterNode) -> String {
+        let Announcement { id, address, .. } = node.announcement();
+        let messages = self.subscribe("members").await;
+        let announcements = messages.filter_map(|message| ready(self.secret.open(&message.payload).ok()));
+        until_displaced(id, &address, announcements).await
     }
 
     /// Runs the node, and publishes its announcements. They are dropped while NATS is unreachable, since a late

@@ -1,9 +1,10 @@
-//! Whether a silent store node is still waited for when another node appears at its address.
+//! Two nodes at one address, and one id at two addresses.
 
-use sv_cluster::Roster;
+use futures::{StreamExt, stream};
 use sv_cluster::wire::{Announcement, ShardStatus};
+use sv_cluster::{Roster, until_displaced};
 use sv_ports::NodeId;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::placement::{PATIENCE, SECOND};
 
@@ -30,5 +31,31 @@ async fn only_a_new_store_at_its_address_shows_that_a_node_has_lost_its_disk() {
             roster.hear(node(id, "first", is_store));
         }
         assert_eq!(roster.member(NodeId(1)).is_some(), is_awaited, "node {id}, a store: {is_store}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_two_nodes_with_one_id_the_newer_gives_way_or_else_that_with_the_greater_address() {
+    // The other node announces itself twice a second, in these half seconds since this one started.
+    for (id, address, ticks, gives_way) in [
+        (1, "a", 0..4, true),
+        (1, "c", 0..8, true),
+        // Its own former process, twins that have given way, and nodes that are no twins.
+        (1, "a", 0..2, false),
+        (1, "c", 0..4, false),
+        (1, "a", 20..28, false),
+        (1, "b", 0..40, false),
+        (2, "a", 0..40, false),
+        (1, "a", 20..40, true),
+        (1, "c", 20..40, false),
+    ] {
+        let heard = stream::iter(0..40).then(|tick| async move {
+            sleep(SECOND / 2).await;
+            tick
+        });
+        let heard =
+            heard.filter(|tick| std::future::ready(ticks.contains(tick))).map(|_| node(id, address, true));
+        let outcome = timeout(60 * SECOND, until_displaced(NodeId(1), "b", Box::pin(heard))).await;
+        assert_eq!(outcome.ok().as_deref(), gives_way.then_some(address), "{id} at {address} in {ticks:?}");
     }
 }

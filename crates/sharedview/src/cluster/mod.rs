@@ -3,6 +3,7 @@
 
 mod arguments;
 
+use std::convert::Infallible;
 use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Arc;
@@ -25,15 +26,28 @@ use crate::status;
 
 /// How long the other roles wait for ingest to check that the log on NATS belongs to this node's database.
 const INGEST_FIRST: Duration = Duration::from_secs(3);
+const ID_FILE: &str = "node-id";
 
 /// This node's membership of the cluster, with the tasks that keep it up.
 pub struct Membership {
     node: Arc<ClusterNode>,
+    /// It is `None` if the node only serves, and so does not announce itself.
+    channel: Option<AnnouncementChannel>,
     handover_timeout: Duration,
     _tasks: JoinSet<()>,
 }
 
 impl Membership {
+    /// Fails once this node must give way to another that has its id. It is given a new id for its next start.
+    pub async fn watch_id(&self, data_dir: &Path) -> Result<Infallible> {
+        let Some(channel) = &self.channel else { return std::future::pending().await };
+        let twin = channel.displaced(&self.node).await;
+        let problem =
+            format!("the node at {twin} has this node's id, so one --data-dir is a copy of the other");
+        new_node_id(data_dir).with_context(|| format!("{problem}: empty this one"))?;
+        bail!("{problem}. This one now has a new id: start the process again")
+    }
+
     pub async fn leave(&self) {
         if tokio::time::timeout(self.handover_timeout, self.node.leave()).await.is_err() {
             tracing::warn!("stopping with the only complete copy of some shards");
@@ -81,6 +95,7 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck
     let mut tasks = JoinSet::new();
     tasks.spawn(channel.clone().hear(roster.clone()));
     tasks.spawn(node.clone().take_member_list(nats.member_list(), credentials.secret.clone()));
+    let announcing = listener.is_some().then(|| channel.clone());
     if let Some(listener) = listener {
         tasks.spawn(net::listen(listener, credentials, node.clone()));
         tasks.spawn(channel.clone().announce(node.clone()));
@@ -92,7 +107,8 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck
         channel
             .report(move || status::of_member(reported.clone(), checked.verdict(), reporter.announcement())),
     );
-    Ok((roles, health, Membership { node, handover_timeout: flags.handover_timeout, _tasks: tasks }))
+    let handover_timeout = flags.handover_timeout;
+    Ok((roles, health, Membership { node, channel: announcing, handover_timeout, _tasks: tasks }))
 }
 
 /// The key with which nodes authenticate each other. A proxy knows `--secret`, so that alone must never admit a
@@ -131,11 +147,12 @@ fn credentials(arguments @ ServeArguments { cluster, data_dir, .. }: &ServeArgum
 /// Reads or creates the node's id. It is kept in the data directory, so that a restarted node is given the
 /// shards that it already has.
 fn node_id(data_dir: &Path) -> std::io::Result<NodeId> {
-    let path = data_dir.join("node-id");
-    if let Some(id) = fs::read(&path).ok().and_then(|bytes| bytes.try_into().ok()) {
-        return Ok(NodeId(u64::from_be_bytes(id)));
-    }
-    let id: u64 = rand::random();
+    let saved = fs::read(data_dir.join(ID_FILE)).ok().and_then(|bytes| bytes.try_into().ok());
+    saved.map_or_else(|| new_node_id(data_dir), |id| Ok(NodeId(u64::from_be_bytes(id))))
+}
+
+fn new_node_id(data_dir: &Path) -> std::io::Result<NodeId> {
+    let (path, id) = (data_dir.join(ID_FILE), rand::random::<u64>());
     fs::write(&path, id.to_be_bytes())?;
     File::open(&path)?.sync_all()?;
     File::open(data_dir)?.sync_all()?;

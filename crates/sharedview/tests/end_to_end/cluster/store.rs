@@ -150,3 +150,31 @@ async fn nodes_that_missed_more_than_the_log_keeps_rebuild_themselves() -> Resul
     assert_eq!(stage.judge().await?.refetches, 0);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn of_two_nodes_with_copies_of_one_disk_one_stops_and_comes_back_under_a_new_id() -> Result<()> {
+    let mut stage = Stage::start(ClusterOptions { ingest: 2, ..small() }).await?;
+    stage.flows().await?;
+    let (from, leader) = (now(), stage.cluster().leader().await?);
+    let nodes = &mut stage.cluster().ingest;
+    let [original, copy] = [leader, 1 - leader].map(|index| nodes[index].data_dir().join("node-id"));
+    nodes[1 - leader].kill();
+    std::fs::copy(&original, &copy)?;
+    nodes[1 - leader].respawn()?;
+    let one_stops = async {
+        loop {
+            if let Some(index) = nodes.iter_mut().position(|node| node.exit_status().is_some()) {
+                return index;
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let stopped = timeout(PATIENCE, one_stops).await?;
+    assert!(nodes[stopped].log().contains("one --data-dir is a copy of the other"));
+    assert_ne!(std::fs::read(original)?, std::fs::read(copy)?);
+    nodes[stopped].restart().await?;
+    stage.flows().await?;
+    stage.scene.excuse(from, Refetches::None);
+    assert_eq!(stage.judge().await?.refetches, 0);
+    Ok(())
+}

@@ -1,0 +1,24 @@
+# A copy of the leader's disk cut the cluster off from its leader
+
+## How it showed
+
+One of three nodes was started on a copy of the leader's data directory, as when a lost disk is replaced from the wrong backup. About 30 s later all three reported `no ingest node leads`, and they went on doing so. Some first syncs got a 503 after a long wait.
+Live clients kept getting their changes, and no answer was wrong. The documents forbade such a copy, but nothing told the operator that it had happened.
+
+## Cause
+
+The node's id is a file in the directory. A roster has one entry for each id, so each of the two nodes' announcements replaced the other's. Whenever the copy had spoken last, the leader's address was unknown.
+
+## Fix
+
+A store or ingest node listens for its own id at another address. One of the two then writes a new id and exits, with a message that says why.
+It is the one that has just started. If both have, or neither, it is the one with the greater address. It keeps its rows and history, which are as good under any id.
+
+## Cost
+
+The node must be started again. Until it exits, which takes 1 to 6 s, calls to the leader can still fail. Each store and ingest node receives the announcements twice.
+
+## Tests
+
+- `cluster`: `of_two_nodes_with_one_id_the_newer_gives_way_or_else_that_with_the_greater_address`.
+- `end_to_end`: `of_two_nodes_with_copies_of_one_disk_one_stops_and_comes_back_under_a_new_id`.
