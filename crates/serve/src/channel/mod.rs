@@ -18,6 +18,8 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use smallvec::SmallVec;
 use sv_engine::Input;
 use sv_model::{Position, SourceHistory};
@@ -60,6 +62,10 @@ pub struct Channel<S: ChannelShape> {
     wakeup: Arc<Wakeup>,
     /// The client has been sent something at this position, so no checkpoint may be earlier.
     floor: Position,
+    /// The client's last checkpoint on an earlier connection. None may be earlier, unless a restore has undone it.
+    cursor: Position,
+    /// Waits for the node to reach the cursor, once no shape's admission does.
+    reaching_cursor: Option<BoxFuture<'static, Result<(), Refusal>>>,
     /// Whether the next possible checkpoint is to be sent even if it brings no further changes.
     owes_checkpoint: bool,
     /// Whether the last checkpoint was behind.
@@ -75,7 +81,18 @@ impl<S: ChannelShape> Channel<S> {
         serve.health()?;
         let (serve, (slots, wakeup, floor, owes_checkpoint)) = (serve.clone(), Default::default());
         let history = history_of(&serve.node().state.read());
-        Ok(Channel { serve, history, slots, wakeup, floor, owes_checkpoint, was_behind: false })
+        let (cursor, reaching_cursor, was_behind) = Default::default();
+        Ok(Channel {
+            serve,
+            history,
+            slots,
+            wakeup,
+            floor,
+            cursor,
+            reaching_cursor,
+            owes_checkpoint,
+            was_behind,
+        })
     }
 
     /// Adds a shape that was a member at the client's last checkpoint. There is no checkpoint without it, unless it
@@ -84,7 +101,7 @@ impl<S: ChannelShape> Channel<S> {
         let slot = Slot::new(id, shape, client, Standing::Unannounced);
         // A cursor of another history may be beyond the log's end, so it counts only once it has been admitted.
         if client.handle.is_some_and(|handle| handle.history() == self.history) {
-            self.floor = self.floor.max(slot.earliest);
+            self.cursor = self.cursor.max(slot.earliest);
         }
         self.insert(slot);
     }
@@ -159,7 +176,7 @@ impl<S: ChannelShape> Channel<S> {
 
     fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Result<Update<S::Error>, Refusal>> {
         loop {
-            let mut has_advanced = self.wakeup.take(context);
+            let mut has_advanced = self.wakeup.take(context) | self.poll_cursor(context)?;
             for index in 0..self.slots.len() {
                 match self.slots[index].poll(&self.serve, context, &self.wakeup) {
                     Poll::Pending => {}
@@ -171,6 +188,7 @@ impl<S: ChannelShape> Channel<S> {
                 return Poll::Pending;
             }
             let frontier = self.read()?;
+            self.doubt_cursor_beyond(frontier);
             if let Some(update) = self.merge() {
                 if self.is_waiting() || self.slots.iter().any(Slot::may_have_more) {
                     self.wakeup.set();
@@ -181,6 +199,30 @@ impl<S: ChannelShape> Channel<S> {
                 self.watch_shapes_short_of(frontier);
             }
         }
+    }
+
+    /// The shapes that resumed from the cursor have ended, if it is still ahead of the node and no member awaits it.
+    fn doubt_cursor_beyond(&mut self, frontier: Position) {
+        if self.cursor > frontier && self.reaching_cursor.is_none() && self.members().all(Slot::is_admitted) {
+            let (serve, epoch, cursor) = (self.serve.clone(), self.history.epoch, self.cursor);
+            self.reaching_cursor = Some(Box::pin(async move { serve.reach(epoch, cursor).await }));
+        }
+    }
+
+    /// Forgets a cursor that is beyond the end of the source's log, since no checkpoint could reach it. Returns whether
+    /// the wait for it has just ended.
+    fn poll_cursor(&mut self, context: &mut Context<'_>) -> Result<bool, Refusal> {
+        let Some(Poll::Ready(outcome)) = self.reaching_cursor.as_mut().map(|it| it.poll_unpin(context))
+        else {
+            return Ok(false);
+        };
+        self.reaching_cursor = None;
+        match outcome {
+            Ok(()) => {}
+            Err(refusal @ Refusal::Unavailable(_)) => return Err(refusal),
+            Err(_) => self.cursor = Position::default(),
+        }
+        Ok(true)
     }
 
     fn end(&mut self, index: usize, error: S::Error) -> Result<Update<S::Error>, Refusal> {
@@ -254,7 +296,7 @@ impl<S: ChannelShape> Channel<S> {
             || self.was_behind && !self.is_behind()
             || self.members().any(|member| member.has_events_through(position))
             || self.slots.iter().any(|slot| slot.can_join_at(position));
-        (is_possible && is_wanted).then_some(position)
+        (is_possible && is_wanted && position >= self.cursor).then_some(position)
     }
 
     /// Whether there is something to send as soon as the slowest shape has advanced.

@@ -95,8 +95,37 @@ async fn a_refused_cursor_of_another_history_holds_no_checkpoint_back() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_checkpoint_precedes_a_cursor_of_the_same_history_even_if_it_was_refused() {
-    assert!(timeout(Duration::from_secs(60), after_refused_cursor(false).await.next()).await.is_err());
+async fn nor_does_a_cursor_of_the_same_history_that_a_restore_has_undone() {
+    assert_eq!(checkpoint(&mut after_refused_cursor(false).await).await.joined.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_checkpoint_precedes_a_cursor_that_the_source_has_even_if_its_shape_has_left() {
+    for catches_up in [true, false] {
+        let world = kestrel();
+        let serve = world.serve(Config::default()).await;
+        let (mut channel, client) = (Channel::open(&serve).unwrap(), synced(&serve, "project = 1").await);
+        world.0.lock().held_back = Some(Vec::new());
+        let cursor = world.commit([put(TASKS, 1, 2, 1)]);
+        channel.resume(
+            0,
+            tasks(&serve, "project = 1"),
+            Resumption { received: Received::Through(cursor), ..client },
+        );
+        channel.remove(0);
+        channel.add(1, tasks(&serve, "project = 1"), client);
+        assert!(timeout(Duration::from_secs(4), channel.next()).await.is_err());
+        if catches_up {
+            world.0.lock().stop_lagging();
+            assert!(checkpoint(&mut channel).await.position >= cursor);
+        } else {
+            let outcome = timeout(Duration::from_secs(60), channel.next()).await;
+            assert!(
+                matches!(outcome, Ok(Err(Refusal::Unavailable(_)))),
+                "its client should try another node"
+            );
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
