@@ -52,3 +52,7 @@ Forgetting is now a step of its own, after which the join lists the writers agai
 These held, with real processes judged against Postgres: a killed engine, a killed walsender, a detach while the engine is down, a `FINALIZE` at five moments of the join, a second detach after the first,
 and a publication that also names the partition or its schema. A promotion, and the locks that `writers` leaves out, were only read. A write always holds a lock that still counts.
 `partitions` is as strict as it was: it asserted the refusal that was the bug, and now asserts the join.
+
+## Third reading
+
+The second wait was only read, and nothing was found. A new detach makes the table's rows in `followed` anew, so `refreshed_by` cannot be left from an earlier one. A join that overlaps another's refresh sees its versions change, and lists the writers again.

@@ -30,3 +30,7 @@ An `ANALYZE` of the partition had the same effect, so refusing joins would not m
 
 In [`detaching.rs`](../../crates/postgres/tests/source/detaching.rs), `a_slot_whose_walsender_keeps_crashing_postgres_is_replaced` never gets a stream without the fix.
 `known_issue_a_write_to_a_pending_partition_crashes_postgres_if_all_tables_are_published` is expected to fail.
+
+## Second reading
+
+The fix was only read, and no wrong answer was found. A standby's count is reset as the slot moves, and the count is forgotten with the slot. After a restore to an earlier position, progress resets it only beyond the old position, so until then any three crashes replace the slot.

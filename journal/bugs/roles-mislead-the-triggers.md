@@ -32,16 +32,29 @@ Signs of an unannounced migration cost only their table while such a row exists,
 
 ## Cost
 
-- A command fails if its trigger fails and cannot insert that row, unless the cause is a lock on that table or damage to the schema.
+- A command fails if its trigger fails and cannot insert that row, unless the schema is damaged, or that table is locked and the role has the installer's rights.
 - Nested commands, such as those of an extension's script, now compare the watched catalog rows as other commands do.
 - The engine's own DDL inserts and deletes one row more.
 - At `SERIALIZABLE`, a table that a transaction has made leave may be put in doubt too, and each announcement reads `pg_locks` once more.
 - The schema has one more table, so a role that does not own it needs the doctor's grants again.
 
-A role that may lock the engine's tables, as `pg_maintain` may, counts as an administrator: it can still keep a failure from being recorded, or pass for an installation.
-
-`PREPARE TRANSACTION` also fires the deferred trigger before the commit. By reading, a change to a type that a prepared migration has begun to use is then found by the check, which begins a new epoch.
+A role that may lock the engine's tables, as `pg_maintain` may, counts as an administrator: it can still pass for an installation. [The threat model](../../SECURITY.md#who-is-trusted) says so.
 
 ## Tests
 
 The tests in [`misleading.rs`](../../crates/postgres/tests/source/misleading.rs) all failed before the fix. The three scripts pass.
+
+## Second reading
+
+Three things broke. Each has a test in `misleading.rs` that fails without its mend.
+
+- **An owner could still keep a failure from being recorded.** Postgres locks a table for `PREPARE` and for `REFERENCES` before it checks any privilege. So a role that may use the engine's schema, as the database's owner may, could queue for a lock on `trigger_failures`, and the command went ahead with no row.
+  Now that command fails, unless its role has the installer's rights. So does an ordinary role's honest migration, while a `VACUUM FULL` of that table waits behind a backup.
+- **Any role could fill `trigger_failures`.** With notices only a write to the catalog brings on a check, and `DROP TABLE IF EXISTS` need write none. Now a transaction leaves one row at most, and asks for a check.
+- **A change to a type could begin an epoch,** if it began after the deferred trigger of a migration that first used the type, as when that is prepared. Now both leave a note in `lapses`. Whichever commits later, the check that finds the signs sees its note, and only the table leaves.
+  Until that check, a superuser's unannounced migration also costs only its table.
+
+An engine of `6299762` and this one took turns on one database with no new epoch. A role that owns nothing says that it may not upgrade the schema, and goes on in the same epoch after the doctor's SQL.
+Read-only transactions were only read: Postgres refuses their DDL before any trigger fires. Restores, copies, uninstalling and subscribers were left to their own tests.
+
+While a failure's row exists, a nested command takes the work of its outer command for unannounced, and that table leaves. So by reading, a role that keeps making triggers fail can cost a refetch to a table whose migration runs DDL inside DDL.

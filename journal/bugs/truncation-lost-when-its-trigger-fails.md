@@ -12,16 +12,19 @@ An event trigger can afford this, since the catalog check finds what it missed. 
 
 ## Fix
 
-The trigger ignores the session's `lock_timeout`, and catches nothing. A truncation now commits with its event, or not at all.
+If `facts` is locked, the trigger does not wait. It puts the table in doubt, by a row in `lapses`. The truncation writes the catalog, so the check finds that row before any later change is passed on, and the table leaves.
+The trigger catches no other error. A truncation now commits with its event or with a doubt, or not at all.
 
-**Cost.** A partition's `TRUNCATE` waits for as long as `facts` is locked, and fails if the trigger cannot write, as on a full disk. That is an exception to "the triggers make no command fail", which we prefer to a lost change.
+**Cost.** A partition's `TRUNCATE` fails if the trigger cannot write, as on a full disk, or if `lapses` too is locked for longer than the session's `lock_timeout`. That is an exception to "the triggers make no command fail", which we prefer to a lost change.
+The check must itself write to `facts`, so after such a truncation every client's changes wait for that lock, as reads do anyway. And as with any doubt, every client refetches if the check cannot place the departure, as after a crash of Postgres under a leader that polls.
 
 ## Tests
 
-Both tests in [`truncations.rs`](../../crates/postgres/tests/source/truncations.rs) saw no event before the fix.
+[`truncations.rs`](../../crates/postgres/tests/source/truncations.rs) has the deep stack, which saw no event before the fix, and the lock: with polling, with notices, and without event triggers.
 
 ## Second reading
 
-The script ends its backup only after the `TRUNCATE`, which now waits for that backup, so it stops at its own timeout. A copy that ends the backup after a second passes. The wait keeps the partition locked.
+The first fix ignored the session's `lock_timeout` and waited for `facts`. So a `TRUNCATE` could keep its partition locked through a whole backup, and the script hung. The doubt has replaced that wait.
+The test that asserted the wait is replaced by two, which both run into a `statement_timeout` with the first fix.
 No way was found, by reading, to commit a truncation without its event. A caught error or a timeout undoes both, a read-only transaction fails in the trigger, and disabling the trigger makes the table leave.
 The event triggers could not quite afford to swallow their errors either: see [the next bug](roles-mislead-the-triggers.md).

@@ -165,7 +165,7 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.forget_departed() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   known tid[] := ARRAY(SELECT ctid FROM @name@.lapses
-    WHERE misled IS DISTINCT FROM (SELECT secret FROM @name@.settings) AND doubted IS NULL FOR UPDATE SKIP LOCKED);
+    WHERE misled IS DISTINCT FROM (SELECT secret FROM @name@.settings) AND doubted IS NULL AND may_overlap IS NULL FOR UPDATE SKIP LOCKED);
   departed oid;
 BEGIN
   IF known = '{}' THEN RETURN; END IF;
@@ -230,6 +230,7 @@ DECLARE
   checked pg_snapshot := (SELECT snapshot FROM @name@.judged);
   -- These are read first, so that `checking` sees what their commands did.
   failures tid[] := ARRAY(SELECT ctid FROM @name@.trigger_failures);
+  overlapping tid[] := ARRAY(SELECT ctid FROM @name@.lapses WHERE may_overlap);
   checking pg_snapshot := pg_current_snapshot();
   writer_id xid8 := @name@.full_xid(writer[1], pg_snapshot_xmax(checking));
   this_timeline text := @name@.current_timeline();
@@ -262,7 +263,8 @@ BEGIN
     changed := @name@.changed_tables(@name@.changed_buckets());
     inferred := @name@.examine_tables(changed, writer, checked, after, slot, has_position);
     inferred := inferred || @name@.infer_passing_children(writer, after, has_position);
-    DELETE FROM @name@.trigger_failures WHERE ctid = ANY (failures);
+    DELETE FROM @name@.trigger_failures WHERE ctid IN (SELECT unnest(failures));
+    DELETE FROM @name@.lapses WHERE may_overlap AND ctid IN (SELECT unnest(overlapping));
     checked := checking;
   END IF;
   RETURN json_build_object('secret', (SELECT secret FROM @name@.settings), 'snapshot', checked::text, 'inferred', inferred,

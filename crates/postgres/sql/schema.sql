@@ -56,6 +56,8 @@ CREATE TABLE IF NOT EXISTS @name@.lapses (leaving oid, kept oid[], misled text);
 ALTER TABLE @name@.lapses ADD IF NOT EXISTS doubted oid;
 -- Or it is the proof that `run_without_triggers` is running, which is never committed.
 ALTER TABLE @name@.lapses ADD IF NOT EXISTS is_quiet bool;
+-- Or it says that a change to a type may have overlapped a table's first use of it. See `on_detach`.
+ALTER TABLE @name@.lapses ADD IF NOT EXISTS may_overlap bool;
 
 -- A row for each trigger that has failed and let its command go on, until a check has seen what that command did.
 CREATE TABLE IF NOT EXISTS @name@.trigger_failures ();

@@ -165,6 +165,11 @@ BEGIN
   ) SELECT type_oid FROM containing WHERE type_oid <> 0);
 END $$;
 
+CREATE OR REPLACE FUNCTION @name@.is_written_by_others(ours regclass) RETURNS bool LANGUAGE sql AS $$
+  SELECT EXISTS (SELECT FROM pg_locks WHERE relation = ours AND mode = 'RowExclusiveLock'
+    AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND pid IS DISTINCT FROM pg_backend_pid())
+$$;
+
 -- Announces each followed table that the command may have changed. It describes no others: the command holds no lock
 -- on them, so their definitions could be stale by the time it commits.
 CREATE OR REPLACE FUNCTION @name@.announce_affected_tables(relations oid[], types oid[], schemas oid[], publication bool)
@@ -183,6 +188,8 @@ BEGIN
       OR EXISTS (SELECT FROM pg_class WHERE oid = ANY (relations) AND relkind = 'c') THEN
     -- See `block_migrations`.
     LOCK @name@.settings IN ROW EXCLUSIVE MODE;
+    -- See `on_detach`.
+    INSERT INTO @name@.lapses (may_overlap) SELECT true WHERE @name@.is_written_by_others('@name@.detaching');
     containing := @name@.containing_types(types || row_types);
   END IF;
   types := containing;
@@ -395,6 +402,9 @@ END $$;
 
 -- Runs at commit, and makes the table leave if this transaction has begun to detach one of its partitions. So does the table
 -- `retyped`, which has begun to use a type, if a change to that type may have overlapped and so not seen the table.
+--
+-- Such a change can still begin after this, as when the transaction is prepared. Only the check finds that, once both have
+-- committed. So each of the two leaves a note, and the later one's tells the check to make only that table leave.
 CREATE OR REPLACE FUNCTION @name@.on_detach() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET lock_timeout = '1s' AS $$
 DECLARE
@@ -415,8 +425,8 @@ BEGIN
       PERFORM @name@.record_departure(detached);
     END IF;
     IF NEW.retyped IS NULL THEN RETURN NULL; END IF;
-    IF EXISTS (SELECT FROM pg_locks WHERE relation = '@name@.settings'::regclass AND mode = 'RowExclusiveLock'
-        AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND pid IS DISTINCT FROM pg_backend_pid()) THEN
+    INSERT INTO @name@.lapses (may_overlap) VALUES (true);
+    IF @name@.is_written_by_others('@name@.settings') THEN
       PERFORM @name@.record_departure(NEW.retyped);
     ELSIF EXISTS (SELECT FROM @name@.followed, @name@.deviations(member, premises) WHERE member = NEW.retyped AND subject LIKE 'in %') THEN
       PERFORM @name@.record_departure(NEW.retyped);
@@ -434,22 +444,30 @@ ALTER TABLE @name@.detaching ENABLE ALWAYS TRIGGER on_detach;
 
 -- The TRUNCATE trigger of each partition. Postgres streams no truncation of a partition that is published through its
 -- root, and the catalog shows only a new file, as after a VACUUM FULL. So nothing else would notice it, and unlike the
--- event triggers this one lets its errors out: a truncation commits with its event or not at all.
+-- event triggers this one lets its errors out: a truncation commits with its event or with a doubt, or not at all.
 CREATE OR REPLACE FUNCTION @name@.truncated() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
-SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET lock_timeout = 0 AS $$
+SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
 DECLARE
   root oid := pg_partition_root(TG_RELID);
 BEGIN
+  IF root IS NULL THEN RETURN NULL; END IF;
+  -- A wait here could last as long as a backup, and would keep the partition locked.
+  BEGIN
+    LOCK @name@.facts IN ROW EXCLUSIVE MODE NOWAIT;
+  EXCEPTION WHEN lock_not_available THEN
+    PERFORM @name@.put_in_doubt(root);
+    RETURN NULL;
+  END;
   -- The event is for any history, since an old snapshot may see the secret of one that has ended.
-  PERFORM @name@.emit_in(NULL, json_build_object('Fact', json_build_object('Truncated', root::int8))) WHERE root IS NOT NULL;
+  PERFORM @name@.emit_in(NULL, json_build_object('Fact', json_build_object('Truncated', root::int8)));
   RETURN NULL;
 END $$;
 
 -- Ends a trigger that has failed, and lets the application's command go on. If the trigger knew its table, that table
 -- leaves. Otherwise the catalog check finds what the command changed, and those tables leave.
 --
--- A role that could make the record fail too could hide a migration, so then the command fails. That is unless our table is
--- locked or the schema is damaged, which only an administrator can bring about.
+-- A role that could make the record fail too could hide a migration, so then the command fails. That is unless the schema is
+-- damaged, or our table is locked and the role could as well switch the triggers off. Others can queue for a lock on it.
 CREATE OR REPLACE FUNCTION @name@.give_up(root oid, reason text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   RAISE LOG '@name@ could not follow a command: %', reason;
@@ -461,7 +479,15 @@ BEGIN
   EXCEPTION WHEN OTHERS THEN
     NULL;
   END;
+  IF @name@.has_own_failure() THEN RETURN; END IF;
   INSERT INTO @name@.trigger_failures DEFAULT VALUES;
-EXCEPTION WHEN lock_not_available OR deadlock_detected OR syntax_error_or_access_rule_violation OR invalid_schema_name THEN
-  NULL;
+  -- The command may have written no catalog, and only a check removes the row. This is `request_check`, without its reads.
+  BEGIN
+    PERFORM lo_unlink(lo_create(0));
+  EXCEPTION WHEN insufficient_privilege OR lock_not_available THEN
+    NULL;
+  END;
+EXCEPTION
+  WHEN syntax_error_or_access_rule_violation OR invalid_schema_name THEN NULL;
+  WHEN lock_not_available OR deadlock_detected THEN IF NOT pg_has_role(session_user, current_user, 'MEMBER') THEN RAISE; END IF;
 END $$;

@@ -140,10 +140,12 @@ BEGIN
 END $$;
 
 -- Whether the signs of an unannounced migration may be the work of a role that cannot switch the triggers off. It can make
--- them fail, or clear the settings by which they know its running command. That must cost no table but its own.
+-- them fail, or clear the settings by which they know its running command, or change a type just as a table begins to
+-- use it. That must cost no table but its own.
 CREATE OR REPLACE FUNCTION @name@.may_be_misled_by_an_owner() RETURNS bool LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN EXISTS (SELECT FROM @name@.trigger_failures) OR NOT pg_has_role(session_user, current_user, 'MEMBER');
+  RETURN EXISTS (SELECT FROM @name@.trigger_failures) OR EXISTS (SELECT FROM @name@.lapses WHERE may_overlap)
+    OR NOT pg_has_role(session_user, current_user, 'MEMBER');
 END $$;
 
 -- Whether the signs of an unannounced migration of the table are accounted for by its departure. If that is not certain, this

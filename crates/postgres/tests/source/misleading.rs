@@ -4,7 +4,7 @@
 use anyhow::Result;
 use sv_testbed::{Postgres, PostgresOptions, connect};
 
-use crate::follower::{Follower, start, url_as};
+use crate::follower::{Follower, name, start, until, url_as};
 
 on_each_version!(
     a_role_that_can_only_connect_disturbs_nothing,
@@ -15,6 +15,9 @@ on_each_version!(
     so_does_a_setting_that_is_cleared_during_a_command,
     so_does_a_lock_on_the_table_of_events,
     so_does_a_change_to_a_new_type_after_set_constraints,
+    so_does_one_that_comes_after_the_deferred_trigger,
+    an_owner_cannot_hide_a_migration_by_queuing_for_a_lock,
+    failures_do_not_pile_up,
 );
 
 const SCHEMA: &str = "CREATE ROLE app LOGIN PASSWORD 'password' IN ROLE pg_read_all_data;
@@ -182,5 +185,77 @@ async fn so_does_a_change_to_a_new_type_after_set_constraints(options: PostgresO
         postgres.execute("ALTER TABLE t DROP m").await?;
         follower.join("t").await?;
     }
+    Ok(())
+}
+
+/// A prepared transaction has passed that trigger. So has one that is in a later trigger of its own, or is storing a cursor.
+async fn so_does_one_that_comes_after_the_deferred_trigger(options: PostgresOptions) -> Result<()> {
+    let (postgres, mut follower) = start_with_other(options.set("max_prepared_transactions", "1")).await?;
+    follower.join("t").await?;
+    let change = postgres.connect().await?;
+    for (labels, commits_first) in [("'ok' TO 'fine'", true), ("'fine' TO 'ok'", false)] {
+        run_as(&postgres, "app", "BEGIN; ALTER TABLE t ADD m mood; PREPARE TRANSACTION 'migration'").await?;
+        change.batch_execute(&format!("BEGIN; ALTER TYPE mood RENAME VALUE {labels}")).await?;
+        let (mut commits, mut news) =
+            ([(&change, "COMMIT"), (&postgres.connect().await?, "COMMIT PREPARED 'migration'")], vec![]);
+        if !commits_first {
+            commits.reverse();
+        }
+        for (session, commit) in commits {
+            session.batch_execute(commit).await?;
+            news.extend(follower.news().await?);
+        }
+        assert_eq!(news.last().unwrap(), "left", "{labels}");
+        postgres.execute("ALTER TABLE t DROP m").await?;
+        follower.join("t").await?;
+    }
+    Ok(())
+}
+
+/// Postgres takes the locks of these commands before it checks any privilege.
+async fn an_owner_cannot_hide_a_migration_by_queuing_for_a_lock(options: PostgresOptions) -> Result<()> {
+    let (postgres, mut follower) = start_with_other(options).await?;
+    follower.join("t").await?;
+    let (holder, waiter) =
+        (connect(&url_as(&postgres, "app")).await?, connect(&url_as(&postgres, "app")).await?);
+    holder.batch_execute("BEGIN; PREPARE p AS DELETE FROM sharedview.trigger_failures").await?;
+    let wait = waiter.batch_execute("CREATE TEMP TABLE x (id int REFERENCES sharedview.trigger_failures)");
+    let migrate = async {
+        until(
+            &postgres,
+            "SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND mode = 'ShareRowExclusiveLock')",
+        )
+        .await?;
+        let outcome = run_as(&postgres, "app", &format!("SELECT deep('{REWRITE}'); {COVER_UP}")).await;
+        holder.batch_execute("ROLLBACK").await?;
+        outcome
+    };
+    assert!(tokio::join!(wait, migrate).1.is_err());
+    assert_eq!(follower.scan("t").await?, ["1|1|(1)"]);
+    Ok(())
+}
+
+/// With notices, only a write to the catalog brings on the check that removes them.
+async fn failures_do_not_pile_up(options: PostgresOptions) -> Result<()> {
+    let (postgres, follower) = start_with_other(options).await?;
+    let large = "DO $$ BEGIN FOR id IN 1..40 LOOP
+        EXECUTE format('CREATE TABLE leaf_%1$s PARTITION OF parted FOR VALUES IN (%1$s)', id); END LOOP; END $$";
+    postgres.execute(large).await?;
+    follower.opened.session.join(name("parted")).await?;
+    follower.stop(&postgres).await?;
+    let mut follower = Follower::open(&postgres.url(), Default::default()).await?;
+    follower.news().await?;
+    let app = connect(&url_as(&postgres, "app")).await?;
+    let count = async || {
+        anyhow::Ok(
+            app.query_one("SELECT count(*) FROM sharedview.trigger_failures", &[]).await?.get::<_, i64>(0),
+        )
+    };
+    app.batch_execute("BEGIN; SELECT deep('DROP TABLE IF EXISTS absent') FROM generate_series(1, 20)")
+        .await?;
+    let while_open = count().await?;
+    app.batch_execute("COMMIT").await?;
+    follower.news().await?;
+    assert_eq!((while_open, count().await?), (1, 0));
     Ok(())
 }

@@ -3,36 +3,65 @@
 use anyhow::Result;
 use sv_testbed::PostgresOptions;
 
-use crate::follower::{start, until};
+use crate::follower::{Follower, name, start};
+use crate::inferred::Owner;
 
 on_each_version!(
-    a_truncation_outwaits_its_sessions_lock_timeout_to_write_its_event,
+    a_truncation_that_cannot_write_its_event_goes_ahead_and_its_table_leaves,
+    a_truncation_that_can_write_nothing_fails_at_its_lock_timeout,
     a_truncation_whose_trigger_runs_out_of_stack_is_not_lost,
 );
 
 const SCHEMA: &str = "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id);
     CREATE TABLE leaf PARTITION OF t DEFAULT; INSERT INTO t VALUES (1)";
 
-async fn a_truncation_outwaits_its_sessions_lock_timeout_to_write_its_event(
+/// The session has no `lock_timeout`. A large schema has notices, and a small one polls unless it has no event triggers.
+async fn a_truncation_that_cannot_write_its_event_goes_ahead_and_its_table_leaves(
+    options: PostgresOptions,
+) -> Result<()> {
+    let large = "DO $$ BEGIN FOR id IN 100..140 LOOP
+        EXECUTE format('CREATE TABLE leaf_%1$s PARTITION OF t FOR VALUES FROM (%1$s) TO (%1$s + 1)', id); END LOOP; END $$";
+    for (has_triggers, is_large) in [(true, false), (true, true), (false, false)] {
+        println!("triggers: {has_triggers}, large: {is_large}");
+        let Owner { postgres, url } = Owner::start(options.clone()).await?;
+        let url = if has_triggers { postgres.url() } else { url };
+        postgres
+            .execute(&format!("SET ROLE app; {SCHEMA}; CREATE TABLE other (id int PRIMARY KEY); RESET ROLE"))
+            .await?;
+        let mut follower = Follower::open(&url, Default::default()).await?;
+        if is_large {
+            postgres.execute(large).await?;
+            follower.opened.session.join(name("t")).await?;
+            follower.stop(&postgres).await?;
+            follower = Follower::open(&url, Default::default()).await?;
+        }
+        follower.join("other").await?;
+        follower.join("t").await?;
+        let vacuum = postgres.connect().await?;
+        vacuum.batch_execute("BEGIN; LOCK sharedview.facts").await?;
+        postgres.execute("SET statement_timeout = '20s'; TRUNCATE leaf; INSERT INTO t VALUES (2)").await?;
+        postgres.execute("INSERT INTO other VALUES (3)").await?;
+        vacuum.batch_execute("COMMIT").await?;
+        let news = follower.news().await?;
+        assert_eq!([&news[0], &news[news.len() - 1]], ["left", "> 3"]);
+        follower.join("t").await?;
+        assert_eq!(follower.scan("t").await?, ["2"]);
+    }
+    Ok(())
+}
+
+async fn a_truncation_that_can_write_nothing_fails_at_its_lock_timeout(
     options: PostgresOptions,
 ) -> Result<()> {
     let (postgres, mut follower) = start(options, SCHEMA).await?;
     follower.join("t").await?;
     let (vacuum, job) = (postgres.connect().await?, postgres.connect().await?);
-    job.batch_execute("SET application_name = job; SET lock_timeout = '1ms'").await?;
-    vacuum.batch_execute("BEGIN; LOCK sharedview.facts").await?;
-    let release = async {
-        let has_waited_or_ended = "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'job'
-            AND query LIKE '%TRUNCATE%' AND (state = 'idle' OR clock_timestamp() > query_start + '100ms'
-                AND pid IN (SELECT pid FROM pg_locks WHERE NOT granted AND waitstart < clock_timestamp() - '100ms'::interval)))";
-        until(&postgres, has_waited_or_ended).await?;
-        anyhow::Ok(vacuum.batch_execute("COMMIT").await?)
-    };
-    // The engine's own reads may hold the partition for a moment.
-    let truncate =
-        "BEGIN; SET LOCAL lock_timeout = 0; LOCK leaf; SET LOCAL lock_timeout = '1ms'; TRUNCATE leaf; COMMIT";
-    tokio::try_join!(async { Ok(job.batch_execute(truncate).await?) }, release)?;
-    assert_eq!(follower.news().await?, ["truncated"]);
+    vacuum.batch_execute("BEGIN; LOCK sharedview.lapses, sharedview.facts").await?;
+    job.batch_execute("SET statement_timeout = '20s'; SET lock_timeout = '10ms'").await?;
+    let error = job.batch_execute("TRUNCATE leaf").await.unwrap_err();
+    assert_eq!(error.code().map(|code| code.code()), Some("55P03"));
+    vacuum.batch_execute("COMMIT").await?;
+    assert_eq!(follower.scan("t").await?, ["1"]);
     Ok(())
 }
 
