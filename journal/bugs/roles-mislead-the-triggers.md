@@ -25,7 +25,7 @@ Signs of an unannounced migration cost only their table while such a row exists,
 | `quiet` | It only points to a row that no other role can write. An installation proves itself by a lock. |
 | `retyped` | It is a column of the row that queues the deferred trigger. If `SET CONSTRAINTS` fires that early, it defers itself again. |
 | `departed` | It is gone. |
-| `depth` | A nested command still looks for other transactions' migrations, and for all after a failure. Clearing it makes the command's own table leave. |
+| `depth` | A nested command still looks for other transactions' migrations, and for all after a failure of its own. Clearing it makes the command's own table leave. |
 | `excused` | A rewrite also writes a column's row, which is checked apart from it. Clearing it makes the command's own table leave. |
 | `access` | A command that began with `none` has not looked first, and could then hide a migration by changing it. Now `none` takes a lock, which lasts. The other values can only cause a 40001 at `SERIALIZABLE`. |
 | `digests`, `outcome` | Unchanged. Only the engine's own sessions read them. |
@@ -46,15 +46,16 @@ The tests in [`misleading.rs`](../../crates/postgres/tests/source/misleading.rs)
 
 ## Second reading
 
-Three things broke. Each has a test in `misleading.rs` that fails without its mend.
+Four things broke. Each has a test in `misleading.rs` that fails without its mend.
 
 - **An owner could still keep a failure from being recorded.** Postgres locks a table for `PREPARE` and for `REFERENCES` before it checks any privilege. So a role that may use the engine's schema, as the database's owner may, could queue for a lock on `trigger_failures`, and the command went ahead with no row.
   Now that command fails, unless its role has the installer's rights. So does an ordinary role's honest migration, while a `VACUUM FULL` of that table waits behind a backup.
 - **Any role could fill `trigger_failures`.** With notices only a write to the catalog brings on a check, and `DROP TABLE IF EXISTS` need write none. Now a transaction leaves one row at most, and asks for a check.
+- **Any role's failure made another's table leave,** if that table's migration ran DDL inside itself before the next check. The nested command took the outer one's work for unannounced. It now does so only after a failure in its own transaction.
 - **A change to a type could begin an epoch,** if it began after the deferred trigger of a migration that first used the type, as when that is prepared. Now both leave a note in `lapses`. Whichever commits later, the check that finds the signs sees its note, and only the table leaves.
   Until that check, a superuser's unannounced migration also costs only its table.
 
 An engine of `6299762` and this one took turns on one database with no new epoch. A role that owns nothing says that it may not upgrade the schema, and goes on in the same epoch after the doctor's SQL.
 Read-only transactions were only read: Postgres refuses their DDL before any trigger fires. Restores, copies, uninstalling and subscribers were left to their own tests.
 
-While a failure's row exists, a nested command takes the work of its outer command for unannounced, and that table leaves. So by reading, a role that keeps making triggers fail can cost a refetch to a table whose migration runs DDL inside DDL.
+With 1,000 followed tables, a nested command takes 11 ms, as one in a `DO` block does. So `CREATE EXTENSION` took 1.7 s for `citext` and 6.3 s for `btree_gist`, and an extension with thousands of objects will take tens of seconds.

@@ -361,7 +361,7 @@ BEGIN
     IF TG_TAG = 'DROP INDEX' AND current_query() COLLATE "C" ~* '\mconcurrently\M' THEN RETURN; END IF;
     IF @name@.are_triggers_suppressed() THEN RETURN; END IF;
     IF NOT @name@.must_avoid_followed() THEN
-      IF depth = '' OR EXISTS (SELECT FROM @name@.trigger_failures) THEN
+      IF depth = '' OR @name@.has_own_failure() THEN
         PERFORM @name@.record_unannounced_migration(@name@.changed_tables());
         PERFORM set_config('@name@.excused', array_to_string(ARRAY(SELECT member FROM @name@.replaced_storage()), ' '), true);
       ELSE

@@ -208,11 +208,13 @@ BEGIN
   PERFORM @name@.record_doubts(roots);
 END $$;
 
--- Those of the tables that deviate by the work of a transaction that has committed.
+-- Those of the tables that deviate by the work of a transaction that has committed. Not every sign says whose work it is, so
+-- after a failure any table counts that this transaction is not in the middle of migrating.
 CREATE OR REPLACE FUNCTION @name@.migrated_by_others(roots oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN ARRAY(SELECT member FROM @name@.followed WHERE member = ANY (roots)
-    AND EXISTS (SELECT FROM @name@.deviations(member, premises) WHERE @name@.transaction_status(made) = 'committed'));
+    AND (SELECT bool_or(status = 'committed') OR bool_or(status = 'in progress') IS NOT TRUE AND EXISTS (SELECT FROM @name@.trigger_failures)
+      FROM @name@.deviations(member, premises), @name@.transaction_status(made) status));
 END $$;
 
 -- Replaces the baseline of a table, whose row the caller has locked, and returns the subjects that deviated. A

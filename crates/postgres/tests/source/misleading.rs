@@ -18,6 +18,7 @@ on_each_version!(
     so_does_one_that_comes_after_the_deferred_trigger,
     an_owner_cannot_hide_a_migration_by_queuing_for_a_lock,
     failures_do_not_pile_up,
+    anothers_failure_costs_a_migration_nothing,
 );
 
 const SCHEMA: &str = "CREATE ROLE app LOGIN PASSWORD 'password' IN ROLE pg_read_all_data;
@@ -257,5 +258,20 @@ async fn failures_do_not_pile_up(options: PostgresOptions) -> Result<()> {
     app.batch_execute("COMMIT").await?;
     follower.news().await?;
     assert_eq!((while_open, count().await?), (1, 0));
+    Ok(())
+}
+
+/// The migration runs a command inside itself, while the failure's row waits for the check.
+async fn anothers_failure_costs_a_migration_nothing(options: PostgresOptions) -> Result<()> {
+    let (postgres, mut follower) = start_with_other(options).await?;
+    follower.join("t").await?;
+    let delay = postgres.connect().await?;
+    delay.batch_execute("BEGIN; SELECT FROM sharedview.judged FOR UPDATE").await?;
+    run_as(&postgres, "nobody", "SELECT deep('DROP TABLE IF EXISTS absent')").await?;
+    until(&postgres, "SELECT EXISTS (SELECT FROM sharedview.trigger_failures)").await?;
+    run_as(&postgres, "app", "ALTER TABLE t ALTER n TYPE int USING run('DROP TABLE IF EXISTS absent')")
+        .await?;
+    delay.batch_execute("COMMIT").await?;
+    assert_eq!(follower.news().await?, ["Columns([1])"]);
     Ok(())
 }
