@@ -230,4 +230,16 @@ The expected failure that stands in for five pauses fails in the same way with r
 
 **Not found.** An earlier run of random pages had not ended. No such run came again, and every request that is told to ask again first waits for a timer.
 
-**Only read.** The client counts its requests at one offset through a success, and the package does not. So five refetches in 0.5 s could make a stream count as not attached.
+## Third reading of asking again
+
+Two things broke. Each is mended, and has a story in `package-doubts.mjs` that failed before.
+
+- **Quick refetches detached a stream.** The client counts its requests at one offset through a success, and the package did not. After four refetches in 0.5 s the client could drop its place, and was then taken for a second stream.
+  Its first self stayed absent, so no checkpoint was announced. The package now keeps the count until the stream is up to date. So a second stream of one copy can also be taken for a first that is reading five pages in 0.6 s.
+- **A request that had come back could still give a change twice.** It is spared by a subset, and could be hidden from the pause like any other. It is still answered, since nothing tells `fetchSnapshot` from `requestSnapshot`.
+  But if the stream then asks from another place than it was given, it is told to refetch.
+
+Random pages had one attached stream with `log=changes_only`, about 25 subsets that overlapped, refreshes, pauses, slow listeners and slow headers. Half also had `fetchSnapshot`, errors and refetches.
+Of 300, two had a change twice with the package from before asking again, and none had with it, before or after these mends. None stalled. `isDeliberate` was read beside both clients, and held. No real collection or PGlite was in these pages.
+
+The story of 1,000 streams on one function took 8.4 s of CPU, where it had taken 6.5 before asking again, and now takes 6.2. Each request had searched all the streams for its caller's, and each check had waited for 200 microtasks with nothing left to learn.

@@ -93,6 +93,26 @@ for (const offset of ["-1", "1_pA"]) {
   }), ATTACHED)
 }
 
+// The client drops its place when it asks for one page five times in half a second, whatever it was given between them.
+story("a stream that drops its place after quick refetches is still attached", withoutTime(async (page) => {
+  const fetch = page.node.fetch.bind(page.node)
+  let syncs = 0
+  page.node.fetch = async (url) => {
+    if (!url.includes("offset=-1")) return refetch()
+    // The first request must not count. A test can miss the bug if the others are slow, but cannot fail for that.
+    if (++syncs === 1) await sleep(600)
+    if (syncs === 5) page.node.fetch = fetch
+    return Response.json([page.node.row("")], { headers: { "electric-handle": `b${syncs}`, "electric-offset": "1_pA", "electric-schema": "{}" } })
+  }
+  const b = followVisibly(page, "b")
+  await until("its rows", () => b.stream.isUpToDate)
+  page.follow("a")
+  await page.agrees()
+  b.setVisibility("hidden")
+  b.abort()
+  await page.agrees()
+}), ATTACHED)
+
 story("a stream that a subset's reply has moved is not told to ask again", async (page) => {
   const b = page.follow("b", { log: "changes_only" })
   await page.agrees()
@@ -141,8 +161,11 @@ story("a second loop that ends in a pause does not keep its stream absent", with
   await page.agrees()
 }), ATTACHED)
 
-// A loop that ends hides the other's request from a subset's pause, and the subset's reply takes the stream back.
-story("a change comes once if the request for it outlasts a subset's pause", async (page) => {
+/**
+ * A loop that ends hides the other's request from a subset's pause, and the subset's reply takes the stream back. With
+ * `hasAskedAgain`, an earlier subset has made it repeat that request.
+ */
+async function outlastPause(page, { hasAskedAgain }) {
   const [{ headers, hold }, changes, reply, versions] = [slowHeaders(), new Gate(), new Gate(), []]
   page.follow("a")
   const b = followVisibly(page, "b", { log: "changes_only", headers })
@@ -151,13 +174,21 @@ story("a change comes once if the request for it outlasts a subset's pause", asy
   await page.misses("b")
 
   const fetch = page.node.fetch.bind(page.node)
-  page.node.fetch = async (url, init) => {
+  async function fetchSlowly(url, init) {
     const response = await fetch(url, init)
     await (url.includes("subset__") ? reply : changes).pass()
     return response
   }
+  async function fetchBesideSubset(url, init) {
+    page.node.fetch = fetch
+    await b.stream.fetchSnapshot({ where: "true" })
+    page.node.fetch = fetchSlowly
+    return fetch(url, init)
+  }
+  page.node.fetch = hasAskedAgain ? fetchBesideSubset : fetchSlowly
   await hideRequest(b, { listener, request: changes, hold })
   b.stream.subscribe((messages) => {
+    if (hasAskedAgain && messages[0].headers.control === "must-refetch") versions.length = 0
     if (messages.at(-1).headers.control === "up-to-date") messages.forEach(({ value }) => value && versions.push(value.version))
   })
   const subset = b.stream.requestSnapshot({ where: "true" })
@@ -170,7 +201,10 @@ story("a change comes once if the request for it outlasts a subset's pause", asy
   await page.settle()
   await page.agrees()
   assert.deepEqual(versions, [...new Set(versions)], "it was given a change twice")
-})
+}
+
+story("a change comes once if the request for it outlasts a subset's pause", (page) => outlastPause(page, { hasAskedAgain: false }))
+story("a change comes once if such a request had been made again", (page) => outlastPause(page, { hasAskedAgain: true }), { ways: ["attached"] })
 
 story("a stream goes on although each of its requests meets a subset that does not pause it", async (page) => {
   const b = page.follow("b", { log: "changes_only" })
@@ -179,4 +213,5 @@ story("a stream goes on although each of its requests meets a subset that does n
   page.node.fetch = async (url, init) => (url.includes("subset__") || (await read()), fetch(url, init))
   await read()
   for (let commits = 0; commits < 2; commits++) await page.agrees()
+  assert(!page.asked.some((url) => url.includes("expired_handle")), "it refetched")
 })

@@ -162,10 +162,7 @@ export class Channel {
       signal?.throwIfAborted()
       return (response = await this.#answer(stream, request))
     } finally {
-      if (stream.request === request && response?.ok && this.#streams.beforeSubsets.has(signal!)) {
-        this.#streams.askAgain(stream)
-        this.#takeOff(stream)
-      }
+      if (stream.request === request && response?.ok && this.#streams.withholdsAnswer(stream)) this.#takeOff(stream)
       // Another loop has asked since, or the stream has left. To answer both would give it the same changes twice.
       if (stream.request === request) this.#streams.noteAnswer(stream, response)
       else await untilAborted(signal)
@@ -395,8 +392,8 @@ export class Channel {
   }
 
   #waitFor(away: Member[]) {
-    const deadline = (member: Member) => member.awaySince + this.#patience
-    const late = away.filter((member) => deadline(member) <= performance.now())
+    const [deadline, now] = [(member: Member) => member.awaySince + this.#patience, performance.now()]
+    const late = away.filter((member) => deadline(member) <= now)
     if (late.length === 0) {
       this.#timer = setTimeout(() => this.#advance(), Math.min(...away.map(deadline)) - performance.now())
     } else if (late.length === this.#members.size) {

@@ -16,7 +16,7 @@ import type { Place, ShapeRequest } from "./request.js"
 /** Electric's client makes its next request within fewer microtasks than this, if the app's code waits for nothing. */
 const QUICK_MICROTASKS = 200
 /** It drops its place if it begins five requests of a sync there within 500 ms. Each is stamped a little later. */
-const FAST_LOOP = { requests: 5, time: 600 }
+export const FAST_LOOP = { requests: 5, time: 600 }
 
 /** Whoever calls one `fetchClient`. */
 export interface Caller {
@@ -26,7 +26,7 @@ export interface Caller {
   made?: number
   /** The last listener that was added to their signal before it was made. */
   listener?: unknown
-  /** When it began each request since its last success. Only stamps show that. */
+  /** When it began its recent requests, since it was last up to date. Only stamps show that. */
   starts?: number[]
   /** Whether it has read a subset, whose reply can move a stream. */
   hasSubsets?: boolean
@@ -55,6 +55,8 @@ export class Stream {
   readonly doubts = new Set<Doubt>()
   /** Whether its latest request is one that it was told to make again. */
   hasAskedAgain = false
+  /** Whether its last request was answered although a subset had been asked for since, whose reply may undo that. */
+  mayBeTakenBack = false
   /** Whether its last response was read by a later client than that of `pglite-sync`. */
   isNewerClient = false
   /** How often its `onError` has returned since its last response. Only `attach` knows. */
@@ -201,7 +203,7 @@ export class Stream {
    */
   async watchForQuickReturn() {
     this.#isQuick = true
-    for (let microtasks = 0; microtasks < QUICK_MICROTASKS; microtasks++) await undefined
+    for (let microtasks = 0; microtasks < QUICK_MICROTASKS && this.checks + this.strays > 0; microtasks++) await undefined
     this.#isQuick = false
   }
 

@@ -7,7 +7,7 @@
 import { PAUSE, areAlike, findOvertaker, holdInDoubt, isDeliberate, settleDoubt } from "./doubts.js"
 import { watchForNewerClient } from "./request.js"
 import type { Page, Place, ShapeRequest } from "./request.js"
-import { Stream, newName } from "./stream.js"
+import { FAST_LOOP, Stream, newName } from "./stream.js"
 import type { Caller } from "./stream.js"
 import { readBeforeStart, readDuringSync } from "./subsets.js"
 
@@ -24,12 +24,14 @@ export class Streams {
   readonly #onLeave: (stream: Stream, hasEnded: boolean) => void
   /** Each with a function that stops watching the app's signal. */
   readonly #all = new Map<Stream, () => void>()
+  /** The same streams, by their callers. Each list is replaced, and never changed. */
+  readonly #ofCallers = new WeakMap<Caller, Stream[]>()
   /** The subsets that are being read, each with the streams that may be given its rows. */
   readonly #subsets = new Map<ShapeRequest, Stream[]>()
   /** The subsets during which their stream has refetched, by a loop that they did not pause. */
   readonly overtaken = new WeakSet<ShapeRequest>()
   /** The signals of requests that were made before a subset, whose reply would take their stream back from any answer. */
-  readonly beforeSubsets = new WeakSet<AbortSignal>()
+  readonly #beforeSubsets = new WeakSet<AbortSignal>()
   /** A request that is tried again has the same signal. */
   readonly #watched = new WeakMap<AbortSignal, Stream>()
 
@@ -63,7 +65,8 @@ export class Streams {
     stream.name = request.name ?? newName()
     stream.mayHaveRows ||= request.place.handle !== undefined
     stream.isLive ||= request.isLive
-    ;[stream.answered, stream.mayBeOvertaken, stream.hasAskedAgain] = [undefined, false, repeated !== undefined]
+    ;[stream.answered, stream.mayBeOvertaken, stream.mayBeTakenBack] = [undefined, false, false]
+    stream.hasAskedAgain = repeated !== undefined
     Object.assign(stream, { request, hasCursor, isNamed: hasCursor, place: request.place, isRefused: false, isPaused: false, leftNoLoop: false })
     if (earlier) this.#onLeave(stream, false)
     // Electric's client aborts an event stream by itself, once that has ended.
@@ -76,12 +79,17 @@ export class Streams {
     return stream
   }
 
-  /** Has the stream make its latest request again, in place of the answer that it was to be given. */
-  askAgain(stream: Stream) {
+  /** Whether the answer to the stream's latest request is withheld because of a subset. It is then told to ask again. */
+  withholdsAnswer(stream: Stream) {
     const request = stream.request!
+    if (!this.#beforeSubsets.has(request.init.signal!)) return false
+    // Subsets that pause nothing must not starve a stream.
+    stream.mayBeTakenBack = stream.hasAskedAgain
+    if (stream.hasAskedAgain) return false
     stream.request = undefined
     this.#expect(stream)
     this.#doubt(request, stream)
+    return true
   }
 
   #doubt(request: ShapeRequest, suspect: Stream) {
@@ -97,13 +105,12 @@ export class Streams {
     // An app can give one function to several streams. Each names itself once it is up to date, and until then they are
     // counted by where they are. One that fits none is taken for a new one.
     const { place, name } = request
-    const named = [...this.#all.keys()].find((it) => it.name === name)
-    if (named) return named
+    if (name !== undefined) for (const stream of this.#all.keys()) if (stream.name === name) return stream
     const isOfShape = (it: Stream) => it.place.shape === place.shape
     const mayBeUpToDate = request.parameter("cursor") !== undefined || request.parameter("cache-buster") !== undefined
     const unnamed = own.filter((it) => mayBeUpToDate || !it.hasCursor || (!it.isNamed && it.strays > 0))
     // One that has a handle may have changed its parameters.
-    const held = own.flatMap((it) => [...it.doubts]).map((it) => it.request)
+    const held = own.filter((it) => it.doubts.size > 0).flatMap((it) => [...it.doubts]).map((it) => it.request)
     const isFree = (it: Stream) => !it.request && (it.isWhere(request) || !held.some((other) => it.isWhere(other)))
     const away = unnamed.filter((it) => isFree(it) && (isOfShape(it) || place.handle !== undefined))
     const mayHaveMoved = (it: Stream) => it.isPaused || request.parameter("cache-buster") !== undefined
@@ -129,6 +136,7 @@ export class Streams {
     const end = () => this.end(stream)
     signal?.addEventListener("abort", end)
     this.#all.set(stream, () => signal?.removeEventListener("abort", end))
+    this.#ofCallers.set(caller, [...this.#streamsOf(caller), stream])
     if (signal?.aborted) queueMicrotask(end)
     return (caller.stream = stream)
   }
@@ -136,6 +144,7 @@ export class Streams {
   end(stream: Stream) {
     this.#all.get(stream)?.()
     this.#all.delete(stream)
+    this.#ofCallers.set(stream.caller, this.#streamsOf(stream.caller).filter((it) => it !== stream))
     stream.request = undefined
     this.#onLeave(stream, true)
   }
@@ -150,7 +159,7 @@ export class Streams {
   }
 
   #streamsOf(caller: Caller) {
-    return [...this.#all.keys()].filter((it) => it.caller === caller)
+    return this.#ofCallers.get(caller) ?? []
   }
 
   /** Notes what the stream's latest request has come to. It has no response if it failed. */
@@ -193,7 +202,9 @@ export class Streams {
       for (const other of own) other.mayBeOvertaken ||= other.isWhere(request)
     }
     if (!response.ok) return
-    stream.caller.starts = []
+    // Electric's client counts its requests through a success, until it is up to date.
+    const since = stream.isNamed ? Infinity : performance.now() - FAST_LOOP.time
+    stream.caller.starts = stream.caller.starts?.filter((time) => time > since)
     stream.isNewerClient = false
     watchForNewerClient(response, () => (stream.isNewerClient = true))
   }
@@ -226,9 +237,9 @@ export class Streams {
     const pausesStream = request.parameter("log") === "changes_only"
     if (pausesStream && own().length === 0) this.#add(caller, request.place)
     const streams = pausesStream ? own() : []
-    // A loop that ends can hide another's request from the pause. But subsets that pause nothing must not starve a stream.
-    const signal = streams.length === 1 && !streams[0]!.hasAskedAgain && streams[0]!.signal?.deref()
-    if (signal) this.beforeSubsets.add(signal)
+    // A loop that ends can hide another's request from the pause.
+    const signal = streams.length === 1 && streams[0]!.signal?.deref()
+    if (signal) this.#beforeSubsets.add(signal)
     this.#subsets.set(request, streams)
     try {
       const [stream, syncing] = [sole(), () => (sole()?.hasCursor ? undefined : sole())]
@@ -288,17 +299,19 @@ export class Streams {
   }
 }
 
-/** Where a stream was, if it would end up with the wrong rows unless it is told to refetch. Both cases are `pglite-sync`'s. */
+/** Where a stream was, if it would end up with the wrong rows unless it is told to refetch. */
 function placeToRefetchFrom(stream: Stream, request: ShapeRequest, mayBeNew: boolean) {
   const [handle, offset] = [request.parameter("handle"), request.parameter("offset")!]
-  // Its old client starts again after an error and tells its listeners nothing, so they would keep its old rows.
+  // The client in `pglite-sync` starts again after an error and tells its listeners nothing, so they would keep its old rows.
   if (handle === undefined) {
     const { handle, position } = stream.place
     const hasForgotten = handle !== undefined && offset === "-1" && request.parameter("log") === "full"
     return hasForgotten ? { handle, offset: position ? `${position}_0` : "-1" } : undefined
   }
+  // It would be given the changes of its last response again.
+  if (stream.mayBeTakenBack && !stream.isWhere(request)) return { handle, offset }
   if (!request.isBetweenPages) return undefined
-  // It can save a page's offset without the rows before it, and may be opened again with the function that it had.
+  // A PGlite can save a page's offset without the rows before it, and may be opened again with the function that it had.
   const isSameStream = stream.caller.attached || (stream.offset === offset && !stream.isPaused && !stream.isRefused && !mayBeNew)
   return stream.responses > 0 && isSameStream ? undefined : { handle, offset }
 }
