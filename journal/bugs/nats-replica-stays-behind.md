@@ -40,6 +40,7 @@ These were weighed, by NATS's source:
 
 - **A snapshot can come first,** as it does if 8 MiB are saved within half a minute. The replica then seems current. NATS tells a client nothing by which to find it, and has no request that drops a chosen replica.
   It differs only in the records from the fork to its old end, until those are trimmed. If it leads, a node that replays that stretch can find a gap, and start afresh. To purge the stretch would have that same effect for certain.
+- **The repair can cost the good replica,** if that server is shut down cleanly as it begins and a snapshot comes within 20 s. See [the second reading](#second-reading). No test shows this.
 - **Servers before 2.15 do not choose by lag,** and could drop the good follower. The request names the API's level, so they refuse it, and the engine logs that. With 2.14.5 the stream kept its three replicas, and the third stayed stuck.
 - A stream to which the operator has given five replicas is left alone. So is NATS's own list of streams, which is replicated in the same way.
 
@@ -74,3 +75,8 @@ The engine now calls the repair off if two of its looks in a row find it unfinis
 
 **Only read.** NATS removes no replica unless those that stay are current, so a wrong verdict, or one from a deposed leader, costs only a copy. A server that is paused or cut off is not heard, and is left alone. A large copy counts as progress.
 The third replica comes back only while an ingester leads. Until then the log needs both of its servers.
+
+## Third reading
+
+The calling off was only read, and held. A repair that is only slow is called off too, and is tried again later. A new ingester counts its own two looks, so each change of leader can add to the 20 s.
+While the good replica is being copied again, only the leader has the right records from the fork to the stuck replica's old end. To lose the leader's disk just then would lose those.

@@ -67,3 +67,5 @@ On Postgres 15 to 18, the statement took 6 to 15 ms beside an open transaction. 
 
 Each attempt had a name of its own. So attempts that hang on a stalled disk could pile up, and several engines could pass the count of free slots at once. The name is now fixed, so there is one such slot at most.
 The test is `no_second_slot_is_begun_while_one_is_there`. The tests that now ignore temporary slots are as strict as before, since the engine's own slot is never one.
+
+The fixed name was read again, and held. An attempt that finds it taken catches that error and changes nothing. So one that hangs keeps every engine of that server from this way of writing a restart point, which can only slow a handover.

@@ -184,3 +184,5 @@ The shared verdict was only read. Setting it takes the right to write to the eng
 An ingester's own count begins again only when the server starts again or the slot goes back, so a stuck slot is still replaced.
 
 `a_change_that_another_leader_could_print_is_not_skipped` is as strict as before: its first leader has 1.75 MB, where it had 2.
+
+The bound on the stack was read again, and held. A setting that Postgres refuses is undone with its block, so a walsender never keeps the larger one that only asks. The bound never lowers a `max_stack_depth` that the operator has set higher.
