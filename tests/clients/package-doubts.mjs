@@ -30,6 +30,15 @@ function answerOnce({ node }, offset, answer) {
   }
 }
 
+/** Only an attached stream is seen to end while it is paused. */
+async function assertAttached(page, followed) {
+  page.follow("a")
+  await page.agrees()
+  followed.setVisibility("hidden")
+  followed.abort()
+  await page.agrees()
+}
+
 /** Pauses and resumes a stream while its listener has its first page. Both of its loops then ask for the second. */
 async function splitInSync(page) {
   const b = followVisibly(page, "b")
@@ -84,12 +93,7 @@ for (const offset of ["-1", "1_pA"]) {
     await paused.reached
     await page.settle()
     b.setVisibility("visible")
-    page.follow("a")
-    await page.agrees()
-    // Only an attached stream is seen to end while it is paused.
-    b.setVisibility("hidden")
-    b.abort()
-    await page.agrees()
+    await assertAttached(page, b)
   }), ATTACHED)
 }
 
@@ -106,11 +110,7 @@ story("a stream that drops its place after quick refetches is still attached", w
   }
   const b = followVisibly(page, "b")
   await until("its rows", () => b.stream.isUpToDate)
-  page.follow("a")
-  await page.agrees()
-  b.setVisibility("hidden")
-  b.abort()
-  await page.agrees()
+  await assertAttached(page, b)
 }), ATTACHED)
 
 story("a stream that a subset's reply has moved is not told to ask again", async (page) => {
