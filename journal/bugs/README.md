@@ -42,6 +42,12 @@ A name such as `query/lower-of-a-final-sigma-differs` is one of the readers' scr
 - [`awaitTxId` succeeded before the commit, or timed out after a restart](await-txid-guessed.md)
 - [A migration with the triggers off could be covered up](covered-up-migrations.md)
 - [A migration that was undone between two checks gave wrong states](migration-that-comes-and-goes.md)
+- [A migration that committed during a check was missed for good](migration-that-commits-during-a-check.md)
+- [A join could take in a migration that it had not examined](migration-that-commits-during-a-join.md)
+- [A table's new type or partition could go unwatched](object-that-is-never-watched.md)
+- [A partition's truncation was lost if its trigger failed](truncation-lost-when-its-trigger-fails.md)
+- [Any role could mislead the event triggers](roles-mislead-the-triggers.md)
+- [A subset's parameter was rounded if it was a JSON number](subset-rounds-a-json-number.md)
 
 **Wrong answers that a fix caused**
 
@@ -109,6 +115,10 @@ A name such as `query/lower-of-a-final-sigma-differs` is one of the readers' scr
 - [A first sync never ended if a page ended at a long key](long-key-in-an-offset.md)
 - [An installation that took over 10 s never ended](installation-never-ends.md)
 - [The metric of unsaved bytes stood still](unsaved-bytes-stand-still.md)
+- [A label at the end of an enum made the windows that it orders refetch](last-label-makes-windows-refetch.md)
+- [A channel waited for a cursor that a restore had undone](channel-waits-for-an-undone-cursor.md)
+- [A channel gave the wrong reason for a refetch](channel-gives-the-wrong-reason.md)
+- [A copy of the leader's disk cut the cluster off from its leader](two-nodes-with-one-id.md)
 
 **Lateness**
 
@@ -123,6 +133,7 @@ A name such as `query/lower-of-a-final-sigma-differs` is one of the readers' scr
 - [A window over a very large subquery stopped its node](window-over-a-million-values.md)
 - [A backfill that matched nobody made scans late](backfill-that-matches-nobody.md)
 - [A first sync waited for a paused store node](first-sync-waits-for-a-paused-store.md)
+- [A long array was read for each of a few subscriptions](long-array-read-for-each-of-a-few.md)
 
 ## Fixed in part
 
@@ -130,31 +141,37 @@ What is left has a test that is expected to fail, unless the README says otherwi
 
 | bug | what is left |
 |---|---|
-| [A restore with RAM is missed if only a client remembers what it undid](restore-with-memory.md) | **A wrong answer** if Postgres reuses a client's position before its clock shows the time that has passed. Long polls and channels now usually notice it by a check value, and SSE and saved offsets cannot. One incarnation for each leader was tried, and failed. |
+| [A restore with RAM is missed if only a client remembers what it undid](restore-with-memory.md) | **A wrong answer** if Postgres reuses a client's position before its clock shows the time that has passed. Long polls, channels and SSE streams that opened after the snapshot now usually notice it by a check value. Older streams and saved offsets cannot. One incarnation for each leader was tried, and failed. |
+| [A primary key that Postgres was not enforcing gave wrong rows](primary-key-that-does-not-hold.md) | **A wrong answer** for a deferrable key that is written while triggers are off. Two cures failed, in trials by hand. An invalid key is refused. |
 | [A new client's first subsets missed a change for good](first-subsets-miss-a-change.md) | **A wrong answer** without our package, if another stream puts `expired_handle` back. A second reader agrees that no node can tell. |
 | [A restore could go unseen after a subset was read ahead](provisional-mark-dropped-early.md) | **A wrong answer** for a stream of Electric's client that runs two loops, without our package. A client that never had a 409 still refetches at a promotion. |
 | [PGlite loses changes if it is told to retry a response that was cut short](pglite-after-a-cut-response.md) | **Lost or stale rows** in `pglite-sync` itself, without our package and `refetchUnfinished`. Two fixes in the server were tried. Each lost other rows, and was undone. |
 | [TanStack DB's progressive mode failed with a duplicate key](progressive-duplicate-key.md) | Without our package, a subset that is sent before the first page. A second reader agrees that no node can tell. |
 | [A copy of the database, or another database, took over the log](copy-takes-over-the-log.md) | Two mistakes that look exactly like deliberate operations. |
-| [The package announced checkpoints that some stream was not at](package-announces-torn-checkpoints.md) | **A wrong answer** if two streams share one copy of attached options, or if streams that are not attached share a function. Each answer that the package could give was tried, and breaks another case. No timeout ends a stream any more, and the price is several silences. |
+| [The package announced checkpoints that some stream was not at](package-announces-torn-checkpoints.md) | **A wrong answer** in narrower cases of two streams that share one copy of attached options, or of streams that are not attached. The package now has one of two requests that look alike ask again. Several silences remain. |
 | [One filter could freeze a node, or use up its memory](one-filter-freezes-a-node.md) | The bound refuses a row that has to test 200 MB of `jsonb`. |
-| [A subset's constants could keep glibc comparing for seconds](costly-constants-in-a-collation.md) | Many very long texts in a window's sort column that differ only in accents or case. |
-| [A value that never committed replaced the slot](uncommitted-value-replaces-the-slot.md) | One that commits still makes everybody refetch, if the engine has no spare slot or may not read the WAL, if its transaction also migrates, if it is too deep to print, or if over ten are waiting and take over 5 s to skip. Such a backlog first holds everybody up, for 6 to 23 s. |
+| [A subset's constants could keep glibc comparing for seconds](costly-constants-in-a-collation.md), and so could [long texts in a sort](long-texts-hold-up-a-sort.md) | Collations that have no usable sort keys, and texts of over 1 MiB in a store. |
+| [A value that never committed replaced the slot](uncommitted-value-replaces-the-slot.md) | One that commits still makes everybody refetch, if the engine has no spare slot or may not read the WAL, if its transaction also migrates, if it is too deep even for a larger stack, or if over ten are waiting and take over 5 s to skip. Such a backlog first holds everybody up, for 6 to 23 s. |
 | [The application's updates failed for lack of a replica identity](published-without-a-replica-identity.md) | A new partition with a deferrable key, without event triggers. Refusing such tables was tried, and undone. Publishing only the prepared partitions was not built, since a slip would be a wrong answer. |
 | [The triggers made the application's commands fail](triggers-make-commands-fail.md) | One deadlock, for which four more ideas were tried, and failed. |
 | [A check of the catalog that needed over 10 s never ended](large-migration-is-checked-for-ever.md) | Every client waits about 1 ms for each table that a harmless command touches. |
-| [A change of over 512 MiB was refused for a day](oversized-change-refused-for-a-day.md) | A read that is given up after the store has answered is charged to nobody. |
-| [A new leader read up to 30 s of WAL again](new-leader-reads-the-wal-again.md) | Postgres 15, and a role that may not call `pg_log_standby_snapshot`. |
-| [A locked table held up users who need nothing from Postgres](locked-table-holds-up-others.md) | In a cluster, a client that is catching up can wait 2 s with another. |
-| [A burst of wide rows made its readers catch up from the store](burst-of-wide-rows-overflows-the-buffer.md) | A transaction of 250,000 rows can still fill the buffer. |
+| [A change of over 512 MiB was refused for a day](oversized-change-refused-for-a-day.md), and [a read that was given up was charged to nobody](given-up-read-is-charged-to-nobody.md) | A read whose store node crashes or is cut off is not charged. |
+| [A new leader read up to 30 s of WAL again](new-leader-reads-the-wal-again.md) | A role that cannot call `pg_log_standby_snapshot`, with fewer than three free slots. No failover was timed with the new means. |
+| [A locked table held up users who need nothing from Postgres](locked-table-holds-up-others.md) | A cohort is now divided, but not if over 20 members need different locked rows, or the node has slow reads. |
+| [A burst of wide rows made its readers catch up from the store](burst-of-wide-rows-overflows-the-buffer.md) | A transaction of 250,000 rows that is read by over ten keys. With three it took 2.3 s in a debug build on busy cores, and has not been timed in a release build. |
 | [A storm of large windows was late](storm-of-large-windows.md) | Windows that each have rows of their own. |
-| [Many shapes that scan fell behind in silence](many-scans-fall-behind.md) | Most are now refused explicitly, and refetch. |
+| [Many shapes that scan fell behind in silence](many-scans-fall-behind.md) | Most are now refused explicitly, and refetch. A limit on their resumes made punctual ones late, and was undone. |
 | After a promotion, changes were late while [everybody resumed](resumes-after-a-promotion.md), and [a popular query was served last](popular-query-is-served-last.md) | The reconnections take most of the 2 s, and more on busy cores. |
-| [A long array was read for each of a few subscriptions](long-array-read-for-each-of-a-few.md) | Subqueries that read such arrays, on busy cores. |
 | [Windows that resumed lost ground to the log](resumed-windows-lose-ground.md) | Forty take 2 to 4 s each. |
 | [A resume across large transactions is late](resumes-across-large-transactions.md) | It takes 2.5 to 7 s, where it took 18. |
-| [Updates beside a wide value are late on a busy machine](wide-values-on-a-busy-machine.md) | A short stall of the store no longer replays the log. The store still writes the value twice. |
+| [Updates beside a wide value are late on a busy machine](wide-values-on-a-busy-machine.md) | A short stall of the store no longer replays the log. The store still writes the value twice. Writing it once kept an earlier build from reading the store, and was undone. |
 | [Kestrel's rough mix is late](rough-mix.md) | Three causes are fixed, and it was not run again after the third. At full size on 20 cores it still falls ever further behind, and we do not know why. |
+| [A table was refused while a partition was detached concurrently](concurrent-detach-holds-up-its-table.md) | It still waits for its open writers, and for the whole detach under one kind of publication. |
+| [The engine's walsender crashed Postgres again and again](pending-partition-crashes-postgres.md) | The first three crashes, which are a bug of Postgres. That a join can crash somebody else's walsender has no test. |
+| [A NATS replica stayed behind after the servers went back to old copies](nats-replica-stays-behind.md) | A replica that NATS patches with a snapshot keeps lost records. That a repair can drop the good replica has no test. |
+| [A paused ingester costs over 5 s at full load](paused-ingester-at-full-load.md) | Busy cores no longer stretch the wait. The run at full load has not been repeated. |
+| [`NOT IN` on several columns read the whole shape](not-exists-on-two-columns.md#not-in) | Every change that could move a row with a NULL. A new form of key cured that, but stalled a rolling upgrade, and was undone. |
+| [A backfill against many constants](backfill-that-matches-nobody.md), and [comparisons with a long array](row-copied-for-each-group.md) | The rarer operators of each. |
 
 ## Tried and failed
 
@@ -169,17 +186,15 @@ What is left has a test that is expected to fail, unless the README says otherwi
 | bug | why |
 |---|---|
 | [Recovery from a pause is slow](recovery-after-a-pause.md) | Most of the time is Postgres's walsender's. |
-| [A paused ingester costs over 5 s at full load](paused-ingester-at-full-load.md) | A shorter wait would risk needless evictions. The last 0.9 s was not traced, and it has no test of its own. |
-| [A NATS server stays unhealthy after all three go back to old copies](nats-replica-stays-behind.md) | It is in NATS's own replication, and has no test. |
-| [A table is refused while a partition is detached concurrently](concurrent-detach-holds-up-its-table.md) | The last check found it. The refusal is what keeps the table's rows right. |
-| [A label at the end of an enum makes the windows that it orders refetch](last-label-makes-windows-refetch.md) | The last check found it. The refetch is explicit and documented. |
+| [A lock on a row type stops every table](lock-on-a-row-type.md) | The walsender takes that lock to print a change. |
+| [Huge rows are read again for each client](huge-rows-are-read-for-each-client.md) | It is slow, but it ends, and is exact. |
+| [A `SERIALIZABLE` migration just before a promotion makes every client refetch](serializable-migration-before-a-promotion.md) | The first check on a new timeline cannot place a doubt. It probably explains a refetch that a reader once saw. |
 
 ## Not reached
 
-- Five further causes of lateness have an expected failure and no fix: frequent moves through over 262,144 values, `NOT IN` on several columns, a backfill against many constants, `< ANY` on a long array, and deep subqueries with a tiny buffer.
-- One promotion under `SERIALIZABLE` migrations made every client refetch, in a reader's run. It was not traced.
+- Three further causes of lateness have an expected failure and no fix: frequent moves through over 262,144 values, joins of a large team beside a slow store, and deep subqueries with a tiny buffer.
 - The lateness of the `Awkward` round that the arrays do not explain.
-- A node's panic after a restore of Postgres, which was seen once. A reading of every path that a new epoch takes found nothing.
+- A node's panic after a restore of Postgres, which was seen once. Two readings of the paths that a new epoch takes found nothing, and nor did 4,073 such epochs on real directories.
 - What readers suspected and nobody reproduced. Each is in its bug's further readings.
 
 The script `late/failover-of-windows` has always passed, at `6a90f99` too, so it has no file here.
@@ -226,7 +241,7 @@ Someone who did not make each change has judged it.
 | That of a temporary type, in `ordinary_commands.rs` | It expects such a table to be refused, where it asked that it cost nothing. | **Looser.** |
 | Two of the package's stories | That a second loop costs no refetch, and that no stream is left absent, are now asserted only with `attach`. | **Looser** for a stream without it, which now has more silences and refetches: 27 to 39 of 200 random runs, against 14. |
 | `a_page_inside…`, in `large_views.rs` | It replaced an expected failure, and allows 100,000 groups in each read and not in all ([why](window-over-a-million-values.md#moves-in-pages)). | **Looser:** it shows that no step is long, and not that needless reads are gone. |
-| `a_partition_whose_maker_is_slow_to_release_it…` | It is new. | Weak: without its fix it fails only by never coming to its pause. |
+| `a_partition_whose_maker_is_slow_to_release_it…` | It used to fail without its fix only by never coming to its pause. | Stricter: the table now leaves. |
 | Tests in `placement.rs`, `bystanders.rs`, `printing.rs`, `slot.rs`, `continuity.rs` and `passing.rs`, that of scans, and nginx's configuration | They follow their fixes. | As strict. |
 | The first of a channel's tests of migrations, in `serve` | It accepted a refetch, and now needs the new admission. | Stricter. |
 | The campaign's checker, for a single process's standby | It allows a 503 from the process that is confirmed to stand by. Before, [every round of handovers failed on that](campaign-counts-a-standbys-503.md). | **Looser** by that one answer, which is the documented one. |
@@ -236,6 +251,11 @@ Someone who did not make each change has judged it.
 | Three tests of a node's peak memory, in `attacks` | A peak that the kernel reports lower than before counts as no growth. | As strict: the bounds are the same. |
 | The model of a paused node, in `placement.rs` | Bulk calls fail after 3 s, as real ones do, and not after 1 s. | As strict. |
 | The readers' `check` and `documents` | [Two adaptations](../promises.md#changes-to-the-reviewers-checkers), by the person who ran them. | That for JetStream is sound. That for D25 is **looser** than the frozen text. |
+| `migrations::partitions`, and the test of a new label in a window | They expect a join and exact changes, where they expected a refusal and a refetch. | As strict. |
+| Expected failures that became tests after `6299762` | Most have a narrower successor. That of `NOT IN` is unchanged. | As strict. |
+| `handovers::an_invisible_commit…` | It begins again if the monitor's commit carried the migration, which was a race in the test. | As strict. |
+| `restart_points.rs`, `cluster/log.rs`, `a_change_that_another_leader_could_print…`, and the store's `bystanders.rs` | They ignore a temporary slot, lower a stack, and charge the read that was given up. | As strict. |
+| The upgrade tests, and `a_shape_whose_history_is_gone…` | They follow one more filter, and demand the true reason. | Stricter. |
 
 ## Failed runs
 
@@ -285,6 +305,15 @@ Someone who did not make each change has judged it.
 | `.ci/run` at `65c043f` | `a_huge_change_is_not_copied_for_each_client` subtracted an earlier peak of memory from a lower one. The kernel's `VmHWM` is approximate, and a small program saw it fall by up to 1.8 MB. All three such subtractions were mended. |
 | `make doc` | Four links were broken, and were mended. |
 | Scratch builds with every offset counted, and tiny pages and caches | Four tests failed on those sizes. `deep` and a short round were late. No state was wrong. |
+| A scratch test of the store's epochs | It looped, took 44 GB, and froze the machine for 14 minutes. Two runs of `check` in that time failed. |
+| The four `short_round` tests together on four busy cores, four more times | One was cut off, and the rest ended with `NoRecovery`, some with `FalseHealth`. No state was wrong. They pass on 32 cores. |
+| `check history 960105`, on a debug build | 210 `NeedlessRefetch`, after the checker had declared recovery a second after JetStream was emptied. |
+| `check nodes+tight 1030116`, and a rerun to trace it | 14 clients did not recover, and one refetch had the wrong reason. [Both](small-pages-never-catch-up.md) are [fixed](channel-gives-the-wrong-reason.md). |
+| `handovers::an_invisible_commit…`, once | A race in the test, which was provoked and mended. |
+| The package's story of one shape too many, at four copies to a core | It timed out three times, since a fix had made it costlier. It now takes less processor time than at `6299762`. |
+| A run of the package's random pages | It did not end in 10 minutes, on a draft. **Unexplained.** One of 150 later pages got rows twice, which fits a known issue. |
+| A long poll among forged requests, under tiny limits | It was aborted, and was not traced. |
+| The upgrade tests with a `NOT IN` client | They stalled on a new form of key, which was undone. |
 
 Three older suspects were looked into:
 
