@@ -132,6 +132,21 @@ BEGIN
         AND NOT EXISTS (SELECT FROM @name@.watched w WHERE w.root = f.root AND object = used)) changed)));
 END $$;
 
+-- Must be called after replacing the baseline `earlier`. No lock keeps an enum from being renamed and renamed back after
+-- `record_doubts` has looked. With a new owner that is no deviation, and `tables_in_doubt` passes over a version that a baseline has.
+CREATE OR REPLACE FUNCTION @name@.doubt_adopted_enums(parent oid, earlier text[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  types oid[] := @name@.custom_types(parent);
+BEGIN
+  INSERT INTO @name@.lapses (doubted) SELECT parent FROM pg_type t WHERE oid = ANY (types) AND CASE
+    WHEN typtype <> 'e' OR typacl IS NOT NULL OR ('in ' || oid = ANY (earlier)) IS NOT TRUE THEN false
+    WHEN EXISTS (SELECT FROM unnest(earlier) premise WHERE premise LIKE '(%) ' || t.xmin AND premise NOT LIKE '(version,%') THEN false
+    WHEN @name@.transaction_status(t.xmin) <> 'committed' THEN false
+    -- A check has examined this version.
+    WHEN EXISTS (SELECT FROM @name@.watched JOIN @name@.object_versions(ARRAY[t.oid]) USING (object, version) WHERE root = parent) THEN false
+    ELSE @name@.count_unseen_rows('pg_type', 'oid', ARRAY[oid]) >= 2 END;
+END $$;
+
 -- Accounts for what an announced command has done to these schemas, and for any that the table has begun to use. The command
 -- has looked for doubts already. Nothing happens unless it has written the table's row, so this waits for no lock.
 CREATE OR REPLACE FUNCTION @name@.remember_schemas(parent oid, altered oid[]) RETURNS void LANGUAGE plpgsql AS $$
@@ -155,6 +170,8 @@ END $$;
 -- The same for a table that is leaving, and so takes the count of its dead links with it.
 CREATE OR REPLACE FUNCTION @name@.record_last_doubts(parent oid) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
+  -- Nothing can be inferred of a migration that commits before this does, once the table's row has gone.
+  INSERT INTO @name@.lapses (doubted) SELECT parent FROM @name@.followed WHERE member = parent AND row_versions IS NOT NULL;
   PERFORM @name@.record_doubts(ARRAY[parent]);
   INSERT INTO @name@.lapses (doubted) SELECT parent FROM @name@.followed WHERE member = parent AND CASE WHEN premises IS NOT NULL
     THEN @name@.count_dead_links(ARRAY[parent]) > dead_links + (SELECT count(*) FROM (

@@ -218,6 +218,7 @@ END $$;
 -- So is one of this transaction's, unless the caller `announces` it.
 CREATE OR REPLACE FUNCTION @name@.update_baseline(joined oid, announces bool) RETURNS text[] LANGUAGE plpgsql AS $$
 DECLARE
+  earlier text[] := (SELECT premises FROM @name@.followed WHERE member = joined);
   subjects text[];
 BEGIN
   -- This is one statement, so that the new baseline is of the very snapshot that was compared.
@@ -230,6 +231,7 @@ BEGIN
     )
   UPDATE @name@.followed SET premises = @name@.current_baseline(member) WHERE member = joined AND premises IS NOT NULL
     RETURNING ARRAY(SELECT subject FROM news) INTO subjects;
+  PERFORM @name@.doubt_adopted_enums(joined, earlier);
   RETURN subjects;
 END $$;
 

@@ -16,6 +16,9 @@ on_each_version!(
     so_is_a_partition_that_the_check_of_a_join_adopts,
     a_join_that_a_migration_overtakes_starts_again,
     a_command_does_not_excuse_a_rewrite_that_overtakes_it,
+    a_table_that_is_given_up_leaves_before_a_migration_that_overtakes_that,
+    so_does_one_that_is_joined_again,
+    a_new_baseline_does_not_hide_renames_that_overtake_it,
 );
 
 /// Unlike `switched_off` on Postgres 15, this leaves the event triggers as they are, so only the migration can be noticed.
@@ -165,4 +168,75 @@ async fn a_command_does_not_excuse_a_rewrite_that_overtakes_it(options: Postgres
         world.assert_gives_up(catalog, "s.t").await?;
     }
     Ok(())
+}
+
+/// The engine gives the table up only after the migration, so a check must still make it leave before that.
+async fn a_table_that_is_given_up_leaves_before_a_migration_that_overtakes_that(
+    options: PostgresOptions,
+) -> Result<()> {
+    let owner = Owner::start(options).await?;
+    let follower = owner.follow().await?;
+    let catalog = follower.catalog.clone();
+    follower.stop(&owner.postgres).await?;
+    owner.run("CREATE PUBLICATION other FOR TABLE t (id)").await?;
+    let (look, place) = ("SELECT sharedview.keep_all_writable(NULL)", ("keep_writable", "IF root = ANY"));
+    let migration = format!("SET search_path = s; {REWRITE}; {}", inferred::WITNESS);
+    assert!(overtake(&owner.postgres, look, place, &migration).await?);
+    let mut follower = owner.resume(catalog).await?;
+    assert_eq!(follower.news().await?, ["left", "> 7"]);
+    // The doubt is spent.
+    owner.run("DROP PUBLICATION other").await?;
+    follower.join("s.t").await?;
+    owner.run("ANALYZE t").await?;
+    assert_eq!(follower.news().await?, [""; 0]);
+    Ok(())
+}
+
+/// A table is not intact once the event triggers have changed, though it has yet to leave.
+async fn so_does_one_that_is_joined_again(options: PostgresOptions) -> Result<()> {
+    let world = World::start(options).await?;
+    let catalog = world.follow_and_stop().await?;
+    world.postgres.execute("ALTER EVENT TRIGGER sharedview_altered ENABLE ALWAYS").await?;
+    let (look, place) =
+        ("SELECT sharedview.publish('s', 't')", ("publish", "PERFORM sharedview.require_inferred"));
+    let rename = unannounced("ALTER TYPE mood RENAME VALUE 'ok' TO 'fine'");
+    let migration = format!("{rename}; {}", switched_off::WITNESS);
+    assert!(overtake(&world.postgres, look, place, &migration).await?);
+    world.postgres.execute(look).await?;
+    world.assert_gives_up(catalog, "s.t").await
+}
+
+/// With a new owner, the enum's row is no deviation. Only its index entries show the renames, and a check does not count
+/// those for a version that the baseline has.
+async fn a_new_baseline_does_not_hide_renames_that_overtake_it(options: PostgresOptions) -> Result<()> {
+    let renames = "ALTER TYPE mood RENAME TO x; ALTER TYPE x RENAME TO mood; ALTER TYPE mood OWNER TO heir";
+    let migration = format!("{}; {}", unannounced(renames), switched_off::WITNESS);
+    for (look, place) in [
+        ("SELECT sharedview.recheck('s.t'::regclass)", ("recheck", "PERFORM sharedview.keep_writable")),
+        ("ALTER TABLE s.t ALTER a SET DEFAULT 1", ("announce_migration", "IF sharedview.has_own_failure")),
+    ] {
+        let world = World::start(options.clone()).await?;
+        world.postgres.execute("CREATE ROLE heir").await?;
+        let catalog = world.follow_and_stop().await?;
+        assert!(overtake(&world.postgres, look, place, &migration).await?);
+        world.assert_gives_up(catalog, "s.t").await?;
+    }
+    Ok(())
+}
+
+/// The command has looked at the table before the rename, and its commit takes the baseline away.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a commit was passed on after a hidden rename")]
+async fn known_issue_a_command_that_makes_a_table_leave_hides_a_rename_that_overtakes_it() {
+    let news = async {
+        let world = World::start(PostgresOptions::default()).await?;
+        let catalog = world.follow_and_stop().await?;
+        let command = world.postgres.connect().await?;
+        command.batch_execute("BEGIN; ALTER TABLE s.t DROP CONSTRAINT t_pkey").await?;
+        world.postgres.execute(&unannounced("ALTER TYPE mood RENAME VALUE 'ok' TO 'fine'")).await?;
+        world.postgres.execute(switched_off::WITNESS).await?;
+        command.batch_execute("COMMIT").await?;
+        world.resume(catalog).await?.news().await
+    };
+    assert_eq!(news.await.unwrap(), ["left", "> 1"], "a commit was passed on after a hidden rename");
 }
