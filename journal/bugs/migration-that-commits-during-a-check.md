@@ -25,3 +25,10 @@ Reading the rest of the SQL by that rule found [an object that was never watched
 - A check that fails remembers nothing. Its digests are in a setting, which is rolled back with its rows, and its prepared statements are made before it writes.
 - The poll and the monitor read their digests before they look.
 - An announced command can remember the storage of a hidden rewrite that overtakes it. The column's versions still show that, and `a_command_does_not_excuse_a_rewrite_that_overtakes_it` tests it.
+
+## Second reading
+
+We read both fixes, and broke neither. `watch` forgets an object that has been dropped, but the same check then examines its table in a later snapshot, and a dropped table is still watched through its row in `followed`.
+A join's second test is the same as its first over a few more milliseconds, and a join gives up after 10 s. We did not run joins under constant migrations.
+
+We provoked [three more races of this kind](migration-that-overtakes-a-departure.md) and fixed them. A fourth is open.
