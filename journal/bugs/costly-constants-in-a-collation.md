@@ -58,13 +58,26 @@ In ICU a text must average runs of over 60 marks to be refused, which no languag
 
 ### Two builds
 
-This bug is open. From `c850b071` on, a text that is refused for its runs has a reserved key, which comes before all others. Earlier builds give it its true place. Each page of an ordered read begins after the last row of the one before, and may come from another node.
-So if an earlier store gives the first page and a later one the next, neither returns the row, and a window or a subset lacks it with no error. By reading, other rows can be skipped too, if a page ends with such a row and the other build is asked for what follows it.
+From `c850b071` on, a text that is refused for its runs has a reserved key, which comes before all others. Earlier builds give it its true place. Each page of an ordered read begins after the last row of the one before, and may come from another node.
+So if an earlier store gave the first page and a later one the next, neither returned the row, and a window or a subset lacked it with no error. Other rows could be skipped too, if a page ended with such a row and the other build was asked for what follows it.
+It was found by reading, and has no script.
 
-`known_issue_a_read_from_two_builds_skips_a_text_with_many_runs` in the engine's `long_texts.rs` shows the first case, with the two rules in one process. No cluster of two builds was run.
+**The fix.** Earlier builds of both kinds name no rule, so a read cannot keep to one. But all builds agree on every other row. A read that involves an earlier build therefore goes on as always, unless it meets a row with a reserved key. Two optional fields say when that is so, and each counts as set if it is absent.
 
-No fix has been built. Giving the text its true place again would bring back the slow comparisons in the store, and disagree with the builds since `c850b071`. Failing the read would let one row end the shapes that do not admit it.
-What is left to try is for a read and its reply to name their rule, and for each side to refuse the other's. Earlier builds of both kinds name none, so ordered reads in such a collation would then fail during an upgrade from any of them.
+- A page has `is_from_earlier_build`, and a merged page has it if any part does. The serve node does not take such a part if it has one of those rows, or begins after one. It asks another copy.
+- A range has `is_cautious`. A store refuses a cautious read if its groups have one of those rows anywhere. An earlier serve node's reads are all cautious.
+- After a page from an earlier build, the rest of a read is cautious, since that store may have left such a row for a later page. A subset's cursor carries this on. A window begins again, because it reads the reserved keys and its own stretch side by side.
+
+None of this applies to a glibc whose tables the engine reads, where the builds agree.
+
+**The cost** is only while two builds run, and only in the other collations. A window that meets an earlier store reads its first pages twice, and a store looks for reserved keys before each cautious page.
+One text that is too costly to order can then hold up the windows and subsets that read its group, even those that do not admit it. That includes a text on which the two builds would have agreed.
+
+Two earlier builds, one from each side of `c850b071`, still disagree with each other. No change to a later one can mend that, so [do not run them together](../../docs/upgrading.md#which-builds-can-run-together).
+
+**The tests** are `two_builds.rs` in the engine, the cluster and the store. The engine's gives the first five pages of windows and subsets to each build in every combination. They imitate the earlier rule in one process: no cluster of two real builds has made an ordered read.
+
+Giving the text its true place again would have brought back the slow comparisons in the store, and disagreed with the builds since `c850b071`.
 
 ## What was left
 

@@ -50,4 +50,4 @@ Nothing in those mends broke. Windows of 1 to 90 rows stayed exact through 7,200
 The merge on another thread was only read.
 
 The limit of 32 KiB refuses sort columns that used to work, in 28 of the locales that ICU 72 lists. They include `el`, `fa`, `he`, `hi` and `vi`, but not the root or `en`.
-Two builds do [disagree on a text with many runs](costly-constants-in-a-collation.md#two-builds), which is an older bug and is open.
+Two builds also [disagreed on a text with many runs](costly-constants-in-a-collation.md#two-builds), which was an older bug and has been fixed.

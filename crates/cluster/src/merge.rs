@@ -44,8 +44,13 @@ pub(crate) async fn merge(read: Read, parts: Vec<PartialPage>) -> Result<Page, S
 fn merge_now(read: &Read, parts: Vec<PartialPage>) -> Result<Page, StoreError> {
     let more = parts.iter().filter_map(|part| part.page.more.as_ref()).min().cloned();
     let filled_bytes = parts.iter().fold(0, |sum, part| part.page.filled_bytes.saturating_add(sum));
+    let is_from_earlier_build = parts.iter().any(|part| part.page.is_from_earlier_build);
     if let Want::Ordered { range, .. } = &read.want {
-        return Ok(Page { filled_bytes, ..merge_ordered(range, parts).ok_or_else(misfit)? });
+        return Ok(Page {
+            filled_bytes,
+            is_from_earlier_build,
+            ..merge_ordered(range, parts).ok_or_else(misfit)?
+        });
     }
     let mut items = Vec::with_capacity(parts.iter().map(|part| part.page.items.len()).sum());
     for PartialPage { groups, page } in parts {
@@ -61,7 +66,7 @@ fn merge_now(read: &Read, parts: Vec<PartialPage>) -> Result<Page, StoreError> {
         }
     }
     items.sort_by_key(|item| (item.position, item.group));
-    Ok(Page { items, more, filled_bytes })
+    Ok(Page { items, more, filled_bytes, is_from_earlier_build })
 }
 
 /// The same for pages that are in the order of their rows' keys. Every part was asked for all the rows, since any one
@@ -80,5 +85,5 @@ fn merge_ordered(range: &OrderedRange, parts: Vec<PartialPage>) -> Option<Page> 
     }
     let (end, more) = ends.pop_first().unzip();
     let items = items.into_iter().take_while(|((key, _), _)| end.as_ref().is_none_or(|end| key <= end));
-    Some(Page { items: items.map(|(_, item)| item).collect(), more, filled_bytes: 0 })
+    Some(Page { items: items.map(|(_, item)| item).collect(), more, ..Page::default() })
 }

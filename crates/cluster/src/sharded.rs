@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use futures::future::{BoxFuture, join, join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use sv_ports::{Health, NodeId, Outage, Page, Read, Shard, Store, StoreError};
+use sv_ports::{Health, NodeId, Outage, Page, Read, Shard, Store, StoreError, Want};
 use tokio::sync::{OnceCell, SemaphorePermit};
 use tokio::time::sleep;
 
@@ -202,6 +202,10 @@ impl Search<'_, '_> {
             }
         };
         match reply {
+            Some(Ok(NodeReply::Page(page))) if !self.can_take(&page) => {
+                self.dropped_fills.fetch_add(page.filled_bytes, Relaxed);
+                others.failure.get_or_insert_with(Outage::disputed_order);
+            }
             Some(Ok(NodeReply::Page(page))) => {
                 drop(replies);
                 return match self.keep(page).await {
@@ -221,6 +225,10 @@ impl Search<'_, '_> {
             _ => others.failure = Some(Outage::Peer("a store node's reply does not fit the read".into())),
         }
         others.gather(shards).await
+    }
+
+    fn can_take(&self, page: &Page) -> bool {
+        !matches!(&self.read.want, Want::Ordered { range, .. } if !range.can_take(page))
     }
 
     /// Drops a large part if the read has to wait for a seat. The part must then be asked for again.

@@ -39,8 +39,7 @@ impl MoveQuotas {
 
     /// The range of the first read.
     pub fn range(&self, order: &Order) -> OrderedRange {
-        let [from, to] = Edge::outermost();
-        OrderedRange { order: order.clone(), from, to, rows: self.rows.iter().sum() }
+        OrderedRange::new(order.clone(), Edge::outermost(), self.rows.iter().sum())
     }
 
     /// Keeps the first moves, and returns the quotas of the others.

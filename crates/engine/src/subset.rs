@@ -39,8 +39,11 @@ impl SubsetRead {
         if let Some(reserved) = Edge::reserved_before(order, &stretches[0]) {
             stretches.push_front(reserved);
         }
-        if let Some(Cursor { primary_key: cells, .. }) = after {
-            let start = Edge { row: Row::new(cells.cells()), columns: order.columns.len(), is_after: true };
+        let mut is_cautious = false;
+        if let Some(Cursor { primary_key, .. }) = after {
+            let mut cells = primary_key.cells();
+            is_cautious = cells.next().flatten().is_some();
+            let start = Edge { row: Row::new(cells), columns: order.columns.len(), is_after: true };
             let key = start.key(order)?;
             // The row was found in one of the stretches, so that one is left.
             while stretches[0][1].key(order)? < key {
@@ -49,8 +52,13 @@ impl SubsetRead {
             stretches[0][0] = start;
         }
         let [from, to] = stretches.pop_front().expect("a seek has a stretch");
-        let range =
-            OrderedRange { order: order.clone(), from, to, rows: self.wanted.min(FIRST_ROWS) as usize };
+        let range = OrderedRange {
+            order: order.clone(),
+            from,
+            to,
+            rows: self.wanted.min(FIRST_ROWS) as usize,
+            is_cautious,
+        };
         Ok(Scan::ordered(groups, at, range).followed_by(stretches))
     }
 
@@ -75,8 +83,16 @@ impl SubsetRead {
     }
 }
 
-/// Where a seek goes on after a row. The cursor holds the row's sort columns in place of its primary key, and never
-/// leaves the node.
-pub(crate) fn cursor_after(seek: &Seek, position: Position, group: &Group, row: &Row) -> Cursor {
-    Cursor { position, group: group.clone(), primary_key: Key::new(row.keep(&seek.order.slots()).cells()) }
+/// Where a seek goes on after a row. In place of its primary key, the cursor holds whether the scan is cautious and then
+/// the row's sort columns. It never leaves the node.
+pub(crate) fn cursor_after(
+    seek: &Seek,
+    position: Position,
+    group: &Group,
+    row: &Row,
+    is_cautious: bool,
+) -> Cursor {
+    let row = row.keep(&seek.order.slots());
+    let cells = std::iter::once(is_cautious.then_some(&[][..])).chain(row.cells());
+    Cursor { position, group: group.clone(), primary_key: Key::new(cells) }
 }

@@ -62,6 +62,14 @@ pub struct Page {
     pub more: Option<Cursor>,
     /// The size of the groups that had to be filled for this read. It is for accounting, and no part of the answer.
     pub filled_bytes: u64,
+    /// Whether any part of an ordered page is from a build that may [reserve other keys](crate::Order::is_disputed).
+    #[serde(default = "is_earlier_build")]
+    pub is_from_earlier_build: bool,
+}
+
+/// The value of a flag that only earlier builds leave out.
+pub(crate) fn is_earlier_build() -> bool {
+    true
 }
 
 impl Page {

@@ -84,6 +84,7 @@ impl Read {
             let renumbered = |item: Item| Item { group: item.group.saturating_add(first as u32), ..item };
             page.items.extend(part.items.into_iter().map(renumbered));
             (page.more, page.filled_bytes) = (part.more, page.filled_bytes.saturating_add(part.filled_bytes));
+            page.is_from_earlier_build |= part.is_from_earlier_build;
             (first, window) = (first + groups.len(), window.saturating_mul(4));
         }
         Ok(page)

@@ -93,7 +93,7 @@ async fn are_resident(client: &Client, mut groups: Vec<Group>, order: Order) -> 
     groups.sort_unstable();
     groups.dedup();
     let ([start, _], at) = (Edge::outermost(), client.head());
-    let range = Arc::new(OrderedRange { order, from: start.clone(), to: start, rows: 1 });
+    let range = Arc::new(OrderedRange::new(order, [start.clone(), start], 1));
     let (history, want) = (client.history(), Want::Ordered { at, range });
     let read = Read {
         history,

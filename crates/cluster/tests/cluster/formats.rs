@@ -73,7 +73,7 @@ fn other_builds_can_read_and_extend_every_reply() {
     let (old, new) = (Some(sample::row("1")), Some(sample::row("2")));
     let items = vec![Item { position: Position(8), group: 1, xid: 2, old, new }];
     let replies = vec![
-        NodeReply::Page(Page { items, more: Some(cursor()), filled_bytes: 3 }),
+        NodeReply::Page(Page { items, more: Some(cursor()), filled_bytes: 3, is_from_earlier_build: true }),
         NodeReply::StoreFailed(StoreError::TooOld),
         NodeReply::StoreFailed(StoreError::Awaited),
         NodeReply::StoreFailed(StoreError::Invalid("too large".into())),
@@ -132,6 +132,11 @@ fn other_builds_can_read_and_extend_an_ordered_read() {
     let types = [SortType::Timestamptz, SortType::Enum(vec!["low".into()]), SortType::Bytes];
     let column = |(slot, ty)| SortColumn { slot, ty, descending: true, nulls_first: false };
     let (order, [from, to]) = (Order { columns: (0..).zip(types).map(column).collect() }, Edge::outermost());
-    let range = OrderedRange { order, from, to, rows: 50 }.after(&sample::row("1"));
-    golden::check("peer-ordered-read", &Want::Ordered { at: Position(8), range: range.into() });
+    let range = OrderedRange::new(order, [from, to], 50).after(&sample::row("1"));
+    golden::check("peer-ordered-read", &Want::Ordered { at: Position(8), range: range.cautious().into() });
+    golden::check(
+        "peer-ordered-read-without-caution",
+        &Want::Ordered { at: Position(8), range: range.into() },
+    );
+    golden::check("peer-page-of-a-later-build", &NodeReply::Page(Page::default()));
 }

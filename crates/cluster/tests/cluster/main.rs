@@ -9,3 +9,4 @@ mod model;
 mod network;
 mod placement;
 mod silent_nodes;
+mod two_builds;

@@ -81,8 +81,8 @@ impl FirstQuietRow {
         }
         groups.sort_unstable();
         groups.dedup();
-        let ([from, to], groups) = (Edge::outermost(), Arc::<[Group]>::from(groups));
-        let (at, range) = (span.after, Arc::new(OrderedRange { order: order.clone(), from, to, rows: 1 }));
+        let groups = Arc::<[Group]>::from(groups);
+        let (at, range) = (span.after, Arc::new(OrderedRange::new(order.clone(), Edge::outermost(), 1)));
         let request = PageRequest { plan: task.plan, groups: Groups::Listed(groups.clone()), at, range };
         Some(FirstQuietRow(context.windows.pages.find(&request, task).unwrap_or_else(|| {
             let (want, limit_bytes) =

@@ -36,6 +36,7 @@ pub struct PageRequest {
 pub struct SortedPage {
     pub rows: Vec<PageRow>,
     pub has_more: bool,
+    pub is_from_earlier_build: bool,
     _charge: Option<Charge>,
 }
 
@@ -106,7 +107,7 @@ impl Pages {
     pub fn end(&mut self, id: PageId, answer: Option<Page>, meter: &Meter) -> Vec<Task> {
         let Some(PageRead { request, page, waiters, .. }) = self.reads.remove(id) else { return Vec::new() };
         self.under_way.remove(&request);
-        if let Some(Page { items, more, .. }) = answer {
+        if let Some(Page { items, more, is_from_earlier_build, .. }) = answer {
             let rows = items.into_iter().map(|item| item.new.expect("a page of rows has only rows"));
             let rows = rows
                 .map(|row| {
@@ -123,7 +124,12 @@ impl Pages {
             page.get_or_init(|| {
                 let rows = rows?;
                 let bytes = rows.iter().map(|it| it.key.bytes() + size_of::<Row>() + it.row.encoded().len());
-                Ok(SortedPage { _charge: Some(meter.charge(bytes.sum())), rows, has_more: more.is_some() })
+                Ok(SortedPage {
+                    _charge: Some(meter.charge(bytes.sum())),
+                    rows,
+                    has_more: more.is_some(),
+                    is_from_earlier_build,
+                })
             });
             self.recent[0].insert(request, page);
         }

@@ -9,7 +9,7 @@ use rand::prelude::*;
 use sv_engine::{Effect, Input, Operation};
 use sv_model::collation::CollationId;
 use sv_model::value::{Collator, TextOrder};
-use sv_model::{Change, Collation, Edge, Order, OrderedRange, Row, SortColumn, SortType, TableId};
+use sv_model::{Change, Collation, Order, Row, SortColumn, SortType, TableId};
 use sv_query::{CollationChoice, Collations, KnownCollation, Query};
 
 use crate::database::{Database, shape};
@@ -225,46 +225,4 @@ fn known_issue_a_store_reads_such_texts_for_each_comparison() {
     let random = &mut StdRng::seed_from_u64(1);
     let reads = sort_as_a_store(&mut [(); 16].map(|()| text(random, TOO_LONG))) / TOO_LONG / 16;
     assert!(reads <= 2, "they were read {reads} times each");
-}
-
-/// The order of bytes, in a library that is slow over `!`. Builds before `c850b071` did not add up a text's runs of such
-/// characters, as the present one does not for a collator that is linear.
-struct SlowOverRuns {
-    is_earlier_build: bool,
-}
-
-impl Collator for SlowOverRuns {
-    fn compare(&self, a: &str, b: &str) -> Ordering {
-        a.cmp(b)
-    }
-
-    fn is_slow(&self, character: char) -> bool {
-        character == '!'
-    }
-
-    fn is_linear(&self) -> bool {
-        self.is_earlier_build
-    }
-}
-
-/// Reads a page of one row from a store of one build, and the rest from one of another. Returns how many rows came.
-fn read_from_two_builds(texts: &[String], are_earlier: [bool; 2]) -> usize {
-    let [first, second] = are_earlier.map(|is_earlier_build| {
-        let order = TextOrder::new("slow", SlowOverRuns { is_earlier_build });
-        let ty = SortType::Collated { order, is_padded: false };
-        Order { columns: vec![SortColumn { slot: 0, ty, descending: false, nulls_first: false }] }
-    });
-    let rows = Vec::from_iter(texts.iter().map(|text| Row::new([Some(text.as_bytes())])));
-    let last = rows.iter().min_by_key(|row| first.key_or_reserved(row).unwrap()).unwrap();
-    let [from, to] = Edge::outermost();
-    let rest = OrderedRange { order: second.clone(), from, to, rows: 1 }.after(last).keys().unwrap();
-    1 + rows.iter().filter(|row| rest.contains(&second.key_or_reserved(row).unwrap())).count()
-}
-
-#[test]
-#[should_panic(expected = "a row was skipped")]
-fn known_issue_a_read_from_two_builds_skips_a_text_with_many_runs() {
-    let texts = ["a".into(), format!("b{}", "!".repeat(1000)).repeat(5), "c".into()];
-    assert_eq!([false, true].map(|it| read_from_two_builds(&texts, [it, it])), [3, 3]);
-    assert_eq!(read_from_two_builds(&texts, [true, false]), 3, "a row was skipped");
 }

@@ -21,3 +21,4 @@ mod skimming;
 mod slow_reads;
 mod stories;
 mod twins;
+mod two_builds;

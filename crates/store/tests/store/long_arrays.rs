@@ -115,7 +115,7 @@ async fn an_ordered_page_has_only_some_copies_of_a_large_row_and_says_that_it_is
     cluster.database.write([team(2, 0..200, 102 << 10)]);
     let column = SortColumn { slot: 0, ty: SortType::Integer, descending: false, nulls_first: false };
     let (order, [from, to]) = (Order { columns: vec![column] }, Edge::outermost());
-    let range = Arc::new(OrderedRange { order, from, to, rows: 1000 });
+    let range = Arc::new(OrderedRange::new(order, [from, to], 1000));
     let newest = cluster.database.head_now();
     for (at, is_cut) in [(large, true), (small, false), (large_again, true), (deleted, false), (newest, true)]
     {

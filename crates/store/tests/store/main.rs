@@ -19,4 +19,5 @@ mod peers;
 mod salvage;
 mod scenarios;
 mod sort_memory;
+mod two_builds;
 mod wide_values;

@@ -83,7 +83,7 @@ async fn a_wide_ordered_read_is_right_at_any_position_while_it_is_repeated_in_th
         columns: vec![SortColumn { slot: 0, ty: SortType::Integer, descending: true, nulls_first: true }],
     };
     let [from, to] = Edge::outermost();
-    let range = Arc::new(OrderedRange { order, from, to, rows: 5 });
+    let range = Arc::new(OrderedRange::new(order, [from, to], 5));
     for round in 0..6 {
         // Each round takes the last one's first rows to another group, and adds some before them.
         positions.push(cluster.database.put(10 * round..10 * round + 20, round * 400));

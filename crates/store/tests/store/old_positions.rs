@@ -18,7 +18,7 @@ const ROWS: u32 = 200;
 fn first_rows(at: Position) -> Want {
     let column = |slot| SortColumn { slot, ty: SortType::Bytes, descending: false, nulls_first: false };
     let (order, [from, to]) = (Order { columns: vec![column(PAYLOAD), column(0)] }, Edge::outermost());
-    Want::Ordered { at, range: Arc::new(OrderedRange { order, from, to, rows: 10 }) }
+    Want::Ordered { at, range: Arc::new(OrderedRange::new(order, [from, to], 10)) }
 }
 
 /// Each commit rewrites a tenth of the group, but a few rows that sort first never change. Returns the bytes that the

@@ -93,8 +93,15 @@ impl<'a> OrderedRead<'a> {
             let missing = groups.iter().filter(|group| !resident.contains(group)).cloned();
             return Err(Stop::Outcome(ReadOutcome::Missing(missing.collect())));
         };
+        if self.range.is_cautious
+            && self.range.order.is_disputed()
+            && !self.choose(&locations, SortKey::all_reserved(), FEWEST_KEYS)?.0.is_empty()
+        {
+            return Err(StoreError::from(Outage::disputed_order()).into());
+        }
+        let keys = self.range.keys().map_err(unsortable)?;
         // One row more tells whether the answer goes on.
-        let (choices, count) = self.choose(&locations, self.range.rows.clamp(1, MAX_ROWS) + 1)?;
+        let (choices, count) = self.choose(&locations, keys, self.range.rows.clamp(1, MAX_ROWS) + 1)?;
         let (wanted, mut items) = (count - 1, Vec::new());
         let (of, page_bytes) = (choices.iter().map(|it| it.1), self.read.limit_bytes.min(MAX_PAGE_BYTES));
         let mut rows = ChosenRows::new(&*self.replica.volume, &locations, of, page_bytes);
@@ -116,7 +123,7 @@ impl<'a> OrderedRead<'a> {
             group: groups[group].clone(),
             primary_key,
         };
-        Ok(Page { items, more: more.map(cursor), filled_bytes: 0 })
+        Ok(Page { items, more: more.map(cursor), ..Page::default() })
     }
 
     /// Returns how many of the rows fit in the page. `size` is called for each of those in turn.
@@ -145,8 +152,12 @@ impl<'a> OrderedRead<'a> {
 
     /// The first `count` rows, and then any further copies of the last, which other groups may have. The count is
     /// lowered if the keys of so many do not fit, and is returned too.
-    fn choose(&mut self, locations: &[Location], mut count: usize) -> Result<(Vec<Choice>, usize), Stop> {
-        let mut keys = self.range.keys().map_err(unsortable)?;
+    fn choose(
+        &mut self,
+        locations: &[Location],
+        mut keys: Range<SortKey>,
+        mut count: usize,
+    ) -> Result<(Vec<Choice>, usize), Stop> {
         let firsts = match locations {
             [_] => vec![(keys.start.clone(), 0)],
             _ => self.first_keys(locations, &keys.start)?,
