@@ -17,8 +17,17 @@ It is the one that has just started. If both have, or neither, it is the one wit
 ## Cost
 
 The node must be started again. Until it exits, which takes 1 to 6 s, calls to the leader can still fail. Each store and ingest node receives the announcements twice.
+Nodes of an older build do not give way, so a copy that runs one may still go unnoticed.
 
 ## Tests
 
 - `cluster`: `of_two_nodes_with_one_id_the_newer_gives_way_or_else_that_with_the_greater_address`.
 - `end_to_end`: `of_two_nodes_with_copies_of_one_disk_one_stops_and_comes_back_under_a_new_id`.
+
+## Second reading
+
+**It broke.** A store node whose link to NATS was 2.5 s late was killed, and started at once at another address. It took its former process's announcements for a twin's, and exited.
+A node now gives way only if it can then complete the peers' handshake with its own id at the other address. So no late or replayed announcement is enough. Twins that cannot reach each other's peer port stay as they are until they can.
+The test is `a_node_gives_way_to_no_late_announcements_but_to_a_twin_that_it_reaches_in_the_end`.
+
+Only read: a copied store under a new id is like an old disk, since every read names a position. A copy of history that moves from one twin to the other fails, since their sessions differ. If both twins exit, both come back with new ids.

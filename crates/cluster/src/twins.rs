@@ -16,7 +16,7 @@ use crate::wire::Announcement;
 const YOUTH: Duration = Duration::from_secs(3);
 
 /// For how long a node hears its twin before it gives way. The times differ, so that only one of the two does. None is
-/// zero, since NATS may still deliver what the node's former process announced at another address.
+/// zero, since NATS often delivers a last announcement of the node's former process, which had another address.
 fn patience(is_young: bool, has_greater_address: bool) -> Duration {
     match (is_young, has_greater_address) {
         (true, true) => Duration::from_secs(1),
@@ -26,11 +26,13 @@ fn patience(is_young: bool, has_greater_address: bool) -> Duration {
     }
 }
 
-/// Resolves, with the twin's address, once this node must give way to a twin.
-pub async fn until_displaced(
+/// Resolves, with the twin's address, once this node must give way to a twin. Announcements can be late by any time, so
+/// it does so only if `is_there` then finds a node with this id at that address.
+pub async fn until_displaced<F: Future<Output = bool>>(
     id: NodeId,
     address: &str,
     mut announcements: impl Stream<Item = Announcement> + Unpin,
+    is_there: impl Fn(String) -> F,
 ) -> String {
     let (started, mut heard) = (Instant::now(), None::<[Instant; 2]>);
     while let Some(other) = announcements.next().await {
@@ -41,7 +43,10 @@ pub async fn until_displaced(
         let first = heard.filter(|[_, latest]| now - *latest < ABSENT).map_or(now, |[first, _]| first);
         heard = Some([first, now]);
         if now - first >= patience(first - started < YOUTH, address > other.address.as_str()) {
-            return other.address;
+            if is_there(other.address.clone()).await {
+                return other.address;
+            }
+            heard = None;
         }
     }
     std::future::pending().await

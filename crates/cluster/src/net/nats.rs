@@ -18,10 +18,12 @@ use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
+use super::Credentials;
 use crate::wire::{Announcement, Secret};
 use crate::{ClusterNode, Roster, until_displaced};
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
+const TWIN_DIAL_TIME: Duration = Duration::from_secs(2);
 const CONCURRENT_REPORTS: usize = 16;
 
 /// The NATS subjects of one cluster. Each of its asynchronous methods runs until it is dropped.
@@ -57,11 +59,14 @@ impl AnnouncementChannel {
     }
 
     /// Resolves, with the other node's address, once this node must give way to one that has the same id.
-    pub async fn displaced(&self, node: &ClusterNode) -> String {
+    pub async fn displaced(&self, node: &ClusterNode, credentials: &Credentials) -> String {
         let Announcement { id, address, .. } = node.announcement();
         let messages = self.subscribe("members").await;
         let announcements = messages.filter_map(|message| ready(self.secret.open(&message.payload).ok()));
-        until_displaced(id, &address, announcements).await
+        let is_there = |twin: String| async move {
+            timeout(TWIN_DIAL_TIME, credentials.dial(&twin, id)).await.is_ok_and(|dialed| dialed.is_ok())
+        };
+        until_displaced(id, &address, announcements, is_there).await
     }
 
     /// Runs the node, and publishes its announcements. They are dropped while NATS is unreachable, since a late

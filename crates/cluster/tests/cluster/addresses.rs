@@ -1,10 +1,12 @@
 //! Two nodes at one address, and one id at two addresses.
 
+use std::future::ready;
+
 use futures::{StreamExt, stream};
 use sv_cluster::wire::{Announcement, ShardStatus};
 use sv_cluster::{Roster, until_displaced};
 use sv_ports::NodeId;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::placement::{PATIENCE, SECOND};
 
@@ -53,9 +55,23 @@ async fn of_two_nodes_with_one_id_the_newer_gives_way_or_else_that_with_the_grea
             sleep(SECOND / 2).await;
             tick
         });
-        let heard =
-            heard.filter(|tick| std::future::ready(ticks.contains(tick))).map(|_| node(id, address, true));
-        let outcome = timeout(60 * SECOND, until_displaced(NodeId(1), "b", Box::pin(heard))).await;
+        let heard = heard.filter(|tick| ready(ticks.contains(tick))).map(|_| node(id, address, true));
+        let displaced = until_displaced(NodeId(1), "b", Box::pin(heard), |_| ready(true));
+        let outcome = timeout(60 * SECOND, displaced).await;
         assert_eq!(outcome.ok().as_deref(), gives_way.then_some(address), "{id} at {address} in {ticks:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_gives_way_to_no_late_announcements_but_to_a_twin_that_it_reaches_in_the_end() {
+    for (reachable_after, gives_way) in [(600 * SECOND, false), (20 * SECOND, true)] {
+        let heard = stream::repeat(node(1, "a", true)).then(|announcement| async {
+            sleep(SECOND / 2).await;
+            announcement
+        });
+        let started = Instant::now();
+        let is_there = |address| ready(address == "a" && started.elapsed() >= reachable_after);
+        let outcome = timeout(60 * SECOND, until_displaced(NodeId(1), "b", Box::pin(heard), is_there)).await;
+        assert_eq!(outcome.is_ok(), gives_way);
     }
 }

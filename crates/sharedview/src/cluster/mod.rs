@@ -33,6 +33,7 @@ pub struct Membership {
     node: Arc<ClusterNode>,
     /// It is `None` if the node only serves, and so does not announce itself.
     channel: Option<AnnouncementChannel>,
+    credentials: Credentials,
     handover_timeout: Duration,
     _tasks: JoinSet<()>,
 }
@@ -41,7 +42,7 @@ impl Membership {
     /// Fails once this node must give way to another that has its id. It is given a new id for its next start.
     pub async fn watch_id(&self, data_dir: &Path) -> Result<Infallible> {
         let Some(channel) = &self.channel else { return std::future::pending().await };
-        let twin = channel.displaced(&self.node).await;
+        let twin = channel.displaced(&self.node, &self.credentials).await;
         let problem =
             format!("the node at {twin} has this node's id, so one --data-dir is a copy of the other");
         new_node_id(data_dir).with_context(|| format!("{problem}: empty this one"))?;
@@ -97,7 +98,7 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck
     tasks.spawn(node.clone().take_member_list(nats.member_list(), credentials.secret.clone()));
     let announcing = listener.is_some().then(|| channel.clone());
     if let Some(listener) = listener {
-        tasks.spawn(net::listen(listener, credentials, node.clone()));
+        tasks.spawn(net::listen(listener, credentials.clone(), node.clone()));
         tasks.spawn(channel.clone().announce(node.clone()));
     }
     let health =
@@ -108,7 +109,11 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck
             .report(move || status::of_member(reported.clone(), checked.verdict(), reporter.announcement())),
     );
     let handover_timeout = flags.handover_timeout;
-    Ok((roles, health, Membership { node, channel: announcing, handover_timeout, _tasks: tasks }))
+    Ok((
+        roles,
+        health,
+        Membership { node, channel: announcing, credentials, handover_timeout, _tasks: tasks },
+    ))
 }
 
 /// The key with which nodes authenticate each other. A proxy knows `--secret`, so that alone must never admit a
