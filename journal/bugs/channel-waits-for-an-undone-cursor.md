@@ -23,3 +23,11 @@ In `serve`:
 
 - `nor_does_a_cursor_of_the_same_history_that_a_restore_has_undone`. It replaces a test that expected the silence.
 - `no_checkpoint_precedes_a_cursor_that_the_source_has_even_if_its_shape_has_left` keeps the rule for a node that lags.
+
+## Second reading
+
+Nothing broke. Both tests fail on the old code.
+The old test was written for [a node that lags and refuses every member](../channels.md), but it stood in for the lag with a position that the source never had. The new one has a real lag, and allows no checkpoint before the cursor either.
+
+Only read: the cursor is forgotten only if the leader's confirmed head is before it, or the epoch has ended, which closes the channel. Without a leader it is kept, and the channel closes. If the log passes it before the leader answers, the channel waits for it.
+The package does not compare positions, so it accepts the earlier checkpoint.

@@ -131,6 +131,13 @@ impl Shapes {
         }
     }
 
+    /// The earliest offset that a token may bring, if there is a bound. Call it before giving a client its first offset
+    /// too, so that the offset will be accepted.
+    pub fn earliest_offset(&self, subscription: &Subscription, grant: Option<&Grant>) -> Option<Position> {
+        let ages = grant.and(self.offset_ages.as_ref())?;
+        Some(ages.earliest(subscription.identity().epoch, subscription.head()))
+    }
+
     /// The checks of an offset that admission leaves out: its age, and the rows that a client has read ahead of it.
     pub async fn check_offset(
         &self,
@@ -139,9 +146,7 @@ impl Shapes {
         ahead: Option<&ReadAhead>,
         grant: Option<&Grant>,
     ) -> Result<(), Refusal> {
-        if let (Some(ages), Some(_)) = (&self.offset_ages, grant)
-            && offset < ages.earliest(subscription.identity().epoch, subscription.head())
-        {
+        if self.earliest_offset(subscription, grant).is_some_and(|earliest| offset < earliest) {
             return Err(Refusal::Refetch("offset_age"));
         }
         let Some(&ReadAhead { history, position }) = ahead else { return Ok(()) };
@@ -265,7 +270,10 @@ impl Shapes {
             Offset::Through(at) | Offset::Within(at, _) => {
                 self.exact_from(subscription, at, continuation.ahead.as_deref(), grant).await?
             }
-            _ => Position::default(),
+            _ => {
+                self.earliest_offset(subscription, grant);
+                Position::default()
+            }
         };
         let dialect = continuation.dialect();
         let reader = |at| self.page_reader(subscription, at, grant);

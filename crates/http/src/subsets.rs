@@ -114,6 +114,7 @@ impl SubsetAnswer<'_> {
         let Resumption { received, handle: given, .. } = client;
         let admitted = |subscription, handle| ready(Ok((subscription, handle)));
         let (subscription, handle) = admit(&self.shapes.serve, self.shape, &client, admitted).await?;
+        self.shapes.earliest_offset(&subscription, self.grant);
         let synced_at = self.synced_at();
         let reader = self.plan(&subscription, synced_at).await?;
         if step.is_some() {

@@ -14,6 +14,7 @@ use sv_serve::Serve;
 
 /// How many notes cover the bound. An offset can be refused when it is younger than the bound by one interval.
 const NOTES: u32 = 32;
+const START_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
 struct Note {
@@ -48,10 +49,14 @@ impl OffsetAges {
 
     /// Takes notes while no request does, and saves them.
     pub async fn track(&self, serve: &Serve) {
+        // Until the node has caught up, its position is as old as its downtime was long, and no client is given it.
+        while serve.health().is_err() {
+            tokio::time::sleep(START_INTERVAL).await;
+        }
         loop {
             let status = serve.status();
             let Some(epoch) = status.epoch else {
-                tokio::time::sleep(Duration::from_millis(100)).await;
+                tokio::time::sleep(START_INTERVAL).await;
                 continue;
             };
             self.earliest(epoch, status.frontier);

@@ -113,15 +113,16 @@ async fn a_user_can_make_the_source_read_only_so_much() {
     }
 }
 
+const BOUNDED: &str = r#"
+    limits = { max_offset_age = "8s" }
+    [shapes.cards]
+    table = "cards"
+    where = "project IN (SELECT project FROM members WHERE person = $1)"
+    params = [{ claim = "sub" }]"#;
+
 #[tokio::test]
 async fn a_revoked_user_cannot_read_further_back_than_the_operator_allows() {
-    let shapes = r#"
-        limits = { max_offset_age = "8s" }
-        [shapes.cards]
-        table = "cards"
-        where = "project IN (SELECT project FROM members WHERE person = $1)"
-        params = [{ claim = "sub" }]"#;
-    let (mut world, _file) = world_with(shapes, TENANTS, &["--jwt-secret", KEY, "--heartbeat", "1s"]).await;
+    let (mut world, _file) = world_with(BOUNDED, TENANTS, &["--jwt-secret", KEY, "--heartbeat", "1s"]).await;
     let (me, path) = (user(&world, json!({})), "/v1/shapes/cards?replica=full");
     let before = me.get(&format!("{path}&offset=-1")).await;
     let by_secret = format!("table=cards&secret={SECRET}");
@@ -147,6 +148,23 @@ async fn a_revoked_user_cannot_read_further_back_than_the_operator_allows() {
     };
     eventually("a refetch", PATIENCE, refused).await.unwrap();
     assert_eq!(world.shape(&format!("{by_secret}&{}", trusted.place())).await.status, 200);
+}
+
+#[tokio::test]
+async fn nor_after_the_node_has_been_down_for_longer_than_that() {
+    let (mut world, _file) = world_with(BOUNDED, TENANTS, &["--jwt-secret", KEY, "--heartbeat", "1s"]).await;
+    let (me, path) = (user(&world, json!({})), "/v1/shapes/cards?replica=full");
+    let before = me.get(&format!("{path}&offset=-1")).await;
+    world.engine.stop().await.unwrap();
+    let stopped = world.postgres.end_of_log().await.unwrap();
+    world.sql("UPDATE cards SET body = 'never synced' WHERE id = 0").await;
+    world.sql("DELETE FROM members").await;
+    sleep(Duration::from_secs(8)).await;
+    world.engine.restart().await.unwrap();
+
+    let page =
+        me.get(&format!("{path}&handle={}&offset={stopped}_0", before.header("electric-handle"))).await;
+    assert!(page.status == 409 && page.header("sharedview-refetch-reason") == "offset_age", "{page:?}");
 }
 
 const NEWEST: &str = r#"
