@@ -17,3 +17,9 @@ The channel passes the failure's reason to admission, as `Received::Unfinishable
 ## Tests
 
 `a_shape_whose_history_is_gone_inside_a_transaction_refetches`, in the serve crate's `channels.rs`, now demands `retention`.
+
+## Second reading
+
+- **Broken and mended:** the simulation's own shapes would have panicked on `Unfinishable`, since they demanded a position. This has no test, because none of 13,000 seeds takes that path.
+- **Only read:** channels over HTTP. They take the absent position as zero, so a token's meter and a lift are given just what they were given before.
+- The test fails without the fix.

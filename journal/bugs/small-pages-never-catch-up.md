@@ -55,6 +55,16 @@ The cost is that a page of missed changes can have 64 KiB if `--page-bytes` is l
 `small_pages_grow_while_a_client_stays_behind`, in the serve crate's `outages.rs`, counts the reads for 2,000 rows with pages of 100 bytes. They were 160, and must be under 20.
 With the fix, a debug build passed that seed. Its slowest change during that fault took 1.7 s, where a release build's had taken 27 s.
 
+### Second reading of the growing pages
+
+The simulation passed seeds 0 to 9,999, and 3,000 from 30,000,000. It compares each transaction's messages among nodes and page sizes. The new test fails without the fix.
+
+- **Fewer tiny pages are tested.** In 400 seeds, 1,422 pages ended inside a transaction, and 2,444 with the growth switched off. The same must be so of `deep`, which was not counted. A response's first page is as small as before, unless its cohort has an older one. The engine's `random` test asks only for first pages.
+- **Eleven of twelve planted bugs** in pages, channels and windows were caught by seed 72. `cohort-repeats-events` was not caught in 200 s. It needs two clients of one subscription in a cohort, with events between their offsets. No cohort in those 400 seeds had that, with the growth or without it.
+  So a run now ends by reading each stream from two offsets at once. The 400 seeds then have 996 such pages, and 1,960 that end inside a transaction. Seed 0 catches that bug, and seeds 0 to 6,999 pass without it.
+- **Only read:** memory. At most 128 cohorts of a priority read at once, and a large subquery could already give each a page of 1 MiB.
+  A feed that was up to date can keep its old count, if it reads a part of its tail before it falls behind again. Its first page then has 64 KiB at most.
+
 ## A tiny buffer (open)
 
 Runs like that of seed 7721 (`SV_SEEDS=7721..7722`) are still late. A buffer of 2 KiB cannot hold a commit that changes several levels, so its subscriptions fall behind, and those that come back apart share no reads.

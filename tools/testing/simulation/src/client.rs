@@ -21,6 +21,7 @@ use crate::transcripts::Transcripts;
 use crate::world::{Place, World};
 
 pub const PATIENCE: Duration = Duration::from_secs(3);
+const ORIGINS: usize = 2;
 
 /// The state that the run shares with its clients.
 #[derive(Default)]
@@ -34,10 +35,11 @@ pub struct Audience {
     pub forgotten: Position,
     ended_epochs: BTreeSet<(u32, u64)>,
     transcripts: Transcripts,
-    /// Where each client's latest first sync ended. The run ends by catching up from there once more.
-    pub origins: BTreeMap<usize, (Offset, Rows)>,
-    /// The clients that have yet to finish that.
-    pub repeating: BTreeSet<usize>,
+    /// Where each client's latest first sync ended, and then its first response with changes. The run ends by catching up
+    /// from both at once, so that a cohort has clients of one subscription at different offsets.
+    pub origins: BTreeMap<usize, Vec<(Offset, Rows)>>,
+    /// The clients that have yet to finish that, each with the index of its origin.
+    pub repeating: BTreeSet<(usize, usize)>,
     /// Where each client is, once its first sync is over.
     pub places: Vec<Option<(Epoch, Position, Incarnation, Rows)>>,
 }
@@ -90,13 +92,13 @@ impl Client {
     }
 
     /// Catches up on a stretch that was delivered before, most of it live, so that the two can be compared.
-    pub async fn repeat(mut self, through: Position) {
+    pub async fn repeat(mut self, origin: usize, through: Position) {
         while self.offset.as_ref().is_some_and(|offset| offset.position < through) {
             if let Err(violation) = self.request(1).await {
                 return self.complain(violation);
             }
         }
-        self.audience.lock().repeating.remove(&self.number);
+        self.audience.lock().repeating.remove(&(self.number, origin));
     }
 
     pub fn complain(&self, violation: String) {
@@ -163,7 +165,7 @@ impl Client {
                 if !whole {
                     return Ok(());
                 }
-                self.audience.lock().origins.insert(self.number, (offset, self.rows.clone()));
+                self.audience.lock().origins.insert(self.number, vec![(offset, self.rows.clone())]);
                 self.advance(&[], position)
             }
             Response::Changes(events, through) => {
@@ -174,6 +176,12 @@ impl Client {
                 ));
                 self.offset.as_mut().expect("changes follow an offset").handle = handle;
                 self.advance(&events, through)?;
+                if let Some(origins) = self.audience.lock().origins.get_mut(&self.number)
+                    && origins.len() < ORIGINS
+                    && !events.is_empty()
+                {
+                    origins.extend(self.offset.clone().map(|offset| (offset, self.rows.clone())));
+                }
                 self.compare(handle, &events)
             }
         }

@@ -129,7 +129,7 @@ impl ChannelShape for Member {
 
     fn admit(&self, client: Resumption) -> BoxFuture<'static, Result<Admitted, Rejection>> {
         let (serve, shape) = (self.0.clone(), self.1.clone());
-        let offset = client.received.position().expect("a shape is added after its first sync");
+        let offset = client.received.position().unwrap_or_default();
         Box::pin(async move {
             let respond = |subscription, handle| Admitted::new(subscription, &shape, handle, offset);
             admit(&serve, &shape, &client, respond).await

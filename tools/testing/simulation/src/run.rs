@@ -285,17 +285,19 @@ impl Run {
             self.audience.lock().forgotten = Position(u64::MAX);
         }
         let origins = self.audience.lock().origins.clone();
-        for (number, (offset, rows)) in origins {
-            self.audience.lock().repeating.insert(number);
-            let client = Client { offset: Some(offset), rows, ..self.client(number) };
-            self.clients.process.handle.spawn(client.repeat(through));
+        for (number, origins) in origins {
+            for (origin, (offset, rows)) in origins.into_iter().enumerate() {
+                self.audience.lock().repeating.insert((number, origin));
+                let client = Client { offset: Some(offset), rows, ..self.client(number) };
+                self.clients.process.handle.spawn(client.repeat(origin, through));
+            }
         }
         self.within(RECOVERY, 0.005, "NoRecovery", |run| {
             run.audience
                 .lock()
                 .repeating
                 .first()
-                .map(|number| format!("client {number} cannot catch up again"))
+                .map(|(number, _)| format!("client {number} cannot catch up again"))
         })
     }
 
