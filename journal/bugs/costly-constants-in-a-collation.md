@@ -75,9 +75,18 @@ One text that is too costly to order can then hold up the windows and subsets th
 
 Two earlier builds, one from each side of `c850b071`, still disagree with each other. No change to a later one can mend that, so [do not run them together](../../docs/upgrading.md#which-builds-can-run-together).
 
-**The tests** are `two_builds.rs` in the engine, the cluster and the store. The engine's gives the first five pages of windows and subsets to each build in every combination. They imitate the earlier rule in one process: no cluster of two real builds has made an ordered read.
+**The tests** are `two_builds.rs` in the engine, the cluster and the store. The engine's gives the first five pages of windows and subsets to each build in every combination. They imitate the earlier rule in one process.
 
 Giving the text its true place again would have brought back the slow comparisons in the store, and disagreed with the builds since `c850b071`.
+
+**Second reading.** Nothing gave a wrong answer. Real clusters ran `62997620` beside the fix, with old stores and a new serve node, the reverse, and a mix of both.
+Under writes and moves, about 18,500 states of windows and 1,600 paged subsets in ICU agreed with Postgres. There was no refusal or refetch, and no change took over 70 ms.
+
+With a costly text in a group, its windows waited and its subsets got a 503, as the cost above says. Windows of the same plan in another group went on, and so did a new serve node with only new stores.
+A window that was waiting still waited 50 s after the text was deleted, since it reads at its old position. It caught up with no refetch as soon as the stores had the serve node's build.
+
+The engine's test accepts a refusal where the earlier one wanted every row, but demands every row if no text is disputed. It did not try two builds with a filter that leaves the disputed row out, and now does.
+A window begins again at most once, since its ranges stay cautious. That was only read. No real build from before `c850b071` was run.
 
 ## What was left
 

@@ -103,6 +103,10 @@ fn check(read: impl Fn(&[&str], &str, Stores) -> Option<usize>) {
             assert!(count.is_none_or(|it| it == 4), "a row was skipped: {filter} {stores:?}");
         }
     }
+    for stores in Stores::all() {
+        let count = read(&["a", &disputed, "c", "d"], "id <> 1", stores);
+        assert!(count.is_none_or(|it| it == 3), "another row was skipped or repeated: {stores:?}");
+    }
     let one_build = Stores { are_earlier: 0, adds_up_runs: true };
     assert_eq!(read(&["a", &disputed, "c", "d"], "id <> 1", one_build), Some(3));
 }
