@@ -56,3 +56,8 @@ and a publication that also names the partition or its schema. A promotion, and 
 ## Third reading
 
 The second wait was only read, and nothing was found. A new detach makes the table's rows in `followed` anew, so `refreshed_by` cannot be left from an earlier one. A join that overlaps another's refresh sees its versions change, and lists the writers again.
+
+## What the independent check found
+
+The fix had made `writers` quadratic in the number of locks. While any transaction held 1,000 savepoints that had written, each join took 6 s, and with 3,000 over 50 s. It now computes each list once, and takes under 10 ms.
+`listing_a_tables_writers_does_no_work_for_each_lock` counts its calls.

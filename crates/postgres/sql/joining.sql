@@ -166,11 +166,13 @@ CREATE OR REPLACE FUNCTION @name@.writers(root oid) RETURNS text[] LANGUAGE sql 
     detachers AS MATERIALIZED (SELECT virtualtransaction, child, parent FROM locks JOIN @name@.pending_links(root) ON relation = child
       WHERE mode = 'AccessExclusiveLock' AND virtualtransaction IN (SELECT virtualtransaction FROM locks
         WHERE NOT granted AND (relation = child OR locktype = 'virtualxid')))
-  SELECT ARRAY(SELECT DISTINCT own.transactionid::text FROM locks own JOIN locks held USING (virtualtransaction)
-    WHERE own.locktype = 'transactionid' AND own.granted AND held.granted AND held.relation = ANY (@name@.members(root))
-      AND held.mode NOT IN ('AccessShareLock', 'RowShareLock')
-      AND NOT EXISTS (SELECT FROM detachers d WHERE d.virtualtransaction = held.virtualtransaction
-        AND (held.relation, held.mode) IN ((parent, 'ShareUpdateExclusiveLock'), (child, 'AccessExclusiveLock'))))
+  -- The arrays are computed once. As a join, this would be quadratic in the number of locks.
+  SELECT ARRAY(SELECT DISTINCT transactionid::text FROM locks WHERE locktype = 'transactionid' AND granted
+    AND virtualtransaction = ANY (ARRAY(SELECT DISTINCT held.virtualtransaction FROM locks held
+      WHERE held.granted AND held.relation IN (SELECT unnest(@name@.members(root)))
+        AND held.mode NOT IN ('AccessShareLock', 'RowShareLock')
+        AND NOT EXISTS (SELECT FROM detachers d WHERE d.virtualtransaction = held.virtualtransaction
+          AND (held.relation, held.mode) IN ((parent, 'ShareUpdateExclusiveLock'), (child, 'AccessExclusiveLock'))))))
 $$;
 
 -- Takes locks that keep any migration of the table from committing between our describing it and our own commit.

@@ -124,3 +124,11 @@ fn nor_does_a_subset_in_one_page_or_in_many() {
         check(|texts, filter, stores| count(texts, "project = 1", Some((filter, wanted)), stores));
     }
 }
+
+#[test]
+#[should_panic(expected = "it was refused")]
+fn known_issue_a_disputed_text_holds_up_a_window_that_does_not_admit_it() {
+    let (texts, stores) = (["a", &many_runs(), "c", "d"], Stores { are_earlier: 1, adds_up_runs: true });
+    let count = count(&texts, "project = 1 AND id <> 1 ORDER BY assignee LIMIT 10", None, stores);
+    assert_eq!(count.expect("it was refused"), 3);
+}

@@ -18,6 +18,7 @@ on_each_version!(
     a_table_joins_for_the_first_time_with_a_pending_partition,
     a_detach_behind_a_pending_link_costs_only_its_table,
     a_slot_whose_walsender_keeps_crashing_postgres_is_replaced,
+    listing_a_tables_writers_does_no_work_for_each_lock,
 );
 
 /// The constraints keep the detach from adding its own, which would make the walsender forget the partition.
@@ -341,4 +342,18 @@ async fn known_issue_a_table_is_refused_during_a_concurrent_detach_if_all_tables
     interrupt_detach(&postgres, "t", "old").await.unwrap();
     follower.news().await.unwrap();
     follower.join("t").await.unwrap();
+}
+
+/// Each savepoint that has written holds a lock. Postgres counts the calls that the list makes.
+async fn listing_a_tables_writers_does_no_work_for_each_lock(options: PostgresOptions) -> Result<()> {
+    let (postgres, _follower) = crate::follower::start(options, TABLES).await?;
+    let (writer, lister) = (postgres.connect().await?, postgres.connect().await?);
+    let savepoints = "SAVEPOINT s; UPDATE kept SET n = n + 1;".repeat(100);
+    writer.batch_execute(&format!("BEGIN; {savepoints}")).await?;
+    lister.batch_execute("BEGIN; SET LOCAL track_functions = pl").await?;
+    let writers = lister.query_one("SELECT cardinality(sharedview.writers('t'::regclass))", &[]).await?;
+    assert_eq!(writers.get::<_, i32>(0), 101);
+    let calls = lister.query_one("SELECT sum(calls)::int FROM pg_stat_xact_user_functions", &[]).await?;
+    assert!(calls.get::<_, i32>(0) < 10, "{} calls", calls.get::<_, i32>(0));
+    Ok(())
 }
