@@ -180,6 +180,9 @@ The larger stack broke in two ways. Both are mended, and each has a test in `unp
   ended the walsender with a segmentation fault, and so restarted the server. The walsender now takes at most three quarters of the limit, less Postgres's own margin of 512 kB. That is still enough for the deepest paths, on Postgres 15 to 18.
 - **A role without `USAGE` on PL/pgSQL could no longer stream,** though its schema was installed. It now streams with the usual stack.
 
+The test of the first timed out once on a busy machine, and the fault was the test's. If the walsender fails before the session has opened, `open` returns its error. The test ignored that and tried again, so the source rightly replaced the slot, and the test waited for an error that had passed.
+A pause of 1.5 s in `open` brought this about. The test now takes the error from either place, and also looks for a crash in the server's log. Its value and its limit are the same.
+
 The shared verdict was only read. Setting it takes the right to write to the engine's schema. A new slot starts beyond it, so it drops one slot at most.
 An ingester's own count begins again only when the server starts again or the slot goes back, so a stuck slot is still replaced.
 

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::process::Command;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use sv_model::{Catalog, Position};
 use sv_ports::{IngestError, Source};
 use sv_postgres::{Config, PostgresSource};
@@ -468,15 +468,22 @@ async fn a_standby_replaces_the_slot_that_its_leader_gave_up() {
 /// The kernel lets a process's environment take a quarter of its stack, and Postgres does not count that part.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_deep_value_does_not_crash_a_server_with_a_large_environment() -> Result<()> {
+    const TOO_DEEP: &str = "stack depth limit exceeded";
     let environment = (0..15).map(|index| (format!("FILLER_{index}"), "x".repeat(120_000))).collect();
     let database = Database::new(PostgresOptions { environment, ..Default::default() }, "UTF8").await?;
     let postgres = &database.postgres;
     postgres.execute("ALTER TABLE b ADD searches tsquery[]").await?;
     postgres.execute("INSERT INTO b VALUES (1, ARRAY[('a' || repeat('&a', 130000))::tsquery])").await?;
     let source = database.source()?;
-    let mut follower = Follower::take(&source, database.catalog.clone()).await?;
-    let error = follower.end().await?;
-    assert!(error.contains("stack depth limit exceeded"), "{error}: {}", postgres.log());
+    // The walsender may fail before the session has opened. Another attempt would then replace the slot.
+    let first_failure = async || match source.open(false).await {
+        Ok(opened) => Ok(Follower::of(opened, database.catalog.clone()).end().await),
+        Err(error) if error.to_string().contains(TOO_DEEP) => Ok(Ok(error.to_string())),
+        Err(error) => Err(error.into()),
+    };
+    let error = eventually("the slot", LIMIT, first_failure).await?.with_context(|| postgres.log())?;
+    let log = postgres.log();
+    assert!(error.contains(TOO_DEEP) && !log.contains("terminated by signal"), "{error}: {log}");
     Ok(())
 }
 
