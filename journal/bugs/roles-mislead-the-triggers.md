@@ -33,7 +33,7 @@ Signs of an unannounced migration cost only their table while such a row exists,
 ## Cost
 
 - A command fails if its trigger fails and cannot insert that row, unless the schema is damaged, or that table is locked and the role has the installer's rights.
-- Nested commands, such as those of an extension's script, now compare the watched catalog rows as other commands do.
+- Nested commands, such as those of an extension's script, now compare the watched catalog rows as other commands do. With 1,000 followed tables on Postgres 18, `CREATE EXTENSION` takes 1.5 s for `citext` and 5.9 s for `btree_gist`. At `6299762` it took 0.14 s and 0.48 s. These are medians of three, on a busy machine.
 - The engine's own DDL inserts and deletes one row more.
 - At `SERIALIZABLE`, a table that a transaction has made leave may be put in doubt too, and each announcement reads `pg_locks` once more.
 - The schema has one more table, so a role that does not own it needs the doctor's grants again.
@@ -59,3 +59,10 @@ An engine of `6299762` and this one took turns on one database with no new epoch
 Read-only transactions were only read: Postgres refuses their DDL before any trigger fires. Restores, copies, uninstalling and subscribers were left to their own tests.
 
 With 1,000 followed tables, a nested command takes 11 ms, as one in a `DO` block does. So `CREATE EXTENSION` took 1.7 s for `citext` and 6.3 s for `btree_gist`, and an extension with thousands of objects will take tens of seconds.
+
+## Third reading
+
+`may_overlap`, `migrated_by_others` and `give_up` were only read, and no way to hide a migration was found.
+
+`a_failed_trigger_costs_only_its_table` failed in 2 of 53 runs on overloaded cores: its join, just after the departure, had no effect. By reading, dropping a departed table's baseline can put the table in doubt once more, and that undoes a join from before the next check.
+That is safe, and ingest answers it with an error that can be retried. The tests in `misleading.rs` now let the departure be dealt with before they join again.

@@ -28,3 +28,8 @@ The first fix ignored the session's `lock_timeout` and waited for `facts`. So a 
 The test that asserted the wait is replaced by two, which both run into a `statement_timeout` with the first fix.
 No way was found, by reading, to commit a truncation without its event. A caught error or a timeout undoes both, a read-only transaction fails in the trigger, and disabling the trigger makes the table leave.
 The event triggers could not quite afford to swallow their errors either: see [the next bug](roles-mislead-the-triggers.md).
+
+## Third reading
+
+Two more tests make the doubt while no engine runs, in each of the three modes. Two leaders in turn must then hear that the table has left, before any later change. After the promotion of a standby, a new epoch will also do. Nothing broke.
+Without the doubt both fail, and so do the two tests that replaced the one of the wait. Those two are as strict as it was: the truncation is heard of, or does not happen.

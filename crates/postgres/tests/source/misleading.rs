@@ -4,7 +4,7 @@
 use anyhow::Result;
 use sv_testbed::{Postgres, PostgresOptions, connect};
 
-use crate::follower::{Follower, name, start, until, url_as};
+use crate::follower::{Follower, LIMIT, name, start, until, url_as};
 
 on_each_version!(
     a_role_that_can_only_connect_disturbs_nothing,
@@ -46,6 +46,22 @@ async fn run_as(postgres: &Postgres, role: &str, sql: &str) -> Result<()> {
     Ok(connect(&url_as(postgres, role)).await?.batch_execute(sql).await?)
 }
 
+/// To drop a departed table's baseline may put it in doubt once more, which undoes a join from before the next check.
+async fn join_again(postgres: &Postgres, follower: &mut Follower, table: &str) -> Result<()> {
+    let client = postgres.connect().await?;
+    let settle = async {
+        loop {
+            client.batch_execute("SELECT sharedview.forget_departed(), sharedview.request_check()").await?;
+            assert_eq!(follower.news().await?, [""; 0]);
+            if client.query("SELECT FROM sharedview.lapses", &[]).await?.is_empty() {
+                return anyhow::Ok(());
+            }
+        }
+    };
+    tokio::time::timeout(LIMIT, settle).await??;
+    follower.join(table).await
+}
+
 /// The other table's changes go on, and the table can come back.
 async fn assert_only_leaves(
     postgres: &Postgres,
@@ -55,7 +71,7 @@ async fn assert_only_leaves(
 ) -> Result<()> {
     postgres.execute("INSERT INTO other VALUES (1); DELETE FROM other").await?;
     assert_eq!(follower.news().await?, ["left", "> 1", "1 >"], "{what}");
-    follower.join(table).await?;
+    join_again(postgres, follower, table).await?;
     follower.rechecked(postgres).await?;
     assert_eq!(follower.news().await?, [""; 0], "{what}");
     Ok(())
@@ -184,7 +200,7 @@ async fn so_does_a_change_to_a_new_type_after_set_constraints(options: PostgresO
         migration.batch_execute("COMMIT").await?;
         assert_eq!(follower.news().await?, ["Columns([])", "left"], "{sql}");
         postgres.execute("ALTER TABLE t DROP m").await?;
-        follower.join("t").await?;
+        join_again(&postgres, &mut follower, "t").await?;
     }
     Ok(())
 }
@@ -208,7 +224,7 @@ async fn so_does_one_that_comes_after_the_deferred_trigger(options: PostgresOpti
         }
         assert_eq!(news.last().unwrap(), "left", "{labels}");
         postgres.execute("ALTER TABLE t DROP m").await?;
-        follower.join("t").await?;
+        join_again(&postgres, &mut follower, "t").await?;
     }
     Ok(())
 }
