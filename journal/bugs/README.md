@@ -78,6 +78,7 @@ A name such as `query/lower-of-a-final-sigma-differs` is one of the readers' scr
 - [The store could open more files than were reserved for it](store-takes-the-reserved-descriptors.md)
 - [Five suspicions about the `postgres` crate](suspicions-about-postgres.md)
 - [A long `jsonb` path burnt processor time after its client had gone](long-path-burns-the-processor.md)
+- [A downtime extended how far back a token reads](downtime-extends-how-far-back-a-token-reads.md)
 
 **Stalls and needless refetches**
 
@@ -151,6 +152,7 @@ What is left has a test that is expected to fail, unless the README says otherwi
 | [The package announced checkpoints that some stream was not at](package-announces-torn-checkpoints.md) | **A wrong answer** in narrower cases of two streams that share one copy of attached options, or of streams that are not attached. The package now has one of two requests that look alike ask again. Several silences remain. |
 | [One filter could freeze a node, or use up its memory](one-filter-freezes-a-node.md) | The bound refuses a row that has to test 200 MB of `jsonb`. |
 | [A subset's constants could keep glibc comparing for seconds](costly-constants-in-a-collation.md), and so could [long texts in a sort](long-texts-hold-up-a-sort.md) | Collations that have no usable sort keys, and texts of over 1 MiB in a store. |
+| [An ordered read from stores of two builds skipped rows](costly-constants-in-a-collation.md#two-builds) | Such a read now waits until the upgrade ends. Two earlier builds still disagree with each other. |
 | [A value that never committed replaced the slot](uncommitted-value-replaces-the-slot.md) | One that commits still makes everybody refetch, if the engine has no spare slot or may not read the WAL, if its transaction also migrates, if it is too deep even for a larger stack, or if over ten are waiting and take over 5 s to skip. Such a backlog first holds everybody up, for 6 to 23 s. |
 | [The application's updates failed for lack of a replica identity](published-without-a-replica-identity.md) | A new partition with a deferrable key, without event triggers. Refusing such tables was tried, and undone. Publishing only the prepared partitions was not built, since a slip would be a wrong answer. |
 | [The triggers made the application's commands fail](triggers-make-commands-fail.md) | One deadlock, for which four more ideas were tried, and failed. |
@@ -256,6 +258,10 @@ Someone who did not make each change has judged it.
 | `handovers::an_invisible_commit…` | It begins again if the monitor's commit carried the migration, which was a race in the test. | As strict. |
 | `restart_points.rs`, `cluster/log.rs`, `a_change_that_another_leader_could_print…`, and the store's `bystanders.rs` | They ignore a temporary slot, lower a stack, and charge the read that was given up. | As strict. |
 | The upgrade tests, and `a_shape_whose_history_is_gone…` | They follow one more filter, and demand the true reason. | Stricter. |
+| `no_checkpoint_precedes_a_cursor…` | It asserted [a stall](channel-waits-for-an-undone-cursor.md), and was inverted. A new test has its real case, a node that lags. | As strict. |
+| The expected failure of two builds, and two golden tests | `two_builds.rs` accepts a refusal beside a disputed text, and never a skip. The goldens decode two new flags. | As strict about rows. The refusal is a known issue. |
+| `a_deep_value_does_not_crash…`, `misleading.rs`, and the test of a truncation under a lock, all new | The first two raced a session's opening and a join. The last followed a better fix. | As strict. |
+| The simulation's last stage | It resumes each stream from two offsets, since `cohort-repeats-events` was no longer caught in time. | Stricter. Growing pages leave it a fifth fewer that end inside a transaction, and `deep` must have fewer too. |
 
 ## Failed runs
 
@@ -314,6 +320,9 @@ Someone who did not make each change has judged it.
 | A run of the package's random pages | It did not end in 10 minutes, on a draft. **Unexplained.** One of 150 later pages got rows twice, which fits a known issue. |
 | A long poll among forged requests, under tiny limits | It was aborted, and was not traced. |
 | The upgrade tests with a `NOT IN` client | They stalled on a new form of key, which was undone. |
+| `.ci/run` at `6b17391`, and one run of the source's tests | `a_deep_value_does_not_crash…` missed an error that came before its session had opened. That race was provoked, and mended. |
+| `misleading::a_failed_trigger_costs_only_its_table`, 2 of 53 overloaded runs | A second doubt undid its join, which is safe. The test now waits for that, and passed 160 runs. |
+| The planted bug `cohort-repeats-events` | It survived 200 s of the simulation, which was then made stricter. Only 12 of the 47 planted bugs were run after `6299762`. |
 
 Three older suspects were looked into:
 

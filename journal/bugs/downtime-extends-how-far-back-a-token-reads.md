@@ -22,3 +22,5 @@ A running node that hears nothing of the log still counts as being at its positi
 ## Tests
 
 `protocol`: `nor_after_the_node_has_been_down_for_longer_than_that`.
+
+The fix was read by someone else, and not run against. Nothing was found.

@@ -31,3 +31,5 @@ A node now gives way only if it can then complete the peers' handshake with its 
 The test is `a_node_gives_way_to_no_late_announcements_but_to_a_twin_that_it_reaches_in_the_end`.
 
 Only read: a copied store under a new id is like an old disk, since every read names a position. A copy of history that moves from one twin to the other fails, since their sessions differ. If both twins exit, both come back with new ids.
+
+The mend, by which a node gives way only to a twin that answers, was read by someone else and not run against. Nothing was found.
