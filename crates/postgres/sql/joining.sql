@@ -138,9 +138,10 @@ BEGIN
   -- The table is not intact, so any client that still follows it has missed something.
   PERFORM @name@.emit_event('Left', to_json(joining::int8)) FROM @name@.followed WHERE member = joining;
   -- If only its stamp says so, it may not have left yet. A check needs its row to find a migration that commits before this
-  -- does. So the row stays until the next call, which comes since `announce_join` refuses a table without a stamp.
-  UPDATE @name@.followed SET stamp = NULL WHERE member = joining AND (premises IS NOT NULL OR row_versions IS NOT NULL)
-    AND stamp <> @name@.continuity_stamp(joining);
+  -- does. So the row stays until the next call, which comes since `announce_join` refuses a stamp that is marked. The
+  -- triggers must still see that it differs, so it is not set to NULL.
+  UPDATE @name@.followed SET stamp = stamp || '!' WHERE member = joining AND (premises IS NOT NULL OR row_versions IS NOT NULL)
+    AND stamp NOT LIKE '%!' AND stamp <> @name@.continuity_stamp(joining);
   IF FOUND THEN RETURN json_build_array(joining::int8, '[]'::json); END IF;
   DELETE FROM @name@.followed WHERE root = joining OR member = ANY (members);
   -- The publication comes last, since updates to a published table fail while it has no replica identity.

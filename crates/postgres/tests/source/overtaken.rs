@@ -18,6 +18,8 @@ on_each_version!(
     a_command_does_not_excuse_a_rewrite_that_overtakes_it,
     a_table_that_is_given_up_leaves_before_a_migration_that_overtakes_that,
     so_does_one_that_is_joined_again,
+    a_join_that_is_cut_short_costs_no_other_table,
+    new_owners_of_an_enum_put_nothing_in_doubt,
     a_new_baseline_does_not_hide_renames_that_overtake_it,
 );
 
@@ -204,6 +206,38 @@ async fn so_does_one_that_is_joined_again(options: PostgresOptions) -> Result<()
     assert!(overtake(&world.postgres, look, place, &migration).await?);
     world.postgres.execute(look).await?;
     world.assert_gives_up(catalog, "s.t").await
+}
+
+/// The first call of `publish` leaves the table its baseline, so the triggers must go on accounting for commands.
+async fn a_join_that_is_cut_short_costs_no_other_table(options: PostgresOptions) -> Result<()> {
+    let world = World::start(options).await?;
+    world.follow_and_stop().await?;
+    world.postgres.execute("ALTER EVENT TRIGGER sharedview_altered ENABLE ALWAYS").await?;
+    world.postgres.execute("SELECT sharedview.publish('s', 't')").await?;
+    world.postgres.execute("ALTER PUBLICATION sharedview DROP TABLE s.t").await?;
+    let ends_history = "SELECT sharedview.has_unannounced_migration(ARRAY['s.t'::regclass])";
+    assert!(!world.postgres.connect().await?.query_one(ends_history, &[]).await?.get::<_, bool>(0));
+    Ok(())
+}
+
+async fn new_owners_of_an_enum_put_nothing_in_doubt(options: PostgresOptions) -> Result<()> {
+    let world = World::start(options).await?;
+    world.follow_and_stop().await?;
+    let client = world.postgres.connect().await?;
+    for sql in [
+        "CREATE ROLE first; CREATE ROLE second; CREATE ROLE third; ALTER TYPE s.mood OWNER TO first",
+        "REASSIGN OWNED BY first TO second",
+        "ALTER TYPE s.mood ADD VALUE 'fine'",
+        "REASSIGN OWNED BY second TO third",
+        "SELECT sharedview.recheck('s.t'::regclass)",
+        "ALTER TYPE s.mood RENAME TO x; ALTER TYPE s.x RENAME TO mood; ALTER TYPE s.mood OWNER TO first",
+        "ALTER TABLE s.t ALTER a SET DEFAULT 1",
+    ] {
+        client.batch_execute(sql).await?;
+        let doubts = client.query("SELECT FROM sharedview.lapses WHERE doubted IS NOT NULL", &[]).await?;
+        assert!(doubts.is_empty(), "{sql}");
+    }
+    Ok(())
 }
 
 /// With a new owner, the enum's row is no deviation. Only its index entries show the renames, and a check does not count
