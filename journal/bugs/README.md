@@ -143,6 +143,7 @@ What is left has a test that is expected to fail, unless the README says otherwi
 | bug | what is left |
 |---|---|
 | [A restore with RAM is missed if only a client remembers what it undid](restore-with-memory.md) | **A wrong answer** if Postgres reuses a client's position before its clock shows the time that has passed. Long polls, channels and SSE streams that opened after the snapshot now usually notice it by a check value. Older streams and saved offsets cannot. One incarnation for each leader was tried, and failed. |
+| [A migration overtook a table's departure](migration-that-overtakes-a-departure.md) | **A wrong answer** if a superuser bypasses the triggers while another open transaction has made the table leave. One cure failed, and another is left to try. |
 | [A primary key that Postgres was not enforcing gave wrong rows](primary-key-that-does-not-hold.md) | **A wrong answer** for a deferrable key that is written while triggers are off. Two cures failed, in trials by hand. An invalid key is refused. |
 | [A new client's first subsets missed a change for good](first-subsets-miss-a-change.md) | **A wrong answer** without our package, if another stream puts `expired_handle` back. A second reader agrees that no node can tell. |
 | [A restore could go unseen after a subset was read ahead](provisional-mark-dropped-early.md) | **A wrong answer** for a stream of Electric's client that runs two loops, without our package. A client that never had a 409 still refetches at a promotion. |
@@ -321,7 +322,7 @@ Someone who did not make each change has judged it.
 | A long poll among forged requests, under tiny limits | It was aborted, and was not traced. |
 | The upgrade tests with a `NOT IN` client | They stalled on a new form of key, which was undone. |
 | `.ci/run` at `6b17391`, and one run of the source's tests | `a_deep_value_does_not_crash…` missed an error that came before its session had opened. That race was provoked, and mended. |
-| `misleading::a_failed_trigger_costs_only_its_table`, 2 of 53 overloaded runs | A second doubt undid its join, which is safe. The test now waits for that, and passed 160 runs. |
+| `misleading::a_failed_trigger_costs_only_its_table`, 2 of 53 overloaded runs | A second doubt undid its join, which is safe. The test now waits for that, and passed 160 runs. Another test of that file had failed once in the same place. |
 | The planted bug `cohort-repeats-events` | It survived 200 s of the simulation, which was then made stricter. Only 12 of the 47 planted bugs were run after `6299762`. |
 
 Three older suspects were looked into:
