@@ -189,6 +189,7 @@ What is left has a test that is expected to fail, unless the README says otherwi
 | bug | why |
 |---|---|
 | [Recovery from a pause is slow](recovery-after-a-pause.md) | Most of the time is Postgres's walsender's. |
+| [A first sync can get a 503 while its table is migrated](first-sync-refused-during-a-migration.md) | The last check found it. Its cause has only been read. |
 | [A lock on a row type stops every table](lock-on-a-row-type.md) | The walsender takes that lock to print a change. |
 | [Huge rows are read again for each client](huge-rows-are-read-for-each-client.md) | It is slow, but it ends, and is exact. |
 | [A `SERIALIZABLE` migration just before a promotion makes every client refetch](serializable-migration-before-a-promotion.md) | The first check on a new timeline cannot place a doubt. It probably explains a refetch that a reader once saw. |

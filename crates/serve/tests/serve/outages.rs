@@ -403,3 +403,19 @@ async fn nor_do_they_when_they_are_many_or_their_subscription_has_stayed_live() 
     last_of(bystanders).await;
     assert!(join_all(refused).await.iter().all(|client| matches!(client, Ok(Err(Refusal::Unavailable(_))))));
 }
+
+/// The cluster says that history is away if one copy lacks it while the other fails, as during a migration.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it was refused")]
+async fn known_issue_a_first_sync_is_refused_if_its_history_is_away_for_a_moment() {
+    let world = kestrel();
+    let serve = world.serve(Config::default()).await;
+    let subscription = serve.subscribe(&shape("tasks", "project = 1")).await.unwrap();
+    world.0.lock().history_is_away_through = sv_model::Position(u64::MAX);
+    let comes_back = async {
+        sleep(SECOND / 100).await;
+        world.0.lock().history_is_away_through = sv_model::Position::default();
+    };
+    let (page, ()) = tokio::join!(subscription.first_sync(subscription.head(), None), comes_back);
+    assert!(!matches!(page, Err(Refusal::Unavailable(_))), "it was refused");
+}
