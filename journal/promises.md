@@ -11,30 +11,32 @@ or if a checker gains an excuse for it. Only the verdicts may change. An excepti
 | `a36fd77` | 79 | 33 | 2 | 121 |
 | `a2b0756` | 81 | 33 | 0 | 123 |
 | `5bfa293` | 83 | 31 | 0 | 124 |
-| `5cf9383` | **83**, of which 7 are carried over | **31** | **0** | **124** |
+| `5cf9383` | 83 | 31 | 0 | 124 |
+| `16d61bb2` | **78**, of which 7 are carried over | **36** | **0** | **125** |
 
-`5cf9383` differs from `5bfa293` in tests and in one change to the engine: a leader keeps its decision to replace a stuck slot. No promise has gone from held to broken, or back.
-No run at this build covers B10, D65, D84, D91, D92 or D98, which held at `a2b0756`, or D97, which held at `5bfa293`. Those verdicts are carried over, and so is that D96 is broken.
-Where a verdict names Kestrel, the power cuts of a cluster, seed 9102 or a seed that begins with 96, that run was [made at `5bfa293`](#the-runs-at-5bfa293).
-The check of `5cf9383` was made by someone who wrote none of the changes. [Its runs](#the-runs-at-5cf9383) found no new lost change or wrong answer, and no crash. One script still shows the known loss in `pglite-sync` (K2).
-They found [one new delay](#at-5cf9383), during `DETACH PARTITION CONCURRENTLY`. Later commits are not covered by these runs.
+**Five promises went from held to broken, and none went back:** B7, D1, D36, D54 and D71. Each is broken by a known issue or an exception that has been written down since `5cf9383`, and [is explained below](#at-16d61bb2).
+The one more script that passes, `late/recovery-after-a-pause`, is no faster than it was.
+No run at this build covers B10, D65, D84, D91, D92 or D98, which held at `a2b0756`, or D97, which held at `5bfa293`. Those verdicts are carried over.
+Where a verdict names Kestrel, seed 9102 or a seed that begins with 96, that run was [made at `5bfa293`](#the-runs-at-5bfa293).
+The check of `16d61bb2` was made by someone who wrote none of the changes. [Its runs](#the-runs-at-16d61bb2) found no new lost change or wrong answer, and no crash. Two scripts still show known wrong answers (K2 and K47).
+They found one new needless refusal (K54). Later commits are not covered by these runs.
 
 - `check PROFILE` is the reviewers' `check.mjs PROFILE SEED`, and `documents` is their `documents.mjs`. Neither shares code with the project, and both are kept outside it.
 - The campaign is `make faults`. Other names are the project's own tests, which were not run for these verdicts. A page is a file in `docs/`.
-- **Held** means that the named check found nothing, at the size that it says. **BROKEN** names the reviewers' scripts that fail, without `.mjs`, and [the known issues](#known-issues) K1 to K46.
-  One known issue breaks a promise, however rare it is. A script is listed under the promises that it breaks most directly. [The raw summaries](results/promises/5cf9383.txt) have every script's verdict.
+- **Held** means that the named check found nothing, at the size that it says. **BROKEN** names the reviewers' scripts that fail, without `.mjs`, and [the known issues](#known-issues) K1 to K54.
+  One known issue breaks a promise, however rare it is. A script is listed under the promises that it breaks most directly. [The raw summaries](results/promises/16d61bb2.txt) have every script's verdict.
 
 ## The customer's promises
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `5cf9383` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `16d61bb2` |
 |---|---|---|---|---|---|
 | B1 | A change that is committed in Postgres is never lost, whatever engine nodes crash or restart. | requirements; guarantees | `check nodes`, `check mixed` (`Gap`, `NoRecovery`); campaign | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration` (held in both checkers) | held: no gap in `check`, the campaign or Kestrel; its script passes |
-| B2 | Each client sees its subset change in log order, with no gap or duplicate, and every state equals its query at one log position, moves included. | requirements; guarantees | `check` with any profile (`WrongState`, `Gap`, `OutOfOrder`); campaign | **BROKEN**: `query/shared-plan-skips-a-subquerys-condition`, `source/restored-dump-misses-migrations`, `source/partition-emptied-in-its-own-transaction`, `source/truncation-from-an-old-snapshot-is-lost`, `promises/hidden-partition-leaves-phantom-rows`, `promises/late-subset-reply-loses-a-change`, `sharing/shared-plan-has-another-users-paths`, `sharing/subset-during-a-migration-spoils-others-windows`, `store/flipped-bit-in-manifest-gives-old-rows`, `access/huge-transaction-is-dropped-silently-by-the-package` (held in both checkers) | **BROKEN**: K1, K4, K7 (its 10 scripts pass) |
-| B3 | A client that reconnects with its last offset gets exactly what it missed or an explicit refetch, and never a silently wrong subset. | requirements; guarantees | `check` (clients resume on random nodes and from old offsets); campaign | **BROKEN**: `engine/first-subsets-across-truncate-keep-old-rows`, `promises/late-subset-reply-loses-a-change`, `source/oversized-change-is-refused-for-a-day`, `engine/long-read-is-restarted-for-ever`, `store/foreign-history-file-is-believed`, `access/new-token-is-served-the-old-users-changes`, `operations/pglite-keeps-rows-that-a-restore-removed` (held in both checkers) | **BROKEN**: `operations/pglite-loses-changes-after-a-cut-response`; K1, K2, K3, K4, K9 (its 7 scripts pass) |
-| B4 | While a client's serve node is up and reachable, a committed change reaches it within **2 s**. | requirements; guarantees | `check` (`Late`); campaign, on idle cores | **BROKEN**: the campaign's seeds 9101, 9102, 30 and 8102 (below); `late/large-transaction-delays-everybody`, `late/joins-to-a-large-team-stop-the-node`, `late/many-scans-fall-behind`, `source/vacuum-holds-up-the-stream`, `engine/guard-flip-freezes-the-node`, `engine/two-column-not-exists-rereads-the-shape`, `query/change-to-a-long-array-is-late` | **BROKEN**: `late/large-transaction-delays-everybody`, `late/many-scans-fall-behind`, `late/recovery-after-a-pause`, `late/resumes-across-large-transactions`; K5, K18, K21 to K40, K42 to K44; [a concurrent detach](#at-5cf9383); seed 960109 (5 of its 7 scripts pass) |
+| B2 | Each client sees its subset change in log order, with no gap or duplicate, and every state equals its query at one log position, moves included. | requirements; guarantees | `check` with any profile (`WrongState`, `Gap`, `OutOfOrder`); campaign | **BROKEN**: `query/shared-plan-skips-a-subquerys-condition`, `source/restored-dump-misses-migrations`, `source/partition-emptied-in-its-own-transaction`, `source/truncation-from-an-old-snapshot-is-lost`, `promises/hidden-partition-leaves-phantom-rows`, `promises/late-subset-reply-loses-a-change`, `sharing/shared-plan-has-another-users-paths`, `sharing/subset-during-a-migration-spoils-others-windows`, `store/flipped-bit-in-manifest-gives-old-rows`, `access/huge-transaction-is-dropped-silently-by-the-package` (held in both checkers) | **BROKEN**: K1, K4, K7, K47, K48 (its 10 scripts pass) |
+| B3 | A client that reconnects with its last offset gets exactly what it missed or an explicit refetch, and never a silently wrong subset. | requirements; guarantees | `check` (clients resume on random nodes and from old offsets); campaign | **BROKEN**: `engine/first-subsets-across-truncate-keep-old-rows`, `promises/late-subset-reply-loses-a-change`, `source/oversized-change-is-refused-for-a-day`, `engine/long-read-is-restarted-for-ever`, `store/foreign-history-file-is-believed`, `access/new-token-is-served-the-old-users-changes`, `operations/pglite-keeps-rows-that-a-restore-removed` (held in both checkers) | **BROKEN**: `operations/pglite-loses-changes-after-a-cut-response`; K1, K2, K3, K4, K5, K9 (its 7 scripts pass) |
+| B4 | While a client's serve node is up and reachable, a committed change reaches it within **2 s**. | requirements; guarantees | `check` (`Late`); campaign, on idle cores | **BROKEN**: the campaign's seeds 9101, 9102, 30 and 8102 (below); `late/large-transaction-delays-everybody`, `late/joins-to-a-large-team-stop-the-node`, `late/many-scans-fall-behind`, `source/vacuum-holds-up-the-stream`, `engine/guard-flip-freezes-the-node`, `engine/two-column-not-exists-rereads-the-shape`, `query/change-to-a-long-array-is-late` | **BROKEN**: `late/large-transaction-delays-everybody`, `late/many-scans-fall-behind`, `late/resumes-across-large-transactions`; K18, K21 to K40, K42 to K45, K50, K51, K53 (5 of its 7 scripts pass) |
 | B5 | In failures and partitions, updates may be late or refused, but are never wrong. | requirements; guarantees | `check network`, `check history`, `check mixed`; campaign | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/failing-back-decodes-with-an-old-definition` (held in both checkers) | **BROKEN**: K9 (its 2 scripts pass) |
 | B6 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. | requirements | `check nodes`, `check network`, `check single+nodes`; campaign | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration`, `failover/cut-off-node-serves-the-old-primary` (held in both checkers) | held: `check nodes`, `network` and `single+nodes`; the campaign; its 2 scripts pass |
-| B7 | A node that comes back with an old or empty disk catches up before it votes or answers. | requirements | `check nodes` (`StaleAfterRestart`, `WrongState`) | **BROKEN**: `promises/restarted-node-answers-before-catching-up` (held in `check`) | held: `check nodes`; the campaign; its script passes |
+| B7 | A node that comes back with an old or empty disk catches up before it votes or answers. | requirements | `check nodes` (`StaleAfterRestart`, `WrongState`) | **BROKEN**: `promises/restarted-node-answers-before-catching-up` (held in `check`) | **BROKEN**: K41, for a NATS server. The engine's own nodes held in `check nodes` and the campaign, and its script passes |
 | B8 | Data that was confirmed as saved, or that cannot be replaced, is never lost. | requirements | as B1; `check history` (a lost log must give a 409) | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration`, `operations/engine-drops-the-applications-table`, `operations/data-directory-destroys-other-files` (held in both checkers; no power cut was tried) | held: `check history`; the imitated power cuts of a cluster and of a single process; its 3 scripts pass |
 | B9 | Other data may be recomputed, so the system carries on without it and does not wait. | requirements | kill two of three store nodes for good, and time first syncs, moves and resumes | **BROKEN**: `source/oversized-change-is-refused-for-a-day`, `store/full-stores-keep-their-shards` (held in that test, after waits of 6 s, or of 30 s for a refetch) | held: its 2 scripts pass. The loss of two store nodes for good was not tried again |
 | B10 | Nothing is copied for each subscriber, and removing a subscription does not scan its view. | requirements; architecture | `cargo bench -p sv-serve --bench subscriptions`; Kestrel's `memory` gate | not checked | held, carried over from `a2b0756`: the benchmark was not run again |
@@ -46,17 +48,17 @@ They found [one new delay](#at-5cf9383), during `DETACH PARTITION CONCURRENTLY`.
 
 ### Streams
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `5cf9383` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `16d61bb2` |
 |---|---|---|---|---|---|
-| D1 | At `up-to-date` the rows are the query's at `global_last_seen_lsn`, and every later change has a greater `lsn`. | protocol | `check` | **BROKEN**: `sharing/shared-plan-has-another-users-paths`, `promises/hidden-partition-leaves-phantom-rows` (held in both checkers) | held: `check`; the campaign; its 2 scripts pass |
-| D2 | No insert of a held key, no update or delete of an absent one, and no key twice in a transaction. | protocol | `check` | held | **BROKEN**: K7; by design, a client of subsets is sent each update as an insert, even of a key that it holds |
+| D1 | At `up-to-date` the rows are the query's at `global_last_seen_lsn`, and every later change has a greater `lsn`. | protocol | `check` | **BROKEN**: `sharing/shared-plan-has-another-users-paths`, `promises/hidden-partition-leaves-phantom-rows` (held in both checkers) | **BROKEN**: K47, K48 (held in `check` and the campaign; its 2 scripts pass) |
+| D2 | No insert of a held key, no update or delete of an absent one, and no key twice in a transaction. | protocol | `check` | held | **BROKEN**: K7, K47; by design, a client of subsets is sent each update as an insert, even of a key that it holds |
 | D3 | Every change, a move's too, has its transaction's `txids`, and `old_value` is what the client held. | protocol; writes | `check` | held | held: `check` |
 | D4 | A transaction arrives whole, in one response, and a rolled-back one or a rolled-back savepoint never arrives. | protocol; writes | `check` (streamed, prepared and aborted transactions) | held | held: `check` |
 | D5 | The same handle and offset give the same messages in the same order on every node. | architecture | campaign (`Unrepeatable`) | held | held: the campaign |
 | D6 | In a reply that is not live, `up-to-date` means that the client has all that the node has. | protocol | campaign (`Stale`) | held | held: the campaign |
 | D7 | All pages of a first sync are at one position, across writes, nodes and restarts. | guarantees | `check`, `check tight` | held | held: `check`, `check nodes+tight` |
 | D8 | A client can resume on any node from any offset that it was given, and `<lsn>_0` is always valid. | guarantees; protocol | `check` | **BROKEN**: `store/resume-gets-400-for-a-group-it-left`, `engine/move-reads-an-oversized-group-and-ends-the-client` | held: `check`; a first sync with keys of 60 KB; its 2 scripts pass |
-| D9 | Nobody refetches while one copy of their history survives, but for the causes in X20 to X26. | guarantees | `check`, campaign (`NeedlessRefetch`) | **BROKEN**: `store/restarts-multiply-the-history`, `source/rolled-back-message-begins-an-epoch`, `source/uncommitted-value-replaces-the-slot` (held in both checkers) | **BROKEN**: K14, K19, K46 (its 3 scripts pass) |
+| D9 | Nobody refetches while one copy of their history survives, but for the causes in X20 to X26. | guarantees | `check`, campaign (`NeedlessRefetch`) | **BROKEN**: `store/restarts-multiply-the-history`, `source/rolled-back-message-begins-an-epoch`, `source/uncommitted-value-replaces-the-slot` (held in both checkers) | **BROKEN**: K14, K19, K49, K52 (its 3 scripts pass) |
 | D10 | History lasts **24 h** or **8 GiB**. `too_far_behind` needs a request that is not live, **30 s** away, and over **8 MiB + 8 times** the rows. | guarantees; limits | campaign; `check tight` | **BROKEN**: `store/restarts-multiply-the-history` (held at 30 s of retention) | held: no early refetch in the campaign, whose rounds last minutes, or in `check nodes+tight`; its script passes |
 | D11 | A 409 has `must-refetch`, a documented reason and another handle, and disturbs no other client. | protocol | `documents`; `check` | held | held: `documents`; `check` |
 | D12 | A client that names a handle as expired is not given it again, and keeps its rows. | guarantees; protocol | `check` (`ExpiredHandle`) | **BROKEN**: `promises/expired-handle-is-issued-again` | held: `check`; its script passes |
@@ -74,14 +76,14 @@ They found [one new delay](#at-5cf9383), during `DETACH PARTITION CONCURRENTLY`.
 
 ### Filters, windows and subsets
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `5cf9383` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `16d61bb2` |
 |---|---|---|---|---|---|
 | D24 | A filter gives Postgres's answer, or a 400 that names the problem. | queries | `check`; `cargo test -p sv-query` | **BROKEN**: `query/shared-plan-skips-a-subquerys-condition`, `query/seek-by-unordered-primary-key-loses-rows`, `query/lower-of-a-final-sigma-differs`, `query/search-for-an-emoji-fails-other-clients`, `sharing/shared-plan-has-another-users-paths` (held in `check`) | held: `check`; its 5 scripts pass |
 | D25 | A row that makes a filter fail ends only that subscription, with a 400. | queries | `documents` | **BROKEN**: `query/strangers-row-fails-a-guarded-subquery` | held: `documents`, adapted: the 400 follows one 409; its script passes |
 | D26 | Text is ordered exactly as the database does, or the query is refused. The order never changes under a client. | queries | campaign (libc and ICU windows) | **BROKEN**: `query/ordering-in-canadian-french-panics` (held in the campaign) | held: the campaign; its script passes |
 | D27 | New or dropped indexes and new statistics cause no refetch and no break in a stream. | queries | `check` (indexes come and go) | **BROKEN**: `engine/revision-of-paths-ends-served-clients` | held: `check`; its script passes |
 | D28 | A filter beyond the limits (**64** levels, **16** subqueries, **4,000** operators, **256 KiB**) is refused with a message. | limits | `documents` | held | held: `documents` |
-| D29 | A window equals Postgres's `ORDER BY … LIMIT` at every position, with ties, NULLs and moves, and has B1 to B4. | windows | `check`; campaign | **BROKEN**: `query/seek-by-unordered-primary-key-loses-rows`, `late/storm-holds-up-other-teams`, `sharing/subset-during-a-migration-spoils-others-windows` (held in both checkers) | **BROKEN**: K18, K21, K28 (its 3 scripts pass) |
+| D29 | A window equals Postgres's `ORDER BY … LIMIT` at every position, with ties, NULLs and moves, and has B1 to B4. | windows | `check`; campaign | **BROKEN**: `query/seek-by-unordered-primary-key-loses-rows`, `late/storm-holds-up-other-teams`, `sharing/subset-during-a-migration-spoils-others-windows` (held in both checkers) | **BROKEN**: K18, K21, K28, K51 (its 3 scripts pass) |
 | D30 | `OFFSET`, a limit over **1,000**, an order by a hidden column, and a subset of a window get a 400. | windows | `documents` | held | held: `documents` |
 | D31 | Pages by key range give every row once. | windows | `documents` | held | held: `documents` |
 | D32 | A subset's rows are the shape's matching rows at the position that its reply names. | subsets | `check` (`WrongSubset`); campaign | **BROKEN**: `query/seek-by-unordered-primary-key-loses-rows` (held in both checkers) | held: `check`; the campaign; its script passes |
@@ -90,10 +92,10 @@ They found [one new delay](#at-5cf9383), during `DETACH PARTITION CONCURRENTLY`.
 
 ### Channels
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `5cf9383` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `16d61bb2` |
 |---|---|---|---|---|---|
 | D35 | At every checkpoint all members equal their queries at one position, across resumes, joins, removals and refetches. | guarantees; channels | `check` (`Torn`); campaign | held on the wire | held: `check`, on the wire |
-| D36 | A checkpoint's position never decreases. | guarantees | `check` | **BROKEN**: `access/checkpoint-goes-back-on-a-lagging-node` (held in `check`) | held: `check`; its script passes |
+| D36 | A checkpoint's position never decreases. | guarantees | `check` | **BROKEN**: `access/checkpoint-goes-back-on-a-lagging-node` (held in `check`) | **BROKEN**: by design, after a restore has undone the last checkpoint (held in `check`; its script passes) |
 | D37 | The package calls `onCheckpoint` only when every shape is at that position, and resumes on any node with no error or refetch. | client's README | `check` with `CLIENT` | **BROKEN**: `access/checkpoint-announced-before-sse-stream-has-it`, `access/checkpoint-announced-while-a-shape-is-left-behind`, `access/aborted-stream-silences-checkpoints-for-ever`, `access/channel-never-passes-a-large-row-on-a-slow-link`, `access/subset-stays-ahead-of-later-checkpoints`, `access/huge-transaction-is-dropped-silently-by-the-package`, `access/new-token-is-served-the-old-users-changes` (held in `check`) | **BROKEN**: K5, K7, K19, K20, K40 (its 7 scripts pass) |
 | D38 | A channel hears something every **4 s**, and its client is current elsewhere within **10 s** of a node's silent death. | channels | `documents`; campaign (`Pause Serve`) | held for the 4 s; the 10 s was not timed | held: `documents`, for the 4 s; the 10 s was not timed |
 | D39 | A channel carries up to **1,000** shapes, and each has B1 to B4. | channels; guarantees | `check` | **BROKEN**: `access/channel-over-its-limit-stalls-every-shape` (held for 12 shapes) | **BROKEN**: K5, K7, K40 (its script passes) |
@@ -102,48 +104,48 @@ They found [one new delay](#at-5cf9383), during `DETACH PARTITION CONCURRENTLY`.
 
 ### Time
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `5cf9383` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `16d61bb2` |
 |---|---|---|---|---|---|
-| D42 | Clock jumps, stalled or reconnecting clients, migrations, vacuums, dumps and partition maintenance leave the limit at **2 s**. | guarantees | campaign (`--only Everyday`) | **BROKEN**: `source/vacuum-holds-up-the-stream` (held for steady clients in seed 8102, but for backfills) | **BROKEN**: K31; [a concurrent detach](#at-5cf9383) (its script passes) |
+| D42 | Clock jumps, stalled or reconnecting clients, migrations, vacuums, dumps and partition maintenance leave the limit at **2 s**. | guarantees | campaign (`--only Everyday`) | **BROKEN**: `source/vacuum-holds-up-the-stream` (held for steady clients in seed 8102, but for backfills) | **BROKEN**: K31, K45, K50, K54 (its script passes) |
 | D43 | With any node restarted by SIGTERM, or an ingester or a NATS server killed or wiped, a change takes at most **2 s**. | guarantees | `check nodes` (`LateInFault`); campaign | held | **BROKEN**: K32, K37 |
 | D44 | With one store node killed, paused, cut off, added or with a bad disk, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: `store/lagging-store-is-still-asked-first` | held: `check nodes`, `check network`; Kestrel at half its size, where a paused store node cost 0.8 s; its script passes |
 | D45 | With a serve node killed, or the engine's sessions terminated, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: in Kestrel's rough mix on an idle machine, the last client of a killed node was current after 22.7 s (held in `check` and in `late/failover-of-windows`) | **BROKEN**: K39 (its script passes) |
 | D46 | With an ingester paused or cut off from NATS, at most **5 s**. | guarantees | `check nodes`, `check network`; campaign | held in 6 faults aimed at the leader: 3.3 to 4.7 s | **BROKEN**: K32, K42 |
 | D47 | A transaction of up to **250,000 rows or 50 MB** keeps every delivery within **2 s**. A million narrow rows delay others by at most **1 s** on a quiet engine. | limits; postgres | campaign (`backfill`), read without its allowance | **BROKEN**: 12 steady clients took up to 2.9 s behind two transactions of 100,000 rows (seed 8102); `late/large-transaction-delays-everybody` | **BROKEN**: `late/large-transaction-delays-everybody`; K24, K26, K33 |
-| D48 | Within **60 s** of a fault's healing every node is healthy, every shard has two copies and 97% of busy clients are current. A node or client that is behind gains on the log. | guarantees; architecture | `check` (`NoRecovery`, which requires 100%); campaign | **BROKEN**: `failover/dead-read-connection-stalls-a-move`, `failover/full-disk-is-never-trimmed`, `late/recovery-after-a-pause`, `late/resumed-windows-lose-ground`, `failover/long-search-for-a-crash-never-ends` (held in both checkers) | **BROKEN**: `late/recovery-after-a-pause`; K22, K29, K30, K34, K41; `check history 960105` (4 of its 5 scripts pass) |
-| D49 | Only the clients that need it wait for a move, a locked table or a first sync. Clients that come back delay nobody. | guarantees; architecture; postgres | campaign | **BROKEN**: `late/locked-table-holds-up-other-users`, `late/first-syncs-take-the-moves-connections`, `store/move-waits-for-anothers-first-sync`, `engine/subquery-with-a-range-freezes-the-node`, `late/sorts-for-subsets-hold-up-windows`, `store/move-queues-behind-first-syncs-sorts`, `late/windows-over-a-large-subquery-stop-the-node` | **BROKEN**: K27 (its 7 scripts pass) |
+| D48 | Within **60 s** of a fault's healing every node is healthy, every shard has two copies and 97% of busy clients are current. A node or client that is behind gains on the log. | guarantees; architecture | `check` (`NoRecovery`, which requires 100%); campaign | **BROKEN**: `failover/dead-read-connection-stalls-a-move`, `failover/full-disk-is-never-trimmed`, `late/recovery-after-a-pause`, `late/resumed-windows-lose-ground`, `failover/long-search-for-a-crash-never-ends` (held in both checkers) | **BROKEN**: K22, K29, K30, K34, K41, K53 (its 5 scripts pass) |
+| D49 | Only the clients that need it wait for a move, a locked table or a first sync. Clients that come back delay nobody. | guarantees; architecture; postgres | campaign | **BROKEN**: `late/locked-table-holds-up-other-users`, `late/first-syncs-take-the-moves-connections`, `store/move-waits-for-anothers-first-sync`, `engine/subquery-with-a-range-freezes-the-node`, `late/sorts-for-subsets-hold-up-windows`, `store/move-queues-behind-first-syncs-sorts`, `late/windows-over-a-large-subquery-stop-the-node` | **BROKEN**: K27, K50 (its 7 scripts pass) |
 
 ### Postgres
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `5cf9383` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `16d61bb2` |
 |---|---|---|---|---|---|
 | D50 | Postgres 15 to 18 work, and releases before 15.13, 16.9 and 17.5 are refused. | postgres | `check` with each `PG_BIN` | held on 15 and 18; no old release was tried | held: `check` on 15 and 18, and `documents` on 18; 16, 17 and the old releases were not tried |
 | D51 | A harmless migration (index, constraint, default, grant, `VACUUM FULL`, empty partition) causes no refetch. | postgres | `documents`; campaign | **BROKEN**: `source/ordinary-commands-begin-an-epoch` | held: `documents`; its script passes |
-| D52 | Every other migration is noticed, and makes just the listed shapes refetch, even if it is undone or a writer is open across it. | postgres | `documents`; campaign | **BROKEN**: `source/truncation-from-an-old-snapshot-is-lost`, `source/drop-during-a-type-change-stops-the-engine`, `source/ordinary-commands-begin-an-epoch` (held in both) | held: `documents`; the campaign, whose [five `NeedlessRefetch`](#at-5cf9383) are of a kind that windows.md lists; its 3 scripts pass |
+| D52 | Every other migration is noticed, and makes just the listed shapes refetch, even if it is undone or a writer is open across it. | postgres | `documents`; campaign | **BROKEN**: `source/truncation-from-an-old-snapshot-is-lost`, `source/drop-during-a-type-change-stops-the-engine`, `source/ordinary-commands-begin-an-epoch` (held in both) | held: `documents`; the campaign; its 3 scripts pass |
 | D53 | Without event triggers answers are as exact, and a migration costs only its own table. | postgres; managed-postgres | campaign (`--role owner`) | **BROKEN**: `source/restored-dump-misses-migrations`, `source/partition-emptied-in-its-own-transaction`, `source/undone-migration-gives-wrong-states`, `source/dropping-a-swapped-table-stops-the-engine`, `source/large-migration-is-checked-for-ever` | **BROKEN**: K31 (its 5 scripts pass) |
-| D54 | A migration that bypasses the triggers is found before any later change passes, but for X1. | postgres | `documents`; campaign | held | held: `documents` |
-| D55 | The engine's triggers make no command fail, and syncing a table makes no write fail. | guarantees | `crates/postgres/tests` | **BROKEN**: `source/triggers-make-commands-fail`, `source/new-partition-cannot-be-updated` | **BROKEN**: K11, K13 (its 2 scripts pass) |
+| D54 | A migration that bypasses the triggers is found before any later change passes, but for X1. | postgres | `documents`; campaign | held | **BROKEN**: K48 (held in `documents`) |
+| D55 | The engine's triggers make no command fail, and syncing a table makes no write fail. | guarantees | `crates/postgres/tests` | **BROKEN**: `source/triggers-make-commands-fail`, `source/new-partition-cannot-be-updated` | **BROKEN**: K11, K13, K49; by design, a command fails if its trigger cannot record that it has failed (its 2 scripts pass) |
 | D56 | Beginning to follow a table holds the application's queries up for at most **500 ms**. | postgres | `documents` | held | held: `documents` |
 | D57 | A commit that is visible but not yet streamed, or the reverse, gives no wrong answer. | guarantees | the test `source`; `check promotions` | held in `check` | held: `check promotions` |
 | D58 | A transaction that is streamed while open gives the same result as a small one. | postgres | `check` (odd seeds stream from 64 kB) | **BROKEN**: `source/uncommitted-value-replaces-the-slot`, `source/rolled-back-message-begins-an-epoch` (held in `check`) | held: `check`; its 2 scripts pass |
 | D59 | A value that Postgres cannot stream does not stop the engine. | guarantees | `tests/protocol/operations.rs` | **BROKEN**: `source/unprintable-label-begins-epochs-for-ever`, `failover/unstreamable-value-after-a-catalog-write-stalls`, `failover/unstreamable-value-before-a-crash-stalls` | held: its 3 scripts pass, and nothing else tried it |
 | D60 | After a dropped slot, a restore or a lossy failover, every client that saw what was lost gets a 409. | guarantees; log | `check history`; campaign | held | **BROKEN**: K9 |
 | D61 | A restart or crash of Postgres, or of all ingesters, costs no refetch. | guarantees; postgres | `check promotions`; campaign | **BROKEN**: `source/rolled-back-message-begins-an-epoch` (held in both checkers) | **BROKEN**: K14 (its script passes) |
-| D62 | On Postgres 17 and 18 a prepared promotion costs no refetch, and `promotion_is_free` says truly whether it would. | promotions | `check promotions`; campaign | held on 18 | **BROKEN**: K14 |
-| D63 | After a free promotion, 4,000 clients get changes within **2.1 s** (a measured figure; the campaign requires 2 s), if there is CPU to spare. | promotions | campaign (`--only Promote`) | **BROKEN**: up to 3.4 s in seed 9101 and 5.9 s in 9102, with the cores at most 87% busy | **BROKEN**: K36 (seed 9102 passes) |
+| D62 | On Postgres 17 and 18 a prepared promotion costs no refetch, and `promotion_is_free` says truly whether it would. | promotions | `check promotions`; campaign | held on 18 | **BROKEN**: K14, K52 |
+| D63 | After a free promotion, 4,000 clients get changes within **2.1 s** (a measured figure; the campaign requires 2 s), if there is CPU to spare. | promotions | campaign (`--only Promote`) | **BROKEN**: up to 3.4 s in seed 9101 and 5.9 s in 9102, with the cores at most 87% busy | **BROKEN**: K36 |
 | D64 | No promotion gives a wrong answer. The engine follows the primary on the latest timeline, and the first in the URL if two tie. | promotions | `check promotions`, `check history` | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/failing-back-decodes-with-an-old-definition`, `failover/two-standbys-promoted-to-one-timeline`, `failover/ingesters-take-the-log-from-each-other` (held in `check`) | held: `check promotions`, `check history`; the campaign; its 4 scripts pass |
 | D65 | A standby that holds the stream back is logged within **2 s**, and fails every health check after **5 s**. | promotions | stop a standby named in `synchronized_standby_slots` | not checked | held, carried over from `a2b0756`: not run again |
 | D66 | A wide column that was left out of the log is right once a query uses it, and nobody refetches. | postgres | `check` (late clients); campaign | held | held: `check` (late clients) |
 | D67 | Rows that the store has are served without a query to Postgres. | guarantees | `documents` | held | held: `documents` |
 | D68 | One change moves rows into **30,000** subscriptions for **one** query to Postgres, or none. | README; guarantees | `documents`; Kestrel's `source` gate | held for 500 | held: `documents`, for 500; Kestrel's `source` gate, for 2,000 |
-| D69 | Postgres's load does not grow with clients or nodes: the leader has **3 + 8** connections, and a standby one. | postgres | `documents`; Kestrel's `source` gate | held in one process | held: `documents`, in one process; Kestrel's `source` gate. The leader now opens one more for a moment every 5 s |
-| D70 | Dumps, restores, role settings and new credentials cause no wrong answer, needless refetch or lasting stall. | guarantees; postgres | campaign (`--only Everyday`) | **BROKEN**: `source/restored-dump-misses-migrations` (held in the campaign) | held: seed 960121, with a dump, a restore and grants; its script passes. New credentials were not tried again |
-| D71 | A table that cannot be synced exactly (no key, a view, row-level security, …) is refused, with the fix. | postgres | `documents` | held for two kinds | held: `documents`, for two kinds |
+| D69 | Postgres's load does not grow with clients or nodes: the leader has **3 + 8** connections, and a standby one. | postgres | `documents`; Kestrel's `source` gate | held in one process | held: `documents`, in one process; Kestrel's `source` gate. The leader now opens one more for a moment every 5 s, and under load another |
+| D70 | Dumps, restores, role settings and new credentials cause no wrong answer, needless refetch or lasting stall. | guarantees; postgres | campaign (`--only Everyday`) | **BROKEN**: `source/restored-dump-misses-migrations` (held in the campaign) | held: the campaign, with role settings and grants; seed 960121, with a dump and a restore; its script passes. New credentials were not tried again |
+| D71 | A table that cannot be synced exactly (no key, a view, row-level security, …) is refused, with the fix. | postgres | `documents` | held for two kinds | **BROKEN**: K47 (held in `documents`, for two kinds) |
 | D72 | `doctor`'s SQL is enough, `doctor` and `explain` change nothing, and `uninstall` removes what the engine made. | guarantees | `documents`; campaign (`--role reader`) | **BROKEN**: `operations/doctor-prints-a-table-owners-commands`, `operations/doctors-script-makes-the-applications-writes-fail` (held in both) | held: `documents`; its 2 scripts pass |
 
 ### Security
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `5cf9383` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `16d61bb2` |
 |---|---|---|---|---|---|
 | D73 | A node does not start without `--insecure` or a secret of **16** bytes. A stranger gets no rows. No secret, token or URL is logged. | SECURITY | `documents` | **BROKEN**: `access/post-channel-body-smuggles-a-request` (held in `documents`) | held: `documents`; its script passes |
 | D74 | No text from a client reaches Postgres as SQL, and catalogs cannot be synced. | guarantees | `documents` | held by example | held: `documents`, by example |
@@ -162,18 +164,18 @@ They found [one new delay](#at-5cf9383), during `DETACH PARTITION CONCURRENTLY`.
 
 ### Failures and resources
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `5cf9383` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `16d61bb2` |
 |---|---|---|---|---|---|
 | D87 | After `kill -9` a single process's clients resume with the same handle. An empty or old directory gives a 409, never a gap. | guarantees | `documents`; `check single+nodes` | held | held: `documents`; `check single+nodes` |
 | D88 | A second process on the same directory takes over with no refetch, and answers 202 only if it could lead. | deployment | `documents`; campaign (`Handover`) | **BROKEN**: `failover/standby-that-cannot-lead-says-ready` (held for the takeover) | held: `documents`; the campaign's handovers; its script passes |
-| D89 | The cluster recovers by itself after losing every NATS server, store node or ingester, or everything. | guarantees | `check nodes`, `check mixed`; campaign | held | **BROKEN**: K41; `check history 960105`. The engine's own nodes recovered in every run |
+| D89 | The cluster recovers by itself after losing every NATS server, store node or ingester, or everything. | guarantees | `check nodes`, `check mixed`; campaign | held | **BROKEN**: K41. Every node recovered in these runs |
 | D90 | A node that has stopped delivering says so within **10 s**, with a reason, and none raises a false alarm. | guarantees; configuration | `documents`; campaign (`FalseHealth`) | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/dead-read-connection-stalls-a-move` (held in both) | held: `documents`; the campaign; its 2 scripts pass |
 | D91 | Clients keep their connections while no node hears the log, and for **90 s** while the store is away. | guarantees | campaign (`Disconnected`) | not checked; no round had such an outage alone | held, carried over from `a2b0756`: the long outages were not run again. [Connections are closed when the ingester returns](#what-the-check-found) |
 | D92 | A full or overloaded node answers 503 with `Retry-After`. | guarantees; limits | `tests/protocol/connections.rs` | not checked | held, carried over from `a2b0756`: not run again, and overload has not been tried |
 | D93 | History that both copies lost is read back from the saved log, with no refetch. A store node that is down is waited for **30 s**. | guarantees; store | `check nodes` (`empty disks`); campaign | held | held: `check nodes` (`empty disks`) |
 | D94 | A store node with an old, empty, corrupt or full disk gives no wrong answer, and recovers by itself. | guarantees | `check nodes`; campaign (`--only Disk`) | **BROKEN**: `store/flipped-bit-in-manifest-gives-old-rows`, `store/foreign-table-file-loses-rows`, `store/restart-on-full-disk-never-makes-room`, `store/unreadable-history-is-never-replaced` | held: `check nodes`; its 4 scripts pass |
 | D95 | SIGTERM stops a node cleanly, and a rolling restart fails no request. | guarantees | `check nodes`; `cluster/serve` | held for clean stops | held: `check nodes`, for clean stops |
-| D96 | A cluster is upgraded or rolled back a node at a time with no refetch, from `c37e495` on. A node refuses a format that it cannot read. | upgrading; formats | `cluster/upgrade` | not checked | **BROKEN**, carried over from `a2b0756`: by design, a client of subsets refetches when it passes from a new serve node to an old one. `cluster/upgrade` was not run |
+| D96 | A cluster is upgraded or rolled back a node at a time with no refetch, from `c37e495` on. A node refuses a format that it cannot read. | upgrading; formats | `cluster/upgrade` | not checked | **BROKEN**: K51; by design, a client of subsets refetches when it passes from a new serve node to an old one. `cluster/upgrade` was not run |
 | D97 | Clocks affect speed, and never an answer. | guarantees | campaign (`ClockJump`) | not checked | held, carried over from `5bfa293`: seed 960121, with one jump |
 | D98 | A subscription or a window takes at most **2 KiB** beyond what it shares. | guarantees; windows | Kestrel's `memory` gate | not checked | held, carried over from `a2b0756`: the benchmark was not run again, and a window has not been measured |
 | D99 | Every queue, cache and history has a bound, and a node exits by itself only if its disk is full or corrupt. | guarantees; architecture | `check` (`Crash`); Kestrel's `memory` gate | **BROKEN**: `query/row-with-a-long-array-exhausts-memory`, `store/evicted-rows-stay-on-disk`, `store/page-copies-a-row-for-each-group`, `late/slow-readers-pin-catch-up-pages`, `query/ordering-in-canadian-french-panics`, `query/one-row-has-gigabytes-of-composite-keys`, `operations/huge-flag-value-panics` (held no crash in either checker) | held: no crash in any run; Kestrel's peak was 3.1 GiB, at half its size; its 7 scripts pass |
@@ -241,6 +243,49 @@ All five have since been [replaced by rules](faults.md), which still allow any d
 
 ## What the check found
 
+### At `16d61bb2`
+
+**Seed 970121 fails in a new way.** Its old refusals and refetches are gone. But twelve first syncs each got [one 503](bugs/first-sync-refused-during-a-migration.md) in its storm of migrations (K54). No state was wrong.
+
+**A fix had made a table's join stall, and that was mended before this build.** At `65340a78`, `writers` took time in the square of the number of locks: 6.3 s beside a transaction with 1,000 savepoints, on any table, and over 50 s with 3,000.
+At `62997620` it took 7 ms, and it now takes 6 ms. It showed as one failure of `owner-hides-a-rewrite-with-settings`, and then as a stall of 10 s in 6 of 90 tries.
+
+**Three scripts in `late/` fail on idle cores.** `recovery-after-a-pause` passes only because its limit is 2 s more than Postgres's own time, which was 2.7 s, and 1.9 s before. Its slowest change took 4.5 s, and 4.3 s before. K30 still counts.
+`large-transaction-delays-everybody` took 4.0 s, where the last three checks had 2.8 to 4.0 s.
+
+**The five verdicts that changed:**
+
+| | why |
+|---|---|
+| B7 | It was counted as held because nothing showed that the NATS server of K41 voted or answered. [It is now known to answer](bugs/nats-replica-stays-behind.md#cause) with records that the others lost, and it can lead. No client has been seen to get a wrong state from that. |
+| D1, D71 | A table with a deferrable key is not refused, and a script shows wrong rows at `up-to-date` (K47). It did at `62997620` too. |
+| D54 | A migration that bypasses the triggers can pass unseen for a time, in a way that X1 does not cover (K48). |
+| D36 | guarantees.md now says that a checkpoint may be earlier than the last, if a restore has undone that. The channel [used to fall silent](bugs/channel-waits-for-an-undone-cursor.md) there. |
+
+**A developer's `check history 960105` had 210 `NeedlessRefetch`,** on a debug build. Its report says that the checker declared a recovery 1 s after JetStream was emptied. We found no record of that run, so we cannot say which checker it used.
+What it describes is the mistake that [the first adaptation](#changes-to-the-reviewers-checkers) cures, so it was probably the checker without it. That is plausible, and not shown.
+At `65340a78`, in a release build, the seed passed once with the adaptation and once without. No verdict rests on those three runs.
+
+### At `62997620`
+
+That build differs from `5cf9383` only in tests and documents. Its check aimed new scripts at migrations, triggers, keys and locks, and found nine bugs. So several verdicts of "held" at `5cf9383` were too kind.
+
+| bug | at `16d61bb2` |
+|---|---|
+| [A migration that commits during a check](bugs/migration-that-commits-during-a-check.md) left wrong rows for good, with no fault and no privilege. | Its script passes. |
+| [A partition's `TRUNCATE` was lost](bugs/truncation-lost-when-its-trigger-fails.md) if its trigger failed. | Its script passes. |
+| [Three ways to mislead the triggers](bugs/roles-mislead-the-triggers.md): any role could make a table's clients refetch, and an owner could hide a migration or make every client refetch. | Their three scripts pass. |
+| [A primary key that Postgres was not enforcing](bugs/primary-key-that-does-not-hold.md) gave wrong rows. | An invalid key is refused. The script **fails** for a deferrable one (K47). |
+| [A lock on a row type](bugs/lock-on-a-row-type.md) stopped every table. | Its script **fails,** with 9.9 s (K50). |
+| [A subset's parameter was rounded](bugs/subset-rounds-a-json-number.md) if it was a JSON number. | Its script passes. |
+| [Rows of 20 to 80 MB](bugs/huge-rows-are-read-for-each-client.md) kept clients behind for minutes, on two full cores. | Not run again (K53). |
+
+Thirteen runs of `check` on three cores were ok, and so were `documents`, about 280 cases of keys, migrations, settings and slots, and 1,140 odd requests. One of about 3,250 rounds of random migrations was wrong, which was the first bug. These **failed** too:
+
+- `check nodes+network 1030107` had 106 `Late`, and `nodes+tight 1030108` failed to start, while another program had frozen the machine for 14 minutes.
+- `check nodes+tight 1030116` had one `NoRecovery` and one `NeedlessRefetch`, on half of its usual cores. [Both](bugs/small-pages-never-catch-up.md) led to [fixes](bugs/channel-gives-the-wrong-reason.md).
+- Two of 127 migrations on Postgres 15 failed by the script's own mistake, and a few runs failed in their set-up. Four runs of long values failed when they shared two cores, and one alone passed.
+
 ### At `5cf9383`
 
 **A table's clients get a 503 for as long as `DETACH PARTITION CONCURRENTLY` runs.** Seed 970121 had 50 `Refused` in a storm of migrations with two such commands. The refusals lasted under 0.3 s each time.
@@ -295,44 +340,52 @@ The checker then allows only 5 s at the end, in which one client of wide rows di
 
 ### Known issues
 
-These are [the README's](../README.md#known-issues), in its order, and it links to their tests. Each keeps its number, so K40 to K46, which are new, stand among the others.
-Three were fixed after `a2b0756` and are gone: K6 (an early checkpoint without `attach`), K15 (a page that ends at a very long key) and K16 (a first start beside other engines).
+These are [the README's](../README.md#known-issues) 50, in its order, and it links to their tests. Each keeps its number, so K47 to K54, which are new, stand among the others.
+K46 (a new label of an enum made windows refetch) is gone since `5cf9383`. K6, K15 and K16 were fixed before that.
+K5, K7, K9, K10, K12, K17 to K20, K23 to K27, K32, K41, K44 and K45 are narrower than they were.
 
 | | issue | breaks |
 |---|---|---|
+| K47 | A deferrable primary key gets duplicates while triggers are off | B2, D1, D2, D71 |
 | K1 | Without our package, another stream of a shape puts its `expired_handle` back | B2, B3, D33, D79 |
 | K2 | `pglite-sync` after a cut response, or closed between the pages of a refetch | B3, D21 |
 | K3 | `pglite-sync` saves an offset before its rows, or is busy at a refetch | B3, D21 |
 | K4 | Electric's client keeps a subset that a refetch overtakes | B2, B3, D21, D33 |
-| K5 | A stream takes the place of another that was made from the same copy of `attach`'s result | B4, D37, D39 |
-| K7 | Without `attach`, a stream gets rows and changes twice | B2, D2, D37, D39 |
+| K5 | A stream is taken for another that was made from the same copy of `attach`'s result | B3, D37, D39 |
+| K7 | Without `attach`, a stream gets rows twice | B2, D2, D37, D39 |
 | K8 | Without our package, a duplicate key in TanStack DB's progressive mode | D21 |
+| K48 | A migration that bypasses the triggers overtakes a table's departure | B2, D1, D54 |
 | K9 | A restore from a snapshot of memory that everything has forgotten | B3, B5, D60 |
 | K10 | A value that Postgres cannot stream can make every client refetch | D83 |
+| K49 | A write to a partition that is being detached crashes Postgres, under `FOR ALL TABLES` | D9, D55 |
 | K11 | The triggers deadlock with a migration | D55 |
-| K12 | A read that is given up is charged to nobody | D80 |
+| K12 | A read is charged to nobody if its store node crashes or is cut off | D80 |
 | K13 | Without triggers, updates of a new partition with a deferrable key fail | D55 |
+| K50 | A lock on a column's row type holds up every table | B4, D42, D49 |
 | K14 | A client that has had no 409 refetches at a restart after any subset | D9, D61, D62 |
-| K46 | A label at the end of an enum makes the windows that it orders refetch | D9 |
 | K17 | A subquery on 200 MB of `jsonb` gets a 400 | B13 |
-| K18 | Long texts that differ only in accents hold up a node that sorts them | B4, D29, D81 |
+| K18 | In a few collations, long texts that differ only in accents hold up a node that sorts them | B4, D29, D81 |
 | K19 | Streams that share a `fetchClient` begin with a needless refetch | D9, D37 |
 | K20 | The default `onCheckpoint` falls silent | D37 |
+| K51 | While two builds run, one costly text holds up the windows of its group | B4, D29, D96 |
+| K54 | A first sync gets a needless 503 as its table is migrated | D42 |
+| K52 | Two `SERIALIZABLE` migrations just before a promotion make every client refetch | D9, D62 |
 | K40 | A transaction of a PGlite that waits for a refetch never ends | B4, D37, D39 |
-| K41 | A NATS server never catches up after all three go back to old copies | D48, D89 |
+| K41 | A NATS server keeps records that the other two have lost | B7, D48, D89 |
 | K21 | One commit replaces thousands of different windows | B4, D29 |
 | K22 | Commits that move rows through over 262,144 values | B4, D48 |
-| K23 | `NOT IN` with several columns reads the whole shape for each change | B4 |
+| K23 | `NOT IN` with several columns reads the whole shape for a change that could move a NULL | B4 |
 | K24 | A backfill that fails only a costly condition | B4, D47 |
-| K25 | A row that lists thousands of members, under `< ANY` | B4 |
-| K26 | A changed row is charged once for each key by which it is read | B4, D47 |
+| K25 | A row that lists thousands of members, under a few operators | B4 |
+| K26 | A large transaction whose rows are read by over ten keys | B4, D47 |
 | K27 | A client that catches up waits for another's locked table | B4, D49 |
+| K53 | Rows of tens of megabytes are read again for each client | B4, D48 |
 | K28 | Windows that resume together over a large team | B4, B13, D29 |
 | K29 | A resume across large transactions | B4, D48 |
 | K30 | The recovery from a pause | B4, D48 |
 | K31 | Without triggers, every client waits for the check of thousands of tables | B4, D42, D53 |
-| K45 | A table is refused while a partition is detached concurrently | B4, D42 |
-| K32 | A new leader's walsender reads up to 30 s of WAL again | B4, D43, D46 |
+| K45 | After a concurrent detach has begun, a table is refused until its writers have ended | B4, D42 |
+| K32 | With few free slots and no grant, a new leader's walsender reads up to 30 s of WAL again | B4, D43, D46 |
 | K42 | A paused ingester at 25,000 commits a second | B4, D46 |
 | K44 | A writer holds up every client with many values that Postgres cannot stream | B4, D83 |
 | K33 | A transaction of millions of rows | B4, D47 |
@@ -392,13 +445,34 @@ X1 is no longer claimed to give a wrong answer. These promise less than the list
 
 The simulation also excuses two more refetches, both after a promotion that lost what a replaced primary had streamed. It is no part of these verdicts.
 
+**Since `62997620`** no promise was dropped, the numbers 2 s and 60 s are unchanged, and so are the campaign and its checker. Of the table above, the 140,000 rows and the standby's second wait are gone. At `16d61bb2` these promise less:
+
+| against | what is new | page |
+|---|---|---|
+| D83 | Members of `pg_maintain` are now trusted. They can make every client refetch, or hide a migration of their own table. | SECURITY; postgres |
+| D55 | A partition's `TRUNCATE`, or a migration, fails if its trigger can record nothing, as on a full disk or while one of the engine's tables is locked. | guarantees; postgres |
+| B4 | After a partition's `TRUNCATE` that found `facts` locked, every client's changes wait for that lock. | postgres |
+| D36 | After a restore, a checkpoint may be earlier than the last. | guarantees |
+| D54 | The refetch can come late if a hidden migration overlaps a command that makes the table leave. | postgres |
+| D24, D26, D29 | `ORDER BY` in a collation fails rather than return a text of over 1 MiB. That is 32 KiB in the ICU collations of Greek, Hebrew, Vietnamese and others, or with a glibc outside 2.31 to 2.43. | queries |
+| D96 | During an upgrade, a window or a subset can wait or get a 503. Two earlier builds together can skip rows. Shapes that order an enum refetch once. | upgrading; changelog |
+| D9, D61, D62 | Every client refetches after three crashes of Postgres under a publication `FOR ALL TABLES`, or after overlapping `SERIALIZABLE` migrations near a promotion. A concurrent detach can cost two refetches. | postgres; promotions |
+| D9 | With `max_offset_age`, a restart makes clients refetch if it lasts about as long as that bound. | permissions |
+| D20, D99 | For 10 s after a large transaction, a node's two bounds on recent changes rise from 128 MiB to as much as 1 GiB each. | limits; sizing |
+| B4, D37 | Streams of one table that share a `fetchClient` can wait 2 s at each page, and a wrapper that waits can give a stream rows twice. A `fetchSnapshot` can make the next response 130 ms late. | client's README |
+| D69 | Under load the leader may open another connection and a temporary slot, once a second. | postgres |
+| D71 | A table is refused while its primary key is invalid. | postgres |
+| D80 | A read that is refused costs its user at least two minutes' budget. | permissions |
+
+One cost breaks no promise: with 1,000 followed tables, the triggers make `CREATE EXTENSION btree_gist` take 6 s, up from 0.5 s.
+
 **The campaign's checker is stricter than it was,** since E1 to E5 are gone, and so is Kestrel's gate for a backfill. It accepts two things that it did not. One is an insert of a held key for a client of subsets, although it now rejects an update to one.
 The other is a subset's reply with an empty offset. Its excuse for a `restored` refetch again needs a subset that was read ahead, but now dates from the stream's last answer. The small rounds of `make test` allow refusals, as all rounds used to.
 Since `a36fd77`, a client that rests on purpose is excused for as long as it really slept, and a standby may answer 503. Neither hides anything that a node owed.
 
 ### Changes to the reviewers' checkers
 
-Both were made for `193cabf`, and are in [its raw summaries](results/promises/193cabf.txt), with the verdicts from before them. No script was changed for the verdicts at `a36fd77`, `a2b0756`, `5bfa293` or `5cf9383`, and the last two checks used both changes too.
+Both were made for `193cabf`, and are in [its raw summaries](results/promises/193cabf.txt), with the verdicts from before them. No script was changed for the verdicts at `a36fd77`, `a2b0756`, `5bfa293`, `5cf9383` or `16d61bb2`, and the last three checks used both changes too.
 
 - `check` took the cluster for recovered from "lose JetStream" before the leader had noticed the loss, and so called the refetches of X23 needless when they came 2 s later. That fault now lasts until a new epoch has begun, or for 10 s.
 - `documents` wanted a 400 at once for D25. It now also accepts one 409 with the reason `unreadable`, if the request that follows it gets the 400.
@@ -408,9 +482,39 @@ The checker of `a2b0756` read both, and used them. **The first is sound.** It le
 
 That checker also [mended a rule of the campaign](bugs/campaign-counts-a-standbys-503.md), which someone else then read. The verdicts from before and after are both below.
 
+## The runs at `16d61bb2`
+
+These runs had 24 of the machine's 32 cores, and were otherwise set up as those at `5bfa293`. Every seed but 970121 is fresh, and nothing was run twice. The campaign had a tenth of its load. [The raw summaries](results/promises/16d61bb2.txt) have every run.
+
+| run | cores, and how busy: median and peak | result |
+|---|---|---|
+| the 114 scripts outside `late/`, eight at a time | 8: 41%, 98% | **1 fails:** `operations/pglite-loses-changes-after-a-cut-response` |
+| the 15 scripts in `late/`, one at a time | 8: 17%, 72% | **3 fail:** `large-transaction-delays-everybody` (4.0 s), `many-scans-fall-behind` (101 s) and `resumes-across-large-transactions` (3.0 s) |
+| `check mixed 1040101`, `nodes 1040102`, `network 1040103`, `history 1040105`, `promotions 1040106` and `single+nodes 1040107` | 4: 45 to 68%, 97% | ok |
+| `check nodes+tight 1040108` | 6: 58%, 95% | ok |
+| `check nodes+network 1040104` on Postgres 15 | 4: 61%, 93% | ok |
+| `check history 1040113` | 4: 57%, 92% | **failed:** 1 `NeedlessRefetch` (below) |
+| `documents`, and the earlier scripts for D8, a backlog and a concurrent detach | 4: at most 53% | ok. The backlog cost 6.1 s. The detach delayed nobody, where it had cost 8.1 s. |
+| the eight scripts from [the check of `62997620`](#at-62997620) | 4: at most 59% | **2 fail,** for K47 and K50 |
+| that check's cases of migrations, settings and slots, and 212 rounds of random migrations | 4: 20 to 46%, 70% | No wrong state. The migrations were **cut off** at 140 s, after 171 of 190 cases. One case had no verdict, since its own `lock_timeout` of 1 ms ended its migration. |
+| 45 migrations whose triggers fail, and the time of `writers` | 4: at most 81% | ok |
+| seed 970121, as a superuser, without the awkward round | 4: 58%, 100% | **failed:** 12 `Refused` (K54). Nothing else in 20 faults and 0.8 million states. |
+| seeds 1040121, as an owner, and 1040122, as a superuser, likewise | 4: 55%, 99% | ok: 40 faults and 1.2 million states |
+| the awkward round, seed 1040109, as a reader | 8: 32%, 98% | ok: 20 faults and 0.8 million states |
+| `--power-cuts`, seed 1040112 | 4: 55%, 100% | ok: 11 faults and 1.5 million states |
+| four handovers, seed 1040111, and four power cuts of a single process, seed 1040110 | 4: 31%, 75% | ok |
+
+The refetch in seed 1040113 had the reason `restored`, and came some seconds after the recovery from a restore. Its client goes back to saved offsets on purpose. If it went back to one that the restore had undone, the refetch was right,
+and the checker would not excuse it, since it goes by the client's last answer. That was not traced, and the run counts as failed.
+
+**Not run:** the campaign at its full load; seed 9102; Kestrel; and all that was not run at `5bfa293`. No run aimed at upgrades, at long texts in a sort, or at the package's streams that share a function. No `check history` was seen to meet a stuck NATS replica.
+
+**At `65340a78`,** a little earlier and on seven shared cores, the same 113 of 114 scripts passed. So did `documents`, `check mixed 1040100` and 278 cases of keys, migrations, settings and slots.
+The scripts for K47 and K50 **failed,** and so did one more, by [the stall that was then mended](#at-16d61bb2). Three cases are not valid SQL. One that makes a two-phase slot while the engine is down had no verdict, after an internal error of Postgres. That was not traced, and did not recur in four more runs.
+
 ## The runs at `5cf9383`
 
-These runs had 20 of the machine's 32 cores, and were otherwise set up as those at `5bfa293`. All seeds are fresh, and nothing was run twice.
+[The raw summaries](results/promises/5cf9383.txt) have every run. These runs had 20 of the machine's 32 cores, and were otherwise set up as those at `5bfa293`. All seeds are fresh, and nothing was run twice.
 
 | run | cores, and how busy: median and peak | result |
 |---|---|---|
