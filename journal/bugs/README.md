@@ -1,7 +1,7 @@
 # The bugs
 
-Readers of `6a90f99` found over a hundred bugs that the tests had missed, and wrote 129 scripts against the real binary, of which 126 failed. At `5cf9383`, which has the last change to the engine, **124 pass and 5 fail.**
-Of the 114 promises, 83 hold and 31 are broken. Seven of the 83 were last checked on an earlier build.
+Readers of `6a90f99` found over a hundred bugs that the tests had missed, and wrote 129 scripts against the real binary, of which 126 failed. At `16d61bb2`, which has the last change to the engine, **125 pass and 4 fail.** One of the 125, `late/recovery-after-a-pause`, passed only because its control was slower, and its bug is open.
+Of the 114 promises, 78 hold and 36 are broken. Seven of the 78 were last checked on an earlier build. At `5cf9383` 83 held: four more are broken by bugs that were found or understood since, and one by a new exception.
 Each file here says how a bug showed, what caused it, how it was fixed, what that cost, and which test shows it. Its "Second reading" is by someone who did not write the fix, and tried to break it.
 Such readings broke many of the fixes, and readings of the repairs broke some of those. Some fixes were only read and not run against, and their files say so.
 
@@ -197,6 +197,7 @@ What is left has a test that is expected to fail, unless the README says otherwi
 ## Not reached
 
 - Three further causes of lateness have an expected failure and no fix: frequent moves through over 262,144 values, joins of a large team beside a slow store, and deep subqueries with a tiny buffer.
+- One `NeedlessRefetch` after a restore, in `check history 1040113`. It may be the checker's error, was not traced, and has no test.
 - The lateness of the `Awkward` round that the arrays do not explain.
 - A node's panic after a restore of Postgres, which was seen once. Two readings of the paths that a new epoch takes found nothing, and nor did 4,073 such epochs on real directories.
 - What readers suspected and nobody reproduced. Each is in its bug's further readings.
@@ -211,7 +212,8 @@ The campaign has lost the excuses E1 to E5, and has gained power cuts and a roun
 ## What the fixes cost
 
 [The changelog](../../CHANGELOG.md#what-the-corrections-cost) sums up the costs in availability, refetches, formats and protocol. [The list of promises](../promises.md#whether-anything-promises-less) has the places where the documents now promise less.
-For a while, 17 free promotions under the campaign's load made clients of subsets refetch 291 times. They now refetch no more. [Kestrel's standard mix](costs.md) shows about 2% more memory, and no cost in delay or cores.
+For a while, 17 free promotions under the campaign's load made clients of subsets refetch 291 times. They now refetch no more. [Kestrel's standard mix](costs.md) shows about 2% more memory, and no cost in delay or cores. It has not been run since `1f25e5a`.
+Since `6299762`, a large transaction may take eight times the buffer, and nested DDL is about twelve times slower with 1,000 followed tables.
 
 ## Tests that changed
 
@@ -267,7 +269,7 @@ Someone who did not make each change has judged it.
 
 ## Failed runs
 
-[The list of promises](../promises.md#the-runs-at-5cf9383) has those of the independent checks. These are the others. Most ran on a machine whose load was two to four times its cores.
+[The list of promises](../promises.md#the-runs-at-16d61bb2) has those of the independent checks. These are the others. Most ran on a machine whose load was two to four times its cores.
 
 | run | what happened |
 |---|---|
@@ -315,7 +317,7 @@ Someone who did not make each change has judged it.
 | Scratch builds with every offset counted, and tiny pages and caches | Four tests failed on those sizes. `deep` and a short round were late. No state was wrong. |
 | A scratch test of the store's epochs | It looped, took 44 GB, and froze the machine for 14 minutes. Two runs of `check` in that time failed. |
 | The four `short_round` tests together on four busy cores, four more times | One was cut off, and the rest ended with `NoRecovery`, some with `FalseHealth`. No state was wrong. They pass on 32 cores. |
-| `check history 960105`, on a debug build | 210 `NeedlessRefetch`, after the checker had declared recovery a second after JetStream was emptied. |
+| `check history 960105`, on a debug build | 210 `NeedlessRefetch`, reportedly because the checker had declared recovery a second after JetStream was emptied. No log was kept. The seed passed twice on a later release build. |
 | `check nodes+tight 1030116`, and a rerun to trace it | 14 clients did not recover, and one refetch had the wrong reason. [Both](small-pages-never-catch-up.md) are [fixed](channel-gives-the-wrong-reason.md). |
 | `handovers::an_invisible_commit…`, once | A race in the test, which was provoked and mended. |
 | The package's story of one shape too many, at four copies to a core | It timed out three times, since a fix had made it costlier. It now takes less processor time than at `6299762`. |
