@@ -406,7 +406,7 @@ The checker then allows only 5 s at the end, in which one client of wide rows di
 
 ### Known issues
 
-These are [the README's](../README.md#known-issues) 59, in its order, and it links to their tests. Each keeps its number, so K61 and those after it, which are new since `3b8a5743`, stand among the others.
+These are [the README's](../docs/known-issues.md) 59, in its order, and it links to their tests. Each keeps its number, so K61 and those after it, which are new since `3b8a5743`, stand among the others.
 K60 is narrower, and its false alarms are now part of K66. K5, K14 and K59 are wider.
 K47 (duplicates of a deferrable key), K48 (a hidden migration that overtook a departure) and K54 (a needless 503 during a migration) were gone at `3b8a5743`. K6, K15, K16 and K46 were fixed before that.
 

@@ -6,7 +6,7 @@ Each file here says how a bug showed, what caused it, how it was fixed, what tha
 Such readings broke many of the fixes, and readings of the repairs broke some of those. Some fixes were only read and not run against, and their files say so.
 
 A name such as `query/lower-of-a-final-sigma-differs` is one of the readers' scripts. Those of open bugs are in [`tests/known-issues`](../../tests/known-issues/README.md), and the others have been replaced by tests in the crates.
-[The README](../../README.md#known-issues) lists what is open, and [the list of promises](../promises.md) has the independent check.
+[The page of known issues](../../docs/known-issues.md) lists what is open, and [the list of promises](../promises.md) has the independent check.
 
 ## Fixed
 

@@ -42,4 +42,4 @@ Shared rows, a cohort's spreads, a move's repeats and copied history do compare 
 
 `nested.mjs` compared nested, correlated and negated subqueries with Postgres, with windows, subsets and resumes. Meanwhile columns were added, dropped, omitted and restored, labels were renamed, and keys changed their text.
 About 300 random cases gave no wrong answer. Seven did not finish in time on busy cores. In three, the store had been given too little room for the table, and refused it.
-The other four had a buffer of 64 KiB and pages smaller than a row, which is [known to be slow](../../README.md#known-issues). They were right when run again with more time or less load.
+The other four had a buffer of 64 KiB and pages smaller than a row, which is [known to be slow](../../docs/known-issues.md). They were right when run again with more time or less load.

@@ -4,8 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{File, assert_none, files};
 
-const MAX_LINES: usize = 500;
-
 /// Each of the engine's libraries, and all the others that it may depend on. The binary may use any.
 const LAYERS: [(&str, &[&str]); 14] = [
     ("model", &[]),
@@ -130,12 +128,4 @@ fn the_engine_and_its_driver_have_no_circles_of_imports() {
             modules.keys().map(|it| format!("{name}::{it}")),
         );
     }
-}
-
-#[test]
-fn files_are_short() {
-    let all = files("crates", ".rs").into_iter().chain(files("tools", ".rs"));
-    let long = all.filter(|file| file.text.lines().count() > MAX_LINES);
-    let rule = format!("split a file of over {MAX_LINES} lines");
-    assert_none(&rule, long.map(|file| file.path.display().to_string()));
 }

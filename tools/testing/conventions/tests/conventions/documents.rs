@@ -57,8 +57,8 @@ fn every_metric_is_documented() {
 }
 
 #[test]
-fn the_readme_lists_every_known_issue() {
-    let readme = fs::read_to_string(root().join("README.md")).unwrap();
+fn every_known_issue_is_on_their_page() {
+    let page = fs::read_to_string(root().join("docs/known-issues.md")).unwrap();
     let expected = fs::read_to_string(root().join("tests/known-issues/expected.json")).unwrap();
     let scripts = files("tests/known-issues", ".mjs").into_iter().map(|file| file.path.display().to_string());
     // A file whose name has no hyphen is a library.
@@ -69,6 +69,6 @@ fn the_readme_lists_every_known_issue() {
 
     let tests = files("crates", ".rs").into_iter().filter(|file| file.text.contains("fn known_issue_"));
     let all = scripts.into_iter().chain(tests.map(|file| file.path.display().to_string()));
-    let unlisted = all.filter(|path| !readme.contains(&format!("]({path})")));
-    assert_none("describe these under \"Known issues\" in README.md", unlisted);
+    let unlisted = all.filter(|path| !page.contains(&format!("](../{path})")));
+    assert_none("describe these in docs/known-issues.md", unlisted);
 }
