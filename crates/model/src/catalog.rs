@@ -220,7 +220,8 @@ pub struct Type {
     /// The oid of the type that `name` names.
     pub oid: u32,
     pub kind: TypeKind,
-    /// The declared number of array dimensions, or zero if the column is not an array.
+    /// The declared number of array dimensions. It is zero if the column is not an array, or if its items are not
+    /// separated by commas, in which case `name` is the array's own: `_box`.
     pub dimensions: u8,
     /// The `atttypmod`, such as the length of a `varchar`, or -1 if there is none.
     pub modifier: i32,

@@ -206,7 +206,8 @@ BEGIN
     WHERE @name@.is_reference(part));
 END $$;
 
--- A type as `sv_model::Type`, with domains and arrays resolved.
+-- A type as `sv_model::Type`, with domains and arrays resolved. Clients split an array at commas, so one that has another
+-- separator, such as `box[]`, is described as a plain type, and they leave its values as text.
 CREATE OR REPLACE FUNCTION @name@.describe_type(type_oid oid, modifier int, dimensions int) RETURNS json
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -219,7 +220,7 @@ BEGIN
       type_oid := t.typbasetype;
       modifier := greatest(modifier, t.typtypmod);
       dimensions := greatest(dimensions, t.typndims);
-    ELSIF NOT is_array AND EXISTS (SELECT FROM pg_type WHERE oid = t.typelem AND typarray = t.oid) THEN
+    ELSIF NOT is_array AND EXISTS (SELECT FROM pg_type WHERE oid = t.typelem AND typarray = t.oid AND typdelim = ',') THEN
       type_oid := t.typelem;
       is_array := true;
     ELSE

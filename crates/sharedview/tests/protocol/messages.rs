@@ -34,6 +34,29 @@ async fn rows_keys_and_schema() {
     );
 }
 
+/// Clients split a column that has `dims` at its commas.
+#[tokio::test]
+async fn an_array_with_another_separator_is_not_called_an_array() {
+    let schema = "CREATE DOMAIN frame AS box; CREATE DOMAIN frames AS box[];
+        CREATE TYPE piped;
+        CREATE FUNCTION piped_in(cstring) RETURNS piped LANGUAGE internal IMMUTABLE STRICT AS 'textin';
+        CREATE FUNCTION piped_out(piped) RETURNS cstring LANGUAGE internal IMMUTABLE STRICT AS 'textout';
+        CREATE TYPE piped (INPUT = piped_in, OUTPUT = piped_out, LIKE = text, DELIMITER = '|');
+        CREATE TABLE t (id int PRIMARY KEY, a box[], b frame[], c frames, d frames[], e piped[], points point[]);
+        INSERT INTO t (id, a, e) VALUES (1, '{(2,2),(0,0);(9,9),(3,3)}', '{a,b|c}')";
+    let world = World::new(schema, &[]).await;
+    let first = world.shape("table=t&offset=-1").await;
+    let expected = json!({
+        "id": {"type": "int4", "not_null": true, "pk_index": 0},
+        "a": {"type": "_box"}, "b": {"type": "_frame"}, "c": {"type": "_box"}, "d": {"type": "_frames"},
+        "e": {"type": "_piped"}, "points": {"type": "point", "dims": 1},
+    });
+    assert_eq!(serde_json::from_str::<Value>(first.header("electric-schema")).unwrap(), expected);
+    assert_eq!(first.messages()[0]["value"]["a"], "{(2,2),(0,0);(9,9),(3,3)}");
+    world.sql("UPDATE t SET e = '{x,y|z}'").await;
+    assert_eq!(world.poll("table=t", &first).await.messages()[0]["value"]["e"], "{x,y|z}");
+}
+
 /// Electric's client throws on a null in such a column, or in its array, and that ends its stream.
 fn said_to_have_no_nulls(page: &Page) -> Vec<String> {
     let schema: Map<_, _> = serde_json::from_str(page.header("electric-schema")).unwrap();
