@@ -152,18 +152,18 @@ impl CatchUps {
             member.from.begun() <= context.frontier(),
             "the engine has not reached the client's position"
         );
-        let Some(plan) = context.subscriptions.get(member.subscription).map(|it| it.plan) else {
+        let Some(plan) = context.worker.subscriptions.get(member.subscription).map(|it| it.plan) else {
             return context.refuse(member.request, Reason::Ended);
         };
-        if self.waiting_count >= 4 * context.limits.max_subscriptions {
+        if self.waiting_count >= 4 * context.shared.limits.max_subscriptions {
             return context.refuse(member.request, Reason::TooManyRequests);
         }
         let from = member.from.complete();
-        member.margin = context.windows.take_between_pages(member.subscription, from);
+        member.margin = context.worker.windows.take_between_pages(member.subscription, from);
         let lag = ((context.frontier().0 - from.0) / SHORT_LAG + 1).ilog2();
         let priority = context.priority_of(member.subscription, from);
         let was_live = context.was_live(member.subscription);
-        context.counters.catch_ups += 1;
+        context.worker.counters.catch_ups += 1;
         let class = Class { priority, plan, lag, only, needs_lock: false, was_live, gave_way: false };
         self.gather(context, class, member);
     }
@@ -187,13 +187,13 @@ impl CatchUps {
 
     fn queue_if_due(&mut self, context: &mut Context, class: Class) {
         let Some(waiting) = self.waiting.get_mut(&class).filter(|it| !it.is_queued) else { return };
-        if waiting.is_due(class, context.now) {
+        if waiting.is_due(class, context.worker.now) {
             waiting.is_queued = true;
             self.queues.entry(class.queue()).or_default().classes.push_back(class);
-            context.scheduler.wake(Task { plan: class.plan, job: Job::FormCohorts });
+            context.worker.scheduler.wake(Task { plan: class.plan, job: Job::FormCohorts });
         } else if waiting.gathered.is_empty()
             && waiting.newest.is_none()
-            && !waiting.expects_more(context.now)
+            && !waiting.expects_more(context.worker.now)
         {
             self.waiting.remove(&class);
         }
@@ -214,11 +214,11 @@ impl CatchUps {
             self.waiting_count -= members.len();
             let id = self.running.insert_with_key(|id| {
                 let task = Task { plan: class.plan, job: Job::CatchUp(id) };
-                context.scheduler.wake(task);
+                context.worker.scheduler.wake(task);
                 (class, Cohort::new(context, task, class.read_priority(), members))
             });
-            context.counters.cohorts += 1;
-            waiting.newest = is_waited_for.then_some((id, context.now)).or(waiting.newest);
+            context.worker.counters.cohorts += 1;
+            waiting.newest = is_waited_for.then_some((id, context.worker.now)).or(waiting.newest);
             waiting.is_queued = false;
             self.queue_if_due(context, class);
         }
@@ -276,8 +276,8 @@ impl CatchUps {
     pub fn meet_lock(&mut self, context: &mut Context, pipelines: &mut Pipelines, task: Task) -> bool {
         let waiters = match task.job {
             Job::CatchUp(id) => return self.divide(context, id),
-            Job::Load(id) if let Some(load) = context.loads.get_mut(id) => load.waiters.clone(),
-            Job::Page(id) if let Some(read) = context.windows.pages.get_mut(id) => {
+            Job::Load(id) if let Some(load) = context.shared.loads.get_mut(id) => load.waiters.clone(),
+            Job::Page(id) if let Some(read) = context.worker.windows.pages.get_mut(id) => {
                 read.waiters.iter().copied().collect()
             }
             _ => Default::default(),
@@ -285,26 +285,26 @@ impl CatchUps {
         let is_divided = pipelines.meet_lock(context, task);
         for waiter in waiters {
             let may_be_bystander = matches!(task.job, Job::Load(id)
-                if context.loads.get_mut(id).is_some_and(|load| load.may_hold_up(waiter)));
+                if context.shared.loads.get_mut(id).is_some_and(|load| load.may_hold_up(waiter)));
             match waiter.job {
                 // It finds out which of the parts it needs.
                 Job::CatchUp(_) if is_divided => {
-                    context.loads.leave(waiter);
-                    context.scheduler.wake(waiter);
+                    context.shared.loads.leave(waiter);
+                    context.worker.scheduler.wake(waiter);
                 }
                 // There is no room for more parts, so it finds out by reading its own views.
                 Job::CatchUp(id)
                     if may_be_bystander && self.running.get(id).is_some_and(|(it, _)| !it.needs_lock) =>
                 {
                     context.leave_loads(waiter);
-                    context.loads.set_apart(waiter);
-                    context.scheduler.wake(waiter);
+                    context.shared.loads.set_apart(waiter);
+                    context.worker.scheduler.wake(waiter);
                 }
                 Job::CatchUp(id) => _ = self.divide(context, id),
                 _ => {}
             }
         }
-        is_divided || !context.reads.is_reading(task)
+        is_divided || !context.worker.reads.is_reading(task)
     }
 
     /// Divides a cohort that has met a locked table, since some of its members may not need it. One of a single
@@ -344,14 +344,14 @@ impl CatchUps {
         self.queues.get_mut(&class.queue()).expect("the cohort came from it").pages -= cohort.pages();
         let waiting = self.waiting.entry(class).or_default();
         if waiting.newest.take_if(|(newest, _)| *newest == id).is_some() && class.lag > 0 {
-            waiting.expected = cohort.continuing().map(|(count, end)| (count, end, context.now));
+            waiting.expected = cohort.continuing().map(|(count, end)| (count, end, context.worker.now));
         }
         for members in regroup(context, cohort.into_unanswered()).into_iter().filter(|it| !it.is_empty()) {
             self.waiting_count += members.len();
             waiting.separated.push(members);
         }
         self.queue_if_due(context, class);
-        context.scheduler.wake(Task { plan: class.plan, job: Job::FormCohorts });
+        context.worker.scheduler.wake(Task { plan: class.plan, job: Job::FormCohorts });
     }
 
     /// Refuses all the requests of a plan whose last subscription has ended.

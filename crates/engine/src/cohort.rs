@@ -100,7 +100,7 @@ impl Cohort {
     pub fn new(context: &Context, task: Task, priority: Priority, all: Vec<Member>) -> Cohort {
         let (mut start, pages) = (all[0].from.clone(), pages_for(all.len()));
         // A window's events can be worked out only for a whole transaction, and they are few.
-        if context.plans.get(task.plan).plan.window.is_some() {
+        if context.shared.plans.get(task.plan).plan.window.is_some() {
             start = Progress::Through(start.complete());
         }
         // Inside a transaction that is larger than a page, the cohort reads nothing else.
@@ -166,10 +166,10 @@ impl Cohort {
         pipelines: &mut Pipelines,
         budget: &mut Budget,
     ) -> Result<bool, Reason> {
-        if context.reads.is_reading(self.task) {
+        if context.worker.reads.is_reading(self.task) {
             return Ok(false);
         }
-        let mut answer = context.reads.take(self.task);
+        let mut answer = context.worker.reads.take(self.task);
         if self.reading.take_if(|reading| !context.renew(&reading.reach, &mut reading.held_at)).is_some() {
             (self.attempts, answer) = (self.attempts + 1, None);
         }
@@ -201,23 +201,24 @@ impl Cohort {
         if self.start.cursor().is_some() {
             reach.span = span;
         }
-        let values = reach.values(&context.views);
+        let values = reach.values(&context.shared.views);
         let members = self.members.values().flatten();
-        let page_bytes = page_size::widened(self.pages * context.limits.page_bytes, values, members);
-        reach.span = reach.with_deltas(&context.views, page_size::most_deltas(page_bytes));
-        let plan = context.plans.get(self.task.plan);
+        let page_bytes = page_size::widened(self.pages * context.shared.limits.page_bytes, values, members);
+        reach.span = reach.with_deltas(&context.shared.views, page_size::most_deltas(page_bytes));
+        let plan = context.shared.plans.get(self.task.plan);
         self.opens_together = plan.plan.window.is_some() && values >= MANY_VALUES;
         let mut subscribers = Subscribers::new(plan);
         for id in ids {
-            context.subscriptions.get(id).iter().for_each(|it| subscribers.add(plan, id, &it.params));
+            context.worker.subscriptions.get(id).iter().for_each(|it| subscribers.add(plan, id, &it.params));
         }
         let end = Progress::Through(reach.span.through);
-        let params = self.members.keys().filter_map(|id| Some(&context.subscriptions.get(*id)?.params));
+        let params =
+            self.members.keys().filter_map(|id| Some(&context.worker.subscriptions.get(*id)?.params));
         let stage = match reach.span.after == reach.span.through {
             true => Stage::ChangedRows(ChangedRows::default()),
-            false => Stage::Listing(reach.listing(&context.views, plan, params).into()),
+            false => Stage::Listing(reach.listing(&context.shared.views, plan, params).into()),
         };
-        let (began, held_at) = (context.now, context.tick);
+        let (began, held_at) = (context.worker.now, context.shared.tick);
         Some(Reading { began, held_at, reach, page_bytes, subscribers, end, in_order: None, stage })
     }
 
@@ -241,7 +242,7 @@ impl Cohort {
                     // Nothing is gained by ending before the transaction, unless the page has something earlier.
                     let earlier = Span { after: self.start.complete(), through: cursor.position.before() };
                     let has_earlier = changed.candidates.iter().any(|it| it.position < cursor.position)
-                        || reading.reach.changed_in(&context.views, earlier).next().is_some()
+                        || reading.reach.changed_in(&context.shared.views, earlier).next().is_some()
                         || router.plan.plan.window.is_some();
                     reading.end =
                         if has_earlier { self.start.cut_at(cursor) } else { Progress::Within(cursor.into()) };
@@ -263,8 +264,8 @@ impl Cohort {
             if context.read_next(self.asker(), moved.scan()) {
                 return false;
             }
-            if !sifting.run(context.plans.get(self.task.plan), changes, budget) {
-                context.scheduler.resume(self.task);
+            if !sifting.run(context.shared.plans.get(self.task.plan), changes, budget) {
+                context.worker.scheduler.resume(self.task);
                 return false;
             }
             self.route(context, reading, budget);
@@ -275,7 +276,7 @@ impl Cohort {
             Err(reason) => self.refuse(context, id, reason),
         });
         if turn == Turn::Paused {
-            context.scheduler.resume(self.task);
+            context.worker.scheduler.resume(self.task);
         }
         turn == Turn::Finished
     }
@@ -290,19 +291,19 @@ impl Cohort {
         let (Stage::Listing(listing), span) = (&mut reading.stage, reading.reach.span) else {
             return Ok(true);
         };
-        let is_wanted = |group: &Group| !context.empty.is_empty_from(group, span.after);
+        let is_wanted = |group: &Group| !context.shared.empty.is_empty_from(group, span.after);
         let Some(mut groups) = listing.run(
-            &context.views,
+            &context.shared.views,
             |_, rows| Ok(rows.total().present_during(span)),
             is_wanted,
             budget,
         )?
         else {
-            context.scheduler.wake(self.task);
+            context.worker.scheduler.wake(self.task);
             return Ok(false);
         };
         reading.stage = Stage::ChangedRows(ChangedRows::default());
-        let has_moves = reading.reach.changed_in(&context.views, span).next().is_some();
+        let has_moves = reading.reach.changed_in(&context.shared.views, span).next().is_some();
         if let Some(cursor) = self.start.cursor().filter(|_| has_moves) {
             reading.end = page_size::keep_groups_from(cursor, &mut groups).unwrap_or(reading.end.clone());
             reading.in_order = Some(groups[..].into());
@@ -331,13 +332,19 @@ impl Cohort {
         let span = Span { after: self.start.complete(), through: reading.end.begun() };
         let params = |id, position| {
             let is_needed = self.members.get(&id).is_some_and(|it| self.start_of(&it[0]) < position);
-            Some(&context.subscriptions.get(id).filter(|_| is_needed)?.params)
+            Some(&context.worker.subscriptions.get(id).filter(|_| is_needed)?.params)
         };
         let in_order = reading.in_order.as_deref();
-        let locator =
-            Locator { router, empty: &context.empty, sizes: &context.sizes, span, params: &params, in_order };
+        let locator = Locator {
+            router,
+            empty: &context.shared.empty,
+            sizes: &context.shared.sizes,
+            span,
+            params: &params,
+            in_order,
+        };
         let (located, Failures { of_filters, mut unlisted }) =
-            locator.locate(reading.reach.changed_in(&context.views, span), budget);
+            locator.locate(reading.reach.changed_in(&context.shared.views, span), budget);
         // The pages that go on inside that transaction each take some of the groups.
         if let Some((_, position)) =
             unlisted.take_for_pages(&router.plan.plan).into_iter().min_by_key(|it| it.1)
@@ -358,9 +365,10 @@ impl Cohort {
         );
         of_filters.into_iter().for_each(|(id, error)| self.refuse(context, id, Reason::of_filter(error)));
         let params = Vec::from_iter(
-            self.members.keys().filter_map(|id| Some(&context.subscriptions.get(*id)?.params)),
+            self.members.keys().filter_map(|id| Some(&context.worker.subscriptions.get(*id)?.params)),
         );
-        let sifting = Sifting::new(CommonConditions::of(context.plans.get(self.task.plan).outer(), &params));
+        let sifting =
+            Sifting::new(CommonConditions::of(context.shared.plans.get(self.task.plan).outer(), &params));
         Stage::MovedRows { changes, moved: Box::new(moved), sifting, unlisted }
     }
 
@@ -373,8 +381,10 @@ impl Cohort {
         (reading.end, self.has_skimmed) = (moved.end().clone(), moved.has_skimmed());
         let unfinished = reading.end.cursor().and_then(|cursor| {
             let (position, span) = (cursor.position, Span::of(cursor.position));
-            let mut deltas =
-                reading.reach.views().filter_map(|(_, id)| context.views.get(id)?.deltas_in(span).next());
+            let mut deltas = reading
+                .reach
+                .views()
+                .filter_map(|(_, id)| context.shared.views.get(id)?.deltas_in(span).next());
             let xid = changes
                 .iter()
                 .find(|it| it.position == position)
@@ -392,7 +402,7 @@ impl Cohort {
             budget.charge(2);
             routed.entry(id).or_default().push(bundle);
         }
-        reading.stage = match context.plans.get(self.task.plan).plan.window {
+        reading.stage = match context.shared.plans.get(self.task.plan).plan.window {
             None => Stage::Deciding { routed, running: None, previous: Arc::default() },
             Some(_) => {
                 reading.end = Progress::Through(reading.end.begun());
@@ -417,7 +427,7 @@ impl Cohort {
         for id in Vec::from_iter(self.members.keys().copied()) {
             let first = &mut self.members.get_mut(&id).expect("it has not been answered")[0];
             let own = first.from.complete();
-            let margin = first.margin.take().or_else(|| context.windows.take_between_pages(id, own));
+            let margin = first.margin.take().or_else(|| context.worker.windows.take_between_pages(id, own));
             let after = if margin.is_some() { own } else { self.start_of(&self.members[&id][0]) };
             if self.has_skimmed {
                 self.members.get_mut(&id).expect("it was just seen")[0].margin = margin.clone();
@@ -451,7 +461,7 @@ impl Cohort {
                 Some(Ok(true)) => self.answer(context, id, &evaluation.finish(previous), end),
                 Some(Ok(false)) => {
                     *running = Some(evaluation);
-                    context.scheduler.resume(self.task);
+                    context.worker.scheduler.resume(self.task);
                     return false;
                 }
             }
@@ -470,7 +480,11 @@ impl Cohort {
                 known => events[known..].into(),
             };
             self.continuing += usize::from(end.complete() < self.target);
-            context.effects.push(Effect::CaughtUp { request: member.request, events, reached: end.clone() });
+            context.worker.effects.push(Effect::CaughtUp {
+                request: member.request,
+                events,
+                reached: end.clone(),
+            });
         }
     }
 
@@ -495,5 +509,10 @@ fn router<'a>(
     subscribers: &'a Subscribers,
     reach: &'a Reach,
 ) -> Router<'a> {
-    Router { views: &context.views, plan: context.plans.get(task.plan), subscribers, within: Some(reach) }
+    Router {
+        views: &context.shared.views,
+        plan: context.shared.plans.get(task.plan),
+        subscribers,
+        within: Some(reach),
+    }
 }

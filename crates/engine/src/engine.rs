@@ -20,9 +20,11 @@ use crate::probe::Memo;
 use crate::progress::{Progress, Span};
 use crate::reads::Answer;
 use crate::scheduler::{Job, Task};
+use crate::shared::Shared;
 use crate::subscriptions::{Subscription, identity, plan_ending};
 use crate::views::Horizon;
 use crate::window::first_rows::list_page;
+use crate::worker::Worker;
 
 /// The work of one [`Input::Work`].
 const TURN: usize = 2048;
@@ -50,8 +52,8 @@ impl Engine {
     /// Takes one input, and returns what the driver must do about it, in order. `now` counts from any fixed
     /// moment and never goes back. It affects when the engine gives up on something, and never an answer.
     pub fn step(&mut self, now: Duration, input: Input) -> Vec<Effect> {
-        assert!(now >= self.context.now, "time has gone back");
-        self.context.now = now;
+        assert!(now >= self.context.worker.now, "time has gone back");
+        self.context.worker.now = now;
         let context = &mut self.context;
         match input {
             Input::Start(checkpoint) => self.start(checkpoint),
@@ -59,7 +61,7 @@ impl Engine {
             Input::Subscribe { query, plan, params } => self.subscribe(query, *plan, params),
             Input::Unsubscribe(id) => self.end(id, Ending::Unsubscribed),
             Input::FirstSync { request, subscription, at, after, subset } => {
-                match context.subscriptions.get(subscription) {
+                match context.worker.subscriptions.get(subscription) {
                     None => context.refuse(request, Reason::Ended),
                     Some(Subscription { plan, .. }) => {
                         assert!(
@@ -74,7 +76,7 @@ impl Engine {
                             request,
                             FirstSync::new(task, request, subscription, span, after, subset),
                         );
-                        context.scheduler.wake(task);
+                        context.worker.scheduler.wake(task);
                     }
                 }
             }
@@ -91,7 +93,7 @@ impl Engine {
             }
             Input::Await(id) => {
                 if let Some(plan) =
-                    context.subscriptions.get(id).filter(|it| it.delivered.is_some()).map(|it| it.plan)
+                    context.worker.subscriptions.get(id).filter(|it| it.delivered.is_some()).map(|it| it.plan)
                 {
                     self.pipelines.of(plan).deliveries.await_frontier(context, id);
                 }
@@ -101,34 +103,34 @@ impl Engine {
             Input::Tick => self.tick(),
             Input::Work => self.work(),
         }
-        std::mem::take(&mut self.context.effects)
+        std::mem::take(&mut self.context.worker.effects)
     }
 
     /// Whether [`Input::Work`] has anything to do.
     pub fn has_work(&self) -> bool {
-        self.context.scheduler.has_work()
+        self.context.worker.scheduler.has_work()
     }
 
     /// The plan that the next [`Input::Work`] is for, so that the driver can charge the time to it.
     pub fn next_plan(&self) -> Option<&Arc<Plan>> {
-        Some(&self.context.plans.find(self.context.scheduler.next_plan()?)?.plan)
+        Some(&self.context.shared.plans.find(self.context.worker.scheduler.next_plan()?)?.plan)
     }
 
     pub fn epoch(&self) -> Epoch {
-        self.context.epoch
+        self.context.shared.epoch
     }
 
     /// How much of the log has been applied.
     pub fn mark(&self) -> Mark {
-        self.context.mark
+        self.context.shared.mark
     }
 
     pub fn catalog(&self) -> &Arc<Catalog> {
-        &self.context.catalog
+        &self.context.shared.catalog
     }
 
     pub fn plans(&self) -> impl Iterator<Item = &Plan> {
-        self.context.plans.iter().map(|(_, shared)| &*shared.plan)
+        self.context.shared.plans.iter().map(|(_, shared)| &*shared.plan)
     }
 
     /// The position up to which a subscription has been given every event, or `None` if it is not live.
@@ -143,7 +145,7 @@ impl Engine {
 
     /// The first sync, if the page of a read is for only that one. It keeps none of the rows once it has answered.
     pub fn first_sync_of(&self, read: ReadId) -> Option<RequestId> {
-        let Job::FirstSync(request) = self.context.reads.get(read)?.task.job else { return None };
+        let Job::FirstSync(request) = self.context.worker.reads.get(read)?.task.job else { return None };
         Some(request)
     }
 
@@ -158,19 +160,20 @@ impl Engine {
     }
 
     pub fn statistics(&self) -> Statistics {
-        let Context { limits, views, subscriptions, .. } = &self.context;
+        let Context { shared: Shared { limits, views, .. }, worker: Worker { subscriptions, .. } } =
+            &self.context;
         Statistics {
             subscriptions: subscriptions.count(),
             views: views.count(),
             view_bytes: views.bytes(),
             view_history_bytes: views.history_bytes(),
-            empty_group_bytes: self.context.empty.bytes(),
+            empty_group_bytes: self.context.shared.empty.bytes(),
             is_nearly_full: subscriptions.count() > limits.max_subscriptions / 10 * 9
                 || views.bytes().max(2 * subscriptions.constant_bytes()) > limits.view_bytes / 10 * 9,
             buffered_bytes: self.buffered_bytes(),
-            window_bytes: self.context.windows.bytes(),
+            window_bytes: self.context.worker.windows.bytes(),
             catching_up: self.catch_ups.count(),
-            counters: self.context.counters,
+            counters: self.context.worker.counters,
         }
     }
 
@@ -187,31 +190,36 @@ impl Engine {
     fn start(&mut self, Checkpoint { epoch, position, catalog }: Checkpoint) {
         self.clear(position, Ending::Restarted);
         let context = &mut self.context;
-        (context.epoch, context.catalog, context.mark) = (epoch, catalog, Mark::whole(position));
-        (context.empty, context.horizon.position) = Default::default();
+        (context.shared.epoch, context.shared.catalog, context.shared.mark) =
+            (epoch, catalog, Mark::whole(position));
+        (context.shared.empty, context.shared.horizon.position) = Default::default();
         self.ticks.clear();
     }
 
     /// Forgets every subscription and view.
     fn clear(&mut self, frontier: Position, ending: Ending) {
-        let all: Vec<_> = self.context.subscriptions.iter().map(|(id, _)| id).collect();
+        let all: Vec<_> = self.context.worker.subscriptions.iter().map(|(id, _)| id).collect();
         all.into_iter().for_each(|id| self.end(id, ending));
-        for task in self.context.loads.tasks() {
+        for task in self.context.shared.loads.tasks() {
             let Job::Load(id) = task.job else { unreachable!("these are the tasks of loads") };
             self.context.end_load(task, id, false);
         }
-        self.context.views.restart(frontier);
+        self.context.shared.views.restart(frontier);
     }
 
     fn follow(&mut self, batch: &Arc<Batch>) {
-        assert!((batch.epoch, batch.from) == (self.context.epoch, self.context.mark), "the log has a gap");
+        assert!(
+            (batch.epoch, batch.from) == (self.context.shared.epoch, self.context.shared.mark),
+            "the log has a gap"
+        );
         for catalog in batch.transactions.iter().filter_map(|transaction| transaction.catalog.as_ref()) {
             self.migrate(catalog.clone());
         }
-        self.context.counters.split_transactions +=
+        self.context.worker.counters.split_transactions +=
             u64::from(!batch.to.is_whole() && batch.from.position != batch.to.position);
         self.pipelines.follow(&mut self.context, batch);
-        let Context { mark, parked, scheduler, .. } = &mut self.context;
+        let Context { shared: Shared { mark, .. }, worker: Worker { parked, scheduler, .. } } =
+            &mut self.context;
         if mark.is_whole() {
             parked.drain(..).for_each(|task| scheduler.wake(task));
         }
@@ -219,8 +227,11 @@ impl Engine {
 
     /// Ends the subscriptions that a new catalog makes wrong, and disturbs no others.
     fn migrate(&mut self, catalog: Arc<Catalog>) {
-        let before = std::mem::replace(&mut self.context.catalog, catalog);
-        let Context { epoch, catalog, mark, plans, subscriptions, empty, sizes, .. } = &mut self.context;
+        let before = std::mem::replace(&mut self.context.shared.catalog, catalog);
+        let Context {
+            shared: Shared { epoch, catalog, mark, plans, empty, sizes, .. },
+            worker: Worker { subscriptions, .. },
+        } = &mut self.context;
         empty.migrate(&before, catalog);
         sizes.forget_abandoned(catalog);
         let endings: Map<_, _> = plans
@@ -244,7 +255,10 @@ impl Engine {
 
     fn subscribe(&mut self, query: u64, plan: Plan, params: Params) {
         let began = self.context.frontier();
-        let Context { limits, epoch, catalog, views, plans, subscriptions, effects, .. } = &mut self.context;
+        let Context {
+            shared: Shared { limits, epoch, catalog, views, plans, .. },
+            worker: Worker { subscriptions, effects, .. },
+        } = &mut self.context;
         if subscriptions.count() >= limits.max_subscriptions
             || subscriptions.constant_bytes() > limits.view_bytes / 2
         {
@@ -265,15 +279,15 @@ impl Engine {
 
     fn end(&mut self, id: SubscriptionId, ending: Ending) {
         let context = &mut self.context;
-        let Some(Subscription { plan, params, .. }) = context.subscriptions.remove(id) else { return };
-        context.effects.push(Effect::Ended { subscription: id, ending });
+        let Some(Subscription { plan, params, .. }) = context.worker.subscriptions.remove(id) else { return };
+        context.worker.effects.push(Effect::Ended { subscription: id, ending });
         self.pipelines.get_mut(plan).into_iter().for_each(|pipeline| pipeline.deliveries.forget(context, id));
-        context.windows.take_margin(id);
-        if context.plans.remove(&mut context.views, plan, id, &params) {
+        context.worker.windows.take_margin(id);
+        if context.shared.plans.remove(&mut context.shared.views, plan, id, &params) {
             self.pipelines.close(context, plan);
             self.catch_ups.close(context, plan);
-            context.windows.close(plan);
-            for task in context.windows.pages.reads_of(plan) {
+            context.worker.windows.close(plan);
+            for task in context.worker.windows.pages.reads_of(plan) {
                 context.end_page(task, None);
             }
             let first_syncs: Vec<_> =
@@ -283,15 +297,15 @@ impl Engine {
     }
 
     fn work(&mut self) {
-        let Some(lane) = self.context.scheduler.begin_turn() else { return };
+        let Some(lane) = self.context.worker.scheduler.begin_turn() else { return };
         let mut budget = Budget::new(TURN);
         while !budget.is_spent()
-            && let Some(task) = self.context.scheduler.next_task(lane)
+            && let Some(task) = self.context.worker.scheduler.next_task(lane)
         {
             budget.charge(1);
             self.run(task, &mut budget);
         }
-        let Context { scheduler, plans, .. } = &mut self.context;
+        let Context { shared: Shared { plans, .. }, worker: Worker { scheduler, .. } } = &mut self.context;
         scheduler.end_turn(lane, budget.used_of(TURN), |plan| plans.subscriptions_of(plan));
     }
 
@@ -306,14 +320,14 @@ impl Engine {
             (Job::Deliver { .. } | Job::Locate | Job::Move(_), None) => {}
             (Job::Load(id), _) => self.run_load(task, id, budget),
             (Job::Page(_), _) => {
-                let Some(Answer { page, .. }) = context.reads.take(task) else {
+                let Some(Answer { page, .. }) = context.worker.reads.take(task) else {
                     return list_page(context, task, budget).unwrap_or_else(|it| self.fail(task, it, false));
                 };
                 budget.charge(4 * page.items.len());
                 context
                     .end_page(task, Some(page))
                     .into_iter()
-                    .for_each(|waiter| context.scheduler.wake(waiter));
+                    .for_each(|waiter| context.worker.scheduler.wake(waiter));
             }
             (Job::FormCohorts, _) => self.catch_ups.form_cohorts(context),
             (Job::CatchUp(id), _) => self.catch_ups.run(context, &mut self.pipelines, id, budget),
@@ -332,7 +346,8 @@ impl Engine {
     }
 
     fn run_load(&mut self, task: Task, id: LoadId, budget: &mut Budget) {
-        let Context { loads, reads, views, limits, counters, .. } = &mut self.context;
+        let Context { shared: Shared { loads, views, limits, .. }, worker: Worker { reads, counters, .. } } =
+            &mut self.context;
         let Some(load) = loads.get_mut(id) else { return };
         let answer = reads.take(task).expect("a load is woken by its page");
         budget.charge(4 * answer.page.items.len());
@@ -350,7 +365,8 @@ impl Engine {
     }
 
     fn take_page(&mut self, id: ReadId, page: Page) {
-        let Context { reads, empty, sizes, scheduler, .. } = &mut self.context;
+        let Context { shared: Shared { empty, sizes, .. }, worker: Worker { reads, scheduler, .. } } =
+            &mut self.context;
         let Some(request) = reads.get(id).map(|read| &read.request) else { return };
         match &request.want {
             Want::Rows { at } => {
@@ -370,16 +386,17 @@ impl Engine {
 
     /// Retries the read for as long as somebody has the patience to wait for it.
     fn read_failed(&mut self, id: ReadId, failure: ReadFailure) {
-        let Some((task, began)) = self.context.reads.get(id).map(|read| (read.task, read.began)) else {
+        let Some((task, began)) = self.context.worker.reads.get(id).map(|read| (read.task, read.began))
+        else {
             return;
         };
-        self.context.reads.unanswered_since.get_or_insert(began);
+        self.context.worker.reads.unanswered_since.get_or_insert(began);
         if failure == ReadFailure::Locked
             && self.catch_ups.meet_lock(&mut self.context, &mut self.pipelines, task)
         {
             return;
         }
-        let Context { loads, windows, .. } = &mut self.context;
+        let Context { shared: Shared { loads, .. }, worker: Worker { windows, .. } } = &mut self.context;
         let (asker, waiters, is_of_view_rows) = match task.job {
             Job::Load(id) if let Some(load) = loads.get_mut(id) => {
                 (load.asker.task, Vec::from_iter(load.waiters.iter().copied()), load.is_of_rows())
@@ -401,18 +418,25 @@ impl Engine {
             }
             _ => {}
         }
-        let waited = self.context.now - began;
+        let waited = self.context.worker.now - began;
         let (patient, impatient): (Vec<_>, Vec<_>) = waiters
             .into_iter()
             .partition(|it| waited < patience(&self.context, &self.catch_ups, *it, failure));
         if let Job::Page(id) = task.job {
-            self.context.windows.pages.get_mut(id).expect("it is being read").waiters.clone_from(&patient);
+            self.context
+                .worker
+                .windows
+                .pages
+                .get_mut(id)
+                .expect("it is being read")
+                .waiters
+                .clone_from(&patient);
         }
         let impatient = impatient.into_iter().map(|it| (it, gives_way(&self.catch_ups, it, failure)));
         let live_patience = live_patience(&self.context);
         for (waiter, giving_way) in Vec::from_iter(impatient) {
             if let Job::Load(load) = task.job {
-                self.context.loads.stop_waiting(load, waiter);
+                self.context.shared.loads.stop_waiting(load, waiter);
             }
             match giving_way {
                 Some(cohort) => self.catch_ups.give_way(&mut self.context, cohort, live_patience),
@@ -420,7 +444,7 @@ impl Engine {
             }
         }
         match task.job {
-            _ if !patient.is_empty() => self.context.effects.push(self.context.reads.retry(id)),
+            _ if !patient.is_empty() => self.context.worker.effects.push(self.context.worker.reads.retry(id)),
             Job::Load(load) => self.context.end_load(task, load, false),
             Job::Page(_) => _ = self.context.end_page(task, None),
             _ => {}
@@ -448,7 +472,7 @@ impl Engine {
                 self.first_syncs.remove(&request).into_iter().for_each(|_| context.refuse(request, reason));
             }
             (Job::Load(id), _) => {
-                let load = context.loads.get_mut(id).expect("the load is under way");
+                let load = context.shared.loads.get_mut(id).expect("the load is under way");
                 let asker = Some(load.asker.task).filter(|asker| load.waiters.contains(asker));
                 self.context.end_load(task, id, false);
                 asker.into_iter().for_each(|asker| self.fail(asker, reason, is_particular));
@@ -457,7 +481,7 @@ impl Engine {
     }
 
     fn tick(&mut self) {
-        let Context { limits, views, .. } = &self.context;
+        let Context { shared: Shared { limits, views, .. }, .. } = &self.context;
         if views.bytes() > 2 * limits.view_bytes {
             self.clear(self.context.frontier(), Ending::ViewsOutgrewMemory);
         }
@@ -465,28 +489,31 @@ impl Engine {
         let context = &mut self.context;
         self.pipelines.tick(context);
         self.catch_ups.tick(context);
-        context.views.compact(context.horizon, &mut Budget::new(COMPACTION));
-        let share = context.views.count().div_ceil(TICKS_PER_SWEEP);
-        context.views.drop_unused(share, |views, view| context.plans.is_used(views, view));
-        context.windows.tick(context.tick);
-        context.empty.shrink_to(context.limits.view_bytes / 32);
+        context.shared.views.compact(context.shared.horizon, &mut Budget::new(COMPACTION));
+        let share = context.shared.views.count().div_ceil(TICKS_PER_SWEEP);
+        context.shared.views.drop_unused(share, |views, view| context.shared.plans.is_used(views, view));
+        context.worker.windows.tick(context.shared.tick);
+        context.shared.empty.shrink_to(context.shared.limits.view_bytes / 32);
         // A load can outlast a lease. The tasks that wait for it walk their views again, which renews their holds.
-        if context.now - self.holds_renewed > context.limits.lease / 4 {
-            self.holds_renewed = context.now;
-            context.loads.waiters().into_iter().for_each(|task| context.scheduler.wake(task));
+        if context.worker.now - self.holds_renewed > context.shared.limits.lease / 4 {
+            self.holds_renewed = context.worker.now;
+            context.shared.loads.waiters().into_iter().for_each(|task| context.worker.scheduler.wake(task));
         }
     }
 
     /// Keeps a lease of history, or half of what there is for as long as that is over its bound in bytes.
     fn advance_horizon(&mut self) {
         let context = &mut self.context;
-        context.tick += 1;
-        self.ticks.push_back((context.now, Horizon { position: context.frontier(), tick: context.tick }));
+        context.shared.tick += 1;
+        self.ticks.push_back((
+            context.worker.now,
+            Horizon { position: context.frontier(), tick: context.shared.tick },
+        ));
         let keep = if context.is_history_full() { self.ticks.len() / 2 } else { usize::MAX };
         while let Some(&(then, horizon)) = self.ticks.front()
-            && (context.now - then >= context.limits.lease || self.ticks.len() > keep)
+            && (context.worker.now - then >= context.shared.limits.lease || self.ticks.len() > keep)
         {
-            context.horizon = horizon;
+            context.shared.horizon = horizon;
             self.ticks.pop_front();
         }
     }

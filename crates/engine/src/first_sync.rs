@@ -111,14 +111,15 @@ impl FirstSync {
         let (task, at) = (self.asker.task, self.span.after);
         if context.reader(self.subscription).ok_or(Reason::Ended)?.plan.plan.window.is_some() {
             let Some(window) = self.read_window(context, pipelines, budget)? else { return Ok(false) };
-            let (rows, more) = window_sync::page(&window, at, self.after.as_ref(), context.limits.page_bytes);
-            context.effects.push(Effect::Synced { request: self.request, rows, more });
+            let (rows, more) =
+                window_sync::page(&window, at, self.after.as_ref(), context.shared.limits.page_bytes);
+            context.worker.effects.push(Effect::Synced { request: self.request, rows, more });
             return Ok(true);
         }
-        if context.reads.is_reading(task) {
+        if context.worker.reads.is_reading(task) {
             return Ok(false);
         }
-        let answer = context.reads.take(task);
+        let answer = context.worker.reads.take(task);
         if !self.hold_views(context, pipelines, budget)? {
             return Ok(false);
         }
@@ -129,11 +130,11 @@ impl FirstSync {
             }
             None => {
                 let Some(scan) = self.scan(context, budget).map_err(Reason::of_filter)? else {
-                    context.scheduler.postpone(task);
+                    context.worker.scheduler.postpone(task);
                     return Ok(false);
                 };
                 self.reading.insert(Reading {
-                    began: context.now,
+                    began: context.worker.now,
                     scan,
                     memo: Memo::default(),
                     answer: None,
@@ -145,19 +146,19 @@ impl FirstSync {
             }
         };
         let reader = context.reader(self.subscription).expect("it was just seen");
-        let is_late = context.now - reading.began > context.limits.lease / PAGE_SHARE;
+        let is_late = context.worker.now - reading.began > context.shared.limits.lease / PAGE_SHARE;
         let more = match reading
-            .filter(reader, self.subset.as_ref(), at, context.limits.page_bytes, budget)
+            .filter(reader, self.subset.as_ref(), at, context.shared.limits.page_bytes, budget)
             .map_err(Reason::of_filter)?
         {
             // Otherwise it could take minutes over one of the store's pages, perhaps for a client that has gone.
             Filtered::Part(Some(cursor)) if reading.work > COSTLY_PAGE && is_late => Some(cursor),
             Filtered::Part(_) if reading.work > COSTLY_PAGE => {
-                context.scheduler.postpone(task);
+                context.worker.scheduler.postpone(task);
                 return Ok(false);
             }
             Filtered::Part(_) => {
-                context.scheduler.resume(task);
+                context.worker.scheduler.resume(task);
                 return Ok(false);
             }
             Filtered::Enough(cursor) => Some(cursor),
@@ -169,7 +170,7 @@ impl FirstSync {
             }
         };
         let rows = std::mem::take(&mut reading.rows);
-        context.effects.push(Effect::Synced { request: self.request, rows, more });
+        context.worker.effects.push(Effect::Synced { request: self.request, rows, more });
         Ok(true)
     }
 
@@ -189,7 +190,7 @@ impl FirstSync {
             return Err(Reason::TooSlow);
         } else if self.held.is_none() {
             let reach = pipelines.hydrate(context, (self.asker, self.span), &[self.subscription], budget);
-            self.held = reach.map(|reach| (reach, context.tick));
+            self.held = reach.map(|reach| (reach, context.shared.tick));
         }
         Ok(self.held.is_some())
     }
@@ -213,12 +214,12 @@ impl FirstSync {
             Some(first_rows) => first_rows,
             None => {
                 // It asks for the margin too, so that a subscription which is going live can share the read.
-                let counts = [limit, limit + context.windows.depth_outside(limit)];
+                let counts = [limit, limit + context.worker.windows.depth_outside(limit)];
                 self.first_rows.insert(FirstRows::start(context, (self.asker, id), at, counts, budget)?)
             }
         };
         match first_rows.run(context, budget)? {
-            Turn::Paused => context.scheduler.resume(self.asker.task),
+            Turn::Paused => context.worker.scheduler.resume(self.asker.task),
             Turn::Waiting => {}
             Turn::Finished => {
                 let (mut rows, _) = self.first_rows.take().expect("it has just finished").finish();
@@ -244,7 +245,8 @@ impl FirstSync {
             }
         };
         let is_wanted = |group: &Group| {
-            !context.empty.is_empty_from(group, at) && subset.is_none_or(|it| it.may_match(reader, group))
+            !context.shared.empty.is_empty_from(group, at)
+                && subset.is_none_or(|it| it.may_match(reader, group))
         };
         let Some(groups) = listing.run_for(reader, memo, is_wanted, budget)? else {
             self.listing = Some(listing);

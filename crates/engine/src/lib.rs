@@ -68,6 +68,7 @@ mod reads;
 mod routing;
 mod scan;
 mod scheduler;
+mod shared;
 mod sifting;
 mod sorted_candidates;
 mod subscriptions;
@@ -77,6 +78,7 @@ mod trail;
 mod views;
 mod window;
 mod window_sync;
+mod worker;
 
 pub use engine::Engine;
 pub use event::{Candidate, Event, Operation};

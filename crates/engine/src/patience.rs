@@ -16,7 +16,7 @@ const SHORT_OUTAGE: Duration = Duration::from_secs(3);
 /// It counts from the start of the read. A client that has been live here waits out the store, unless another node might
 /// reach it. If it were sent away it would only take the same work to that node, and its views too.
 pub fn patience(context: &Context, catch_ups: &CatchUps, task: Task, failure: ReadFailure) -> Duration {
-    let lease = context.limits.lease;
+    let lease = context.shared.limits.lease;
     match task.job {
         _ if failure == ReadFailure::Unreachable => SHORT_OUTAGE,
         // It holds a turn that other first syncs need.
@@ -34,9 +34,9 @@ pub fn patience(context: &Context, catch_ups: &CatchUps, task: Task, failure: Re
 /// For a catch-up of a subscription that was live. Live delivery may have waited for a lease, or not at all. The length
 /// of the outage tells which.
 pub fn live_patience(context: &Context) -> Duration {
-    let (lease, since) = (context.limits.lease, context.reads.unanswered_since);
+    let (lease, since) = (context.shared.limits.lease, context.worker.reads.unanswered_since);
     let whole = LIVE_PATIENCE * lease;
-    if since.is_some_and(|since| context.now - since >= whole) { whole - lease } else { whole }
+    if since.is_some_and(|since| context.worker.now - since >= whole) { whole - lease } else { whole }
 }
 
 /// The task's cohort, if it is to wait out the store without its pages. The store may be able to answer those behind it.

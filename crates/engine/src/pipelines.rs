@@ -45,7 +45,7 @@ impl Pipelines {
 
     /// The bound on [`Pipelines::bytes`] just now.
     pub fn limit(&self, context: &Context) -> usize {
-        self.large.limit(context.limits.buffer_bytes)
+        self.large.limit(context.shared.limits.buffer_bytes)
     }
 
     pub fn of(&mut self, plan: PlanId) -> &mut Pipeline {
@@ -54,7 +54,7 @@ impl Pipelines {
 
     /// The position up to which a subscription has been given every event, or `None` if it is not live.
     pub fn position_of(&self, context: &Context, id: SubscriptionId) -> Option<Position> {
-        let Subscription { plan, delivered, .. } = context.subscriptions.get(id)?;
+        let Subscription { plan, delivered, .. } = context.worker.subscriptions.get(id)?;
         let held_back = self.get(*plan).and_then(|it| it.deliveries.position_of(context, id));
         Some(held_back.unwrap_or(context.frontier()).max((*delivered)?))
     }
@@ -66,19 +66,21 @@ impl Pipelines {
     /// Applies a batch to the views first, so that a row is routed through a value that enters with it.
     pub fn follow(&mut self, context: &mut Context, batch: &Arc<Batch>) {
         let mut concerned = BTreeMap::<PlanId, (Vec<Arc<Candidate>>, Vec<ViewKey>)>::new();
-        for id in context.views.apply(batch) {
-            let view = context.views.get(id).expect("it has just changed");
-            for (plan, path) in context.plans.paths_into(view.family) {
+        for id in context.shared.views.apply(batch) {
+            let view = context.shared.views.get(id).expect("it has just changed");
+            for (plan, path) in context.shared.plans.paths_into(view.family) {
                 concerned.entry(*plan).or_default().1.push((*path, view.key.clone()));
             }
         }
-        context.empty.apply(batch);
-        context.mark = batch.to;
-        self.large.follow(batch, context.now, context.limits.buffer_bytes);
+        context.shared.empty.apply(batch);
+        context.shared.mark = batch.to;
+        self.large.follow(batch, context.worker.now, context.shared.limits.buffer_bytes);
         let changes =
             batch.transactions.iter().flat_map(|it| it.changes.iter().map(move |change| (it, change)));
         let (of, changes): (Vec<_>, Vec<_>) = changes.unzip();
-        for of_one_change in context.plans.sift(&context.views, &changes).chunk_by(|a, b| a.0 == b.0) {
+        for of_one_change in
+            context.shared.plans.sift(&context.shared.views, &changes).chunk_by(|a, b| a.0 == b.0)
+        {
             let mut made = Made::default();
             for &(at, plan) in of_one_change {
                 let candidates = context.router(plan).candidates(of[at], changes[at], &mut made);
@@ -97,12 +99,12 @@ impl Pipelines {
     /// Gives up on work that has waited for a lease, before the views lose the history that it needs.
     pub fn tick(&mut self, context: &mut Context) {
         self.by_plan.retain(|_, pipeline| {
-            pipeline.abandon_before(context, context.horizon.position, "too_slow");
+            pipeline.abandon_before(context, context.shared.horizon.position, "too_slow");
             pipeline.look_for_stalls(context);
             pipeline.deliveries.tick(context);
             !pipeline.is_idle()
         });
-        self.large.tick(context.now);
+        self.large.tick(context.worker.now);
         self.fit_in_memory(context);
     }
 
@@ -111,7 +113,7 @@ impl Pipelines {
         match (task.job, self.get_mut(task.plan)) {
             (Job::Move(id), Some(pipeline)) => pipeline.meet_lock(context, id),
             (Job::Load(id), _) => {
-                let Some(parts) = context.loads.meet_lock(id) else { return false };
+                let Some(parts) = context.shared.loads.meet_lock(id) else { return false };
                 context.cancel_read(task);
                 parts.into_iter().for_each(|(task, request)| context.read(task, request));
                 true
@@ -145,11 +147,12 @@ impl Pipelines {
         if context.park_until_commit(asker.task) {
             return None;
         }
-        let (plan, frontier) = (context.plans.get(asker.task.plan), context.frontier());
-        let params = subscriptions.iter().filter_map(|id| Some(&context.subscriptions.get(*id)?.params));
+        let (plan, frontier) = (context.shared.plans.get(asker.task.plan), context.frontier());
+        let params =
+            subscriptions.iter().filter_map(|id| Some(&context.worker.subscriptions.get(*id)?.params));
         let roots: Vec<_> = params.flat_map(|params| roots(plan, params)).collect();
         let walk = |through: Position| {
-            Reach::walk(&context.views, plan, roots.clone(), Span { through, ..at_least })
+            Reach::walk(&context.shared.views, plan, roots.clone(), Span { through, ..at_least })
         };
         let whole = walk(frontier);
         let part = (!whole.missing.is_empty() && at_least.through < frontier).then(|| walk(at_least.through));
@@ -167,11 +170,12 @@ impl Pipelines {
             }
         };
         for &id in subscriptions {
-            if let Some(subscription) = context.subscriptions.get_mut(id).filter(|it| it.delivered.is_none())
+            if let Some(subscription) =
+                context.worker.subscriptions.get_mut(id).filter(|it| it.delivered.is_none())
             {
                 subscription.delivered = Some(frontier);
-                context.effects.push(Effect::Live { subscription: id, since: frontier });
-                if context.plans.get(asker.task.plan).plan.window.is_some() {
+                context.worker.effects.push(Effect::Live { subscription: id, since: frontier });
+                if context.shared.plans.get(asker.task.plan).plan.window.is_some() {
                     self.of(asker.task.plan).deliveries.open_window(context, id);
                 }
             }

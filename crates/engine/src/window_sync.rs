@@ -17,7 +17,7 @@ pub fn cached_rows(
     id: SubscriptionId,
     at: Position,
 ) -> Option<Vec<Arc<SortedRow>>> {
-    let margin = context.windows.margin(id)?;
+    let margin = context.worker.windows.margin(id)?;
     let is_exact = margin.since <= at && at <= pipelines.position_of(context, id)?;
     Some(margin.window().filter(|_| is_exact)?.cloned().collect())
 }

@@ -27,16 +27,17 @@ const MOST_READS: usize = 64;
 impl CatchUps {
     /// It is called at each tick.
     pub(super) fn look_for_stalls(&mut self, context: &mut Context) {
-        let (now, before) = (context.now, std::mem::replace(&mut self.last_tick, context.now));
+        let (now, before) = (context.worker.now, std::mem::replace(&mut self.last_tick, context.worker.now));
         if self.running.is_empty() {
             return;
         }
         let spells = |until: Duration, began| until.saturating_sub(began).as_micros() / PATIENCE.as_micros();
         let is_of_changes = |read: &Read| matches!(read.request.want, Want::Changes { .. });
-        if context.reads.iter().any(|read| is_of_changes(read) && now - read.began >= PATIENCE / 2) {
+        if context.worker.reads.iter().any(|read| is_of_changes(read) && now - read.began >= PATIENCE / 2) {
             self.store_is_slow_until = now + PATIENCE;
         }
         let slow = context
+            .worker
             .reads
             .iter()
             .filter(|read| !is_of_changes(read) && spells(now, read.began) > spells(before, read.began));
@@ -61,8 +62,8 @@ impl CatchUps {
         }
         // Each finds out which of the loads' parts it needs.
         for waiter in self.awaiting_slow_loads.iter().map(|id| self.running[*id].1.task()) {
-            context.loads.leave(waiter);
-            context.scheduler.wake(waiter);
+            context.shared.loads.leave(waiter);
+            context.worker.scheduler.wake(waiter);
         }
         let mut added_pages = 0;
         cohorts.into_iter().for_each(|id| self.divide_by_need(context, id, &mut added_pages));
@@ -70,15 +71,15 @@ impl CatchUps {
 
     /// Divides the load if several wait for it. Returns the cohorts that do.
     fn divide_slow_load(&self, context: &mut Context, task: Task, id: LoadId) -> Vec<CohortId> {
-        let Some(load) = context.loads.get_mut(id) else { return Vec::new() };
+        let Some(load) = context.shared.loads.get_mut(id) else { return Vec::new() };
         let cohort = |waiter: &Task| if let Job::CatchUp(id) = waiter.job { Some(id) } else { None };
         let cohorts = load.waiters.iter().filter_map(cohort).filter(|id| self.running.contains_key(*id));
         let cohorts = Vec::from_iter(cohorts);
         let is_shared =
             cohorts.iter().any(|id| load.waiters.len() > 1 || self.running[*id].1.subscriptions() > 1);
         if is_shared
-            && context.reads.count() < MOST_READS
-            && let Some(parts) = context.loads.divide(id)
+            && context.worker.reads.count() < MOST_READS
+            && let Some(parts) = context.shared.loads.divide(id)
         {
             context.cancel_read(task);
             parts.into_iter().for_each(|(task, request)| context.read(task, request));

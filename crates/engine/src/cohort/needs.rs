@@ -31,7 +31,7 @@ impl Cohort {
     /// Divides the members by what they need of the rows that it is waiting for. Those who need none are one part.
     /// The others are up to `most` more, and those who need the same are in the same.
     pub fn parts_by_need(&self, context: &Context, most: usize) -> Vec<Part> {
-        let needy = match (&self.reading, context.reads.of(self.task)) {
+        let needy = match (&self.reading, context.worker.reads.of(self.task)) {
             (None, _) => vec![self.readers_of_loading_views(context)],
             (Some(reading), Some(read)) if let Stage::MovedRows { moved, .. } = &reading.stage => {
                 let router = router(context, self.task, &reading.subscribers, &reading.reach);
@@ -54,16 +54,18 @@ impl Cohort {
     }
 
     fn readers_of_loading_views(&self, context: &Context) -> Part {
-        let plan = context.plans.get(self.task.plan);
+        let plan = context.shared.plans.get(self.task.plan);
         let (mut subscribers, mut all_roots) = (Subscribers::new(plan), Vec::new());
-        for (id, it) in self.members.keys().filter_map(|id| Some((*id, context.subscriptions.get(*id)?))) {
+        for (id, it) in
+            self.members.keys().filter_map(|id| Some((*id, context.worker.subscriptions.get(*id)?)))
+        {
             subscribers.add(plan, id, &it.params);
             all_roots.extend(roots(plan, &it.params));
         }
         let span = Span { after: self.start.complete(), through: context.frontier() };
-        let mut reach = Reach::walk(&context.views, plan, all_roots, span);
+        let mut reach = Reach::walk(&context.shared.views, plan, all_roots, span);
         let is_loading = |(path, key): &ViewKey| {
-            context.views.find(plan.family(*path), key).is_some_and(|it| !it.is_loaded)
+            context.shared.views.find(plan.family(*path), key).is_some_and(|it| !it.is_loaded)
         };
         reach.missing.retain(is_loading);
         router(context, self.task, &subscribers, &reach).all_readers(&reach.missing)

@@ -76,7 +76,7 @@ impl Work {
             Work::Evaluation(evaluation) => evaluation.finish(previous),
             Work::Window(stage) => {
                 let (events, margin) = stage.finish(previous);
-                context.windows.put_margin(id, margin);
+                context.worker.windows.put_margin(id, margin);
                 events
             }
         }
@@ -144,18 +144,18 @@ impl Deliveries {
     ) {
         views.into_iter().for_each(|view| self.barriers.lift(view, position));
         for id in self.blocked.remove(&position).into_iter().flatten() {
-            context.scheduler.wake(self.task(id, Scale::Small));
+            context.worker.scheduler.wake(self.task(id, Scale::Small));
         }
     }
 
     /// Gives subscriptions rows to decide, all of which are of transactions in the span. The barriers for the span's
     /// moves must be up already.
     pub fn post(&mut self, context: &mut Context, span: Span, mut posts: Posts, is_bulk: bool) {
-        if context.plans.get(self.plan).plan.window.is_some() {
+        if context.shared.plans.get(self.plan).plan.window.is_some() {
             self.drop_unwatched(context, span, &mut posts);
         }
         for (id, bundle) in posts {
-            if context.subscriptions.awaiting(id, span.through).is_some() {
+            if context.worker.subscriptions.awaiting(id, span.through).is_some() {
                 let scale = if is_bulk { Scale::of_rows(bundle.rows_for_all()) } else { Scale::Small };
                 self.pending_of(context, id, scale).routed.push((span.after, bundle));
                 self.routed += 1;
@@ -166,7 +166,7 @@ impl Deliveries {
     /// The same for rows that were routed only as far as keys with many windows.
     pub fn post_changed(&mut self, context: &mut Context, span: Span, Routed { mut posts, shared }: Routed) {
         if !shared.is_empty() {
-            context.counters.windows_spared +=
+            context.worker.counters.windows_spared +=
                 self.fences.route(context, (self.plan, span), &shared, &mut posts) as u64;
         }
         self.post(context, span, posts, false);
@@ -189,7 +189,7 @@ impl Deliveries {
     pub fn tick(&mut self, context: &mut Context) {
         self.twins.tick(context);
         self.forget_skipped_if_current();
-        let old = self.fences.tick(context.tick);
+        let old = self.fences.tick(context.shared.tick);
         self.post_skipped(context, old);
     }
 
@@ -229,7 +229,7 @@ impl Deliveries {
         bundles: &[Skipped],
     ) {
         for (span, bundle) in bundles.iter().filter(|(span, _)| span.through > position) {
-            if context.subscriptions.awaiting(id, span.through).is_some() {
+            if context.worker.subscriptions.awaiting(id, span.through).is_some() {
                 self.pending_of(context, id, Scale::Small)
                     .routed
                     .push((span.after.max(position), bundle.clone()));
@@ -241,10 +241,11 @@ impl Deliveries {
     /// Drops the posts to windows that watch none of their rows. A window that has anything else to decide keeps them
     /// all, because that may take its fence further out.
     fn drop_unwatched(&self, context: &Context, span: Span, posts: &mut Posts) {
-        let order = context.plans.get(self.plan).plan.window.as_ref().expect("the plan is a window's");
+        let order = context.shared.plans.get(self.plan).plan.window.as_ref().expect("the plan is a window's");
         let (mut concerned, budget) = (Set::default(), &mut Budget::for_sparing());
         for (id, bundle) in &*posts {
-            let (Some(margin), Some(reader)) = (context.windows.margin(*id), context.reader(*id)) else {
+            let (Some(margin), Some(reader)) = (context.worker.windows.margin(*id), context.reader(*id))
+            else {
                 continue;
             };
             if bundle.is_watched(order, margin.watched(), budget)
@@ -284,7 +285,7 @@ impl Deliveries {
     fn pending_of(&mut self, context: &mut Context, id: SubscriptionId, scale: Scale) -> &mut Pending {
         let task = self.task(id, scale);
         self.pending.entry(id).or_insert_with(|| {
-            context.scheduler.wake(task);
+            context.worker.scheduler.wake(task);
             Pending::default()
         })
     }
@@ -323,10 +324,10 @@ impl Deliveries {
                 } else if own != bulk
                     && reader.plan.cost(ready.map(|(_, it)| it.rows()).sum(), 0) > SMALL_DELIVERY
                 {
-                    return context.scheduler.wake(bulk);
+                    return context.worker.scheduler.wake(bulk);
                 }
                 let delivered =
-                    context.subscriptions.get(id).and_then(|it| it.delivered).expect("it is live");
+                    context.worker.subscriptions.get(id).and_then(|it| it.delivered).expect("it is live");
                 let count = pending.routed.len();
                 let skipped = self.fences.skipped_after(reader, after).into_iter();
                 let skipped = skipped.filter(|(span, _)| span.after < through).map(|(_, bundle)| bundle);
@@ -336,7 +337,7 @@ impl Deliveries {
                 let is_storm = scale >= STORM && reader.plan.plan.window.is_some();
                 let likeness =
                     is_storm.then(|| Likeness::of(reader, Span { after: after.max(delivered), ..span }));
-                let work = match context.windows.take_margin(id) {
+                let work = match context.worker.windows.take_margin(id) {
                     None => Work::Evaluation(Evaluation::new(Progress::Through(delivered), ready)),
                     margin => {
                         let asker = Asker { task: bulk, priority: Priority::Move, subscription: None };
@@ -354,12 +355,12 @@ impl Deliveries {
             }
         };
         if let (Some(search), Work::Window(stage)) = (&mut pending.search, &mut work) {
-            match self.twins.find(search, id, own, context.tick) {
+            match self.twins.find(search, id, own, context.shared.tick) {
                 Twin::None => {}
                 Twin::Awaited => return pending.running = Some(Box::new((span, work))),
                 Twin::Finished(Outcome { events, margin }) => {
                     budget.charge(events.len() / 4);
-                    context.counters.windows_copied += 1;
+                    context.worker.counters.windows_copied += 1;
                     stage.copy(events, margin);
                 }
             }
@@ -370,7 +371,7 @@ impl Deliveries {
             Ok(turn) => {
                 pending.running = Some(Box::new((span, work)));
                 if turn == Turn::Paused {
-                    context.scheduler.resume(own);
+                    context.worker.scheduler.resume(own);
                 }
                 return;
             }
@@ -384,14 +385,14 @@ impl Deliveries {
         if let Some((search, furthest)) = search {
             self.twins.end(context, (*search, id), Some((&events, furthest)));
         }
-        context.subscriptions.get_mut(id).expect("it was just read").delivered = Some(span.through);
+        context.worker.subscriptions.get_mut(id).expect("it was just read").delivered = Some(span.through);
         if std::mem::take(&mut pending.is_awaited) || !events.is_empty() {
-            context.effects.push(Effect::Deliver { subscription: id, through: span.through, events });
+            context.worker.effects.push(Effect::Deliver { subscription: id, through: span.through, events });
         }
         if pending.routed.is_empty() {
             self.pending.remove(&id);
         } else {
-            context.scheduler.wake(small);
+            context.worker.scheduler.wake(small);
         }
         if is_widened {
             let reader = context.reader(id).expect("it was just read");
@@ -404,10 +405,12 @@ impl Deliveries {
     /// Ends a subscription's live delivery. Its clients catch up, which makes it live again.
     pub fn fall_behind(&mut self, context: &mut Context, id: SubscriptionId, cause: &'static str) {
         self.forget(context, id);
-        context.windows.take_margin(id);
-        if let Some(subscription) = context.subscriptions.get_mut(id).filter(|it| it.delivered.is_some()) {
-            (subscription.delivered, subscription.fell_behind) = (None, Some(context.now));
-            context.effects.push(Effect::FellBehind { subscription: id, cause });
+        context.worker.windows.take_margin(id);
+        if let Some(subscription) =
+            context.worker.subscriptions.get_mut(id).filter(|it| it.delivered.is_some())
+        {
+            (subscription.delivered, subscription.fell_behind) = (None, Some(context.worker.now));
+            context.worker.effects.push(Effect::FellBehind { subscription: id, cause });
         }
     }
 

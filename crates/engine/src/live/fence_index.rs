@@ -58,13 +58,20 @@ struct Readers {
 
 impl Readers {
     fn new(context: &Context, mut waiting: Vec<SubscriptionId>, meter: &Meter) -> Readers {
-        waiting.retain(|id| context.subscriptions.get(*id).is_some_and(|it| it.delivered.is_some()));
+        waiting.retain(|id| context.worker.subscriptions.get(*id).is_some_and(|it| it.delivered.is_some()));
         let block_size = waiting.len().isqrt().max(1);
         let bytes = size_of::<(Key, Readers)>()
             + size_of::<Block>() * waiting.len().div_ceil(block_size)
             + size_of_val(&waiting[..]);
         let (blocks, unsorted) = Default::default();
-        Readers { blocks, unsorted, waiting, block_size, made_at: context.tick, _charge: meter.charge(bytes) }
+        Readers {
+            blocks,
+            unsorted,
+            waiting,
+            block_size,
+            made_at: context.shared.tick,
+            _charge: meter.charge(bytes),
+        }
     }
 
     /// Makes blocks of as many of the waiting windows as the budget lets it sort.
@@ -75,7 +82,8 @@ impl Readers {
                 break;
             }
             // A window has no margin while its stage is running.
-            let watched = context.windows.margin(id).map_or(&all.start..&all.end, |margin| margin.watched());
+            let watched =
+                context.worker.windows.margin(id).map_or(&all.start..&all.end, |margin| margin.watched());
             let comparisons = 2 + (windows.len() + 1).ilog2() as usize;
             budget.charge(comparisons * (watched.start.comparison_work() + watched.end.comparison_work()));
             windows.push((watched, id));
@@ -114,14 +122,14 @@ impl FenceIndex {
         bundles: &[(ViewKey, Arc<Bundle>)],
         posts: &mut Posts,
     ) -> usize {
-        let order = context.plans.get(plan).plan.window.as_ref().expect("the plan is a window's");
+        let order = context.shared.plans.get(plan).plan.window.as_ref().expect("the plan is a window's");
         let (mut spared, budget, sorting) = (0, &mut Budget::for_sparing(), &mut Budget::new(SORTING));
         for (view @ (path, key), bundle) in bundles {
             let mut post =
                 |windows: &[SubscriptionId]| posts.extend(windows.iter().map(|id| (*id, bundle.clone())));
             if !self.readers.get(path).is_some_and(|of_path| of_path.contains_key(key)) {
                 let windows = context.router(plan).all_readers(std::slice::from_ref(view));
-                if self.meter.bytes() > BYTES_PER_SUBSCRIPTION * context.subscriptions.count() {
+                if self.meter.bytes() > BYTES_PER_SUBSCRIPTION * context.worker.subscriptions.count() {
                     post(&windows);
                     continue;
                 }
@@ -162,7 +170,7 @@ impl FenceIndex {
     /// The readers of a view that has changed may now read the keys that it has gained.
     pub fn follow(&mut self, context: &Context, (plan, span): (PlanId, Span), view @ (path, key): &ViewKey) {
         let (router, mut windows) = (context.router(plan), None);
-        let Some(changed) = context.views.find(router.plan.family(*path), key) else { return };
+        let Some(changed) = context.shared.views.find(router.plan.family(*path), key) else { return };
         let leads_to =
             |other: PathId| router.plan.path(other).keys == Keys::Values(router.plan.select_of(*path));
         for (_, of_path) in self.readers.iter_mut().filter(|(other, _)| leads_to(**other)) {

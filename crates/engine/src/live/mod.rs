@@ -178,7 +178,7 @@ impl Pipeline {
         if is_first {
             self.locate(context, &mut Budget::unlimited());
         }
-        if !self.unlocated.is_empty() && context.plans.get(self.plan).sifts_through_views() {
+        if !self.unlocated.is_empty() && context.shared.plans.get(self.plan).sifts_through_views() {
             self.batches.push_back((batch.clone(), batch.bytes()));
         }
     }
@@ -197,8 +197,8 @@ impl Pipeline {
             true => (self.uncommitted.changes.take(), std::mem::take(&mut self.uncommitted.views)),
             false => Default::default(),
         };
-        self.uncommitted.is_unwanted &= span.after == span.through && !context.mark.is_whole();
-        if !context.mark.is_whole() {
+        self.uncommitted.is_unwanted &= span.after == span.through && !context.shared.mark.is_whole();
+        if !context.shared.mark.is_whole() {
             if !self.uncommitted.is_unwanted {
                 self.uncommitted.changes.extend(later);
             }
@@ -206,14 +206,16 @@ impl Pipeline {
         }
         whole.extend(changes);
         changed_views.extend(views.into_iter().filter(|_| span.after < span.through));
-        let (router, is_awaiting) =
-            (context.router(self.plan), |id| context.subscriptions.awaiting(id, span.through).is_some());
+        let (router, is_awaiting) = (context.router(self.plan), |id| {
+            context.worker.subscriptions.awaiting(id, span.through).is_some()
+        });
         let is_read = |(path, key): &ViewKey| router.any_reader((*path, key), is_awaiting);
         (whole, changed_views.into_iter().filter(is_read).collect())
     }
 
     fn route_changed(&mut self, context: &mut Context, span: Span, changes: &[Arc<Candidate>]) {
-        let many = context.plans.get(self.plan).plan.window.as_ref().map(|_| fence_index::FEWEST_WINDOWS);
+        let many =
+            context.shared.plans.get(self.plan).plan.window.as_ref().map(|_| fence_index::FEWEST_WINDOWS);
         let routed = context.router(self.plan).route_to_shared_keys(changes, many, &self.meter);
         self.deliveries.post_changed(context, span, routed);
     }
@@ -227,7 +229,7 @@ impl Pipeline {
                 true,
                 &self.meter,
             ));
-            context.scheduler.wake(self.asker(Job::Locate).task);
+            context.worker.scheduler.wake(self.asker(Job::Locate).task);
         }
         let last = self.unlocated.back_mut().expect("there is one");
         last.hold_back(&mut self.deliveries, views.iter().cloned());
@@ -256,10 +258,11 @@ impl Pipeline {
         if first.has_waited && context.park_until_commit(asker.task) {
             return None;
         }
-        let (plan, mut roots) = (context.plans.get(self.plan), first.to_hydrate.clone());
+        let (plan, mut roots) = (context.shared.plans.get(self.plan), first.to_hydrate.clone());
         for (path, key) in &first.views {
             let Some(next) = plan.path_through(plan.select_of(*path)) else { continue };
             let deltas = context
+                .shared
                 .views
                 .find(plan.family(*path), key)
                 .into_iter()
@@ -269,9 +272,9 @@ impl Pipeline {
             );
         }
         budget.charge(first.views.len() + 2 * roots.len());
-        let reach = Reach::walk(&context.views, plan, roots, first.span);
+        let reach = Reach::walk(&context.shared.views, plan, roots, first.span);
         let values =
-            || reach.views().filter_map(|(_, id)| context.views.get(id)).map(|view| view.values.len());
+            || reach.views().filter_map(|(_, id)| context.shared.views.get(id)).map(|view| view.values.len());
         let reading = self.moves.iter().filter(|(id, _)| !self.locked.contains(id));
         self.awaits_move = self.moves.len() - self.locked.len() >= CONCURRENT_MOVES
             || plan.plan.window.is_some()
@@ -294,11 +297,11 @@ impl Pipeline {
     /// Accounts for views that were not hydrated when the span arrived: their own changes have no barriers yet, and
     /// rows that are routed through them were sifted out.
     fn look_again(&mut self, context: &mut Context, first: &mut Unlocated, reach: &Reach) {
-        let plan = context.plans.get(self.plan);
+        let plan = context.shared.plans.get(self.plan);
         if let Some(next) = self.unlocated.front_mut() {
             // The readers of the new views must go on waiting, for the next span has the same gaps.
             let led_to_views = |(path, key): &&ViewKey| {
-                let view = context.views.find(plan.family(*path), key);
+                let view = context.shared.views.find(plan.family(*path), key);
                 plan.path_through(plan.select_of(*path)).is_some()
                     && view.is_some_and(|it| it.changed_in(first.span))
             };
@@ -306,14 +309,14 @@ impl Pipeline {
                 &mut self.deliveries,
                 first.views.iter().filter(led_to_views).chain(&first.to_hydrate).cloned(),
             );
-            next.hold_back(&mut self.deliveries, reach.changed_in(&context.views, next.span));
+            next.hold_back(&mut self.deliveries, reach.changed_in(&context.shared.views, next.span));
         }
-        first.hold_back(&mut self.deliveries, reach.changed_in(&context.views, first.span));
+        first.hold_back(&mut self.deliveries, reach.changed_in(&context.shared.views, first.span));
         let transactions = self.batches.iter().flat_map(|(batch, _)| &batch.transactions);
         let transactions = transactions.filter(|transaction| first.span.contains(transaction.position));
         let (of, changes): (Vec<_>, Vec<_>) =
             transactions.flat_map(|it| it.changes.iter().map(move |change| (it, change))).unzip();
-        let sifted = context.plans.sift_for(&context.views, self.plan, &changes).into_iter();
+        let sifted = context.shared.plans.sift_for(&context.shared.views, self.plan, &changes).into_iter();
         let router = context.router(self.plan);
         let sifted = sifted.flat_map(|at| router.candidates(of[at], changes[at], &mut Made::default()));
         // A spread may have more groups now.
@@ -331,11 +334,11 @@ impl Pipeline {
         budget: &mut Budget,
     ) {
         let (router, span) = (context.router(self.plan), *span);
-        let params = |id, position| context.subscriptions.awaiting(id, position);
+        let params = |id, position| context.worker.subscriptions.awaiting(id, position);
         let locator = Locator {
             router,
-            empty: &context.empty,
-            sizes: &context.sizes,
+            empty: &context.shared.empty,
+            sizes: &context.shared.sizes,
             span,
             params: &params,
             in_order: None,
@@ -358,15 +361,15 @@ impl Pipeline {
                 ends,
                 own,
                 (changes, writes.clone()),
-                (context.limits.buffer_bytes, false),
+                (context.shared.limits.buffer_bytes, false),
             );
             rows.views().iter().for_each(|view| self.deliveries.raise(view, span.after));
             started.push(self.moves.insert((span, rows)));
         }
-        context.counters.locating_work += spent.used_of(0) as u64;
-        context.counters.moves_read += started.len() as u64;
+        context.worker.counters.locating_work += spent.used_of(0) as u64;
+        context.worker.counters.moves_read += started.len() as u64;
         of_filters.into_iter().for_each(|(id, _)| self.deliveries.fall_behind(context, id, "filter_failed"));
-        for (id, _) in unlisted.take_for_pages(&context.plans.get(self.plan).plan) {
+        for (id, _) in unlisted.take_for_pages(&context.shared.plans.get(self.plan).plan) {
             self.deliveries.fall_behind(context, id, "too_many_groups");
         }
         self.deliveries.post(context, span, unlisted.into_cuts(span.through), true);
@@ -376,11 +379,12 @@ impl Pipeline {
     /// Takes in a move's page, if one has come, and then reads the next or routes the rows.
     pub fn run_move(&mut self, context: &mut Context, id: MoveId, budget: &mut Budget) {
         let asker = self.asker(Job::Move(id));
-        let Some((span, rows)) = self.moves.get_mut(id).filter(|_| !context.reads.is_reading(asker.task))
+        let Some((span, rows)) =
+            self.moves.get_mut(id).filter(|_| !context.worker.reads.is_reading(asker.task))
         else {
             return;
         };
-        if let Some(Answer { asked, page }) = context.reads.take(asker.task) {
+        if let Some(Answer { asked, page }) = context.worker.reads.take(asker.task) {
             self.locked.remove(&id);
             rows.take_page(context.router(self.plan), &asked, page, budget);
         }
@@ -397,7 +401,7 @@ impl Pipeline {
 
     fn end_move(&mut self, context: &mut Context, id: MoveId) -> (Span, MovedRows) {
         if std::mem::take(&mut self.awaits_move) || self.moves.len() >= CONCURRENT_MOVES {
-            context.scheduler.wake(self.asker(Job::Locate).task);
+            context.worker.scheduler.wake(self.asker(Job::Locate).task);
         }
         context.cancel_read(self.asker(Job::Move(id)).task);
         self.locked.remove(&id);
@@ -426,7 +430,7 @@ impl Pipeline {
 
     fn fall_behind(&mut self, context: &mut Context, views: &[ViewKey], span: Span, cause: &'static str) {
         for id in context.router(self.plan).all_readers(views) {
-            if context.subscriptions.awaiting(id, span.through).is_some() {
+            if context.worker.subscriptions.awaiting(id, span.through).is_some() {
                 self.deliveries.fall_behind(context, id, cause);
             }
         }
@@ -460,10 +464,10 @@ impl Pipeline {
             let mut behind = Set::default();
             for (id, _) in posts {
                 self.deliveries.fall_behind(context, id, CAUSE);
-                behind.extend(context.subscriptions.get(id).map(|_| id));
+                behind.extend(context.worker.subscriptions.get(id).map(|_| id));
             }
-            self.uncommitted.is_unwanted =
-                !context.mark.is_whole() && behind.len() == context.plans.subscriptions_of(self.plan);
+            self.uncommitted.is_unwanted = !context.shared.mark.is_whole()
+                && behind.len() == context.shared.plans.subscriptions_of(self.plan);
         } else if let Some((_, id)) = largest.filter(|(bytes, _)| *bytes > quarter) {
             self.abandon_move(context, id, CAUSE);
         } else {

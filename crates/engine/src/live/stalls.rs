@@ -15,6 +15,7 @@ use crate::interface::Effect;
 use crate::loads::PARTS;
 use crate::reach::ViewKey;
 use crate::scheduler::Job;
+use crate::worker::Worker;
 
 /// A span holds others up for this many ticks while its views load. Two spans can be ahead of a change.
 const LONGEST_LOAD: u64 = 6;
@@ -36,18 +37,18 @@ impl Pipeline {
     /// It is called at each tick.
     pub fn look_for_stalls(&mut self, context: &mut Context) {
         // Now and then a read queues for the lock in Postgres, and takes seconds to fail.
-        if self.lock_met.is_some_and(|then| context.now - then < LOCK_MEMORY) {
+        if self.lock_met.is_some_and(|then| context.worker.now - then < LOCK_MEMORY) {
             for id in Vec::from_iter(self.moves.keys()) {
-                let read = context.reads.of(self.asker(Job::Move(id)).task);
-                if read.is_some_and(|read| context.now - read.began > LONGEST_SHARED_READ) {
+                let read = context.worker.reads.of(self.asker(Job::Move(id)).task);
+                if read.is_some_and(|read| context.worker.now - read.began > LONGEST_SHARED_READ) {
                     self.divide(context, id);
                 }
             }
         }
         // A span that waits for several loads is woken only by the last, but can go on from those that have ended.
         let is_loading = self.unlocated.front().is_some_and(|first| first.loading_since.is_some());
-        if is_loading && context.mark.is_whole() {
-            context.scheduler.wake(self.asker(Job::Locate).task);
+        if is_loading && context.shared.mark.is_whole() {
+            context.worker.scheduler.wake(self.asker(Job::Locate).task);
         }
     }
 
@@ -56,9 +57,10 @@ impl Pipeline {
     pub(super) fn go_on_without(&mut self, context: &mut Context, missing: &[ViewKey]) -> bool {
         let first = self.unlocated.front_mut().expect("it is being hydrated");
         let (until, router) = (first.needed_until(), context.router(self.plan));
-        let is_overdue = context.tick >= *first.loading_since.get_or_insert(context.tick) + LONGEST_LOAD;
+        let is_overdue =
+            context.shared.tick >= *first.loading_since.get_or_insert(context.shared.tick) + LONGEST_LOAD;
         let is_read = |context: &Context, (path, key): &ViewKey| {
-            let is_awaiting = |id| context.subscriptions.awaiting(id, until).is_some();
+            let is_awaiting = |id| context.worker.subscriptions.awaiting(id, until).is_some();
             context.router(self.plan).any_reader((*path, key), is_awaiting)
         };
         if missing.iter().any(|view| is_read(context, view)) {
@@ -66,10 +68,12 @@ impl Pipeline {
                 return false;
             }
             let mut waiting = router.all_readers(missing);
-            waiting.retain(|id| context.subscriptions.awaiting(*id, until).is_some());
+            waiting.retain(|id| context.worker.subscriptions.awaiting(*id, until).is_some());
             let known = Set::from_iter(waiting.iter().copied());
-            let is_other =
-                |id| !known.contains(&id) && context.subscriptions.awaiting(id, Position(u64::MAX)).is_some();
+            let is_other = |id| {
+                !known.contains(&id)
+                    && context.worker.subscriptions.awaiting(id, Position(u64::MAX)).is_some()
+            };
             let mut held_back = self.unlocated.iter().flat_map(|it| &it.views);
             if !held_back.any(|(path, key)| router.any_reader((*path, key), is_other)) {
                 return false;
@@ -90,10 +94,11 @@ impl Pipeline {
         let spans = self.moves.values().map(|(span, _)| span).chain(self.unlocated.iter().map(|it| &it.span));
         let oldest = spans.map(|span| span.after).chain(self.deliveries.oldest()).min();
         let middle = oldest.map_or(u64::MAX, |oldest| oldest.0.midpoint(context.frontier().0) + 1);
-        let first_effect = context.effects.len();
+        let first_effect = context.worker.effects.len();
         self.abandon_before(context, Position(middle), cause);
         // They may be thousands, and their reads must not take the turns of those who are still live.
-        let (frontier, Context { effects, subscriptions, .. }) = (context.frontier(), context);
+        let (frontier, Context { worker: Worker { effects, subscriptions, .. }, .. }) =
+            (context.frontier(), context);
         for effect in &effects[first_effect..] {
             if let Effect::FellBehind { subscription, .. } = effect {
                 subscriptions.get_mut(*subscription).expect("it has just fallen behind").began = frontier;
@@ -103,7 +108,7 @@ impl Pipeline {
 
     /// A move's read has failed on a locked table. Returns false if it is to be tried again as it is.
     pub fn meet_lock(&mut self, context: &mut Context, id: MoveId) -> bool {
-        self.lock_met = Some(context.now);
+        self.lock_met = Some(context.worker.now);
         if self.divide(context, id) {
             return true;
         } else if self.locked.len() >= LOCKED_MOVES && !self.locked.contains(&id) {
@@ -111,7 +116,7 @@ impl Pipeline {
             return true;
         }
         if self.locked.insert(id) && std::mem::take(&mut self.awaits_move) {
-            context.scheduler.wake(self.asker(Job::Locate).task);
+            context.worker.scheduler.wake(self.asker(Job::Locate).task);
         }
         false
     }
@@ -128,7 +133,7 @@ impl Pipeline {
         }
         if parts.len() > 1 {
             context.cancel_read(self.asker(Job::Move(id)).task);
-            parts.iter().for_each(|id| context.scheduler.wake(self.asker(Job::Move(*id)).task));
+            parts.iter().for_each(|id| context.worker.scheduler.wake(self.asker(Job::Move(*id)).task));
         }
         parts.len() > 1
     }

@@ -189,8 +189,8 @@ impl Twins {
         if *by != id {
             return;
         }
-        waiters.drain(..).for_each(|task| context.scheduler.wake(task));
-        let Some(((events, furthest), margin)) = finished.zip(context.windows.margin(id)) else {
+        waiters.drain(..).for_each(|task| context.worker.scheduler.wake(task));
+        let Some(((events, furthest), margin)) = finished.zip(context.worker.windows.margin(id)) else {
             return drop(self.stages.remove(&search.likeness));
         };
         let outcome = || Outcome { events: events.clone(), margin: margin.clone() };
@@ -206,8 +206,10 @@ impl Twins {
 
     /// Forgets the stages that have finished, and wakes the windows that have waited too long.
     pub fn tick(&mut self, context: &mut Context) {
-        while let Some((_, task)) = self.deadlines.pop_front_if(|(deadline, _)| *deadline <= context.tick) {
-            context.scheduler.wake(task);
+        while let Some((_, task)) =
+            self.deadlines.pop_front_if(|(deadline, _)| *deadline <= context.shared.tick)
+        {
+            context.worker.scheduler.wake(task);
         }
         self.stages.retain(|_, stage| matches!(stage, Stage::Running { .. }));
     }

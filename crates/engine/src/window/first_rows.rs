@@ -23,7 +23,9 @@ use crate::margins::pages::{Groups, PageRequest, PageRow, SharedPage, SortedPage
 use crate::probe::{Memo, NOT_HYDRATED};
 use crate::scan::grown;
 use crate::scheduler::{Job, Task};
+use crate::shared::Shared;
 use crate::views::Views;
+use crate::worker::Worker;
 
 /// A view is read by itself if it has more readers than this, or takes more memory than this.
 const MANY_READERS: usize = 16;
@@ -146,7 +148,7 @@ impl FirstRows {
     fn list_others(&mut self, context: &mut Context, budget: &mut Budget) -> Result<(), EvalError> {
         let Some(listing) = &mut self.others else { return Ok(()) };
         let reader = context.reader(self.subscription).expect("it exists");
-        let is_wanted = |group: &Group| !context.empty.is_empty_from(group, self.at);
+        let is_wanted = |group: &Group| !context.shared.empty.is_empty_from(group, self.at);
         if let Some(groups) = listing.run_for(reader, &mut self.memo, is_wanted, budget)? {
             self.others = None;
             self.open_streams(context, &Groups::Listed(groups.into()), budget)?;
@@ -210,14 +212,14 @@ impl FirstRows {
         budget: &mut Budget,
     ) -> Result<SharedPage, EvalError> {
         let Asker { task, priority, subscription: asker } = self.asker;
-        if let Some(page) = context.windows.pages.find(request, task) {
+        if let Some(page) = context.worker.windows.pages.find(request, task) {
             return Ok(page);
         }
         let mut listing = Listing::new(self.at);
         let groups = match &request.groups {
             Groups::Listed(groups) => Some(groups.clone()),
             Groups::OfView { family, key, arrangement } => {
-                let Context { views, empty, .. } = &*context;
+                let Context { shared: Shared { views, empty, .. }, .. } = &*context;
                 listing.add_view(
                     views,
                     views.find(*family, key).ok_or(NOT_HYDRATED)?,
@@ -231,7 +233,8 @@ impl FirstRows {
             return Ok(Arc::new(Ok(SortedPage::default()).into()));
         }
         let want = Want::Ordered { at: self.at, range: request.range.clone() };
-        let (limit_bytes, is_listed) = (grown(context.limits.page_bytes, pages_read), groups.is_some());
+        let (limit_bytes, is_listed) =
+            (grown(context.shared.limits.page_bytes, pages_read), groups.is_some());
         let read = ReadRequest {
             groups: groups.unwrap_or_default(),
             want,
@@ -241,19 +244,19 @@ impl FirstRows {
             asker,
         };
         budget.charge(read.groups.len());
-        context.counters.window_reads += 1;
+        context.worker.counters.window_reads += 1;
         let unasked = (!is_listed).then(|| (listing, read.clone()));
-        let (page, task) = context.windows.pages.start(request.clone(), task, unasked);
+        let (page, task) = context.worker.windows.pages.start(request.clone(), task, unasked);
         if is_listed {
             context.read(task, read)
         } else {
-            context.scheduler.wake(task)
+            context.worker.scheduler.wake(task)
         }
         Ok(page)
     }
 
     pub fn run(&mut self, context: &mut Context, budget: &mut Budget) -> Result<Turn, Reason> {
-        context.subscriptions.get(self.subscription).ok_or(Reason::Ended)?;
+        context.worker.subscriptions.get(self.subscription).ok_or(Reason::Ended)?;
         while self.others.is_some() {
             if budget.is_spent() {
                 return Ok(Turn::Paused);
@@ -352,8 +355,9 @@ impl FirstRows {
                 // A margin compares its keys without a pause.
                 key.prepare();
                 let primary_key = reader.plan.plan.table.primary_key_of(row);
-                for_margins
-                    .get_or_init(|| context.windows.share_row(self.asker.task.plan, key, &primary_key, row));
+                for_margins.get_or_init(|| {
+                    context.worker.windows.share_row(self.asker.task.plan, key, &primary_key, row)
+                });
             }
             self.rows.extend(for_margins.get().cloned());
             self.bytes += row.encoded().len();
@@ -380,17 +384,17 @@ impl Stream {
 /// Lists more of the groups of a page for windows, and asks the store for the page once it has them all.
 pub fn list_page(context: &mut Context, task: Task, budget: &mut Budget) -> Result<(), Reason> {
     let Job::Page(id) = task.job else { panic!("it is not the task of a page") };
-    let Context { windows, views, empty, .. } = context;
+    let Context { shared: Shared { views, empty, .. }, worker: Worker { windows, .. } } = context;
     let Some(read) = windows.pages.get_mut(id) else { return Ok(()) };
     let Some((listing, _)) = &mut read.unasked else { return Ok(()) };
     // A page holds no views. Its view loses the position only if the holds of all who wait for it have expired.
     let listed = present_groups(listing, (views, empty), read.request.at, budget).or(Err(Reason::TooSlow))?;
     match listed.map(|groups| (groups, read.unasked.take().expect("it was just seen").1)) {
-        None => context.scheduler.wake(task),
+        None => context.worker.scheduler.wake(task),
         Some((groups, _)) if groups.is_empty() => context
             .end_page(task, Some(Page::default()))
             .into_iter()
-            .for_each(|it| context.scheduler.wake(it)),
+            .for_each(|it| context.worker.scheduler.wake(it)),
         Some((groups, request)) => context.read(task, ReadRequest { groups: groups.into(), ..request }),
     }
     Ok(())

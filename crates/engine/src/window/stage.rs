@@ -25,6 +25,8 @@ use crate::loads::Asker;
 use crate::margins::margin::{Crossings, Inconsistent, Margin};
 use crate::probe::Memo;
 use crate::progress::Span;
+use crate::shared::Shared;
+use crate::worker::Worker;
 
 /// A transaction is cut once it has had this many events for each row of the margin. They nearly always fill it.
 const EVENTS_PER_ROW: usize = 4;
@@ -178,7 +180,8 @@ impl WindowStage {
                     Todo::Undecided => {
                         let order = reader.plan.plan.window.as_ref().expect("the plan is a window's");
                         let limit = self.margin.limit();
-                        let most_events = EVENTS_PER_ROW * (limit + context.windows.depth_outside(limit));
+                        let most_events =
+                            EVENTS_PER_ROW * (limit + context.worker.windows.depth_outside(limit));
                         self.todo = Todo::Deciding(Decisions::new(
                             order,
                             self.span.after,
@@ -224,7 +227,7 @@ impl WindowStage {
                 self.span.after = position.before();
                 return self.read(context, budget);
             }
-            context.counters.window_cuts += u64::from(key < *self.margin.watched().end);
+            context.worker.counters.window_cuts += u64::from(key < *self.margin.watched().end);
             self.furthest = self.furthest().clone();
             self.margin.cut(&key, &mut crossings);
         }
@@ -236,7 +239,7 @@ impl WindowStage {
 
     /// Returns whether they have all been applied. It pauses only for comparisons in a collation.
     fn apply_events(&mut self, context: &mut Context, budget: &mut Budget) -> Result<bool, Reason> {
-        let plan = context.plans.get(self.asker.task.plan).plan.clone();
+        let plan = context.shared.plans.get(self.asker.task.plan).plan.clone();
         let order = plan.window.as_ref().expect("the plan is a window's");
         let (events, steps) = self.applying.as_mut().expect("a transaction is being applied");
         let (_, crossings) = self.unsettled.as_mut().expect("the fence settles afterwards");
@@ -252,7 +255,8 @@ impl WindowStage {
             if is_removal {
                 self.margin.remove(&key, (&candidate.primary_key, row), crossings)?;
             } else if self.margin.watched().contains(&&*key) {
-                let row = context.windows.share_row(self.asker.task.plan, &key, &candidate.primary_key, row);
+                let row =
+                    context.worker.windows.share_row(self.asker.task.plan, &key, &candidate.primary_key, row);
                 self.margin.insert(row, crossings);
             }
             budget.charge(key.comparison_work() * self.margin.comparisons());
@@ -270,7 +274,8 @@ impl WindowStage {
             return self.read(context, budget);
         }
         if let Some(xid) = *xid {
-            let (plan, Context { plans, windows, .. }) = (self.asker.task.plan, context);
+            let (plan, Context { shared: Shared { plans, .. }, worker: Worker { windows, .. } }) =
+                (self.asker.task.plan, context);
             let columns = &plans.get(plan).plan.columns;
             let changed = crossings.net().filter(|(_, before, after)| match (before, after) {
                 (Some(before), Some(after)) => !before.agrees_with(after, columns.iter().copied()),
@@ -286,12 +291,12 @@ impl WindowStage {
     fn read(&mut self, context: &mut Context, budget: &mut Budget) -> Result<(), Reason> {
         let limit = self.margin.limit();
         let needed = limit.max(self.margin.uncached() + 1);
-        let wanted =
-            needed.max(limit + (context.windows.depth_outside(limit) << self.reads.min(MOST_DOUBLINGS)));
+        let wanted = needed
+            .max(limit + (context.worker.windows.depth_outside(limit) << self.reads.min(MOST_DOUBLINGS)));
         let asker = (self.asker, self.subscription);
         self.reading = Some(FirstRows::start(context, asker, self.span.after, [needed, wanted], budget)?);
         self.reads += 1;
-        context.counters.window_refills += u64::from(!self.is_opening());
+        context.worker.counters.window_refills += u64::from(!self.is_opening());
         Ok(())
     }
 
@@ -361,7 +366,7 @@ impl Stages {
                 Ok(Turn::Finished) => {
                     let (events, margin) = stage.finish(&mut previous);
                     if through < context.frontier() {
-                        context.windows.put_between_pages(id, through, margin);
+                        context.worker.windows.put_between_pages(id, through, margin);
                     }
                     answer(context, id, Ok(events));
                 }
