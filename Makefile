@@ -39,6 +39,9 @@ ZIG_ROOT = $(abspath $(or $(CARGO_TARGET_DIR),target))/zig
 dist: $(ZIG_ROOT)/bin/cargo-zigbuild
 	PYTHONPATH=$(ZIG_ROOT) CARGO_PROFILE_RELEASE_DEBUG=false CARGO_PROFILE_RELEASE_STRIP=true \
 		$< zigbuild --release --locked -p sharedview --target $(TRIPLE).$(GLIBC)
+	@# No trace of a planted bug may be in it.
+	(echo SV_PLANTED_BUG; cut -f1 tools/testing/simulation/planted.tsv | tail -n +2) | \
+		grep -aoFf - $(or $(CARGO_TARGET_DIR),target)/$(TRIPLE)/release/sharedview; test $$? = 1
 	node packaging/pack.mjs $(or $(CARGO_TARGET_DIR),target)/$(TRIPLE)/release/sharedview dist $(GLIBC)
 
 dist-test: dist
@@ -106,9 +109,9 @@ bench-sweep:
 simulate:
 	cargo run --locked -p sv-simulation -- --seed $(or $(SEED),0) --seeds $(or $(SEEDS),10000)
 
-# Each deliberate bug in tools/testing/simulation/planted must be caught: make planted BUGS=gap-accepted END_TO_END=1
+# Each deliberate bug in tools/testing/simulation/planted.tsv must be caught: make planted BUGS=gap-accepted
 planted:
-	END_TO_END=$(END_TO_END) tools/testing/simulation/planted/run.sh $(BUGS)
+	cargo run --locked -p sv-simulation -- --seeds $(or $(SEEDS),10000) --failures $(or $(CATCHES),1) planted $(BUGS)
 
 # So many inputs for each decoder and parser. Where clauses get a tenth, since Postgres checks the answers.
 INPUTS ?= 2000000

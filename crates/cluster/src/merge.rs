@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use sv_model::OrderedRange;
+use sv_model::{OrderedRange, planted};
 use sv_ports::{Item, Outage, Page, Read, StoreError, Want};
 use tokio::task::spawn_blocking;
 
@@ -84,6 +84,7 @@ fn merge_ordered(range: &OrderedRange, parts: Vec<PartialPage>) -> Option<Page> 
         }
     }
     let (end, more) = ends.pop_first().unzip();
+    let end = end.filter(|_| !planted!("ordered-parts-overrun"));
     let items = items.into_iter().take_while(|((key, _), _)| end.as_ref().is_none_or(|end| key <= end));
     Some(Page { items: items.map(|(_, item)| item).collect(), more, ..Page::default() })
 }

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use sv_model::{
-    Arrangement, Catalog, Column, ColumnId, NameChanges, Position, Slot, Table, TableId, TypeKind,
+    Arrangement, Catalog, Column, ColumnId, NameChanges, Position, Slot, Table, TableId, TypeKind, planted,
 };
 use sv_ports::{CatalogEvent, Rewritten};
 
@@ -50,7 +50,10 @@ pub fn fold(catalog: &mut Catalog, catalog_event: CatalogEvent, at: Position) {
         CatalogEvent::Restored(columns) => {
             for id in columns {
                 if let Some(column) = column_mut(catalog, id).filter(|column| column.is_omitted) {
-                    (column.is_omitted, column.schema_version) = (false, at);
+                    column.is_omitted = false;
+                    if !planted!("restored-column-not-reread") {
+                        column.schema_version = at;
+                    }
                 }
             }
         }

@@ -4,7 +4,7 @@
 //! So the slot is always kept behind the newest transaction, the anchor. A source that streams it again,
 //! with the same id and commit time, has everything before it too.
 
-use sv_model::Position;
+use sv_model::{Position, planted};
 use sv_ports::{Anchor, SavedLog};
 
 /// Why the source does not continue the log.
@@ -44,6 +44,9 @@ impl Proof {
         }
         if start > saved.checkpoint.position || start >= saved.anchor.position {
             return Err(Discontinuity::SlotAhead);
+        }
+        if planted!("restored-source-continued") && head >= start {
+            return Ok(Proof { anchor: None, broadcast: Position::default() });
         }
         if head < saved.broadcast.max(saved.anchor.position) {
             return Err(Discontinuity::SourceBehind);

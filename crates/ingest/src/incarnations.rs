@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use metrics::counter;
-use sv_model::{Checkpoint, Epoch, Position};
+use sv_model::{Checkpoint, Epoch, Position, planted};
 use sv_ports::{Anchor, IncarnationStart, IngestError, RestartRecord, SavedLog, SourceSession};
 use tokio::time::Instant;
 
@@ -124,7 +124,7 @@ pub async fn ahead(
 ) -> Result<Vec<IncarnationStart>, IngestError> {
     let Checkpoint { epoch, position, catalog } = &saved.checkpoint;
     let RestartRecord { mut starts, broadcast_limit, is_same_run } = session.restart_record(saved).await?;
-    if !(saved.was_heard && is_same_run) {
+    if !((saved.was_heard || planted!("memory-restore-unnoticed")) && is_same_run) {
         let end = broadcast_limit.unwrap_or(saved.broadcast.max(saved.anchor.position));
         let after = starts.last().map_or(end, |last| end.max(last.after));
         starts.push(begin(session, *epoch, after).await?);

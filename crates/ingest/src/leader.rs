@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::StreamExt;
 use metrics::{counter, gauge, histogram};
-use sv_model::{Batch, Change, Checkpoint, Position};
+use sv_model::{Batch, Change, Checkpoint, Position, planted};
 use sv_ports::{
     Anchor, IncarnationStart, OpenedSource, Publisher, SavedLog, SourceEvent, SourceSession, watch,
 };
@@ -310,6 +310,11 @@ impl Leader {
                 self.acknowledge(released);
             }
             (self.last_batch, self.alive) = (Instant::now(), false);
+            if planted!("slot-acknowledged-early")
+                && let Some(last) = batch.transactions.last()
+            {
+                self.leadership.session.acknowledge(last.position.before());
+            }
             measure(&batch);
             self.leadership.omissions.note_batch(&batch);
             // This must come before the broadcast. Otherwise a node could hear that a table has left, ask for it to

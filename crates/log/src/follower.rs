@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use metrics::counter;
-use sv_model::{Batch, Catalog, Checkpoint, Epoch, Lineage, Mark};
+use sv_model::{Batch, Catalog, Checkpoint, Epoch, Lineage, Mark, planted};
 use sv_ports::{Anchor, LogError, LogEvent, Outage, ResumePoint, watch};
 use tokio::time::{sleep, timeout};
 
@@ -160,7 +160,10 @@ impl Follower {
         let agrees = self.last.zip(previous).map(|(last, previous)| last == previous);
         self.lineage = match (self.lineage_after(mark, envelope, batch), agrees) {
             (Some(lineage), None | Some(true)) => lineage,
-            (None, Some(true)) if !self.lineage.knows(envelope.incarnation) => {
+            (None, _)
+                if (agrees == Some(true) || planted!("overrun-unproven"))
+                    && !self.lineage.knows(envelope.incarnation) =>
+            {
                 let Some(lineage) = overrun::lineage_of(envelope, batch, &*self.shared.records).await else {
                     sleep(RETRY).await;
                     return Ok(None);

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use sv_model::{Batch, DecodeError, Epoch, Incarnation, Mark, Position, format};
+use sv_model::{Batch, DecodeError, Epoch, Incarnation, Mark, Position, format, planted};
 use sv_ports::{Anchor, SourceServer};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -83,7 +83,7 @@ impl Envelope {
 
     /// Whether this batch is the next for a reader at `mark`. It may overlap what the reader has had.
     pub fn continues(&self, mark: Mark) -> bool {
-        self.from <= mark && mark < self.tip.to
+        (self.from <= mark || planted!("gap-accepted")) && mark < self.tip.to
     }
 
     pub fn decode(&self) -> Result<Batch, DecodeError> {

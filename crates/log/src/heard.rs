@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use sv_model::{Batch, DecodeError, Epoch, Lineage, Mark};
+use sv_model::{Batch, DecodeError, Epoch, Lineage, Mark, planted};
 use tokio::time::Instant;
 
 use crate::format::{Envelope, Tip};
@@ -162,7 +162,9 @@ impl RecentBroadcasts {
         for arrival in self.arrivals.range((*seen - self.dropped) as usize..) {
             let envelope = &arrival.envelope;
             let mark = place.filter(|(epoch, _)| *epoch == envelope.tip.epoch).map(|(_, mark)| mark);
-            if mark.is_some_and(|mark| envelope.from > mark) {
+            if mark.is_some_and(|mark| envelope.from > mark)
+                && (!planted!("gap-accepted") || envelope.from == envelope.tip.to)
+            {
                 return BroadcastLookup::Gap;
             }
             *seen += 1;

@@ -16,6 +16,7 @@ mod lineage;
 mod names;
 mod order;
 mod ordered_range;
+pub mod planted;
 mod position;
 mod printing;
 mod read;

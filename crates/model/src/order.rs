@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::value::{Evaluated, INVALID, LongText, MISTYPED, TOO_COSTLY, TOO_LONG, TextOrder, Ty, Value};
-use crate::{EvalError, Row, Slot};
+use crate::{EvalError, Row, Slot, planted};
 
 /// A total order of one table's rows. Its columns include the primary key's, so no two rows of a table tie.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -247,7 +247,9 @@ impl SortKey {
         let mut key = SortKey::default();
         for (place, column) in columns.iter().enumerate() {
             let Some(text) = row.cell(column.slot) else {
-                key.0.push(if column.nulls_first { u8::MIN } else { u8::MAX - 1 });
+                let is_first =
+                    column.nulls_first != (planted!("window-nulls-misplaced") && column.descending);
+                key.0.push(if is_first { u8::MIN } else { u8::MAX - 1 });
                 continue;
             };
             let value = column.ty.read(str::from_utf8(text).map_err(|_| INVALID)?)?;

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use sv_engine::{Identity, TICK};
-use sv_model::{Cursor, Incarnation, Position, SourceHistory};
+use sv_model::{Cursor, Incarnation, Position, SourceHistory, planted};
 use sv_ports::Tab;
 use sv_query::{Plan, Shape};
 use tokio::time::sleep;
@@ -84,6 +84,7 @@ impl Subscription {
 
     /// Whether the client's history is part of the subscription's. If it saw what a restore has undone, it is not.
     pub fn continues(&self, incarnation: Incarnation, position: Position) -> bool {
+        let position = if planted!("undone-offset-accepted") { Position(0) } else { position };
         self.0.shared.lineage.includes(incarnation, position)
     }
 

@@ -1,6 +1,6 @@
 //! Binds an `ORDER BY`, and completes it with the primary key.
 
-use sv_model::{Column, Order, SortColumn, SortType};
+use sv_model::{Column, Order, SortColumn, SortType, planted};
 
 use super::{Binder, Typed};
 use crate::parse::{Checked, SortItem};
@@ -22,7 +22,8 @@ impl<'a> Binder<'a> {
         for column in table.primary_key.iter().filter_map(|slot| table.column(*slot)) {
             if columns.iter().all(|other| other.slot != column.slot) {
                 let ty = self.tie_breaker(column);
-                columns.push(SortColumn { slot: column.slot, ty, descending: false, nulls_first: false });
+                let descending = planted!("window-ties-reversed");
+                columns.push(SortColumn { slot: column.slot, ty, descending, nulls_first: false });
             }
         }
         Ok(Order { columns })

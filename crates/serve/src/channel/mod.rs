@@ -22,7 +22,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use smallvec::SmallVec;
 use sv_engine::Input;
-use sv_model::{Position, SourceHistory};
+use sv_model::{Position, SourceHistory, planted};
 
 pub use self::slot::{Admitted, Changes, ChannelShape, ShapeId};
 use self::slot::{Slot, Standing};
@@ -98,7 +98,9 @@ impl<S: ChannelShape> Channel<S> {
     /// Adds a shape that was a member at the client's last checkpoint. There is no checkpoint without it, unless it
     /// ends.
     pub fn resume(&mut self, id: ShapeId, shape: S, client: Resumption) {
-        let slot = Slot::new(id, shape, client, Standing::Unannounced);
+        let standing =
+            if planted!("resumed-shape-left-behind") { Standing::Joining } else { Standing::Unannounced };
+        let slot = Slot::new(id, shape, client, standing);
         // A cursor of another history may be beyond the log's end, so it counts only once it has been admitted.
         if client.handle.is_some_and(|handle| handle.history() == self.history) {
             self.cursor = self.cursor.max(slot.earliest);
@@ -290,8 +292,11 @@ impl<S: ChannelShape> Channel<S> {
 
     /// The position of the next checkpoint, if one is both possible and worth sending.
     fn next_checkpoint(&self) -> Option<Position> {
-        let position = self.members().map(Slot::complete).min()?;
-        let is_possible = position >= self.floor && self.members().all(Slot::is_admitted);
+        let positions = self.members().map(Slot::complete);
+        let position =
+            if planted!("checkpoint-passes-a-member") { positions.max() } else { positions.min() }?;
+        let is_whole = position >= self.floor || planted!("checkpoint-inside-a-transaction");
+        let is_possible = is_whole && self.members().all(Slot::is_admitted);
         let is_wanted = self.owes_checkpoint
             || self.was_behind && !self.is_behind()
             || self.members().any(|member| member.has_events_through(position))

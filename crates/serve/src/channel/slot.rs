@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use sv_engine::{Event, Progress, SubscriptionId};
-use sv_model::Position;
+use sv_model::{Position, planted};
 use sv_query::{Plan, Shape};
 
 use crate::admission::{Handle, Received, Resumption};
@@ -274,7 +274,8 @@ impl<S: ChannelShape> Slot<S> {
     pub fn can_join_at(&self, position: Position) -> bool {
         self.standing != Standing::Member
             && self.is_admitted()
-            && (self.earliest..=self.complete()).contains(&position)
+            && (self.earliest <= position || planted!("shape-joins-ahead"))
+            && position <= self.complete()
     }
 
     pub fn complete(&self) -> Position {

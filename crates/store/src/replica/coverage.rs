@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use sv_model::{ArrangementId, Catalog, Checkpoint, Group, Mark, Position};
+use sv_model::{ArrangementId, Catalog, Checkpoint, Group, Mark, Position, planted};
 use sv_ports::{Anchor, Outage, Shard, ShardSet, StoreError};
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -97,6 +97,7 @@ impl Coverage {
             None => Err(Outage::NotResident.into()),
             Some(_) if is_too_old => Err(StoreError::TooOld),
             Some(range) if range.since <= after => Ok(()),
+            Some(range) if planted!("missing-history-as-no-changes") && !range.complete => Ok(()),
             Some(ShardRange { complete: true, .. }) => Err(StoreError::TooOld),
             Some(_) => Err(StoreError::Awaited),
         })

@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use smallvec::SmallVec;
-use sv_model::{Arrangement, ArrangementId, Group, Item, Position, Row, Table};
+use sv_model::{Arrangement, ArrangementId, Group, Item, Position, Row, Table, planted};
 use sv_ports::{Outage, StoreError};
 
 use super::coverage::Footprint;
@@ -199,6 +199,9 @@ impl Intake {
     ) -> Result<(), ReplicaError> {
         let groups = self.groups[indexes.clone()].to_vec();
         let mut after = visible_through;
+        if planted!("overlay-skipped") {
+            after = after.max(replica.coverage().mark.frontier());
+        }
         for _ in 0..OVERLAY_PASSES {
             let through = replica.coverage().mark.frontier();
             if after < through {

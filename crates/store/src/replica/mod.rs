@@ -41,7 +41,7 @@ pub use intake::Intake;
 use parking_lot::Mutex;
 pub use read::{PageBuilder, ReadOutcome};
 pub use resident::long_key_bytes;
-use sv_model::{Batch, Checkpoint, Epoch, Group, KeySpec, Mark, Position, SourceHistory};
+use sv_model::{Batch, Checkpoint, Epoch, Group, KeySpec, Mark, Position, SourceHistory, planted};
 use sv_ports::{Outage, Read, ResumePoint, Shard, ShardSet, StoreError, Want};
 pub use writer::RowsVersion;
 
@@ -194,7 +194,8 @@ impl Replica {
     /// yet to hear of the migration must not be given any.
     fn check_migrations(&self, read: &Read) -> Result<(), StoreError> {
         let heard = read.heard.max(read.want.span().1);
-        if heard < *self.migrated_at.lock() { Err(Outage::Stale.into()) } else { Ok(()) }
+        let is_stale = heard < *self.migrated_at.lock() && !planted!("migration-unheard");
+        if is_stale { Err(Outage::Stale.into()) } else { Ok(()) }
     }
 
     /// A group that would be empty only because no row is given so long a key must not be answered as empty. This
@@ -265,7 +266,9 @@ impl Replica {
         // An idle node writes only once a minute, to record its uptime.
         let is_idle = (&next.coverage, &next.history) == (&saved.coverage, &saved.history);
         if !is_idle || uptime.as_secs() / 60 != saved.uptime.as_secs() / 60 {
-            self.history.sync(&saved.history, &next.history)?;
+            if !planted!("history-not-synced") {
+                self.history.sync(&saved.history, &next.history)?;
+            }
             next.write(&*self.volume)?;
         }
         *saved = next;

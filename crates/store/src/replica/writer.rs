@@ -6,7 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::MutexGuard;
 use smallvec::SmallVec;
-use sv_model::{ArrangementId, Batch, Catalog, Change, Group, Mark, Position, Row, Slot, Transaction};
+use sv_model::{
+    ArrangementId, Batch, Catalog, Change, Group, Mark, Position, Row, Slot, Transaction, planted,
+};
 use sv_ports::{Anchor, Shard, group_hash};
 
 use super::Replica;
@@ -150,7 +152,7 @@ impl<'a> Writer<'a> {
         }
         // After a crash the rows were ahead of the history, and a restore has since undone what they had seen.
         if !catalog.lineage.includes(before.lineage.current(), replica.rows_ready_at().position) {
-            self.release(|_| true)?;
+            self.release(|_| !planted!("undone-rows-kept"))?;
             (*replica.rows_ready_at.lock(), *replica.migrated_at.lock()) = (replica.coverage().mark, at);
             *replica.dropped_at.lock() = at;
         }

@@ -16,6 +16,7 @@
 //! channel    a client with several shapes, and the checks of its checkpoints
 //! crowd      many windows over a few keys, with which some seeds end
 //! transcripts  what each handle and offset gave, which must never vary
+//! planted    the deliberate bugs that all of this must catch
 //! ```
 
 mod channel;
@@ -28,6 +29,7 @@ mod front;
 mod incarnations;
 mod network;
 mod node;
+pub mod planted;
 mod predicate;
 mod process;
 mod promotions;

@@ -3,7 +3,7 @@
 //! It is cached for the group's newest rows. For a position in the past, opening every group that has changed since
 //! would take seconds if they are tens of thousands. One pass over their history gives keys that are early enough.
 
-use sv_model::{Position, SortKey};
+use sv_model::{Position, SortKey, planted};
 use sv_ports::Item;
 
 use super::{OrderedRead, Stop};
@@ -40,7 +40,7 @@ impl OrderedRead<'_> {
                         through = through.max(first.changed_at);
                         later.push((first.gap.end.clone(), group));
                     }
-                    Some(first) if first.changed_at == location.changed_at => {
+                    Some(first) if first.changed_at == location.changed_at || planted!("first-key-stale") => {
                         first.read_at = now;
                         firsts.push((first.gap.end.clone(), group));
                     }

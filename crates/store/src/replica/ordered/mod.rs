@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sv_model::{Catalog, Group, Key, OrderedRange, Position, Row, SortKey, Table};
+use sv_model::{Catalog, Group, Key, OrderedRange, Position, Row, SortKey, Table, planted};
 use sv_ports::{Cursor, Item, Outage, Page, Read, StoreError, Want};
 
 use super::chosen_rows::ChosenRows;
@@ -204,7 +204,9 @@ impl<'a> OrderedRead<'a> {
             let earlier =
                 later.iter().filter_map(|(primary_key, [old, _])| Some((old.as_ref()?, primary_key)));
             let mut found = Vec::from_iter(unchanged.take(count));
-            found.extend(earlier.filter(|(key, _)| stretch.contains(key)));
+            found.extend(
+                earlier.filter(|(key, _)| stretch.contains(key) && !planted!("ordered-read-not-undone")),
+            );
             if !later.is_empty() {
                 found = BTreeSet::from_iter(found).into_iter().take(count).collect();
             }

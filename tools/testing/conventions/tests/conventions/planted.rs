@@ -1,23 +1,17 @@
-//! `make planted` takes too long for every change, so this notices when the code has moved from under a bug.
+//! `make planted` takes too long for every change, so this notices when a bug's switch has gone with its code.
 
-use std::fs;
+use std::collections::BTreeSet;
 
-use crate::{File, assert_none, files, root};
-
-/// Whether every hunk's old lines are in the file that it names.
-fn applies(patch: &File) -> bool {
-    patch.text.split("\n--- a/").skip(1).all(|diff| {
-        let target = fs::read_to_string(root().join(diff.lines().next().unwrap())).unwrap_or_default();
-        diff.split("\n@@").skip(1).all(|hunk| {
-            let old = hunk.lines().skip(1).filter(|line| !line.starts_with('+'));
-            target.contains(&Vec::from_iter(old.map(|line| line.get(1..).unwrap_or(""))).join("\n"))
-        })
-    })
-}
+use crate::{assert_none, files};
 
 #[test]
-fn every_planted_bug_still_applies() {
-    let patches = files("tools/testing/simulation/planted", ".patch");
-    let stale = patches.iter().filter(|patch| !applies(patch)).map(|patch| patch.path.display().to_string());
-    assert_none("move these planted bugs to where their code now is", stale);
+fn the_planted_bugs_are_those_that_are_listed() {
+    let (list, sources) = (files("tools/testing/simulation", "planted.tsv"), files("crates", ".rs"));
+    let listed = BTreeSet::from_iter(list[0].text.lines().skip(1).filter_map(|line| line.split('\t').next()));
+    let code = sources.iter().flat_map(|file| file.text.lines()).filter(|it| !it.trim().starts_with("//"));
+    let uses = code.flat_map(|line| line.split("planted!(\"").skip(1));
+    let planted = BTreeSet::from_iter(uses.filter_map(|rest| rest.split('"').next()));
+    let missing = listed.difference(&planted).map(|name| name.to_string());
+    assert_none("plant these bugs again, or take them off the list if they can no longer happen", missing);
+    assert_none("list these bugs in planted.tsv", planted.difference(&listed).map(|name| name.to_string()));
 }
