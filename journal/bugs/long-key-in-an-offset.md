@@ -13,7 +13,7 @@ Node accepts 16 KiB of headers, nginx by default 4 KiB, and the engine a URL of 
 ## Fix
 
 An offset holds a cursor only if its keys take at most 1 KiB. Otherwise it keeps the latest cursor that did, or none, and counts the rows that were sent since. The rows at a position are the same on every node, and in the same order,
-so any node can read from there and pass over that many. This is all in [`page_start.rs`](../../crates/http/src/page_start.rs), above the engine, so it covers tables, lookups and windows alike. Clients of SSE and of channels get the same pages.
+so any node can read from there and pass over that many. This is all in [`page_start.rs`](../../crates/http/src/electric/page_start.rs), above the engine, so it covers tables, lookups and windows alike. Clients of SSE and of channels get the same pages.
 
 - A node remembers the long cursors that it has lately reached, each with its count. So it reads each page once. It has counted those rows itself, so a forged offset cannot spoil another client's page.
 - A request gives an empty page after 8 reads that found no new row. The offset counts such tries, and each may read twice as much as the last. So a first sync ends even if no node remembers anything.

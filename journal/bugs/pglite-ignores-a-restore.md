@@ -10,7 +10,7 @@ It reads its saved `lsn` once, when it starts, and commits nothing below that fo
 
 ## Fix
 
-A 409 to a client whose offset is beyond the end of the log offers a *lift* in its handle. That stream's positions are then shown as `lift + position / 8` until the true ones are greater ([`lift.rs`](../../crates/http/src/lift.rs)).
+A 409 to a client whose offset is beyond the end of the log offers a *lift* in its handle. That stream's positions are then shown as `lift + position / 8` until the true ones are greater ([`lift.rs`](../../crates/http/src/stream/lift.rs)).
 It needs no state, so it also works after a move to a new server with a new engine.
 
 Adding a constant, or the epoch, for good was rejected. `syncShapesToTables` commits only as far as its lowest shape, so a shape with another constant would never be applied again.

@@ -14,47 +14,20 @@
 //! A `channel` carries the live requests of many shapes on one connection.
 
 mod access;
-mod api;
-mod body;
-mod browsers;
-mod callers;
 mod channel;
-mod cipher;
-mod connection;
-mod cursor;
-mod events;
-mod framer;
-#[cfg(test)]
-mod fuzz;
-mod gzip;
-mod handle;
-mod lift;
-mod message;
-mod misspellings;
-mod offset;
-mod page_start;
-mod pages;
-mod problem;
-mod reply;
-mod request;
-mod schema;
+mod electric;
 mod server;
-mod shapes;
-mod socket;
-mod start;
-mod status;
-mod subset_request;
-mod subsets;
-mod text;
+mod stream;
+mod transport;
 
 use std::path::PathBuf;
 use std::time::Duration;
 
 pub use access::{Access, AccessError, Keys, Tokens};
-pub use api::{Health, Node};
-pub use server::Server;
-pub use socket::{Tls, TlsError, listen};
-pub use status::{StatusError, fetch_status};
+pub use server::api::{Health, Node};
+pub use server::listener::Server;
+pub use server::status::{StatusError, fetch_status};
+pub use transport::socket::{Tls, TlsError, listen};
 
 #[derive(Clone, Debug)]
 pub struct Config {

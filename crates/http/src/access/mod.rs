@@ -1,6 +1,8 @@
 //! Who may sync what. The engine's secret opens any shape on the allowed tables. A token opens only the
 //! shapes that the operator has named, with the values that its claims give them.
 
+pub mod cipher;
+pub mod misspellings;
 mod named;
 mod offset_age;
 mod quota;
@@ -29,9 +31,9 @@ pub use secret::SecretProof;
 pub use tickets::Ticket;
 pub use tokens::{Keys, Tokens};
 
-use crate::cipher::Cipher;
-use crate::problem::Problem;
-use crate::request::Parameters;
+use crate::access::cipher::Cipher;
+use crate::electric::request::Parameters;
+use crate::transport::problem::Problem;
 use named::{NamedShape, ShapesFile};
 use quota::{Quotas, ShapeId};
 use secret::HttpSecret;

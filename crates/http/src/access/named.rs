@@ -9,8 +9,8 @@ use sv_query::{Origin, Query, QueryError, ReplicaMode, Shape, Window};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::quota::{Limits, RequestLimit};
-use crate::problem::Problem;
-use crate::request::Parameters;
+use crate::electric::request::Parameters;
+use crate::transport::problem::Problem;
 
 /// The TOML file of named shapes. A misspelt key is an error, since a `where` that was ignored would open the
 /// whole table.

@@ -15,7 +15,7 @@ use sv_serve::{Refusal, Subscription};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 
-use crate::problem::Problem;
+use crate::transport::problem::Problem;
 
 /// The period of the limits that are rates. It is about as long as a subscription outlives its last client.
 const WINDOW: Duration = Duration::from_secs(60);

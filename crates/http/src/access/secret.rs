@@ -13,8 +13,8 @@ use hyper::StatusCode;
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep};
 
-use crate::callers::Caller;
-use crate::problem::Problem;
+use crate::transport::callers::Caller;
+use crate::transport::problem::Problem;
 
 /// An address is forgiven one wrong guess a second, and is delayed while it owes more than this many.
 const FREE_GUESSES: u64 = 10;

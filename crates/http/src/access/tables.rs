@@ -7,7 +7,7 @@ use parking_lot::RwLock;
 use sv_model::TableName;
 use sv_query::{Query, Shape};
 
-use crate::problem::Problem;
+use crate::transport::problem::Problem;
 
 /// The size of the cache of queries that have passed. When it is full it is emptied, and fills again.
 const MAX_REMEMBERED: usize = 1 << 16;

@@ -12,8 +12,8 @@ use hyper::StatusCode;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::cipher::{Cipher, Purpose};
-use crate::problem::Problem;
+use crate::access::cipher::{Cipher, Purpose};
+use crate::transport::problem::Problem;
 
 /// What a request has besides its shape. Anything else is kept, and is parsed again when the ticket is used.
 const NOT_OF_THE_SHAPE: [&str; 8] =

@@ -13,7 +13,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::AccessError;
-use crate::problem::Problem;
+use crate::transport::problem::Problem;
 
 /// The least length of an HS256 key in RFC 7518. A shorter one can be guessed offline from any token.
 const MIN_SECRET_BYTES: usize = 32;
@@ -113,7 +113,7 @@ fn fetch(url: Uri) -> Result<KeySet, Box<dyn std::error::Error + Send + Sync>> {
     let config = ureq::Agent::config_builder()
         .https_only(url.scheme_str() == Some("https"))
         .timeout_global(Some(FETCH_TIME))
-        .tls_config(crate::socket::client_tls());
+        .tls_config(crate::transport::socket::client_tls());
     let mut response = config.build().new_agent().get(url).call()?;
     let set: Value =
         serde_json::from_slice(&response.body_mut().with_config().limit(MAX_JWKS_BYTES).read_to_vec()?)?;

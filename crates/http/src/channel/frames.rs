@@ -9,10 +9,10 @@ use serde::Deserialize;
 use serde_json::{Map, Value, json};
 use sv_serve::{Checkpoint, Refusal, ShapeId};
 
-use crate::body::Body;
-use crate::lift::Lift;
-use crate::problem::Problem;
-use crate::text::Text;
+use crate::stream::lift::Lift;
+use crate::stream::text::Text;
+use crate::transport::body::Body;
+use crate::transport::problem::Problem;
 
 /// The limit on a client's frame. It has room for the longest URL that an HTTP request can have.
 pub const MAX_FRAME_BYTES: usize = 72 << 10;
@@ -57,7 +57,7 @@ pub struct ShapeEntry {
     /// It is left out for a member of the last checkpoint.
     pub offset: Option<String>,
     pub expired_handle: Option<String>,
-    /// The client applies the handle's [lift](crate::lift) to each checkpoint's position itself.
+    /// The client applies the handle's [lift](crate::stream::lift) to each checkpoint's position itself.
     #[serde(default)]
     pub lifts: bool,
 }

@@ -11,15 +11,15 @@ use tokio::time::Instant;
 
 use super::frames::ShapeEntry;
 use crate::access::Grant;
-use crate::api::{Api, Authorized};
-use crate::callers::Caller;
-use crate::cursor::Check;
-use crate::framer::{Dialect, Framer};
-use crate::handle;
-use crate::lift::Lift;
-use crate::offset::{Offset, ReadAhead};
-use crate::problem::Problem;
-use crate::request::{Continuation, Parameters};
+use crate::electric::request::{Continuation, Parameters};
+use crate::server::api::{Api, Authorized};
+use crate::stream::cursor::Check;
+use crate::stream::framer::{Dialect, Framer};
+use crate::stream::handle;
+use crate::stream::lift::Lift;
+use crate::stream::offset::{Offset, ReadAhead};
+use crate::transport::callers::Caller;
+use crate::transport::problem::Problem;
 
 pub struct Member {
     api: Arc<Api>,

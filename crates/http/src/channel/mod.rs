@@ -18,8 +18,8 @@ use hyper::{Method, StatusCode, Uri, Version};
 use self::post::Post;
 use self::session::Session;
 use self::websocket::{Handshake, Upgrade};
-use crate::api::{Api, Request, Routed};
-use crate::problem::Problem;
+use crate::server::api::{Api, Request, Routed};
+use crate::transport::problem::Problem;
 
 pub const PATH: &str = "/v1/channel";
 /// What an anonymous connection is charged for each channel that it asks for.

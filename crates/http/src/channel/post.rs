@@ -14,10 +14,10 @@ use tokio::time::timeout;
 use super::SESSION_BYTES;
 use super::frames::{Close, MAX_FRAME_BYTES, NodeFrame};
 use super::session::{Incoming, Session};
-use crate::body::Body;
-use crate::gzip::{Gzip, WORTH_COMPRESSING_BYTES};
-use crate::problem::Problem;
-use crate::reply::{self, Response};
+use crate::electric::reply::{self, Response};
+use crate::transport::body::Body;
+use crate::transport::gzip::{Gzip, WORTH_COMPRESSING_BYTES};
+use crate::transport::problem::Problem;
 
 /// A line's buffer grows by this much. If it doubled, it would hold more than its caller is charged for.
 const LINE_STEP_BYTES: usize = 2048;

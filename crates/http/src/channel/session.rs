@@ -14,12 +14,12 @@ use tokio::time::{Instant, sleep_until};
 
 use super::frames::{ClientFrame, Close, NodeFrame, ShapeEntry, into_writes};
 use super::member::{LastCheckpoint, Member};
-use crate::api::{Api, NAMED_SHAPES};
-use crate::callers::Caller;
-use crate::cursor::Check;
-use crate::events::jittered;
-use crate::framer::{Format, Framer, PIECE_BYTES};
-use crate::problem::Problem;
+use crate::electric::events::jittered;
+use crate::server::api::{Api, NAMED_SHAPES};
+use crate::stream::cursor::Check;
+use crate::stream::framer::{Format, Framer, PIECE_BYTES};
+use crate::transport::callers::Caller;
+use crate::transport::problem::Problem;
 
 const MAX_SHAPES: usize = 1000;
 /// Each frame, and each shape that one adds or renews, takes this long to be forgiven.

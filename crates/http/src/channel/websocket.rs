@@ -20,8 +20,8 @@ use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 
 use super::frames::{Close, MAX_FRAME_BYTES, NodeFrame};
 use super::session::{Incoming, Session};
-use crate::callers::Caller;
-use crate::gzip::{self, WORTH_COMPRESSING_BYTES};
+use crate::transport::callers::Caller;
+use crate::transport::gzip::{self, WORTH_COMPRESSING_BYTES};
 
 const MAX_CONTROL_BYTES: usize = 125;
 /// A socket that is closed with unread input is reset, and its client may then never see why. This is how long the

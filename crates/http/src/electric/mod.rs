@@ -1,0 +1,18 @@
+//! Electric's HTTP shape protocol. `docs/protocol.md` describes it from outside.
+//!
+//! `request` parses the query string. `shapes` then asks the serve role for a page of rows (`page_start`, `pages`),
+//! for the changes since an offset, or for a stream of them (`events`), and `reply` adds the headers.
+//! `subsets` asks it for some of the rows.
+
+pub mod events;
+#[cfg(test)]
+mod fuzz;
+pub mod page_start;
+pub mod pages;
+pub mod reply;
+pub mod request;
+pub mod schema;
+pub mod shapes;
+pub mod start;
+pub mod subset_request;
+pub mod subsets;

@@ -1,0 +1,238 @@
+//! The headers of a successful response, which decide what clients and caches do next.
+//!
+//! A cache cannot make an answer wrong: a URL names a handle and a position, and its response leads from there
+//! to another exact state. A cache can only make an answer late, so a response that says `up-to-date` may be
+//! cached only briefly.
+
+use std::fmt::Display;
+use std::sync::Arc;
+
+use hyper::StatusCode;
+use hyper::header::{self, HeaderMap, HeaderName, HeaderValue};
+use sv_query::Plan;
+use sv_serve::Handle;
+
+use crate::Config;
+use crate::electric::request::{Continuation, Mode};
+use crate::electric::schema::schema;
+use crate::stream::cursor::{self, Check};
+use crate::stream::handle;
+use crate::stream::offset::{Offset, SubsetOffset};
+use crate::transport::body::Body;
+
+pub type Response = hyper::Response<Body>;
+
+pub const HANDLE: HeaderName = HeaderName::from_static("electric-handle");
+pub const REFETCH_REASON: HeaderName = HeaderName::from_static("sharedview-refetch-reason");
+pub const TICKET: HeaderName = HeaderName::from_static("sharedview-ticket");
+const OFFSET: HeaderName = HeaderName::from_static("electric-offset");
+const SCHEMA: HeaderName = HeaderName::from_static("electric-schema");
+const CURSOR: HeaderName = HeaderName::from_static("electric-cursor");
+const UP_TO_DATE: HeaderName = HeaderName::from_static("electric-up-to-date");
+const SNAPSHOT: HeaderName = HeaderName::from_static("electric-snapshot");
+const BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering");
+
+pub const JSON: HeaderValue = HeaderValue::from_static("application/json");
+const NO_STORE: HeaderValue = HeaderValue::from_static("no-store");
+
+/// A longer `If-None-Match` is ignored, since it is copied before its sender has authenticated.
+const MAX_TAGS_BYTES: usize = 4096;
+
+pub fn value(text: impl Display) -> HeaderValue {
+    HeaderValue::try_from(text.to_string()).expect("our own headers are printable")
+}
+
+pub fn uncached(status: StatusCode, body: Body) -> Response {
+    let mut response = Response::new(body);
+    *response.status_mut() = status;
+    response.headers_mut().insert(header::CACHE_CONTROL, NO_STORE);
+    response
+}
+
+pub fn json(status: StatusCode, body: &serde_json::Value) -> Response {
+    let mut response = uncached(status, body.to_string().into());
+    response.headers_mut().insert(header::CONTENT_TYPE, JSON);
+    response
+}
+
+pub fn mark_as_events(headers: &mut HeaderMap) {
+    headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("text/event-stream"));
+    headers.insert(BUFFERING, HeaderValue::from_static("no"));
+}
+
+/// The request headers that affect the form of the response. They are copied, since a borrowed header would
+/// keep the connection's read buffer alive for the whole of a long poll.
+pub struct Preferences {
+    pub gzip: bool,
+    if_none_match: Option<String>,
+    /// Whether the URL alone decides the response, so that a shared cache may keep it.
+    pub public: bool,
+}
+
+impl Preferences {
+    pub fn of(headers: &HeaderMap) -> Preferences {
+        let text = |name| headers.get(name).and_then(|value| value.to_str().ok());
+        let accepts_gzip = |coding: &str| match coding.split_once(';') {
+            None => coding.trim() == "gzip",
+            Some((name, weight)) => {
+                name.trim() == "gzip" && weight.trim().trim_end_matches(['0', '.']) != "q="
+            }
+        };
+        Preferences {
+            gzip: text(header::ACCEPT_ENCODING).is_some_and(|codings| codings.split(',').any(accepts_gzip)),
+            if_none_match: text(header::IF_NONE_MATCH)
+                .filter(|tags| tags.len() <= MAX_TAGS_BYTES)
+                .map(str::to_owned),
+            public: false,
+        }
+    }
+}
+
+/// The rows or changes that take a client from the offset in its request to `offset`.
+pub struct Reply {
+    pub plan: Arc<Plan>,
+    pub handle: Handle,
+    /// It only says that changes are [due](crate::electric::request::Due).
+    pub is_due: bool,
+    pub offset: Offset,
+    /// It is set only for a long poll.
+    pub check: Option<Check>,
+    pub up_to_date: bool,
+    pub body: Body,
+}
+
+impl Reply {
+    pub fn into_response(
+        mut self,
+        continuation: &Continuation,
+        preferences: &Preferences,
+        config: &Config,
+    ) -> Response {
+        let mut headers = HeaderMap::with_capacity(12);
+        let mut status = StatusCode::OK;
+        let ending = if self.is_due { handle::DUE } else { "" };
+        headers.insert(HANDLE, value(continuation.lift.handle_text(self.handle) + ending));
+        headers.insert(OFFSET, self.offset_header(continuation));
+        headers.insert(header::CACHE_CONTROL, self.cache_control(continuation, preferences, config));
+        headers.insert(header::CONTENT_TYPE, JSON);
+        if self.up_to_date {
+            headers.insert(UP_TO_DATE, HeaderValue::from_static("true"));
+        } else if continuation.wants_only_changes && continuation.mode == Mode::CatchUp {
+            // This stops Electric's client from fetching the next page ahead. A subset's pause would not abort that
+            // request, and the page would move the stream past the subset's rows.
+            headers.insert(SNAPSHOT, HeaderValue::from_static("true"));
+        }
+        if continuation.mode == Mode::Events {
+            mark_as_events(&mut headers);
+        }
+        if continuation.mode == Mode::CatchUp {
+            let tag = self.tag(continuation);
+            headers.insert(SCHEMA, value(schema(&self.plan, continuation.offset == Offset::Start)));
+            headers.insert(header::ETAG, value(format_args!("W/{tag}")));
+            if preferences.if_none_match.as_ref().is_some_and(|tags| tags.contains(&tag)) {
+                (status, self.body) = (StatusCode::NOT_MODIFIED, Body::default());
+            }
+        } else {
+            headers.insert(CURSOR, value(self.cursor(continuation)));
+        }
+        compressed(status, headers, self.body, config.compress && preferences.gzip)
+    }
+
+    /// An event stream gives back the offset that it was asked with, which must stay provisional if it was.
+    fn offset_header(&self, continuation: &Continuation) -> HeaderValue {
+        match (continuation.mode, &self.offset, continuation.ahead.as_deref()) {
+            (Mode::Events, &Offset::Through(through), Some(&ahead)) => {
+                value(SubsetOffset::new(through, Some(ahead), continuation.nonce))
+            }
+            _ => value(shown(&self.offset, continuation)),
+        }
+    }
+
+    fn cache_control(
+        &self,
+        continuation: &Continuation,
+        preferences: &Preferences,
+        config: &Config,
+    ) -> HeaderValue {
+        HeaderValue::from_static(match (continuation.mode, &continuation.offset) {
+            _ if !preferences.public => "private, no-store",
+            (Mode::Events, _) | (_, Offset::Now) => return NO_STORE,
+            (Mode::LongPoll, _) => "public, max-age=5, stale-while-revalidate=5",
+            _ if !self.up_to_date => {
+                return value(format_args!("public, max-age={}", config.cache_max_age.as_secs()));
+            }
+            // One second lets a shared cache answer a burst of clients, and a browser that reloads still gets
+            // current rows.
+            (_, Offset::Start) => "public, max-age=0, s-maxage=1",
+            // A client that joins several shapes makes this request to learn the current position, so it must
+            // reach a node.
+            _ => "public, no-cache",
+        })
+    }
+
+    /// The ETag. It need not hash the body, since the same range of the same stream always holds the same
+    /// messages.
+    fn tag(&self, continuation: &Continuation) -> String {
+        let stretch = format!(
+            "{} {} {} {}",
+            handle::text(self.handle),
+            continuation.offset,
+            self.offset,
+            self.up_to_date
+        );
+        format!("\"{}\"", &blake3::hash(stretch.as_bytes()).to_hex()[..32])
+    }
+
+    fn cursor(&self, continuation: &Continuation) -> u128 {
+        let has_stayed = shown(&self.offset, continuation) == shown(&continuation.offset, continuation);
+        let checked = self.offset.received().position().zip(self.check);
+        let checked = checked.map(|(position, check)| (self.handle, position, check));
+        let number = cursor::next(checked, has_stayed.then_some(continuation.cursor.number));
+        match checked {
+            Some((_, position, _)) if continuation.mode == Mode::Events => {
+                cursor::of_events(number, position)
+            }
+            _ => number.into(),
+        }
+    }
+}
+
+fn shown(offset: &Offset, continuation: &Continuation) -> Offset {
+    match offset {
+        Offset::Through(position) => Offset::Through(continuation.lift.shown(*position)),
+        other => other.clone(),
+    }
+}
+
+/// A subset's rows, with the handle and the offset that its client is to go on from.
+pub struct SubsetReply {
+    pub plan: Arc<Plan>,
+    pub handle: HeaderValue,
+    pub offset: HeaderValue,
+    pub body: Body,
+}
+
+impl SubsetReply {
+    pub fn into_response(self, preferences: &Preferences, config: &Config) -> Response {
+        let headers = HeaderMap::from_iter([
+            (HANDLE, self.handle),
+            (OFFSET, self.offset),
+            (SCHEMA, value(schema(&self.plan, false))),
+            // Without this the client would take the reply for a page, and fetch the next one.
+            (SNAPSHOT, HeaderValue::from_static("true")),
+            (header::CONTENT_TYPE, JSON),
+            (header::CACHE_CONTROL, HeaderValue::from_static("private, no-store")),
+        ]);
+        compressed(StatusCode::OK, headers, self.body, config.compress && preferences.gzip)
+    }
+}
+
+fn compressed(status: StatusCode, mut headers: HeaderMap, mut body: Body, may_gzip: bool) -> Response {
+    headers.insert(header::VARY, HeaderValue::from_static("accept-encoding"));
+    if may_gzip && body.gzip() {
+        headers.insert(header::CONTENT_ENCODING, HeaderValue::from_static("gzip"));
+    }
+    let mut response = Response::new(body);
+    (*response.status_mut(), *response.headers_mut()) = (status, headers);
+    response
+}

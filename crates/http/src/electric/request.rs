@@ -1,0 +1,394 @@
+//! Parses the query string. Applications add parameters of their own, so unknown ones are ignored, unless they
+//! look like ours mistyped.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use hyper::header::HeaderValue;
+use sv_model::Position;
+use sv_query::{HOW_TO_PAGE, ReplicaMode, Shape, Window};
+use sv_serve::{Handle, Resumption};
+
+use crate::access::misspellings;
+use crate::electric::start::{NO_START, Start, Step};
+use crate::electric::subset_request::{SubsetParts, SubsetRequest};
+use crate::stream::cursor;
+use crate::stream::framer::Dialect;
+use crate::stream::handle;
+use crate::stream::lift::Lift;
+use crate::stream::offset::{Offset, ReadAhead, SubsetOffset};
+use crate::transport::problem::Problem;
+
+type Text<'a> = Option<Cow<'a, str>>;
+
+/// The names that [`Parameters::parse`] reads, apart from two aliases.
+const NAMES: [&str; 22] = [
+    "table",
+    "where",
+    "params",
+    "columns",
+    "queryable_columns",
+    "order_by",
+    "limit",
+    "replica",
+    "log",
+    "offset",
+    "handle",
+    "expired_handle",
+    "cursor",
+    "live",
+    "live_sse",
+    "ticket_for",
+    "secret",
+    "subset__where",
+    "subset__params",
+    "subset__order_by",
+    "subset__limit",
+    "subset__offset",
+];
+
+/// The parameters as they were sent.
+#[derive(Debug, Default)]
+pub struct Parameters<'a> {
+    pub handle: Text<'a>,
+    pub secret: Text<'a>,
+    pub subset: SubsetParts,
+    /// The user for whom a proxy wants a ticket.
+    pub ticket_for: Text<'a>,
+    query: &'a str,
+    table: Text<'a>,
+    filter: Text<'a>,
+    params: BTreeMap<u32, String>,
+    columns: Text<'a>,
+    queryable_columns: Text<'a>,
+    order_by: Text<'a>,
+    limit: Text<'a>,
+    replica: Text<'a>,
+    log: Text<'a>,
+    offset: Text<'a>,
+    expired_handle: Text<'a>,
+    cursor: Text<'a>,
+    live: Text<'a>,
+    live_sse: Text<'a>,
+    experimental_live_sse: Text<'a>,
+    has_cache_buster: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// The request is not live, and is answered at once.
+    CatchUp,
+    LongPoll,
+    Events,
+}
+
+/// A response can reach a client between its requests for two subsets. Only a first reply with a handle and a second
+/// without one then take the stream back for the first one's rows. So a stream whose replies may have no handle is sent
+/// changes only from a place at which they have one, and an empty response takes it there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Due {
+    /// The stream has no subsets, or their replies have a handle here anyway.
+    Irrelevant,
+    /// A subset's reply may have no handle, and the stream must be told that changes are due before it is sent any.
+    Untold,
+    Told,
+}
+
+/// Where a client is in its stream, and how it wants to receive the rest.
+#[derive(Debug, PartialEq)]
+pub struct Continuation {
+    pub offset: Offset,
+    /// Set if the offset is provisional.
+    pub ahead: Option<Box<ReadAhead>>,
+    pub due: Due,
+    /// [`SubsetOffset::nonce`], if the offset came with a subset.
+    pub nonce: u32,
+    /// `None` if the client sent no handle, or one that this engine did not issue.
+    pub handle: Option<Handle>,
+    /// The client may have rows of subsets, and none of their replies has given it a start.
+    pub has_no_start: bool,
+    pub expired_handle: Option<Handle>,
+    pub mode: Mode,
+    /// The client did not ask for a first sync, so a refetch would not make up for changes that it missed.
+    pub wants_only_changes: bool,
+    pub cursor: cursor::Brought,
+    /// The offset has been read back through it already.
+    pub lift: Lift,
+    /// The position that the client has been shown. It is set only for Electric's libraries, which all name a `log`.
+    pub seen: Option<Position>,
+}
+
+impl Continuation {
+    pub fn dialect(&self) -> Dialect {
+        let takes_upserts = self.handle.is_some_and(|handle| handle.takes_upserts);
+        Dialect { takes_upserts, lift: self.lift }
+    }
+
+    pub fn resumption(&self) -> Resumption {
+        Resumption {
+            received: self.offset.received(),
+            handle: self.handle,
+            expired_handle: self.expired_handle,
+        }
+    }
+}
+
+/// A repeated parameter is refused. If a proxy appends its `where` to the client's, neither may silently win.
+fn repeated(parameter: &'static str) -> Problem {
+    Problem::invalid(parameter, "it is given twice: send it once")
+}
+
+impl<'a> Parameters<'a> {
+    pub fn parse(query: &'a str) -> Result<Parameters<'a>, Problem> {
+        let mut this = Parameters { query, ..Parameters::default() };
+        for (name, value) in form_urlencoded::parse(query.as_bytes()) {
+            let (name, slot) = match &*name {
+                "table" => ("table", &mut this.table),
+                "where" => ("where", &mut this.filter),
+                "columns" => ("columns", &mut this.columns),
+                "queryable_columns" => ("queryable_columns", &mut this.queryable_columns),
+                "order_by" => ("order_by", &mut this.order_by),
+                "limit" => ("limit", &mut this.limit),
+                "replica" => ("replica", &mut this.replica),
+                "log" => ("log", &mut this.log),
+                "offset" => ("offset", &mut this.offset),
+                "handle" => ("handle", &mut this.handle),
+                "expired_handle" => ("expired_handle", &mut this.expired_handle),
+                "cursor" => ("cursor", &mut this.cursor),
+                "live" => ("live", &mut this.live),
+                "live_sse" => ("live_sse", &mut this.live_sse),
+                "experimental_live_sse" => ("experimental_live_sse", &mut this.experimental_live_sse),
+                "ticket_for" => ("ticket_for", &mut this.ticket_for),
+                "secret" | "api_secret" => ("secret", &mut this.secret),
+                name => {
+                    this.has_cache_buster |= name == "cache-buster";
+                    if let Some(number) = name.strip_prefix("params[") {
+                        this.add_param(number, value.into_owned())?;
+                    } else if let Some(part) = name.strip_prefix("subset__") {
+                        this.subset.add(part, value.into())?;
+                    }
+                    continue;
+                }
+            };
+            if slot.replace(value).is_some() {
+                return Err(repeated(name));
+            }
+        }
+        Ok(this)
+    }
+
+    fn add_param(&mut self, number: &str, value: String) -> Result<(), Problem> {
+        let number = number.strip_suffix(']').and_then(|number| number.parse().ok());
+        let number =
+            number.ok_or_else(|| Problem::invalid("params", "write params[1], params[2] and so on"))?;
+        self.params.insert(number, value).map_or(Ok(()), |_| Err(repeated("params")))
+    }
+
+    /// The value of a parameter that is not part of the protocol, for a named shape.
+    pub fn other(&self, name: &str) -> Result<String, Problem> {
+        let mut values = form_urlencoded::parse(self.query.as_bytes()).filter(|(other, _)| other == name);
+        match (values.next(), values.next()) {
+            (Some((_, value)), None) => Ok(value.into_owned()),
+            _ => Err(Problem::invalid("params", format!("this shape needs one value for `{name}`"))),
+        }
+    }
+
+    /// Refuses a parameter that is nearly one of ours, unless a named shape has declared it.
+    pub fn check_spelling(&self, is_declared: impl Fn(&str) -> bool) -> Result<(), Problem> {
+        let is_read = |name: &str| {
+            NAMES.contains(&name) && name != "params" || name.starts_with("params[") || is_declared(name)
+        };
+        for (name, _) in form_urlencoded::parse(self.query.as_bytes()).filter(|(name, _)| !is_read(name)) {
+            if let Some(meant) = misspellings::meant(&name, &NAMES) {
+                let spelling = if meant == "params" { "params[1]" } else { meant };
+                return Err(Problem::invalid(meant, misspellings::advice(&name, spelling)));
+            }
+        }
+        Ok(())
+    }
+
+    /// The name of the first parameter that chooses rows or columns, if the request has any.
+    pub fn defines_a_shape(&self) -> Option<&'static str> {
+        let given = [
+            ("table", self.table.is_some()),
+            ("where", self.filter.is_some()),
+            ("params", !self.params.is_empty()),
+            ("columns", self.columns.is_some() || self.queryable_columns.is_some()),
+            ("order_by", self.order_by.is_some()),
+            ("limit", self.limit.is_some()),
+        ];
+        given.into_iter().find_map(|(name, given)| given.then_some(name))
+    }
+
+    pub fn replica(&self) -> Result<ReplicaMode, Problem> {
+        match self.replica.as_deref() {
+            None | Some("default") => Ok(ReplicaMode::Default),
+            Some("full") => Ok(ReplicaMode::Full),
+            Some(_) => Err(Problem::invalid("replica", "it must be `default` or `full`")),
+        }
+    }
+
+    /// Builds the shape, moving its text out of the parameters.
+    pub fn shape(&mut self) -> Result<Shape, Problem> {
+        self.check_spelling(|_| false)?;
+        let given = |text: &mut Text| text.take().filter(|text| !text.is_empty()).map(Cow::into_owned);
+        let table =
+            given(&mut self.table).ok_or_else(|| Problem::invalid("table", "name the table to sync"))?;
+        // A proxy sends `queryable_columns` to hide the other columns, so ignoring it would leak them.
+        let columns = match (given(&mut self.columns), self.queryable_columns()) {
+            (Some(columns), Some(allowed)) if !names(&columns).all(|a| names(&allowed).any(|b| a == b)) => {
+                return Err(Problem::invalid("columns", "they must all be among `queryable_columns`"));
+            }
+            (columns, allowed) => columns.or(allowed),
+        };
+        let params = std::mem::take(&mut self.params);
+        let (filter, replica) = (given(&mut self.filter), self.replica()?);
+        let window = Window::new(given(&mut self.order_by), given(&mut self.limit).as_deref())?;
+        Ok(Shape { table, filter, params, columns, replica, window, ..Shape::default() })
+    }
+
+    pub fn queryable_columns(&self) -> Option<String> {
+        self.queryable_columns.as_deref().filter(|text| !text.is_empty()).map(str::to_owned)
+    }
+
+    /// Returns `None` if the request is not for a subset.
+    pub fn into_subset(
+        self,
+        queryable_columns: Option<String>,
+    ) -> Result<Option<Box<SubsetRequest>>, Problem> {
+        let Some(subset) = self.subset.into_subset(queryable_columns)? else { return Ok(None) };
+        let header = |name, text: &str| {
+            HeaderValue::from_str(text).map_err(|_| Problem::invalid(name, "send it as it was received"))
+        };
+        let handle = self.handle.as_deref().map(|text| header("handle", text)).transpose()?;
+        let offset = header("offset", self.offset.as_deref().unwrap_or_default())?;
+        let step = Step::of(self.handle.as_deref(), self.expired_handle.as_deref());
+        Ok(Some(Box::new(SubsetRequest { subset, handle, offset, step })))
+    }
+
+    pub fn continuation(&self) -> Result<Continuation, Problem> {
+        let offset = self.offset.as_deref().and_then(Offset::parse).ok_or_else(|| {
+            let message = "send -1, `now`, or the last `electric-offset` as it was received";
+            match self.offset.as_deref().is_some_and(|offset| offset.parse::<u64>().is_ok()) {
+                true => {
+                    Problem::invalid("offset", format!("it is not SQL's OFFSET: {message}. {HOW_TO_PAGE}"))
+                }
+                false => Problem::invalid("offset", message),
+            }
+        })?;
+        let offset = match (offset, self.log.as_deref()) {
+            (Offset::Start, Some("changes_only")) => Offset::Now,
+            (offset, None | Some("full" | "changes_only")) => offset,
+            _ => return Err(Problem::invalid("log", "it must be `full` or `changes_only`")),
+        };
+        let fresh = matches!(offset, Offset::Start | Offset::Now);
+        if !fresh && self.handle.as_deref().is_none_or(str::is_empty) {
+            return Err(Problem::invalid("handle", "send the `electric-handle` that came with the offset"));
+        }
+        let mode = self.mode()?;
+        if mode != Mode::CatchUp && (fresh || matches!(offset, Offset::Within(..))) {
+            return Err(Problem::invalid("live", "sync until `up-to-date` before going live"));
+        }
+        let (offset, lift) = self.lifted(offset);
+        let seen = match offset {
+            Offset::Within(at, _) | Offset::Through(at) => Some(lift.shown(at)),
+            // Electric's own server showed positions too.
+            _ => self.offset.as_deref().and_then(|it| it.split_once('_')?.0.parse().ok()).map(Position),
+        };
+        let of_subset = self.offset.as_deref().and_then(SubsetOffset::parse);
+        let given = self.handle.as_deref().unwrap_or_default();
+        let handle = handle::parse(given);
+        let (offset, handle) = match of_subset.as_ref().is_none_or(|it| it.goes_with(handle)) {
+            true => (offset, handle),
+            false => (Offset::Foreign, None),
+        };
+        // The offset of a reply that was read ahead may have been replaced by that of one that was not.
+        let marked = handle.filter(|_| handle::is_provisional(given)).zip(offset.received().position());
+        let overtaken = marked.map(|(handle, position)| ReadAhead { history: handle.history(), position });
+        let ahead = of_subset.as_ref().and_then(|it| it.ahead).or(overtaken).map(Box::new);
+        // That offset is a later one if a response reached the paused stream between the requests for those replies.
+        let offset = match (offset, handle::provisional_from(given).filter(|_| of_subset.is_some())) {
+            (Offset::Through(position), Some(from)) => Offset::Through(position.min(from)),
+            (offset, _) => offset,
+        };
+        // Only a client that names an expired handle is taken to keep its own if a reply has none.
+        let due = match self.wants_only_changes() && self.expired_handle.is_some() && ahead.is_none() {
+            true if given.ends_with(handle::DUE) => Due::Told,
+            true => Due::Untold,
+            false => Due::Irrelevant,
+        };
+        let has_no_start = given == NO_START || offset == Offset::Now && Start::is_being_chosen(given);
+        Ok(Continuation {
+            offset,
+            ahead,
+            due,
+            nonce: of_subset.map_or(0, |it| it.nonce),
+            handle,
+            has_no_start,
+            // The client compares handles as text, and no 200 has one with a start.
+            expired_handle: self
+                .expired_handle
+                .as_deref()
+                .filter(|it| Start::parse(it).is_none())
+                .and_then(handle::parse),
+            mode,
+            lift,
+            seen: seen.filter(|_| self.names_full_log()),
+            wants_only_changes: self.wants_only_changes(),
+            cursor: self.cursor.as_deref().and_then(cursor::Brought::parse).unwrap_or_default(),
+        })
+    }
+
+    /// Only the old client inside `pglite-sync` needs the lift that a 409 offers, and others are better off with
+    /// Postgres's own positions. It starts again with `log=full` and an `expired_handle`, and without the newer
+    /// clients' `cache-buster`.
+    fn lifted(&self, offset: Offset) -> (Offset, Lift) {
+        let lift = self.handle.as_deref().map(Lift::in_handle).unwrap_or_default();
+        let is_pglite = self.names_full_log() && self.expired_handle.is_some() && !self.has_cache_buster;
+        match offset {
+            Offset::Through(shown) => {
+                let (position, lift) = lift.read(shown);
+                (Offset::Through(position), lift)
+            }
+            Offset::Start if is_pglite => (offset, lift),
+            Offset::Within(..) => (offset, lift),
+            _ => (offset, Lift::default()),
+        }
+    }
+
+    fn names_full_log(&self) -> bool {
+        self.log.as_deref() == Some("full")
+    }
+
+    pub fn wants_only_changes(&self) -> bool {
+        self.log.as_deref() == Some("changes_only")
+    }
+
+    fn mode(&self) -> Result<Mode, Problem> {
+        let flag = |name, text: &Text| match text.as_deref() {
+            None | Some("false") => Ok(false),
+            Some("true" | "") => Ok(true),
+            Some(_) => Err(Problem::invalid(name, "it must be `true` or `false`")),
+        };
+        let events = flag("live_sse", &self.live_sse)? || flag("live_sse", &self.experimental_live_sse)?;
+        match (flag("live", &self.live)?, events) {
+            (false, false) => Ok(Mode::CatchUp),
+            (true, false) => Ok(Mode::LongPoll),
+            (true, true) => Ok(Mode::Events),
+            (false, true) => Err(Problem::invalid("live_sse", "it needs `live=true`")),
+        }
+    }
+}
+
+/// The names in a comma list, unquoted or folded as in SQL.
+fn names(list: &str) -> impl Iterator<Item = String> {
+    let mut quoted = false;
+    let split = list.split(move |character| {
+        quoted ^= character == '"';
+        character == ',' && !quoted
+    });
+    split.map(str::trim).map(|name| match name.strip_prefix('"').and_then(|name| name.strip_suffix('"')) {
+        Some(name) => name.replace("\"\"", "\""),
+        None => name.to_ascii_lowercase(),
+    })
+}

@@ -1,0 +1,77 @@
+//! The `electric-schema` header, which tells a client how to parse each column.
+
+use serde_json::{Map, Value, json};
+use sv_model::{Type, TypeKind};
+use sv_query::Plan;
+
+use crate::stream::message::sent_columns;
+
+/// Clients throw an error on a null in a `not_null` column, even inside an array, so arrays never get that
+/// flag. A client that is not `at_head` may still be sent rows from before the constraint was added, so it gets
+/// the flag only on the primary key.
+pub fn schema(plan: &Plan, at_head: bool) -> String {
+    let mut columns = Map::new();
+    for column in sent_columns(plan) {
+        let mut attributes = json!({ "type": column.ty.name });
+        if column.ty.dimensions > 0 {
+            attributes["dims"] = column.ty.dimensions.into();
+        }
+        let key_index = plan.table.primary_key.iter().position(|slot| *slot == column.slot);
+        if column.not_null && column.ty.dimensions == 0 && (at_head || key_index.is_some()) {
+            attributes["not_null"] = true.into();
+        }
+        if let Some(index) = key_index {
+            attributes["pk_index"] = index.into();
+        }
+        if column.ty.kind == TypeKind::Builtin && column.ty.modifier >= 0 {
+            describe_modifier(&column.ty, &mut attributes);
+        }
+        columns.insert(column.name.clone(), attributes);
+    }
+    ascii(&Value::Object(columns).to_string())
+}
+
+fn describe_modifier(ty: &Type, attributes: &mut Value) {
+    // The modifiers of types of varying length count the four bytes of the length itself.
+    let (modifier, size) = (ty.modifier, ty.modifier - 4);
+    match &*ty.name {
+        "varchar" => attributes["max_length"] = size.into(),
+        "bpchar" => attributes["length"] = size.into(),
+        "bit" | "varbit" => attributes["length"] = modifier.into(),
+        "time" | "timetz" | "timestamp" | "timestamptz" => attributes["precision"] = modifier.into(),
+        "numeric" => {
+            attributes["precision"] = (size >> 16).into();
+            attributes["scale"] = (((size & 0x7ff) ^ 0x400) - 0x400).into();
+        }
+        "interval" => {
+            if modifier & 0xffff != 0xffff {
+                attributes["precision"] = (modifier & 0xffff).into();
+            }
+            if let Some(fields) = interval_fields(modifier >> 16) {
+                attributes["fields"] = fields.into();
+            }
+        }
+        _ => {}
+    }
+}
+
+fn interval_fields(mask: i32) -> Option<String> {
+    const BITS: [(i32, &str); 6] =
+        [(2, "YEAR"), (1, "MONTH"), (3, "DAY"), (10, "HOUR"), (11, "MINUTE"), (12, "SECOND")];
+    let mut fields =
+        BITS.iter().filter(|(bit, _)| mask != 0x7fff && mask >> bit & 1 == 1).map(|field| field.1);
+    let first = fields.next()?;
+    Some(fields.next_back().map_or(first.to_owned(), |last| format!("{first} TO {last}")))
+}
+
+/// Clients read headers as Latin-1, so anything else in a column's name is escaped.
+fn ascii(json: &str) -> String {
+    let mut escaped = String::with_capacity(json.len());
+    for unit in json.encode_utf16() {
+        match u8::try_from(unit) {
+            Ok(byte @ ..0x7f) => escaped.push(byte.into()),
+            _ => escaped.push_str(&format!("\\u{unit:04x}")),
+        }
+    }
+    escaped
+}

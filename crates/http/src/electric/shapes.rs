@@ -1,0 +1,495 @@
+//! Answers a request for a shape: once it is admitted, sends a page of rows or the changes since.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_stream::try_stream;
+use futures::StreamExt;
+use hyper::StatusCode;
+use sv_model::Position;
+use sv_query::Shape;
+use sv_serve::{
+    Admitted, Chunk, Feed, Handle, Received, Refusal, Rejection, Resumption, Serve, Snapshot, Subscription,
+    admit,
+};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+
+use crate::Access;
+use crate::Config;
+use crate::access::cipher::Cipher;
+use crate::access::{Grant, Meter, OffsetAges};
+use crate::electric::events::{events, jittered};
+use crate::electric::page_start::{FoundPage, KnownCursors, PageStart};
+use crate::electric::pages::{PageMemory, PageReader};
+use crate::electric::reply::Reply;
+use crate::electric::request::{Continuation, Due, Mode};
+use crate::electric::start::Start;
+use crate::stream::cursor::Check;
+use crate::stream::framer::{Dialect, Format, Framer};
+use crate::stream::lift::Lift;
+use crate::stream::offset::{Offset, PageToken, ReadAhead};
+use crate::transport::body::Body;
+use crate::transport::problem::Problem;
+
+/// A long poll ends when its token expires. This is the time that it then has to make its answer.
+const EXPIRY_GRACE: Duration = Duration::from_secs(1);
+
+pub struct Shapes {
+    pub serve: Serve,
+    pub offset_ages: Option<OffsetAges>,
+    heartbeat: Duration,
+    pub page_timeout: Duration,
+    /// How far back a start is offered, if another stream may disturb the choice.
+    pub rewind: Duration,
+    page_memory: Arc<PageMemory>,
+    known_cursors: KnownCursors,
+    cipher: Cipher,
+    draining: watch::Sender<bool>,
+}
+
+impl Shapes {
+    pub fn new(serve: Serve, config: &Config, access: &Access, draining: watch::Sender<bool>) -> Shapes {
+        Shapes {
+            serve,
+            offset_ages: access
+                .max_offset_age()
+                .map(|age| OffsetAges::open(age, config.offset_ages_file.clone())),
+            heartbeat: config.heartbeat,
+            page_timeout: config.page_timeout,
+            // The stream must accept the position that a client is given.
+            rewind: access
+                .max_offset_age()
+                .map_or(config.subset_rewind, |age| config.subset_rewind.min(age / 2)),
+            page_memory: PageMemory::new(config.first_sync_bytes, config.page_bytes),
+            known_cursors: KnownCursors::default(),
+            cipher: access.cipher.clone(),
+            draining,
+        }
+    }
+
+    /// A request with a token has a grant, and a live response then ends when the token expires.
+    pub async fn answer(
+        &self,
+        shape: &Shape,
+        continuation: &Continuation,
+        grant: Option<&Grant>,
+    ) -> Result<Reply, Problem> {
+        let meter = match grant {
+            Some(grant) if grant.metered.is_some() => {
+                Box::pin(self.meter(shape, continuation.offset.clone(), grant)).await?
+            }
+            _ => None,
+        };
+        let mut client = continuation.resumption();
+        if continuation.has_no_start {
+            (client.received, client.handle) = (Received::Foreign, None);
+        }
+        let respond = |subscription: Subscription, handle| {
+            if continuation.mode == Mode::Events {
+                subscription.keep_shape(shape);
+            }
+            self.continue_from(subscription, handle, continuation, grant, &meter)
+        };
+        let answer = admit(&self.serve, shape, &client, respond).await;
+        check_expiry(grant)?;
+        match answer {
+            Err(rejection) if continuation.wants_only_changes => {
+                let is_first = continuation.has_no_start;
+                Err(Box::pin(self.with_start(shape, rejection, is_first)).await)
+            }
+            answer => {
+                answer.map_err(|rejection| self.with_lift(rejection, continuation.seen, continuation.lift))
+            }
+        }
+    }
+
+    /// Offers a [`Lift`] with a refetch, if the client has seen a later position than it will now be sent.
+    fn with_lift(&self, rejection: Rejection, seen: Option<Position>, former: Lift) -> Problem {
+        match (Problem::from(rejection), seen) {
+            (Problem::Refetch(reason, Some(handle)), Some(seen)) => {
+                Problem::Lifted(reason, handle, former.or_over(seen, self.serve.status().frontier))
+            }
+            (problem, _) => problem,
+        }
+    }
+
+    /// After a refetch, a client that wants only changes asks for its subsets again. The new handle names the one
+    /// position at which they are all read. `is_first` means that it refetches only to be given that position.
+    async fn with_start(&self, shape: &Shape, rejection: Rejection, is_first: bool) -> Problem {
+        let Rejection { refusal: Refusal::Refetch(reason), next_handle: Some(handle) } = rejection else {
+            return rejection.into();
+        };
+        match self.serve.subscribe(shape).await {
+            Ok(it) if (it.identity(), it.incarnation()) == (handle.identity, handle.incarnation) => {
+                Problem::StartAt {
+                    refetch: (!is_first).then_some(reason),
+                    handle,
+                    start: Start::OfStream(it.head()),
+                }
+            }
+            _ => Refusal::overtaken().into(),
+        }
+    }
+
+    /// The earliest offset that a token may bring, if there is a bound. Call it before giving a client its first offset
+    /// too, so that the offset will be accepted.
+    pub fn earliest_offset(&self, subscription: &Subscription, grant: Option<&Grant>) -> Option<Position> {
+        let ages = grant.and(self.offset_ages.as_ref())?;
+        Some(ages.earliest(subscription.identity().epoch, subscription.head()))
+    }
+
+    /// The checks of an offset that admission leaves out: its age, and the rows that a client has read ahead of it.
+    pub async fn check_offset(
+        &self,
+        subscription: &Subscription,
+        offset: Position,
+        ahead: Option<&ReadAhead>,
+        grant: Option<&Grant>,
+    ) -> Result<(), Refusal> {
+        if self.earliest_offset(subscription, grant).is_some_and(|earliest| offset < earliest) {
+            return Err(Refusal::Refetch("offset_age"));
+        }
+        let Some(&ReadAhead { history, position }) = ahead else { return Ok(()) };
+        // A node that is behind those rows must not say that the client is up to date.
+        Box::pin(self.serve.retrace(history.epoch, history.incarnation, position)).await?;
+        if history != subscription.history() {
+            return Err(Refusal::Refetch("restored"));
+        }
+        Ok(())
+    }
+
+    /// [`Shapes::check_offset`] for a stream. Returns the earliest position at which the client's rows can be exact, and
+    /// so at which a response may end. A client keeps the offset of only one subset, and any node may have read another
+    /// as far as it had come.
+    async fn exact_from(
+        &self,
+        subscription: &Subscription,
+        offset: Position,
+        ahead: Option<&ReadAhead>,
+        grant: Option<&Grant>,
+    ) -> Result<Position, Refusal> {
+        if ahead.is_some() {
+            Box::pin(self.serve.pass_source(subscription.identity().epoch)).await?;
+        }
+        self.check_offset(subscription, offset, ahead, grant).await?;
+        Ok(ahead.map_or(offset, |ahead| subscription.head().max(ahead.position).max(offset)))
+    }
+
+    /// Orders a refetch if the client was given its offset in another history that has the same name.
+    fn compare(&self, handle: Handle, offset: Position, brought: Option<Check>) -> Result<(), Refusal> {
+        match brought.and_then(|brought| Some(brought == self.check(handle, offset)?)) {
+            Some(false) => Err(Refusal::Refetch("restored")),
+            _ => Ok(()),
+        }
+    }
+
+    fn check(&self, handle: Handle, position: Position) -> Option<Check> {
+        self.serve.check_value(handle.identity.epoch, position).map(Check::of)
+    }
+
+    pub fn page_reader(
+        &self,
+        subscription: &Subscription,
+        at: Position,
+        grant: Option<&Grant>,
+    ) -> PageReader {
+        let (memory, user) = (self.page_memory.clone(), grant.map(|grant| grant.user.clone()));
+        PageReader { memory, subscription: subscription.clone(), at, after: None, subset: None, user }
+    }
+
+    /// Admits a shape to a channel, as [`Shapes::answer`] would admit its live request.
+    pub async fn admit_to_channel(
+        &self,
+        shape: &Shape,
+        client: Resumption,
+        (ahead, wants_only_changes): (Option<ReadAhead>, bool),
+        (lift, check): (Lift, Option<Check>),
+        grant: Option<&Grant>,
+    ) -> Result<Admitted, Problem> {
+        let offset = client.received.position().unwrap_or_default();
+        if let Some(grant) = grant {
+            self.meter(shape, Offset::Through(offset), grant).await?;
+        }
+        let respond = |subscription, handle| async move {
+            self.compare(handle, offset, check)?;
+            let exact_from = self.exact_from(&subscription, offset, ahead.as_ref(), grant).await?;
+            let admitted = Admitted::new(subscription, shape, handle, offset).await?;
+            Ok(admitted.joining_from(exact_from))
+        };
+        match admit(&self.serve, shape, &client, respond).await {
+            Err(rejection) if wants_only_changes => Err(self.with_start(shape, rejection, false).await),
+            admitted => {
+                admitted.map_err(|rejection| self.with_lift(rejection, Some(lift.shown(offset)), lift))
+            }
+        }
+    }
+
+    /// Holds a request to its user's budget for reading the source. A page is read under the meter that this
+    /// returns. A request for changes may wait for hours, so the views that it needs are loaded here beforehand.
+    async fn meter(
+        &self,
+        shape: &Shape,
+        offset: Offset,
+        grant: &Grant,
+    ) -> Result<Option<Arc<Meter>>, Problem> {
+        let (Some(id), user) = (grant.metered, &grant.user) else { return Ok(None) };
+        match offset {
+            Offset::Start | Offset::Within(..) => {
+                return Ok(Some(Arc::new(user.begin_metered_read(id).await?)));
+            }
+            Offset::Through(_) if !user.has_hydrated(id) => {}
+            _ => return Ok(None),
+        }
+        let meter = Arc::new(user.begin_metered_read(id).await?);
+        let hydrate = |mut subscription: Subscription, _| {
+            meter.clone().run(subscription.clone(), |tab| async move {
+                subscription.charge_to(tab);
+                subscription.hydrate().await
+            })
+        };
+        // It is admitted as a new client, so that any other access paths are tried under the meter too.
+        let client = Resumption { received: Received::Nothing, handle: None, expired_handle: None };
+        match admit(&self.serve, shape, &client, hydrate).await.map_err(|rejection| rejection.refusal) {
+            // Admission orders a refetch itself, along with the next handle.
+            Ok(()) | Err(Refusal::Refetch(_)) => Ok(None),
+            Err(refusal) => Err(refusal.into()),
+        }
+    }
+
+    /// The rare paths are boxed, because an idle long poll keeps this future in memory.
+    async fn continue_from(
+        &self,
+        subscription: Subscription,
+        handle: Handle,
+        continuation: &Continuation,
+        grant: Option<&Grant>,
+        meter: &Option<Arc<Meter>>,
+    ) -> Result<Reply, Refusal> {
+        let subscription = &subscription;
+        let exact_from = match continuation.offset {
+            Offset::Through(at) | Offset::Within(at, _) => {
+                self.exact_from(subscription, at, continuation.ahead.as_deref(), grant).await?
+            }
+            _ => {
+                self.earliest_offset(subscription, grant);
+                Position::default()
+            }
+        };
+        let dialect = continuation.dialect();
+        let reader = |at| self.page_reader(subscription, at, grant);
+        let mut is_due = false;
+        let (offset, up_to_date, body) = match &continuation.offset {
+            Offset::Through(after) => {
+                if let Some((at, check)) =
+                    continuation.handle.and_then(|it| continuation.cursor.check(it, *after))
+                {
+                    self.compare(handle, at, Some(check))?;
+                }
+                let answer =
+                    self.changes(subscription, handle, [*after, exact_from], continuation, grant).await?;
+                is_due = answer.is_none();
+                answer.unwrap_or_else(|| {
+                    let is_live = continuation.mode == Mode::LongPoll;
+                    let framer = Framer::new(subscription.plan(), Format::Array).speaking(dialect);
+                    (Offset::Through(*after), is_live, Body::Whole(framer.finish(is_live.then_some(*after))))
+                })
+            }
+            Offset::Start => {
+                let earliest = subscription.head();
+                Box::pin(self.serve.await_snapshot(subscription)).await;
+                // A migration's catalog arrives before its rows. Waiting makes the schema header match the rows
+                // that are sent.
+                Box::pin(self.serve.between_transactions()).await?;
+                let (at, snapshot) = subscription.start_with_snapshot(earliest);
+                Box::pin(self.page(handle, reader(at), None, snapshot, dialect, meter.clone())).await?
+            }
+            Offset::Within(at, page) => {
+                let start = PageStart::decrypt(&self.cipher, &page.after)
+                    .ok_or(Refusal::Refetch("unknown_handle"))?;
+                Box::pin(self.page(handle, reader(*at), Some(start), None, dialect, meter.clone())).await?
+            }
+            Offset::Foreign => unreachable!("an offset of another engine is never admitted"),
+            Offset::Now => {
+                let earliest = subscription.head();
+                Box::pin(self.serve.await_snapshot(subscription)).await;
+                let (at, snapshot) = subscription.start_with_snapshot(earliest);
+                let mut framer = Framer::new(subscription.plan(), Format::Array);
+                // No change will name the transactions before this point, and the client may be waiting for one.
+                if let Some(snapshot) = snapshot.filter(|_| continuation.wants_only_changes) {
+                    framer.snapshot_end(&snapshot);
+                }
+                (Offset::Through(at), true, Body::Whole(framer.finish(Some(at))))
+            }
+        };
+        let live = offset.received().position().filter(|_| continuation.mode != Mode::CatchUp);
+        let check = live.and_then(|position| self.check(handle, position));
+        Ok(Reply { plan: subscription.plan().clone(), handle, is_due, offset, check, up_to_date, body })
+    }
+
+    /// Answers with one page of a first sync. If that is the only page, it is current and says `up-to-date`. A
+    /// longer first sync may have taken any time, so its client must catch up first.
+    async fn page(
+        &self,
+        handle: Handle,
+        mut reader: PageReader,
+        start: Option<PageStart>,
+        snapshot: Option<Snapshot>,
+        dialect: Dialect,
+        meter: Option<Arc<Meter>>,
+    ) -> Result<Answer, Refusal> {
+        let is_first = start.is_none();
+        let FoundPage { rows, skip, next } =
+            start.unwrap_or_default().read(&mut reader, &self.known_cursors, meter).await?;
+        let (subscription, at) = (&reader.subscription, reader.at);
+        let up_to_date = is_first && reader.after.is_none() && next.is_none();
+        let offset = match next.map(|next| next.encrypt(&self.cipher)) {
+            Some(after) => Offset::Within(at, Box::new(PageToken { order: handle.order(), after })),
+            None => Offset::Through(at),
+        };
+        let framer = Framer::new(subscription.plan(), Format::Array).speaking(dialect);
+        let pieces = reader.send(rows, skip, framer, move |mut framer| {
+            if let Some(snapshot) = &snapshot {
+                framer.snapshot_end(snapshot);
+            }
+            framer.finish(up_to_date.then_some(at))
+        });
+        Ok((offset, up_to_date, Body::from_pieces(pieces).await?.until(Instant::now() + self.page_timeout)))
+    }
+
+    /// The offset that follows a subset's says nothing of rows that were read ahead. So the client is given none, and
+    /// is not told that it is up to date, before `exact_from`. Returns `None` if it must first be told that changes are [`Due`].
+    async fn changes(
+        &self,
+        subscription: &Subscription,
+        handle: Handle,
+        [after, exact_from]: [Position; 2],
+        continuation: &Continuation,
+        grant: Option<&Grant>,
+    ) -> Result<Option<Answer>, Refusal> {
+        let &Continuation { mode, wants_only_changes, expired_handle, .. } = continuation;
+        let (expiry, dialect) = (grant.map(|grant| grant.expiry), continuation.dialect());
+        let mut feed = subscription.follow(after);
+        let mut draining = self.draining.subscribe();
+        if mode == Mode::Events {
+            // The first chunk is read before the headers are sent, so that a refusal can still be an HTTP
+            // status.
+            let first = feed.next().await?;
+            let framer = Framer::new(subscription.plan(), Format::Events).speaking(dialect);
+            let body = Body::Pieces(events(
+                (self.serve.clone(), handle, expired_handle),
+                feed,
+                (first, exact_from),
+                framer,
+                self.heartbeat,
+                expiry,
+                draining,
+            ));
+            // Clients adopt this offset at once, so any later one would skip rows if the stream broke.
+            return Ok(Some((Offset::Through(after), false, body)));
+        }
+        let (now, wait) = (Instant::now(), jittered(self.heartbeat));
+        let deadlines = [now + wait, now + 2 * wait].map(|at| expiry.map_or(at, |expiry| expiry.min(at)));
+        let (chunk, end) = wait_for_changes(&mut feed, after, mode, deadlines, &mut draining).await?;
+        if continuation.due == Due::Untold && !chunk.events.is_empty() {
+            return Ok(None);
+        }
+        let end = end.max(exact_from);
+        // Weighing the rows may read the source, which a metered request may do only under its meter.
+        let may_refetch =
+            mode == Mode::CatchUp && !wants_only_changes && grant.is_none_or(|grant| grant.metered.is_none());
+        if may_refetch && !chunk.current && Box::pin(subscription.is_refetch_cheaper(&chunk)).await {
+            return Err(Refusal::Refetch("too_far_behind"));
+        }
+        // Some client libraries show their rows after every live response, and others only at an `up-to-date`.
+        // Ending every long poll with one makes them all show the same states.
+        let up_to_date = chunk.current || mode == Mode::LongPoll;
+        let framer = Framer::new(subscription.plan(), Format::Array).speaking(dialect);
+        let body = Box::pin(changes_through(end, up_to_date, chunk, feed, framer)).await?;
+        Ok(Some((Offset::Through(end), up_to_date, body)))
+    }
+}
+
+/// A request may wait for the store or the source, so its answer may hold what came after the token's end.
+pub fn check_expiry(grant: Option<&Grant>) -> Result<(), Problem> {
+    match grant.is_some_and(|grant| grant.expiry + EXPIRY_GRACE < Instant::now()) {
+        true => Err(Problem::other(StatusCode::UNAUTHORIZED, "the token has expired")),
+        false => Ok(()),
+    }
+}
+
+/// The next offset, whether it is up to date, and the messages that lead there.
+type Answer = (Offset, bool, Body);
+
+/// Waits for a chunk that is worth a response, and returns it with the position at which that response will
+/// end. Clients treat repeated empty answers at one offset as a broken cache, so a long poll gives none before
+/// `deadline`. While the log is silent it waits until `later`, since its only other answer would be a 503.
+async fn wait_for_changes(
+    feed: &mut Feed,
+    after: Position,
+    mode: Mode,
+    [deadline, later]: [Instant; 2],
+    draining: &mut watch::Receiver<bool>,
+) -> Result<(Chunk, Position), Refusal> {
+    let mut timer = std::pin::pin!(sleep_until(deadline));
+    let mut may_wait = true;
+    loop {
+        let chunk = tokio::select! {
+            biased;
+            _ = draining.wait_for(|draining| *draining), if may_wait => None,
+            () = &mut timer, if may_wait => None,
+            chunk = feed.next(), if may_wait => Some(chunk?),
+            else => None,
+        };
+        if chunk.is_none() && timer.deadline() < later && feed.is_waiting_for_log() {
+            timer.as_mut().reset(later);
+            continue;
+        }
+        may_wait = chunk.is_some();
+        let chunk = match chunk {
+            Some(chunk) if mode == Mode::LongPoll && !chunk.current => Box::pin(feed.top_up(chunk)).await?,
+            Some(chunk) => chunk,
+            // A request that is not live may be told that it is up to date only at the node's position.
+            None if mode == Mode::CatchUp => feed.next().await?,
+            None => feed.now().await?,
+        };
+        let end = match (chunk.events.last(), chunk.through) {
+            (Some(last), through) => through.unwrap_or(last.candidate.position),
+            (None, Some(through)) if chunk.current && (mode == Mode::CatchUp || !may_wait) => through,
+            (None, Some(through)) if through > after && !may_wait => through,
+            (None, _) => continue,
+        };
+        return Ok((chunk, end));
+    }
+}
+
+/// The response's headers already name `end` as its offset. So the body must hold exactly the changes through
+/// `end`, even if that transaction spans several chunks, or the last chunk holds later ones.
+async fn changes_through(
+    end: Position,
+    up_to_date: bool,
+    mut chunk: Chunk,
+    mut feed: Feed,
+    mut framer: Framer,
+) -> Result<Body, Refusal> {
+    let pieces = try_stream! {
+        loop {
+            let wanted = chunk.events.partition_point(|event| event.candidate.position <= end);
+            for event in &chunk.events[..wanted] {
+                framer.change(event);
+                if framer.is_full() {
+                    for piece in framer.take_text().into_pieces() {
+                        yield piece;
+                        feed.give_way().await;
+                    }
+                }
+            }
+            if wanted < chunk.events.len() || chunk.through.is_some_and(|through| through >= end) {
+                break;
+            }
+            chunk = feed.next().await?;
+        }
+        yield framer.finish(up_to_date.then_some(end));
+    };
+    Body::from_pieces(pieces.boxed()).await
+}

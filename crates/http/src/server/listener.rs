@@ -1,0 +1,119 @@
+//! The listener. It accepts connections, and lets them finish when the node shuts down.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::future::Abortable;
+use tokio::net::TcpListener;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{sleep, timeout};
+
+use crate::Access;
+use crate::Config;
+use crate::Node;
+use crate::Tls;
+use crate::server::api::Api;
+use crate::server::connection;
+use crate::transport::callers::Callers;
+use crate::transport::socket;
+
+/// Descriptors beyond `max_connections`, so that a full node can still say so, and answer health checks.
+const SPARE_CONNECTIONS: usize = 128;
+/// When descriptors run out, a connection still gets this long to authenticate. Newer ones wait in the kernel.
+const ANONYMOUS_GRACE: Duration = Duration::from_millis(250);
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+/// When another node fails, its clients arrive together. Their first requests are taken this many at a time, so that
+/// the deliveries to the clients who are already here do not queue behind all of them.
+const ACCEPTS_AT_ONCE: u64 = 16;
+/// How long responses that are under way get to finish.
+const DRAIN_TIME: Duration = Duration::from_secs(10);
+
+pub struct Server {
+    listener: TcpListener,
+    tls: Option<Tls>,
+    api: Arc<Api>,
+}
+
+impl Server {
+    /// The listener comes from [`listen`](crate::listen).
+    pub fn new(
+        listener: TcpListener,
+        tls: Option<Tls>,
+        config: Config,
+        access: Access,
+        node: Arc<dyn Node>,
+    ) -> Server {
+        // Prometheus shows no increase for a counter whose first sample is 1, so this one starts at 0.
+        socket::stalled().increment(0);
+        Server { listener, tls, api: Arc::new(Api::new(config, access, node)) }
+    }
+
+    /// Serves until `stop` resolves with a notice period. During that period the health check fails, and all
+    /// else works as usual. Then the listener closes, and every response ends at its next transaction boundary.
+    pub async fn run(self, stop: impl Future<Output = Duration>) {
+        let descriptors = self.api.config.max_connections + SPARE_CONNECTIONS;
+        let free = Arc::new(Semaphore::new(descriptors));
+        let notice = async {
+            let notice = stop.await;
+            self.api.leaving.store(true, Ordering::Relaxed);
+            sleep(notice).await;
+        };
+        tokio::select! {
+            () = self.accept(&free) => {}
+            () = self.api.track_offset_ages() => {}
+            () = notice => {}
+        }
+        drop(self.listener);
+        self.api.draining.send_replace(true);
+        if timeout(DRAIN_TIME, free.acquire_many(descriptors as u32)).await.is_err() {
+            tracing::warn!(
+                connections = descriptors - free.available_permits(),
+                "cutting off slow connections"
+            );
+        }
+    }
+
+    async fn accept(&self, free: &Arc<Semaphore>) {
+        let callers = Callers::new(self.api.config.max_connections, self.api.config.anonymous_bytes);
+        for count in 1u64.. {
+            if count.is_multiple_of(ACCEPTS_AT_ONCE) {
+                // A task that yields runs again only after every other that is ready, on whichever thread this loop is.
+                _ = tokio::spawn(tokio::task::yield_now()).await;
+            }
+            match self.listener.accept().await {
+                Ok((stream, from)) => {
+                    let descriptor = make_room(free, &callers).await;
+                    let (caller, eviction) = callers.add(from.ip());
+                    let (api, tls) = (self.api.clone(), self.tls.clone());
+                    let connections = metrics::gauge!("sharedview_connections");
+                    tokio::spawn(async move {
+                        connections.increment(1);
+                        // Errors are the client's own business. They are not logged, since they can hold a URL.
+                        _ = Abortable::new(connection::serve(&api, tls, stream, &caller), eviction).await;
+                        connections.decrement(1);
+                        drop((caller, descriptor));
+                    });
+                }
+                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept connections");
+                    sleep(ACCEPT_PAUSE).await;
+                }
+            }
+        }
+    }
+}
+
+/// Takes a descriptor for a new connection, from the oldest anonymous one if none is free.
+async fn make_room(free: &Arc<Semaphore>, callers: &Callers) -> OwnedSemaphorePermit {
+    loop {
+        if free.available_permits() == 0 {
+            callers.evict_oldest(ANONYMOUS_GRACE);
+        }
+        if let Ok(Ok(descriptor)) = timeout(ANONYMOUS_GRACE / 8, free.clone().acquire_owned()).await {
+            return descriptor;
+        }
+    }
+}

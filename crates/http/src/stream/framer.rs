@@ -1,0 +1,240 @@
+//! Joins JSON messages into a response body, a piece at a time.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use sv_model::{Position, Row};
+use sv_query::Plan;
+use sv_serve::{Event, Operation, Snapshot};
+
+use crate::stream::lift::Lift;
+use crate::stream::message;
+pub use crate::stream::text::PIECE_BYTES;
+use crate::stream::text::Text;
+
+/// A change of more than this is not copied, apart from its first piece and the end, which has its `lsn`.
+const LONG_CHANGE_BYTES: usize = 4 * PIECE_BYTES;
+const END_BYTES: usize = 128;
+pub const TRANSACTION_END: &[u8] = br#","last":true}}"#;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Format {
+    /// One JSON array.
+    Array,
+    /// One server-sent event for each message.
+    Events,
+    /// The array inside a subset's reply. Each row carries the number that names the reply.
+    Subset(u32),
+}
+
+/// How one client's changes differ from those that all others share.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Dialect {
+    /// [`sv_serve::Handle::takes_upserts`].
+    pub takes_upserts: bool,
+    pub lift: Lift,
+}
+
+pub struct Framer {
+    plan: Arc<Plan>,
+    format: Format,
+    dialect: Dialect,
+    piece: Vec<u8>,
+    /// As in [`Text`].
+    shared: Vec<(usize, Bytes)>,
+    /// The length of the part of `piece` that holds completed transactions.
+    earlier_bytes: usize,
+    /// Where in `piece` the latest message begins.
+    latest_at: usize,
+    started: bool,
+    /// The position of the latest change, and its index in its transaction. Its message stays open until
+    /// it is known whether it is the transaction's `last`.
+    open: Option<(Position, u64)>,
+}
+
+impl Framer {
+    pub fn new(plan: &Arc<Plan>, format: Format) -> Framer {
+        let (piece, earlier_bytes, latest_at, started, open) = Default::default();
+        Framer {
+            plan: plan.clone(),
+            format,
+            dialect: Dialect::default(),
+            piece,
+            shared: Vec::new(),
+            earlier_bytes,
+            latest_at,
+            started,
+            open,
+        }
+    }
+
+    pub fn speaking(self, dialect: Dialect) -> Framer {
+        Framer { dialect, ..self }
+    }
+
+    pub fn lift(&self) -> Lift {
+        self.dialect.lift
+    }
+
+    /// Begins the reply with a subset's rows at a position.
+    ///
+    /// The client drops any change to those rows whose transaction is in the snapshot, until its stream passes
+    /// `database_lsn`. After a provisional offset it needs every change, so that position is zero.
+    pub fn of_subset(plan: &Arc<Plan>, at: Position, snapshot: Option<&Snapshot>, mark: u32) -> Framer {
+        let ids = transaction_ids(snapshot.unwrap_or(&Snapshot { next: 0, running: Vec::new() }));
+        let metadata = format!(r#"{ids},"database_lsn":"0","snapshot_mark":{mark},"position":"{at}""#);
+        let piece = format!(r#"{{"metadata":{{{metadata}}},"data":"#).into();
+        Framer { piece, ..Framer::new(plan, Format::Subset(mark)) }
+    }
+
+    pub fn row(&mut self, row: &Row) {
+        self.begin_message();
+        message::write_row(&mut self.piece, &self.plan, row);
+        if let Format::Subset(mark) = self.format {
+            self.piece.extend_from_slice(br#","snapshot_mark":"#);
+            message::write_number(&mut self.piece, mark.into());
+        }
+        self.end_message(b"}}");
+    }
+
+    pub fn change(&mut self, event: &Event) {
+        let position = event.candidate.position;
+        let index = match self.open {
+            Some((open, index)) if open == position => {
+                self.end_message(b"}}");
+                index + 1
+            }
+            _ => {
+                self.end_transaction();
+                0
+            }
+        };
+        self.begin_message();
+        let upsert = (self.dialect.takes_upserts && event.operation == Operation::Update)
+            .then(|| Event { operation: Operation::Insert, candidate: event.candidate.clone() });
+        let event = upsert.as_ref().unwrap_or(event);
+        let mut change = message::change(&self.plan, event);
+        if change.len() > LONG_CHANGE_BYTES {
+            let end = change.len() - END_BYTES;
+            self.piece.extend_from_slice(&change[..PIECE_BYTES]);
+            self.shared
+                .push((self.piece.len(), Bytes::from_owner(Encoded(event.clone())).slice(PIECE_BYTES..end)));
+            change = &change[end..];
+        }
+        match self.dialect.lift {
+            lift if lift.is_none() => self.piece.extend_from_slice(change),
+            lift => message::write_with_lsn(&mut self.piece, change, lift.shown(position).0),
+        }
+        self.piece.extend_from_slice(br#","op_position":"#);
+        message::write_number(&mut self.piece, index);
+        self.open = Some((position, index));
+    }
+
+    /// Says that the client's rows are now exactly the query's at `position`.
+    pub fn up_to_date(&mut self, position: Position) {
+        self.end_transaction();
+        self.begin_message();
+        self.piece.extend_from_slice(br#"{"headers":{"control":"up-to-date","global_last_seen_lsn":""#);
+        message::write_number(&mut self.piece, self.dialect.lift.shown(position).0);
+        self.end_message(b"\"}}");
+    }
+
+    /// Writes the transaction ids that the first sync includes. A client uses them to confirm its own writes,
+    /// since first-sync rows carry no `txids`.
+    pub fn snapshot_end(&mut self, snapshot: &Snapshot) {
+        self.begin_message();
+        self.piece.extend_from_slice(br#"{"headers":{"control":"snapshot-end","#);
+        self.piece.extend_from_slice(transaction_ids(snapshot).as_bytes());
+        self.end_message(b"}}");
+    }
+
+    /// Whether there are changes that no [`Framer::up_to_date`] has followed yet.
+    pub fn is_open(&self) -> bool {
+        self.open.is_some()
+    }
+
+    /// Whether the piece should be sent now. A large transaction is cut at the same places for all its clients,
+    /// whatever each was sent before it, so that they can share its compressed pieces.
+    pub fn is_full(&self) -> bool {
+        self.earlier_bytes.max(self.piece.len() - self.earlier_bytes) >= PIECE_BYTES
+    }
+
+    /// Takes the current piece. No buffer is kept, since most connections are idle most of the time.
+    pub fn take(&mut self) -> Bytes {
+        assert!(self.shared.is_empty(), "a long change fills the piece, which is then taken as text");
+        self.take_text().own
+    }
+
+    /// The same for a piece that changes have filled.
+    pub fn take_text(&mut self) -> Text {
+        self.earlier_bytes = 0;
+        Text { own: std::mem::take(&mut self.piece).into(), shared: std::mem::take(&mut self.shared) }
+    }
+
+    /// Closes the JSON array, and returns the last piece.
+    pub fn finish(mut self, up_to_date: Option<Position>) -> Bytes {
+        match up_to_date {
+            Some(position) => self.up_to_date(position),
+            None => self.end_transaction(),
+        }
+        self.piece.extend_from_slice(if self.started { b"]" } else { b"[]" });
+        if let Format::Subset(_) = self.format {
+            self.piece.push(b'}');
+        }
+        self.take()
+    }
+
+    /// Takes the finished messages, if there are any, as a JSON array of their own. An open message stays behind.
+    pub fn take_array(&mut self) -> Option<Text> {
+        let end = if self.is_open() { self.latest_at } else { self.piece.len() };
+        let open = self.piece.split_off(end);
+        let mut array = std::mem::replace(&mut self.piece, open);
+        let shared = self.shared.extract_if(.., |(place, _)| *place < end).collect();
+        self.shared.iter_mut().for_each(|(place, _)| *place -= end);
+        (self.earlier_bytes, self.latest_at) = (0, 0);
+        *array.first_mut()? = b'[';
+        array.push(b']');
+        Some(Text { own: array.into(), shared })
+    }
+
+    /// Marks the open message as the last of its transaction.
+    pub fn end_transaction(&mut self) {
+        if self.open.take().is_some() {
+            self.end_message(TRANSACTION_END);
+            self.earlier_bytes = self.piece.len();
+        }
+    }
+
+    fn begin_message(&mut self) {
+        // This is enough for the usual piece, one change and an `up-to-date`, to need only one allocation.
+        self.piece.reserve(1024usize.saturating_sub(self.piece.len()));
+        self.latest_at = self.piece.len();
+        match self.format {
+            Format::Events => self.piece.extend_from_slice(b"data: "),
+            Format::Array | Format::Subset(_) => self.piece.push(if self.started { b',' } else { b'[' }),
+        }
+        self.started = true;
+    }
+
+    fn end_message(&mut self, end: &[u8]) {
+        self.piece.extend_from_slice(end);
+        if self.format == Format::Events {
+            self.piece.extend_from_slice(b"\n\n");
+        }
+    }
+}
+
+/// An event that has been encoded.
+struct Encoded(Event);
+
+impl AsRef<[u8]> for Encoded {
+    fn as_ref(&self) -> &[u8] {
+        self.0.encoded().get().expect("it has been encoded")
+    }
+}
+
+fn transaction_ids(Snapshot { next, running }: &Snapshot) -> String {
+    let oldest = running.iter().min().unwrap_or(next);
+    let running = running.iter().map(|xid| format!(r#""{xid}""#)).collect::<Vec<_>>().join(",");
+    format!(r#""xmin":"{oldest}","xmax":"{next}","xip_list":[{running}]"#)
+}

@@ -1,0 +1,10 @@
+//! How a stream is written for its clients, in either protocol: its messages, and the handle and the offset that
+//! name a place in it.
+
+pub mod cursor;
+pub mod framer;
+pub mod handle;
+pub mod lift;
+pub mod message;
+pub mod offset;
+pub mod text;

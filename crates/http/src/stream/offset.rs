@@ -1,0 +1,162 @@
+//! An offset says how much of a stream a client has received. Clients can forge offsets, so they are never
+//! trusted.
+
+use std::fmt;
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use sv_model::{Position, SourceHistory};
+use sv_serve::{Handle, Received};
+
+use crate::stream::handle;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Offset {
+    /// `-1`: the client has nothing, and wants a first sync.
+    Start,
+    /// `now`: the client has nothing, and wants only later changes.
+    Now,
+    /// `<lsn>_p<page>`: part of the first sync at a position.
+    Within(Position, Box<PageToken>),
+    /// `<lsn>_0`: everything through a position. SSE clients write this form themselves. A [`SubsetOffset`] is
+    /// read as one too.
+    Through(Position),
+    /// An offset in the format of Electric's own server, which a client may have saved before it moved here.
+    Foreign,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageToken {
+    /// [`sv_serve::Handle::order`], since a cursor from another order would silently skip rows.
+    pub order: u64,
+    /// [Where the next page begins](crate::electric::page_start), [encrypted](crate::access::cipher).
+    pub after: Vec<u8>,
+}
+
+/// `<lsn>_s<token>`: the offset in a subset's reply. The stream goes on from it as from `<lsn>_0`.
+pub struct SubsetOffset {
+    pub through: Position,
+    /// It makes the offset *provisional*: the client may have rows from a later position, from this reply or from
+    /// one that this reply overtook.
+    pub ahead: Option<ReadAhead>,
+    /// Each subset interrupts the client's stream. A client that has asked from the same offset five times in half a
+    /// second blames a cache, and silently starts again from `now`. So no two replies spell their offset alike.
+    pub nonce: u32,
+    /// A hash of the handle that the rows were read under, if the reply did not repeat it. A 409 may have given the client
+    /// another meanwhile.
+    read_under: Option<u64>,
+}
+
+/// Where a subset's rows were read, which can be ahead of the client's offset.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReadAhead {
+    /// The history of the client's handle. A restore may have undone its rows in any other.
+    pub history: SourceHistory,
+    pub position: Position,
+}
+
+impl SubsetOffset {
+    pub fn new(through: Position, ahead: Option<ReadAhead>, nonce: u32) -> SubsetOffset {
+        SubsetOffset { through, ahead, nonce, read_under: None }
+    }
+
+    pub fn only_under(self, handle: Handle) -> SubsetOffset {
+        SubsetOffset { read_under: Some(hash(handle)), ..self }
+    }
+
+    pub fn goes_with(&self, handle: Option<Handle>) -> bool {
+        self.read_under.is_none() || self.read_under == handle.map(hash)
+    }
+
+    pub fn parse(text: &str) -> Option<SubsetOffset> {
+        let (position, token) = text.split_once('_')?;
+        let through = Position(number(position)?);
+        let token = token.strip_prefix('s')?;
+        // An earlier build writes only the first two fields, and reads no further.
+        let (ahead, nonce, read_under) = read_token(through, token)
+            .or_else(|| read_token(through, token).map(|(ahead, nonce)| (ahead, nonce, None)))?;
+        Some(SubsetOffset { through, ahead, nonce, read_under })
+    }
+}
+
+pub fn hash(handle: Handle) -> u64 {
+    let hash = blake3::hash(handle::text(handle).as_bytes());
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"))
+}
+
+impl fmt::Display for SubsetOffset {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let token = write_token(self.through, &(self.ahead, self.nonce, self.read_under));
+        write!(f, "{}_s{token}", self.through)
+    }
+}
+
+fn write_token(at: Position, token: &impl Serialize) -> String {
+    let mut bytes = postcard::to_stdvec(token).expect("plain data encodes");
+    bytes.extend(checksum(at, &bytes));
+    BASE64_URL_SAFE_NO_PAD.encode(bytes)
+}
+
+fn read_token<T: DeserializeOwned>(at: Position, text: &str) -> Option<T> {
+    let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
+    let (token, _) = bytes.split_last_chunk().filter(|(token, sum)| **sum == checksum(at, token))?;
+    postcard::from_bytes(token).ok()
+}
+
+const CHECKSUM_BYTES: usize = 4;
+
+/// The checksum of a page's offset. It tells a damaged offset, which gets a 400, from one that was encrypted
+/// under another secret, which gets a refetch.
+pub fn checksum(at: Position, page: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let hash = blake3::Hasher::new().update(&at.0.to_le_bytes()).update(page).finalize();
+    *hash.as_bytes().first_chunk().expect("32 bytes")
+}
+
+fn number(text: &str) -> Option<u64> {
+    text.parse().ok().filter(|_| !text.starts_with('+'))
+}
+
+impl Offset {
+    pub fn parse(text: &str) -> Option<Offset> {
+        let Some((position, rest)) = text.split_once('_') else {
+            return match text {
+                "-1" => Some(Offset::Start),
+                "now" => Some(Offset::Now),
+                _ => None,
+            };
+        };
+        let position = Position(number(position)?);
+        match rest {
+            "0" => Some(Offset::Through(position)),
+            "inf" => Some(Offset::Foreign),
+            _ if let Some(page) = rest.strip_prefix('p') => {
+                Some(Offset::Within(position, read_token(position, page)?))
+            }
+            _ if rest.starts_with('s') => SubsetOffset::parse(text).map(|_| Offset::Through(position)),
+            _ => number(rest).map(|_| Offset::Foreign),
+        }
+    }
+
+    pub fn received(&self) -> Received {
+        match self {
+            Offset::Start | Offset::Now => Received::Nothing,
+            Offset::Within(at, page) => Received::Pages { at: *at, order: page.order },
+            Offset::Through(position) => Received::Through(*position),
+            Offset::Foreign => Received::Foreign,
+        }
+    }
+}
+
+impl fmt::Display for Offset {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Offset::Start => f.write_str("-1"),
+            Offset::Now => f.write_str("now"),
+            Offset::Foreign => f.write_str("0_inf"),
+            Offset::Through(position) => write!(f, "{position}_0"),
+            Offset::Within(at, page) => write!(f, "{at}_p{}", write_token(*at, page)),
+        }
+    }
+}

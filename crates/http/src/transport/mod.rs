@@ -1,0 +1,8 @@
+//! What every protocol needs of HTTP: sockets and TLS, the limits on each connection, bodies and errors.
+
+pub mod body;
+pub mod browsers;
+pub mod callers;
+pub mod gzip;
+pub mod problem;
+pub mod socket;
