@@ -2,8 +2,9 @@
 //! holds anything else is refused.
 
 use std::convert::Infallible;
-use std::fs::{self, File};
-use std::io;
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
 
@@ -16,8 +17,47 @@ const BYSTANDERS: &[&str] =
     &["lost+found", ".snapshot", ".zfs", ".DS_Store", ".gitignore", ".gitkeep", ".keep"];
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Makes the directory if need be, and marks it as the engine's.
+/// Makes the directory if need be, marks it as the engine's, and closes it to other users.
 pub fn claim(directory: &Path) -> Result<()> {
+    mark(directory)?;
+    // A mounted volume often belongs to root. It is then enough that all that it holds is private.
+    let is_private = close(directory).is_ok();
+    close_contents(directory).or_else(|error| if is_private { Ok(()) } else { Err(error) }).with_context(
+        || {
+            format!(
+                "cannot make --data-dir {} private: `chown -R` it to the engine's user",
+                directory.display()
+            )
+        },
+    )
+}
+
+/// Takes every permission away from all but the owner.
+fn close(path: &Path) -> io::Result<()> {
+    let mode = fs::metadata(path)?.permissions().mode();
+    if mode & 0o077 == 0 { Ok(()) } else { fs::set_permissions(path, Permissions::from_mode(mode & !0o077)) }
+}
+
+/// New files are private by the process's umask, but an earlier build or a copy may have left others. The directory
+/// that a link names is closed and not entered.
+fn close_contents(directory: &Path) -> io::Result<()> {
+    let close_entry = |entry: fs::DirEntry| {
+        if BYSTANDERS.iter().any(|name| entry.file_name() == *name) {
+            return Ok(());
+        }
+        let (path, kind) = (entry.path(), entry.file_type()?);
+        if !kind.is_symlink() || path.is_dir() {
+            close(&path)?;
+        }
+        if kind.is_dir() { close_contents(&path) } else { Ok(()) }
+    };
+    // A standby lists the directory while another process deletes files in it.
+    let is_failure =
+        |outcome: &io::Result<()>| outcome.as_ref().is_err_and(|it| it.kind() != ErrorKind::NotFound);
+    fs::read_dir(directory)?.map(|entry| close_entry(entry?)).filter(is_failure).last().unwrap_or(Ok(()))
+}
+
+fn mark(directory: &Path) -> Result<()> {
     let advice = || format!("cannot write to {}: give another --data-dir", directory.display());
     fs::create_dir_all(directory).with_context(advice)?;
     let stranger = first_stranger(directory).with_context(advice)?;

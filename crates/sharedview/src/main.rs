@@ -5,6 +5,7 @@ mod cluster;
 mod data_directory;
 mod database;
 mod dev;
+mod environment;
 mod health;
 mod process;
 mod roles;
@@ -16,6 +17,7 @@ mod telemetry;
 use std::process::ExitCode;
 
 use clap::Parser;
+use rustix::fs::Mode;
 
 use arguments::{Arguments, Command};
 
@@ -23,19 +25,25 @@ use arguments::{Arguments, Command};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
-    let outcome = match Arguments::parse().command {
-        Command::Serve(arguments) => serve::run(&arguments),
-        Command::Dev(arguments) => dev::run(*arguments),
-        Command::Status(arguments) => status::print(&arguments),
-        Command::Doctor(arguments) => database::doctor(&arguments),
-        Command::Explain(arguments) => database::explain(&arguments),
-        Command::Uninstall(source) => database::uninstall(&source),
-    };
-    outcome.map_or_else(
+    // The files that the engine writes hold rows, past all of Postgres's permissions.
+    rustix::process::umask(Mode::RWXG | Mode::RWXO);
+    run().map_or_else(
         |error| {
             eprintln!("error: {error:#}");
             ExitCode::FAILURE
         },
         |()| ExitCode::SUCCESS,
     )
+}
+
+fn run() -> anyhow::Result<()> {
+    environment::check()?;
+    match Arguments::parse().command {
+        Command::Serve(arguments) => serve::run(&arguments),
+        Command::Dev(arguments) => dev::run(*arguments),
+        Command::Status(arguments) => status::print(&arguments),
+        Command::Doctor(arguments) => database::doctor(&arguments),
+        Command::Explain(arguments) => database::explain(&arguments),
+        Command::Uninstall(source) => database::uninstall(&source),
+    }
 }

@@ -20,10 +20,11 @@ use crate::cluster::{self, Membership};
 use crate::health::HealthCheck;
 use crate::process::DirectoryLock;
 use crate::roles::Roles;
-use crate::{data_directory, dev, process, standby, status, telemetry};
+use crate::{data_directory, dev, environment, process, standby, status, telemetry};
 
 pub fn run(arguments: &ServeArguments) -> Result<()> {
     telemetry::start_logs(&arguments.log, arguments.log_format)?;
+    environment::log_ignored();
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     // The default is few threads, because delivering a batch wakes every one of them. See `journal/cpu.md`.
     let threads = arguments.threads.map_or(cores.min(arguments.cluster.role_count() + 1), usize::from);

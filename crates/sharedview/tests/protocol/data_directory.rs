@@ -1,6 +1,7 @@
 //! A node empties and deletes files in its `--data-dir`, so it takes only a directory that is empty or its own.
 
 use std::fs;
+use std::process::Command;
 
 use anyhow::{Context, Result};
 use sv_testbed::{Engine, EngineOptions, Postgres, Scratch, eventually};
@@ -74,4 +75,22 @@ async fn a_process_whose_log_is_deleted_under_it_exits_and_can_start_again() -> 
     let complaint = async || engine.log().find("was emptied while in use").context("it is still running");
     eventually("the process to give up", PATIENCE, complaint).await?;
     engine.restart().await
+}
+
+#[tokio::test]
+async fn no_other_user_can_read_a_new_directory_or_one_that_was_left_open() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let mut engine = Engine::start_with(options(&["--database-url", &postgres.url()])).await?;
+    let directory = engine.data_dir().to_owned();
+    let open_files = || {
+        let found = Command::new("find").arg(&directory).args(["-perm", "/077"]).output().unwrap();
+        String::from_utf8(found.stdout).unwrap()
+    };
+    assert_eq!(open_files(), "");
+    engine.stop().await?;
+    assert!(Command::new("chmod").args(["-R", "go+rX"]).arg(&directory).status()?.success());
+    assert!(open_files().contains("/log/"));
+    engine.restart().await?;
+    assert_eq!(open_files(), "");
+    Ok(())
 }

@@ -45,3 +45,41 @@ fn a_name_that_is_another_engines_publication_is_refused() {
         assert!(said.contains("must not end in _facts"), "{said}");
     }
 }
+
+/// What `serve` says with one more variable. It has no secret, so it stops after it has begun its log.
+fn said_with(variable: &str, value: &str) -> String {
+    let mut serve = Command::new(env!("CARGO_BIN_EXE_sharedview"));
+    String::from_utf8(serve.arg("serve").env(variable, value).output().unwrap().stderr).unwrap()
+}
+
+#[test]
+fn a_variable_that_is_nearly_a_real_one_is_refused() {
+    for (given, meant) in [
+        ("SHAREDVIEW_ALLOW_TABLES", "ALLOW_TABLE"),
+        ("SHAREDVIEW_ALLOWED_TABLES", "ALLOW_TABLE"),
+        ("SHARED_VIEW_ALLOW_TABLE", "ALLOW_TABLE"),
+        ("SHAREVIEW_ALLOW_TABLE", "ALLOW_TABLE"),
+        ("sharedview_allow_table", "ALLOW_TABLE"),
+        ("SHAREDVIEW_REFUSE_SCAN", "REFUSE_SCANS"),
+        ("SHAREDVIEW_ONLY_NAMED_SHAPES", "NAMED_SHAPES_ONLY"),
+        ("SHAREDVIEW_JWT_ISS", "JWT_ISSUER"),
+        ("SHAREDVIEW_CHANNEL_ORIGINS", "CHANNEL_ORIGIN"),
+    ] {
+        let said = said_with(given, "a-value");
+        assert!(said.contains(&format!("{given}: did you mean SHAREDVIEW_{meant}?")), "{said}");
+        assert!(!said.contains("a-value"), "{said}");
+    }
+}
+
+#[test]
+fn other_variables_such_as_those_of_kubernetes_are_logged_without_their_values() {
+    let names = "SERVICE_HOST SERVICE_PORT SERVICE_PORT_HTTP PORT PORT_3000_TCP_ADDR NATS_PORT PEER_SERVICE_HOST \
+        URL HOST VERSION API_SECRET";
+    for name in names.split(' ').map(|name| format!("SHAREDVIEW_{name}")) {
+        let said = said_with(&name, "a-value");
+        assert!(
+            said.contains(&name) && said.contains("give --secret") && !said.contains("a-value"),
+            "{said}"
+        );
+    }
+}
