@@ -7,10 +7,9 @@
 use std::cell::Cell;
 use std::cmp::Ordering;
 
+use sv_expr::{Comparison, Expr, Function, Op};
 use sv_model::{Edge, Order, Row, Slot, SortColumn, SortKey, SortType};
 
-use crate::expr::{Comparison, Expr, Op};
-use crate::function::Function;
 use crate::value::{Allowance, Value};
 use crate::{Params, Select};
 

@@ -3,10 +3,9 @@
 //! Planning lifts every constant out of a query, so `priority > 8 AND title LIKE $1` has two, of which the first is the
 //! same for everybody. A row that fails it need not be tested for each of them.
 
+use sv_expr::{Expr, NoSubqueries, Op, passes};
 use sv_model::{Row, Slot};
 
-use crate::eval::{NoSubqueries, passes};
-use crate::expr::{Expr, Op};
 use crate::{Params, Select};
 
 pub struct CommonConditions {

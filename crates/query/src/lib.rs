@@ -1,8 +1,8 @@
-//! Turns a client's SQL filter into a plan, and evaluates it exactly as Postgres would. There is no I/O here.
+//! Turns a client's SQL filter into a plan. There is no I/O here.
 //!
 //! `parse` turns a [`Shape`] into a [`Query`]. `bind` resolves its names and types against the catalog.
 //! `planner` lifts its constants out into [`Params`], and `paths` chooses how its rows are reached. That
-//! leaves a [`Plan`], which everyone with the same query shares. `eval` runs a plan's filter on a row, and
+//! leaves a [`Plan`], which everyone with the same query shares. [`sv_expr`] runs a plan's filter on a row, and
 //! `dependencies` says whether a migration has invalidated it.
 
 mod bind;
@@ -11,40 +11,31 @@ mod collations;
 mod common;
 mod dependencies;
 mod estimates;
-mod eval;
 mod explain;
-mod expr;
-mod function;
 mod lookups;
-mod narrowing;
 mod null_sides;
 mod order_by;
-mod outline;
-mod params;
 mod parse;
 mod paths;
 mod plan;
 mod planner;
 mod query;
-mod row_memo;
 mod scans;
 mod screen;
 mod seek;
-mod strings;
 mod subset;
 mod targets;
 
 pub use collations::{CollationChoice, Collations, KnownCollation, KnownCollations};
 pub use common::CommonConditions;
-pub use null_sides::{NullSides, might_equal};
+pub use null_sides::NullSides;
 pub use order_by::OrderBy;
-pub use params::Params;
-pub use plan::{AccessPath, Index, Keys, Plan, Select, SelectId, Subqueries, Term};
-pub use query::{HOW_TO_PAGE, KeyChoice, Origin, Query, QueryError, ReplicaMode, Shape, Window};
-pub use row_memo::RowMemo;
+pub use plan::{AccessPath, Index, Keys, Plan, Select, Term};
+pub use query::{HOW_TO_PAGE, KeyChoice, Query, QueryError, ReplicaMode, Shape, Window};
 pub use screen::Screen;
 pub use seek::Seek;
 pub use subset::{Subset, SubsetPlan};
+pub use sv_expr::{Origin, Params, RowMemo, SelectId, Subqueries, might_equal};
 pub use sv_model::EvalError;
 use sv_model::value;
 

@@ -5,10 +5,9 @@
 
 use std::collections::BTreeMap;
 
+use sv_expr::{Comparison, Expr, Function, Op};
 use sv_model::{Axis, Grid, JsonStep, Key, KeyForm, KeySpec, Slot, SortColumn, Table};
 
-use crate::expr::{Comparison, Expr, Op};
-use crate::function::Function;
 use crate::value::text::Casing;
 use crate::value::{Ty, Value, printed};
 

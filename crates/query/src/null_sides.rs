@@ -13,12 +13,6 @@ const MOST_NULLABLE_COLUMNS: usize = 4;
 /// A value's group has the rows of all users. It is not read if it is expected to have more than this many.
 const MOST_ROWS: u64 = 100_000;
 
-/// Whether the two differ only where one of them is NULL, and only among the first `listed` columns.
-pub fn might_equal(left: &Key, value: &Key, listed: usize) -> bool {
-    let mut pairs = left.cells().zip(value.cells()).enumerate();
-    pairs.all(|(place, (a, b))| a == b || (place < listed && (a.is_none() || b.is_none())))
-}
-
 /// The left sides of one of the outer query's terms.
 pub struct NullSides<'a> {
     plan: &'a Plan,

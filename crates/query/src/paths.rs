@@ -10,10 +10,10 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use sv_expr::{Expr, Op};
 use sv_model::{Column, Key, KeyForm, KeySpec, SortColumn, Table, TypeKind};
 
 use crate::estimates::{expected_values, fewest_rows, rows, rows_per_key};
-use crate::expr::{Expr, Op};
 use crate::lookups::{Lookup, Recognizer};
 use crate::value::Allowance;
 use crate::{Keys, Origin, Select, SelectId};

@@ -5,19 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::Serialize;
+use sv_expr::{Evaluator, Expr, Op, passes};
 use sv_model::{
     Arrangement, ArrangementId, Catalog, ColumnId, Key, KeySpec, Order, Position, Row, Slot, Table, TableId,
 };
 
 use crate::dependencies::Dependencies;
-use crate::eval::{Evaluator, passes};
-use crate::expr::{Expr, Op};
-use crate::null_sides::might_equal;
 use crate::value::Allowance;
-use crate::{Digest, EvalError, Params, ReplicaMode, RowMemo};
-
-/// An index into [`Plan::selects`].
-pub type SelectId = usize;
+use crate::{Digest, EvalError, Params, ReplicaMode, SelectId, Subqueries};
 
 /// A query with every constant lifted out into [`Params`], so that all users of one query share it
 /// whether they write `$1` or a literal, and however long their `IN` lists are.
@@ -222,7 +217,7 @@ impl Select {
 
     /// What a view keeps of a subquery's row, for [`Select::matches_reached`].
     pub fn keep(&self, row: &Row) -> Row {
-        crate::outline::add(row.keep(&self.reads_when_reached), &self.outlined)
+        sv_expr::with_outlines(row.keep(&self.reads_when_reached), &self.outlined)
     }
 
     /// How many operators and operands the filter has, as a measure of what it costs to evaluate.
@@ -323,29 +318,5 @@ impl Term {
     /// Whether a value of the subquery matters only to the rows whose left side equals it.
     pub fn ignores_nulls(&self) -> bool {
         self.positive || self.listed == 0
-    }
-}
-
-/// The results of a plan's subqueries, for one subscription at one position.
-pub trait Subqueries {
-    /// Whether the result has exactly this value, with NULL equal to NULL. It is a cheap lookup.
-    fn contains(&self, select: SelectId, value: &Key) -> Result<bool, EvalError>;
-
-    /// Whether any value of the result passes the test. It walks the whole result, and only SQL's NULL rules
-    /// need it.
-    fn any(&self, select: SelectId, test: &mut dyn FnMut(&Key) -> bool) -> Result<bool, EvalError>;
-
-    /// Whether some value of the result differs from `left` only where one of the two is NULL, and only among the first
-    /// `listed` columns.
-    fn might_equal(&self, select: SelectId, left: &Key, listed: usize) -> Result<bool, EvalError> {
-        self.any(select, &mut |value| might_equal(left, value, listed))
-    }
-
-    /// Is told how many steps of its [`Allowance`] a filter has taken on one row.
-    fn charge(&self, _steps: usize) {}
-
-    /// What other subscriptions of the plan have worked out from this row, if many test it.
-    fn row_memo(&self, _row: &Row) -> Option<&RowMemo> {
-        None
     }
 }

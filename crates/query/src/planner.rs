@@ -5,11 +5,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::Serialize;
+use sv_expr::{Expr, Function, Op};
 use sv_model::{Column, Key, KeySpec, Order, Position, Slot, SortColumn, SortType, Table};
 
 use crate::dependencies::{Dependencies, description};
-use crate::expr::{Expr, Op};
-use crate::function::Function;
 use crate::parse::Checked;
 use crate::paths::{AccessPathChooser, Choice, Origins};
 use crate::value::{Allowance, TOO_MUCH_WORK, Ty};

@@ -12,7 +12,7 @@ use sv_model::{Catalog, Order, Position, Revision, Slot, Table, TableName};
 use crate::dependencies::Dependencies;
 use crate::parse::{self, Node};
 use crate::value::Allowance;
-use crate::{Collations, OrderBy, Params, Plan, bind, planner};
+use crate::{Collations, OrderBy, Origin, Params, Plan, bind, planner};
 
 /// Working out a filter's constants and keys may take this many steps, and so many more for each byte of its text and
 /// parameters.
@@ -76,26 +76,6 @@ impl Window {
 /// What to tell a client that wants an `OFFSET`, or more rows than a window may have.
 pub const HOW_TO_PAGE: &str = "For a further page, filter by the last row of the one before: with \
     order_by=at DESC, id DESC, add (at, id) < ($1, $2) to `where`";
-
-/// Who chose a constant. One that is computed from several has the last of their origins in this order.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Origin {
-    /// Whoever wrote the filter.
-    #[default]
-    Author,
-    /// A token's claim that is one value. It is refused where an array is wanted, so `"{a,b}"` is never a list.
-    Claim,
-    /// A token's claim that is a list. It is refused where anything but an array is wanted.
-    ClaimList,
-    /// A client that is not trusted. It should not decide which rows are read, if a claim can.
-    Client,
-}
-
-impl Origin {
-    pub(crate) fn is_claim(self) -> bool {
-        matches!(self, Origin::Claim | Origin::ClaimList)
-    }
-}
 
 /// Which keys a plan's access paths may have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

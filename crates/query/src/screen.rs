@@ -4,10 +4,9 @@
 //! `priority > 8` does. A change that fails such a condition for each of them need not be kept for anybody. A constant
 //! with which an expression is compared [may have any number of values](crate::targets).
 
+use sv_expr::{Evaluator, Expr, NoSubqueries, Op};
 use sv_model::Row;
 
-use crate::eval::{Evaluator, NoSubqueries};
-use crate::expr::{Expr, Op};
 use crate::targets::{Targets, Test};
 use crate::value::Allowance;
 use crate::{AccessPath, Keys, Params, Select};

@@ -5,10 +5,10 @@
 
 use std::collections::BTreeMap;
 
+use sv_expr::Op;
 use sv_model::{Column, Edge, Key, Order, Row, Slot, SortColumn, SortType, Table};
 
 use crate::bounds::Meter;
-use crate::expr::Op;
 use crate::value::Ty;
 use crate::{Params, Plan, Select};
 

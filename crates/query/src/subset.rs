@@ -7,9 +7,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use sv_expr::NoSubqueries;
 use sv_model::{Arrangement, Catalog, ColumnId, Group, Key, Order, Position, Row, Table};
 
-use crate::eval::NoSubqueries;
 use crate::seek::{Seek, SeekPlanner};
 use crate::value::Ty;
 use crate::{

@@ -5,11 +5,10 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
+use sv_expr::{Comparison, Evaluator, Expr, Op};
 use sv_model::Key;
 
 use crate::Params;
-use crate::eval::Evaluator;
-use crate::expr::{Comparison, Expr, Op};
 use crate::value::{Evaluated, Ty, Value};
 
 /// A condition of the form `operand IN (constant)` or `operand < constant`.

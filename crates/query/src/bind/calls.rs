@@ -1,11 +1,11 @@
 //! Resolves an operator or a function from its name and the types of its operands.
 
+use sv_expr::{Expr, Function, Op};
+
 use super::collation::Derivation;
 use super::compare::operand_type;
 use super::typed::unify;
 use super::{Binder, Typed};
-use crate::expr::{Expr, Op};
-use crate::function::Function;
 use crate::parse::Checked;
 use crate::value::arithmetic::Arithmetic;
 use crate::value::{Ty, Value};

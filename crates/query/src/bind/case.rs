@@ -1,9 +1,10 @@
 //! Binds `CASE`, and `nullif`, which is a `CASE` in short.
 
+use sv_expr::{Comparison, Expr, Op};
+
 use super::compare::operand_type;
 use super::typed::unify;
 use super::{Binder, Context, Typed};
-use crate::expr::{Comparison, Expr, Op};
 use crate::parse::{CaseSyntax, Checked, Node};
 use crate::value::{Ty, Value};
 

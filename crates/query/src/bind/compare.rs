@@ -1,14 +1,13 @@
 //! Binds comparisons. Every test for equality with constants becomes a list of keys, which an access path can
 //! use.
 
+use sv_expr::{Comparison, Expr, Function, Op};
 use sv_model::Key;
 
 use super::collation::Derivation;
 use super::typed::common_type;
 use super::{Binder, Context, Typed, calls};
 use crate::Origin;
-use crate::expr::{Comparison, Expr, Op};
-use crate::function::Function;
 use crate::parse::{Checked, Node};
 use crate::value::{Allowance, TextOrder, Ty, Value, cast};
 

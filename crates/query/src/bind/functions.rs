@@ -1,12 +1,11 @@
 //! Resolves the functions on text, numbers, dates and jsonb that no operator stands for.
 
+use sv_expr::{Function, Op, StringFunction};
+
 use super::calls::{Found, is_int4, is_textual, make_array, text};
 use super::collation::Derivation;
 use super::{Binder, Typed};
-use crate::expr::Op;
-use crate::function::Function;
 use crate::parse::Checked;
-use crate::strings::StringFunction;
 use crate::value::numeric::Rounding;
 use crate::value::time::Field;
 use crate::value::{Ty, Value};

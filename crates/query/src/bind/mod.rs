@@ -13,11 +13,11 @@ mod typed;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use sv_expr::{Comparison, Expr, Op};
 use sv_model::{Column, Order, Table, TypeKind};
 use typed::Typed;
 
 use crate::dependencies::Dependencies;
-use crate::expr::{Comparison, Expr, Op};
 use crate::parse::{Checked, Node, SortItem, TypeName};
 use crate::value::{Allowance, Ty, Value};
 use crate::{Collations, Origin};

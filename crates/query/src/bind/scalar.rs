@@ -9,12 +9,11 @@
 
 use std::collections::BTreeSet;
 
+use sv_expr::{Comparison, Expr, Function, Op, Subquery};
 use sv_model::{KeyForm, Slot};
 
 use super::subquery::Use;
 use super::{Binder, Context, Typed};
-use crate::expr::{Comparison, Expr, Op, Subquery};
-use crate::function::Function;
 use crate::parse::{Checked, Node, SubquerySyntax};
 use crate::value::{Ty, Value};
 

@@ -7,12 +7,12 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use sv_expr::{Comparison, Expr, Op, Subquery};
 use sv_model::{KeyForm, KeySpec};
 
 use super::collation::Derivation;
 use super::compare::operand_type;
 use super::{Binder, Relation, Typed};
-use crate::expr::{Comparison, Expr, Op, Subquery};
 use crate::parse::{self, Checked, Node};
 use crate::value::Ty;
 

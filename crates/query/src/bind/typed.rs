@@ -2,13 +2,11 @@
 
 use std::rc::Rc;
 
+use sv_expr::{Evaluator, Expr, Function, Op};
 use sv_model::{Column, Row, TypeKind};
 
 use super::collation::Derivation;
 use crate::Origin;
-use crate::eval::Evaluator;
-use crate::expr::{Expr, Op};
-use crate::function::Function;
 use crate::parse::Checked;
 use crate::value::{Allowance, Ty, Value, cast};
 

@@ -5,15 +5,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::{File, assert_none, files};
 
 /// Each of the engine's libraries, and all the others that it may depend on. The binary may use any.
-const LAYERS: [(&str, &[&str]); 14] = [
+const LAYERS: [(&str, &[&str]); 15] = [
     ("model", &[]),
-    ("query", &["model"]),
-    ("engine", &["model", "query"]),
+    ("expr", &["model"]),
+    ("query", &["model", "expr"]),
+    ("engine", &["model", "expr", "query"]),
     ("collation", &["model"]),
-    ("ports", &["model"]),
+    ("ports", &["model", "expr"]),
     ("sort", &[]),
     ("serve", &["model", "query", "engine", "collation", "ports"]),
-    ("store", &["model", "collation", "ports"]),
+    ("store", &["model", "expr", "collation", "ports"]),
     ("ingest", &["model", "ports", "sort"]),
     ("log", &["model", "ports"]),
     ("jetstream", &["model", "ports", "log"]),
@@ -23,7 +24,7 @@ const LAYERS: [(&str, &[&str]); 14] = [
 ];
 
 /// They have no I/O, clock or runtime.
-const CORE: [&str; 3] = ["model", "query", "engine"];
+const CORE: [&str; 4] = ["model", "expr", "query", "engine"];
 const RUNTIMES: [&str; 7] = ["tokio", "futures", "async", "hyper", "metrics", "tracing", "rand"];
 
 /// What the simulation runs, and must be able to replay.

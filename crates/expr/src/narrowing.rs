@@ -2,12 +2,13 @@
 //!
 //! The array is read once, and kept in a [`RowMemo`]. Each subscription then pays only for its own constants.
 
-use crate::RowMemo;
+use sv_model::value::array::Array;
+use sv_model::value::{Allowance, Evaluated, TextOrder, Value};
+
 use crate::eval::Evaluator;
 use crate::expr::{Comparison, Expr, Op};
 use crate::function::Function;
-use crate::value::array::Array;
-use crate::value::{Allowance, Evaluated, TextOrder, Value};
+use crate::row_memo::RowMemo;
 
 /// What an operator asks about the items of the long array, given some other values.
 enum Question {

@@ -4,12 +4,14 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
+use sv_model::value::{TextOrder, Ty};
 use sv_model::{Key, KeySpec, Slot, Table};
 
 use crate::function::Function;
-use crate::value::{TextOrder, Ty};
-use crate::{Origin, SelectId};
+
+/// The number of the outer query or of a subquery, among the selects of a plan.
+pub type SelectId = usize;
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Expr {
@@ -77,10 +79,30 @@ pub struct Subquery {
     pub left: Option<KeySpec>,
     pub types: Vec<Ty>,
     pub listed: usize,
-    /// As [`Select::needs_two_rows`](crate::Select::needs_two_rows).
+    /// Whether a value is in its result only if two rows have it.
     pub needs_two_rows: bool,
     /// Who chose the parameters in the subquery's SQL, taken together.
     pub origin: Origin,
+}
+
+/// Who chose a constant. One that is computed from several has the last of their origins in this order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Origin {
+    /// Whoever wrote the filter.
+    #[default]
+    Author,
+    /// A token's claim that is one value. It is refused where an array is wanted, so `"{a,b}"` is never a list.
+    Claim,
+    /// A token's claim that is a list. It is refused where anything but an array is wanted.
+    ClaimList,
+    /// A client that is not trusted. It should not decide which rows are read, if a claim can.
+    Client,
+}
+
+impl Origin {
+    pub fn is_claim(self) -> bool {
+        matches!(self, Origin::Claim | Origin::ClaimList)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]

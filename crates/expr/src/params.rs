@@ -13,7 +13,7 @@ pub struct Params {
 }
 
 impl Params {
-    pub(crate) fn new(constants: Vec<Vec<Key>>) -> Params {
+    pub fn new(constants: Vec<Vec<Key>>) -> Params {
         let sorted = |mut keys: Vec<Key>| {
             keys.sort_unstable();
             keys.dedup();
@@ -38,33 +38,33 @@ impl Params {
     }
 
     /// A copy in which all the other constants are empty.
-    pub(crate) fn only(&self, wanted: &[usize]) -> Params {
+    pub fn only(&self, wanted: &[usize]) -> Params {
         let copy = |number| if wanted.contains(&number) { self.list(number).into() } else { Box::default() };
         Params { constants: (0..self.constants.len()).map(copy).collect() }
     }
 
-    pub(crate) fn list(&self, constant: usize) -> &[Key] {
+    pub fn list(&self, constant: usize) -> &[Key] {
         &self.constants[constant]
     }
 
-    pub(crate) fn all(&self) -> &[Box<[Key]>] {
+    pub fn all(&self) -> &[Box<[Key]>] {
         &self.constants
     }
 
-    pub(crate) fn lists_in(&self, constants: Range<usize>) -> &[Box<[Key]>] {
+    pub fn lists_in(&self, constants: Range<usize>) -> &[Box<[Key]>] {
         &self.constants[constants]
     }
 
-    pub(crate) fn last(&self) -> Cell<'_> {
+    pub fn last(&self) -> Cell<'_> {
         self.cell(self.constants.len() - 1)
     }
 
-    pub(crate) fn cell(&self, constant: usize) -> Cell<'_> {
+    pub fn cell(&self, constant: usize) -> Cell<'_> {
         self.constants[constant][0].cells().next().flatten()
     }
 
     /// Evaluates `cell IN (constant)`. `None` is SQL's unknown.
-    pub(crate) fn is_in_list(&self, constant: usize, cell: Cell<'_>) -> Option<bool> {
+    pub fn is_in_list(&self, constant: usize, cell: Cell<'_>) -> Option<bool> {
         let (text, keys) = (cell?, &self.constants[constant]);
         let found = match &**keys {
             [only] => only.cells().next() == Some(cell),

@@ -5,15 +5,15 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use serde::Serialize;
+use sv_model::EvalError;
+use sv_model::value::arithmetic::{self, Arithmetic};
+use sv_model::value::array::Array;
+use sv_model::value::numeric::{self, Rounding};
+use sv_model::value::text::{self, Casing};
+use sv_model::value::time::Field;
+use sv_model::value::{Allowance, Evaluated, MISTYPED, TextOrder, Ty, Value, cast, json};
 
-use crate::EvalError;
 use crate::strings::StringFunction;
-use crate::value::arithmetic::{self, Arithmetic};
-use crate::value::array::Array;
-use crate::value::numeric::{self, Rounding};
-use crate::value::text::{self, Casing};
-use crate::value::time::Field;
-use crate::value::{Allowance, Evaluated, MISTYPED, TextOrder, Ty, Value, cast, json};
 
 /// Digests include each variant's number, so add new ones at the end.
 #[derive(Clone, Debug, PartialEq, Serialize)]

@@ -1,14 +1,16 @@
 //! Evaluates an expression on one row, in SQL's three-valued logic, and within an [`Allowance`] of work.
 
 use smallvec::SmallVec;
+use sv_model::value::{Allowance, Evaluated, INVALID, MISTYPED, TextOrder, Ty, Value};
 use sv_model::{Cell, Key, KeyForm, Row, Slot};
 
-use crate::expr::{Comparison, Expr, Op};
+use crate::expr::{Comparison, Expr, Op, SelectId};
 use crate::function::Function;
 use crate::narrowing::narrowed;
 use crate::outline::Outline;
-use crate::value::{Allowance, Evaluated, INVALID, MISTYPED, TextOrder, Ty, Value};
-use crate::{Params, RowMemo, SelectId, Subqueries};
+use crate::params::Params;
+use crate::row_memo::RowMemo;
+use crate::subqueries::Subqueries;
 
 /// Up to this many columns, it is cheaper to probe for every pattern of NULLs than to walk a view.
 const MAX_PROBED_COLUMNS: usize = 4;
@@ -43,23 +45,6 @@ pub fn passes(
     let truth = evaluator.junction(conditions, false, |condition| evaluator.is(condition, true).map(Some));
     views.charge(steps - allowance.left());
     Ok(truth? == Some(true))
-}
-
-/// Stands for the subqueries of a filter that has none, and passes on the steps that it is charged.
-pub struct NoSubqueries<'a>(pub &'a dyn Fn(usize));
-
-impl Subqueries for NoSubqueries<'_> {
-    fn contains(&self, _: SelectId, _: &Key) -> Evaluated<bool> {
-        Err(MISTYPED)
-    }
-
-    fn any(&self, _: SelectId, _: &mut dyn FnMut(&Key) -> bool) -> Evaluated<bool> {
-        Err(MISTYPED)
-    }
-
-    fn charge(&self, steps: usize) {
-        self.0(steps);
-    }
 }
 
 pub struct Evaluator<'a> {

@@ -1,10 +1,9 @@
 //! Postgres's functions that cut, search and join text. Positions count characters, from 1.
 
 use serde::Serialize;
-
-use crate::EvalError;
-use crate::value::array::Array;
-use crate::value::{Allowance, Evaluated, MISTYPED, Ty, Value};
+use sv_model::EvalError;
+use sv_model::value::array::Array;
+use sv_model::value::{Allowance, Evaluated, MISTYPED, Ty, Value};
 
 /// How much `replace` or a separator may add to its input. Nested calls would otherwise grow exponentially.
 const MAX_GROWTH_BYTES: usize = 16 << 10;

@@ -7,11 +7,11 @@ use std::sync::OnceLock;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use sv_model::value::{Evaluated, Value};
 use sv_model::{Key, Row};
 
-use crate::Params;
 use crate::expr::{Expr, Op};
-use crate::value::{Evaluated, Value};
+use crate::params::Params;
 
 /// A shorter value is read about as quickly as a result is found here.
 const LONG_VALUE_BYTES: usize = 256;

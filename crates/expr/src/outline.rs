@@ -7,11 +7,11 @@
 
 use std::ops::Range;
 
+use sv_model::value::array::Array;
+use sv_model::value::{Allowance, Evaluated, INVALID, MISTYPED, Value, json};
 use sv_model::{Row, Slot};
 
 use crate::function::Function;
-use crate::value::array::Array;
-use crate::value::{Allowance, Evaluated, INVALID, MISTYPED, Value, json};
 
 /// A shorter object is read in the steps that any row is allowed for nothing.
 const SHORT_BYTES: usize = 128;
@@ -25,7 +25,7 @@ fn tag(slot: Slot) -> [u8; 3] {
 }
 
 /// Adds outlines of the row's objects in these jsonb columns. The row must not be read beyond its present cells.
-pub fn add(row: Row, slots: &[Slot]) -> Row {
+pub fn with_outlines(row: Row, slots: &[Slot]) -> Row {
     let outlines = Vec::from_iter(slots.iter().filter_map(|slot| make(*slot, row.cell(*slot)?)));
     if outlines.is_empty() {
         row
@@ -124,7 +124,8 @@ mod tests {
         let object = format!(
             r#"{{"0": 1.0, "b": null, "l": [1, {{"c": 2}}], "s": "b", "aa": {{"c": "{padding}", "d": true}}}}"#
         );
-        let (row, allowance) = (add(Row::new([Some(object.as_bytes())]), &[0]), &Allowance::unlimited());
+        let (row, allowance) =
+            (with_outlines(Row::new([Some(object.as_bytes())]), &[0]), &Allowance::unlimited());
         let text = |text: &'static str| Value::Text(text.into());
         let list = |names: &'static str| {
             let items = names.split_whitespace().map(|it| if it == "NULL" { Value::Null } else { text(it) });
@@ -159,7 +160,7 @@ mod tests {
         );
         let [other, array] = [format!(r#"{{"b": "{padding}"}}"#), format!(r#"["b", "{padding}"]"#)];
         let plain = Row::new([Some(object.as_bytes()), None, Some(other.as_bytes()), Some(array.as_bytes())]);
-        let row = add(plain.clone(), &[0, 1, 2, 3]);
+        let row = with_outlines(plain.clone(), &[0, 1, 2, 3]);
         assert!(
             Outline::of(&plain, 0).is_none()
                 && Outline::of(&row, 1).is_none()
