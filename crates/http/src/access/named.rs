@@ -8,8 +8,8 @@ use serde_json::Value;
 use sv_query::{Origin, Query, QueryError, ReplicaMode, Shape, Window};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::parameters::Parameters;
 use super::quota::{Limits, RequestLimit};
-use crate::electric::request::Parameters;
 use crate::transport::problem::Problem;
 
 /// The TOML file of named shapes. A misspelt key is an error, since a `where` that was ignored would open the

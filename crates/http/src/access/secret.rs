@@ -6,11 +6,11 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use hyper::StatusCode;
-use tokio::sync::{Mutex, MutexGuard};
+use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep};
 
 use crate::transport::callers::Caller;
@@ -31,14 +31,6 @@ pub struct HttpSecret {
     forgiven_at: Box<[AtomicU64]>,
     hasher: RandomState,
     started: Instant,
-}
-
-/// What one connection has shown of the secret.
-#[derive(Default)]
-pub struct SecretProof {
-    was_right: AtomicBool,
-    /// Makes the delays of one connection's requests add up.
-    turn: Mutex<()>,
 }
 
 /// The right to have one secret checked.

@@ -12,7 +12,7 @@ use serde_json::Value;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::AccessError;
+use super::error::AccessError;
 use crate::transport::problem::Problem;
 
 /// The least length of an HS256 key in RFC 7518. A shorter one can be guessed offline from any token.

@@ -7,15 +7,20 @@ use bytes::Bytes;
 use hyper::StatusCode;
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
-use sv_serve::{Checkpoint, Refusal, ShapeId};
+use sv_model::Position;
+use sv_serve::{Checkpoint, Refusal, Resumption, ShapeId};
 
-use crate::stream::lift::Lift;
+use crate::stream::handle;
+use crate::stream::offset::{Offset, SubsetOffset};
 use crate::stream::text::Text;
 use crate::transport::body::Body;
 use crate::transport::problem::Problem;
 
 /// The limit on a client's frame. It has room for the longest URL that an HTTP request can have.
 pub const MAX_FRAME_BYTES: usize = 72 << 10;
+
+pub const NO_SUBSETS: &str =
+    "a channel carries only whole shapes: follow one that loads subsets with live HTTP requests";
 
 /// Unknown fields are ignored, so that clients can be newer than the node.
 #[derive(Debug, Deserialize)]
@@ -57,9 +62,37 @@ pub struct ShapeEntry {
     /// It is left out for a member of the last checkpoint.
     pub offset: Option<String>,
     pub expired_handle: Option<String>,
-    /// The client applies the handle's [lift](crate::stream::lift) to each checkpoint's position itself.
-    #[serde(default)]
-    pub lifts: bool,
+}
+
+impl ShapeEntry {
+    /// Where the shape's client is. `cursor` is the position of a shape that has no offset.
+    pub fn resumption(&self, cursor: Option<&str>) -> Result<Resumption, Problem> {
+        let offset = match &self.offset {
+            Some(offset) => Offset::parse(offset),
+            None => cursor.and_then(|cursor| cursor.parse().ok()).map(|at| Offset::Through(Position(at))),
+        };
+        let advice = "send the last `electric-offset` as it was received, or a `cursor` with `open`";
+        let offset = offset.ok_or_else(|| Problem::invalid("offset", advice))?;
+        if matches!(offset, Offset::Start | Offset::Now | Offset::Within(..)) {
+            return Err(Problem::invalid("live", "sync until `up-to-date` before going live"));
+        } else if self.handle.is_empty() {
+            return Err(Problem::invalid("handle", "send the `electric-handle` that came with the offset"));
+        }
+        let handle = handle::parse(&self.handle);
+        // Such a client may have rows from beyond its offset, and lack others that a change will name.
+        if self.offset.as_deref().and_then(SubsetOffset::parse).is_some()
+            || handle::is_provisional(&self.handle)
+            || handle.is_some_and(|handle| handle.takes_upserts)
+        {
+            return Err(Problem::invalid("subset", NO_SUBSETS));
+        }
+        // A channel's positions are the true ones, so those of a lifted shape would go back.
+        if handle::lift(&self.handle) != 0 {
+            return Err(Problem::Refetch("restored", handle.map(|handle| handle.after([Some(handle)]))));
+        }
+        let expired_handle = self.expired_handle.as_deref().and_then(handle::parse);
+        Ok(Resumption { received: offset.received(), handle, expired_handle })
+    }
 }
 
 impl ClientFrame {
@@ -154,11 +187,8 @@ impl NodeFrame {
         NodeFrame::json(json!({ "type": "heartbeat" }))
     }
 
-    /// It is written by hand, since there is one for nearly every delivery. Each shape that joins has a lift.
-    pub fn checkpoint(
-        Checkpoint { position, check, joined, is_behind }: &Checkpoint,
-        lifts: &[Lift],
-    ) -> NodeFrame {
+    /// It is written by hand, since there is one for nearly every delivery.
+    pub fn checkpoint(Checkpoint { position, check, joined, is_behind }: &Checkpoint) -> NodeFrame {
         let mut text = Vec::with_capacity(80);
         text.extend_from_slice(br#"{"type":"checkpoint","position":""#);
         text.extend_from_slice(itoa::Buffer::new().format(position.0).as_bytes());
@@ -171,10 +201,8 @@ impl NodeFrame {
             text.extend_from_slice(br#","behind":true"#);
         }
         if !joined.is_empty() {
-            let joined = joined
-                .iter()
-                .zip(lifts)
-                .map(|((id, handle), lift)| json!({ "id": id, "handle": lift.handle_text(*handle) }));
+            let joined =
+                joined.iter().map(|(id, handle)| json!({ "id": id, "handle": handle::text(*handle) }));
             write!(text, r#","joined":{}"#, joined.collect::<Value>()).expect("memory takes any write");
         }
         text.push(b'}');

@@ -11,13 +11,12 @@ use hyper::StatusCode;
 use hyper::header::{CONTENT_ENCODING, HeaderValue};
 use tokio::time::timeout;
 
-use super::SESSION_BYTES;
 use super::frames::{Close, MAX_FRAME_BYTES, NodeFrame};
-use super::session::{Incoming, Session};
-use crate::electric::reply::{self, Response};
+use super::session::{Incoming, SESSION_BYTES, Session};
 use crate::transport::body::Body;
 use crate::transport::gzip::{Gzip, WORTH_COMPRESSING_BYTES};
 use crate::transport::problem::Problem;
+use crate::transport::response::{self, Response};
 
 /// A line's buffer grows by this much. If it doubled, it would hold more than its caller is charged for.
 const LINE_STEP_BYTES: usize = 2048;
@@ -43,8 +42,8 @@ impl Post {
         session.stranger = None;
         let mut gzip = wants_gzip.then(Gzip::default);
         let writes = session.run(None::<stream::Empty<_>>).map(move |frames| Ok(encode(&frames, &mut gzip)));
-        let mut response = reply::uncached(StatusCode::OK, Body::Pieces(writes.boxed()));
-        reply::mark_as_events(response.headers_mut());
+        let mut response = response::uncached(StatusCode::OK, Body::Pieces(writes.boxed()));
+        response::mark_as_events(response.headers_mut());
         response
             .headers_mut()
             .extend(wants_gzip.then_some((CONTENT_ENCODING, HeaderValue::from_static("gzip"))));

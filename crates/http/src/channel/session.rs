@@ -1,4 +1,6 @@
 //! One channel, whatever its transport: what the client's frames do, and which frames it is sent when.
+//!
+//! A session has no socket and draws no random number, so the simulation runs it as it does the serve role.
 
 use std::collections::HashMap;
 use std::pin::pin;
@@ -14,13 +16,15 @@ use tokio::time::{Instant, sleep_until};
 
 use super::frames::{ClientFrame, Close, NodeFrame, ShapeEntry, into_writes};
 use super::member::{LastCheckpoint, Member};
-use crate::electric::events::jittered;
-use crate::server::api::{Api, NAMED_SHAPES};
+use crate::access::gate::NAMED_SHAPES;
+use crate::admission::Admission;
 use crate::stream::cursor::Check;
 use crate::stream::framer::{Format, Framer, PIECE_BYTES};
 use crate::transport::callers::Caller;
 use crate::transport::problem::Problem;
 
+/// What an anonymous connection is charged for each channel that it asks for.
+pub const SESSION_BYTES: usize = 6 << 10;
 const MAX_SHAPES: usize = 1000;
 /// Each frame, and each shape that one adds or renews, takes this long to be forgiven.
 const FRAME_COST: Duration = Duration::from_millis(10);
@@ -39,7 +43,9 @@ pub enum Incoming {
 }
 
 pub struct Session {
-    api: Arc<Api>,
+    admission: Arc<Admission>,
+    /// The longest that it is silent, which is at most what its client is told.
+    heartbeat: Duration,
     caller: Arc<Caller>,
     /// A connection can carry many POSTs, whoever it has authenticated as. So each is also an anonymous caller of its
     /// own, until one of its shapes has been authorised or it has been answered.
@@ -61,14 +67,20 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(api: Arc<Api>, caller: Arc<Caller>) -> Result<Session, Problem> {
-        let (channel, now) = (Channel::open(&api.shapes()?.serve)?, Instant::now());
+    pub fn new(
+        admission: Arc<Admission>,
+        caller: Arc<Caller>,
+        heartbeat: Duration,
+    ) -> Result<Session, Problem> {
+        let (channel, now) = (Channel::open(&admission.serve)?, Instant::now());
+        let config = &admission.gate.config;
         let (deadline, outbox) =
-            (Some(now + api.config.request_timeout), vec![NodeFrame::opened(api.config.channel_heartbeat)]);
+            (Some(now + config.request_timeout), vec![NodeFrame::opened(config.channel_heartbeat)]);
         metrics::gauge!("sharedview_channels").increment(1);
         let (stranger, is_open, token, last_checkpoint, outbox_bytes) = Default::default();
         Ok(Session {
-            api,
+            admission,
+            heartbeat,
             caller,
             stranger,
             channel,
@@ -164,17 +176,16 @@ impl Session {
             }
             let (url, token) = (entry.url.as_deref(), entry.token.as_deref().or(default_token.as_deref()));
             let needs_token = url.is_none_or(|url| url.starts_with(NAMED_SHAPES));
-            let member = Member::authorize(&self.api, &self.caller, url, token);
+            let member = Member::authorize(&self.admission, &self.caller, url, token);
             let member = tokens.unless_refused(token.filter(|_| needs_token), member).await;
-            match member.and_then(|member| member.going_on_from(entry, cursor)) {
-                Ok((mut member, continuation)) if entry.offset.is_none() => {
-                    member.check = continuation.offset.received().position().zip(check);
-                    self.channel.resume(entry.id, member, continuation.resumption());
+            match member.and_then(|member| Ok((member, entry.resumption(cursor)?))) {
+                Ok((mut member, client)) if entry.offset.is_none() => {
+                    member.check = client.received.position().zip(check);
+                    self.channel.resume(entry.id, member, client);
                 }
-                Ok((mut member, mut continuation)) => {
-                    member.ahead = continuation.ahead.take();
+                Ok((mut member, client)) => {
                     member.not_before = self.last_checkpoint.clone();
-                    self.channel.add(entry.id, member, continuation.resumption());
+                    self.channel.add(entry.id, member, client);
                 }
                 Err(problem) => self.end(entry.id, problem),
             }
@@ -212,7 +223,7 @@ impl Session {
 
     fn update_deadline(&mut self) {
         let earliest = self.channel.shapes().filter_map(|(_, member)| member.expiry()).min();
-        let limit = Instant::now() + self.api.config.request_timeout;
+        let limit = Instant::now() + self.admission.gate.config.request_timeout;
         self.deadline = match self.is_open && self.channel.shapes().len() > 0 {
             true => earliest,
             false => Some(self.deadline.map_or(limit, |deadline| deadline.min(limit))),
@@ -246,10 +257,7 @@ impl Session {
     fn encode(&mut self, changes: &Changes, mut next: usize, has_checkpoint: bool) -> usize {
         let events = changes.events();
         let Some(member) = self.channel.shape_mut(changes.id) else { return events.len() };
-        let dialect = member.dialect;
-        let framer = member
-            .framer
-            .get_or_insert_with(|| Box::new(Framer::new(&changes.plan, Format::Array).speaking(dialect)));
+        let framer = member.framer.get_or_insert_with(|| Box::new(Framer::new(&changes.plan, Format::Array)));
         while let Some(event) = events.get(next) {
             framer.change(event);
             next += 1;
@@ -276,12 +284,9 @@ impl Session {
         for id in unfinished.map(|(id, _)| id).collect::<Vec<_>>() {
             self.send_messages(id, true);
         }
-        let mut lifts = Vec::new();
-        checkpoint
-            .joined
-            .retain(|(id, _)| self.channel.shape_mut(*id).map(|it| lifts.push(it.dialect.lift)).is_some());
+        checkpoint.joined.retain(|(id, _)| self.channel.shape_mut(*id).is_some());
         self.last_checkpoint = None;
-        self.send(NodeFrame::checkpoint(&checkpoint, &lifts));
+        self.send(NodeFrame::checkpoint(&checkpoint));
     }
 
     /// Runs the channel to its end. Each item is to be one write. `incoming` is `None` if the client cannot send any
@@ -290,8 +295,7 @@ impl Session {
         mut self: Box<Self>,
         mut incoming: Option<impl Stream<Item = Result<Incoming, Close>> + Send + Unpin + 'a>,
     ) -> BoxStream<'a, Vec<NodeFrame>> {
-        let (heartbeat, mut draining) =
-            (jittered(self.api.config.channel_heartbeat), self.api.draining.subscribe());
+        let (heartbeat, mut draining) = (self.heartbeat, self.admission.draining.subscribe());
         Box::pin(stream! {
             let mut drained = pin!(async { _ = draining.wait_for(|draining| *draining).await });
             // Resetting the timer for every write would be costly. It is left to fire early, and is then set again.

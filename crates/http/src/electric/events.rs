@@ -2,7 +2,6 @@
 //! position in that.
 
 use std::pin::pin;
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use async_stream::try_stream;
@@ -14,18 +13,10 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::stream::framer::Framer;
 use crate::transport::body::Pieces;
+use crate::transport::jitter::jittered;
 
 /// An SSE comment. It keeps the connection open when the node cannot say that the client is up to date.
 const KEEP_ALIVE: Bytes = Bytes::from_static(b": keep-alive\n\n");
-
-/// Shortens an interval by up to a quarter, so that clients that connected together do not keep waking
-/// together.
-pub fn jittered(interval: Duration) -> Duration {
-    static SPREAD: AtomicU32 = AtomicU32::new(0);
-    // Steps of the golden ratio cover the range evenly.
-    let fraction = f64::from(SPREAD.fetch_add(0x9e37_79b9, Ordering::Relaxed)) / f64::from(u32::MAX);
-    interval.mul_f64(1.0 - fraction / 4.0)
-}
 
 /// Streams a feed's changes, beginning with `first`. Between transactions the stream always ends cleanly, even
 /// on an error: the client reconnects, and the status of that request tells it what is wrong. Inside a

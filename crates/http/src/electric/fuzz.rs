@@ -7,7 +7,8 @@ use rand::prelude::*;
 use sv_model::{Epoch, Position, TableId};
 use sv_serve::{Handle, Identity};
 
-use crate::electric::request::{Mode, Parameters};
+use crate::access::parameters::Parameters;
+use crate::electric::request::Mode;
 use crate::stream::handle;
 use crate::stream::offset::{Offset, PageToken, checksum};
 

@@ -4,6 +4,7 @@
 //! for the changes since an offset, or for a stream of them (`events`), and `reply` adds the headers.
 //! `subsets` asks it for some of the rows.
 
+pub mod endpoint;
 pub mod events;
 #[cfg(test)]
 mod fuzz;

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use sv_model::{Cursor, Position, SourceHistory};
 use sv_serve::{Identity, Refusal};
 
-use crate::access::Meter;
 use crate::access::cipher::{Cipher, Purpose};
+use crate::access::quota::Meter;
 use crate::electric::pages::{BufferedRows, PageReader};
 
 /// The most that the keys of an offset's cursor may take. By default nginx accepts 4 KiB of headers in all.

@@ -21,7 +21,8 @@ use sv_serve::{Refusal, Subscription, SubsetReader, SyncPage};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::access::{Meter, User};
+use crate::access::quota::Meter;
+use crate::access::quota::User;
 use crate::stream::framer::{Framer, PIECE_BYTES};
 use crate::transport::body::Pieces;
 

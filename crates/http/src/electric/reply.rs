@@ -4,7 +4,6 @@
 //! to another exact state. A cache can only make an answer late, so a response that says `up-to-date` may be
 //! cached only briefly.
 
-use std::fmt::Display;
 use std::sync::Arc;
 
 use hyper::StatusCode;
@@ -12,53 +11,24 @@ use hyper::header::{self, HeaderMap, HeaderName, HeaderValue};
 use sv_query::Plan;
 use sv_serve::Handle;
 
-use crate::Config;
+use crate::config::Config;
 use crate::electric::request::{Continuation, Mode};
 use crate::electric::schema::schema;
 use crate::stream::cursor::{self, Check};
 use crate::stream::handle;
 use crate::stream::offset::{Offset, SubsetOffset};
 use crate::transport::body::Body;
+use crate::transport::response::{HANDLE, JSON, NO_STORE, Response, mark_as_events, value};
 
-pub type Response = hyper::Response<Body>;
-
-pub const HANDLE: HeaderName = HeaderName::from_static("electric-handle");
-pub const REFETCH_REASON: HeaderName = HeaderName::from_static("sharedview-refetch-reason");
-pub const TICKET: HeaderName = HeaderName::from_static("sharedview-ticket");
 const OFFSET: HeaderName = HeaderName::from_static("electric-offset");
 const SCHEMA: HeaderName = HeaderName::from_static("electric-schema");
 const CURSOR: HeaderName = HeaderName::from_static("electric-cursor");
 const UP_TO_DATE: HeaderName = HeaderName::from_static("electric-up-to-date");
 const SNAPSHOT: HeaderName = HeaderName::from_static("electric-snapshot");
-const BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering");
-
-pub const JSON: HeaderValue = HeaderValue::from_static("application/json");
-const NO_STORE: HeaderValue = HeaderValue::from_static("no-store");
+pub const TICKET: HeaderName = HeaderName::from_static("sharedview-ticket");
 
 /// A longer `If-None-Match` is ignored, since it is copied before its sender has authenticated.
 const MAX_TAGS_BYTES: usize = 4096;
-
-pub fn value(text: impl Display) -> HeaderValue {
-    HeaderValue::try_from(text.to_string()).expect("our own headers are printable")
-}
-
-pub fn uncached(status: StatusCode, body: Body) -> Response {
-    let mut response = Response::new(body);
-    *response.status_mut() = status;
-    response.headers_mut().insert(header::CACHE_CONTROL, NO_STORE);
-    response
-}
-
-pub fn json(status: StatusCode, body: &serde_json::Value) -> Response {
-    let mut response = uncached(status, body.to_string().into());
-    response.headers_mut().insert(header::CONTENT_TYPE, JSON);
-    response
-}
-
-pub fn mark_as_events(headers: &mut HeaderMap) {
-    headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("text/event-stream"));
-    headers.insert(BUFFERING, HeaderValue::from_static("no"));
-}
 
 /// The request headers that affect the form of the response. They are copied, since a borrowed header would
 /// keep the connection's read buffer alive for the whole of a long poll.

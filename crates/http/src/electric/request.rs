@@ -1,15 +1,11 @@
-//! Parses the query string. Applications add parameters of their own, so unknown ones are ignored, unless they
-//! look like ours mistyped.
-
-use std::borrow::Cow;
-use std::collections::BTreeMap;
+//! Reads from a request's parameters where its client is, and how it wants to go on.
 
 use hyper::header::HeaderValue;
 use sv_model::Position;
-use sv_query::{HOW_TO_PAGE, ReplicaMode, Shape, Window};
+use sv_query::HOW_TO_PAGE;
 use sv_serve::{Handle, Resumption};
 
-use crate::access::misspellings;
+use crate::access::parameters::{Parameters, Text};
 use crate::electric::start::{NO_START, Start, Step};
 use crate::electric::subset_request::{SubsetParts, SubsetRequest};
 use crate::stream::cursor;
@@ -18,61 +14,6 @@ use crate::stream::handle;
 use crate::stream::lift::Lift;
 use crate::stream::offset::{Offset, ReadAhead, SubsetOffset};
 use crate::transport::problem::Problem;
-
-type Text<'a> = Option<Cow<'a, str>>;
-
-/// The names that [`Parameters::parse`] reads, apart from two aliases.
-const NAMES: [&str; 22] = [
-    "table",
-    "where",
-    "params",
-    "columns",
-    "queryable_columns",
-    "order_by",
-    "limit",
-    "replica",
-    "log",
-    "offset",
-    "handle",
-    "expired_handle",
-    "cursor",
-    "live",
-    "live_sse",
-    "ticket_for",
-    "secret",
-    "subset__where",
-    "subset__params",
-    "subset__order_by",
-    "subset__limit",
-    "subset__offset",
-];
-
-/// The parameters as they were sent.
-#[derive(Debug, Default)]
-pub struct Parameters<'a> {
-    pub handle: Text<'a>,
-    pub secret: Text<'a>,
-    pub subset: SubsetParts,
-    /// The user for whom a proxy wants a ticket.
-    pub ticket_for: Text<'a>,
-    query: &'a str,
-    table: Text<'a>,
-    filter: Text<'a>,
-    params: BTreeMap<u32, String>,
-    columns: Text<'a>,
-    queryable_columns: Text<'a>,
-    order_by: Text<'a>,
-    limit: Text<'a>,
-    replica: Text<'a>,
-    log: Text<'a>,
-    offset: Text<'a>,
-    expired_handle: Text<'a>,
-    cursor: Text<'a>,
-    live: Text<'a>,
-    live_sse: Text<'a>,
-    experimental_live_sse: Text<'a>,
-    has_cache_buster: bool,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mode {
@@ -133,130 +74,17 @@ impl Continuation {
     }
 }
 
-/// A repeated parameter is refused. If a proxy appends its `where` to the client's, neither may silently win.
-fn repeated(parameter: &'static str) -> Problem {
-    Problem::invalid(parameter, "it is given twice: send it once")
-}
-
-impl<'a> Parameters<'a> {
-    pub fn parse(query: &'a str) -> Result<Parameters<'a>, Problem> {
-        let mut this = Parameters { query, ..Parameters::default() };
-        for (name, value) in form_urlencoded::parse(query.as_bytes()) {
-            let (name, slot) = match &*name {
-                "table" => ("table", &mut this.table),
-                "where" => ("where", &mut this.filter),
-                "columns" => ("columns", &mut this.columns),
-                "queryable_columns" => ("queryable_columns", &mut this.queryable_columns),
-                "order_by" => ("order_by", &mut this.order_by),
-                "limit" => ("limit", &mut this.limit),
-                "replica" => ("replica", &mut this.replica),
-                "log" => ("log", &mut this.log),
-                "offset" => ("offset", &mut this.offset),
-                "handle" => ("handle", &mut this.handle),
-                "expired_handle" => ("expired_handle", &mut this.expired_handle),
-                "cursor" => ("cursor", &mut this.cursor),
-                "live" => ("live", &mut this.live),
-                "live_sse" => ("live_sse", &mut this.live_sse),
-                "experimental_live_sse" => ("experimental_live_sse", &mut this.experimental_live_sse),
-                "ticket_for" => ("ticket_for", &mut this.ticket_for),
-                "secret" | "api_secret" => ("secret", &mut this.secret),
-                name => {
-                    this.has_cache_buster |= name == "cache-buster";
-                    if let Some(number) = name.strip_prefix("params[") {
-                        this.add_param(number, value.into_owned())?;
-                    } else if let Some(part) = name.strip_prefix("subset__") {
-                        this.subset.add(part, value.into())?;
-                    }
-                    continue;
-                }
-            };
-            if slot.replace(value).is_some() {
-                return Err(repeated(name));
-            }
-        }
-        Ok(this)
-    }
-
-    fn add_param(&mut self, number: &str, value: String) -> Result<(), Problem> {
-        let number = number.strip_suffix(']').and_then(|number| number.parse().ok());
-        let number =
-            number.ok_or_else(|| Problem::invalid("params", "write params[1], params[2] and so on"))?;
-        self.params.insert(number, value).map_or(Ok(()), |_| Err(repeated("params")))
-    }
-
-    /// The value of a parameter that is not part of the protocol, for a named shape.
-    pub fn other(&self, name: &str) -> Result<String, Problem> {
-        let mut values = form_urlencoded::parse(self.query.as_bytes()).filter(|(other, _)| other == name);
-        match (values.next(), values.next()) {
-            (Some((_, value)), None) => Ok(value.into_owned()),
-            _ => Err(Problem::invalid("params", format!("this shape needs one value for `{name}`"))),
-        }
-    }
-
-    /// Refuses a parameter that is nearly one of ours, unless a named shape has declared it.
-    pub fn check_spelling(&self, is_declared: impl Fn(&str) -> bool) -> Result<(), Problem> {
-        let is_read = |name: &str| {
-            NAMES.contains(&name) && name != "params" || name.starts_with("params[") || is_declared(name)
-        };
-        for (name, _) in form_urlencoded::parse(self.query.as_bytes()).filter(|(name, _)| !is_read(name)) {
-            if let Some(meant) = misspellings::meant(&name, &NAMES) {
-                let spelling = if meant == "params" { "params[1]" } else { meant };
-                return Err(Problem::invalid(meant, misspellings::advice(&name, spelling)));
-            }
-        }
-        Ok(())
-    }
-
-    /// The name of the first parameter that chooses rows or columns, if the request has any.
-    pub fn defines_a_shape(&self) -> Option<&'static str> {
-        let given = [
-            ("table", self.table.is_some()),
-            ("where", self.filter.is_some()),
-            ("params", !self.params.is_empty()),
-            ("columns", self.columns.is_some() || self.queryable_columns.is_some()),
-            ("order_by", self.order_by.is_some()),
-            ("limit", self.limit.is_some()),
-        ];
-        given.into_iter().find_map(|(name, given)| given.then_some(name))
-    }
-
-    pub fn replica(&self) -> Result<ReplicaMode, Problem> {
-        match self.replica.as_deref() {
-            None | Some("default") => Ok(ReplicaMode::Default),
-            Some("full") => Ok(ReplicaMode::Full),
-            Some(_) => Err(Problem::invalid("replica", "it must be `default` or `full`")),
-        }
-    }
-
-    /// Builds the shape, moving its text out of the parameters.
-    pub fn shape(&mut self) -> Result<Shape, Problem> {
-        self.check_spelling(|_| false)?;
-        let given = |text: &mut Text| text.take().filter(|text| !text.is_empty()).map(Cow::into_owned);
-        let table =
-            given(&mut self.table).ok_or_else(|| Problem::invalid("table", "name the table to sync"))?;
-        // A proxy sends `queryable_columns` to hide the other columns, so ignoring it would leak them.
-        let columns = match (given(&mut self.columns), self.queryable_columns()) {
-            (Some(columns), Some(allowed)) if !names(&columns).all(|a| names(&allowed).any(|b| a == b)) => {
-                return Err(Problem::invalid("columns", "they must all be among `queryable_columns`"));
-            }
-            (columns, allowed) => columns.or(allowed),
-        };
-        let params = std::mem::take(&mut self.params);
-        let (filter, replica) = (given(&mut self.filter), self.replica()?);
-        let window = Window::new(given(&mut self.order_by), given(&mut self.limit).as_deref())?;
-        Ok(Shape { table, filter, params, columns, replica, window, ..Shape::default() })
-    }
-
-    pub fn queryable_columns(&self) -> Option<String> {
-        self.queryable_columns.as_deref().filter(|text| !text.is_empty()).map(str::to_owned)
-    }
-
-    /// Returns `None` if the request is not for a subset.
+impl Parameters<'_> {
+    /// Returns `None` if the request is not for a subset. `body` is that of a POST.
     pub fn into_subset(
         self,
+        body: &[u8],
         queryable_columns: Option<String>,
     ) -> Result<Option<Box<SubsetRequest>>, Problem> {
-        let Some(subset) = self.subset.into_subset(queryable_columns)? else { return Ok(None) };
+        let mut parts = SubsetParts::default();
+        self.subset.into_iter().try_for_each(|(name, value)| parts.add(&name, value.into()))?;
+        parts.add_body(body)?;
+        let Some(subset) = parts.into_subset(queryable_columns)? else { return Ok(None) };
         let header = |name, text: &str| {
             HeaderValue::from_str(text).map_err(|_| Problem::invalid(name, "send it as it was received"))
         };
@@ -360,10 +188,6 @@ impl<'a> Parameters<'a> {
         self.log.as_deref() == Some("full")
     }
 
-    pub fn wants_only_changes(&self) -> bool {
-        self.log.as_deref() == Some("changes_only")
-    }
-
     fn mode(&self) -> Result<Mode, Problem> {
         let flag = |name, text: &Text| match text.as_deref() {
             None | Some("false") => Ok(false),
@@ -378,17 +202,4 @@ impl<'a> Parameters<'a> {
             (false, true) => Err(Problem::invalid("live_sse", "it needs `live=true`")),
         }
     }
-}
-
-/// The names in a comma list, unquoted or folded as in SQL.
-fn names(list: &str) -> impl Iterator<Item = String> {
-    let mut quoted = false;
-    let split = list.split(move |character| {
-        quoted ^= character == '"';
-        character == ',' && !quoted
-    });
-    split.map(str::trim).map(|name| match name.strip_prefix('"').and_then(|name| name.strip_suffix('"')) {
-        Some(name) => name.replace("\"\"", "\""),
-        None => name.to_ascii_lowercase(),
-    })
 }

@@ -5,39 +5,34 @@ use std::time::Duration;
 
 use async_stream::try_stream;
 use futures::StreamExt;
-use hyper::StatusCode;
 use sv_model::Position;
 use sv_query::Shape;
-use sv_serve::{
-    Admitted, Chunk, Feed, Handle, Received, Refusal, Rejection, Resumption, Serve, Snapshot, Subscription,
-    admit,
-};
+use sv_serve::{Chunk, Feed, Handle, Received, Refusal, Rejection, Serve, Snapshot, Subscription, admit};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
-use crate::Access;
-use crate::Config;
 use crate::access::cipher::Cipher;
-use crate::access::{Grant, Meter, OffsetAges};
-use crate::electric::events::{events, jittered};
+use crate::access::gate::Gate;
+use crate::access::quota::Meter;
+use crate::access::rules::Grant;
+use crate::admission::{Admission, check_expiry};
+use crate::electric::events::events;
 use crate::electric::page_start::{FoundPage, KnownCursors, PageStart};
 use crate::electric::pages::{PageMemory, PageReader};
 use crate::electric::reply::Reply;
 use crate::electric::request::{Continuation, Due, Mode};
 use crate::electric::start::Start;
-use crate::stream::cursor::Check;
 use crate::stream::framer::{Dialect, Format, Framer};
+use crate::stream::handle;
 use crate::stream::lift::Lift;
 use crate::stream::offset::{Offset, PageToken, ReadAhead};
 use crate::transport::body::Body;
+use crate::transport::jitter::jittered;
 use crate::transport::problem::Problem;
-
-/// A long poll ends when its token expires. This is the time that it then has to make its answer.
-const EXPIRY_GRACE: Duration = Duration::from_secs(1);
 
 pub struct Shapes {
     pub serve: Serve,
-    pub offset_ages: Option<OffsetAges>,
+    pub admission: Arc<Admission>,
     heartbeat: Duration,
     pub page_timeout: Duration,
     /// How far back a start is offered, if another stream may disturb the choice.
@@ -45,16 +40,13 @@ pub struct Shapes {
     page_memory: Arc<PageMemory>,
     known_cursors: KnownCursors,
     cipher: Cipher,
-    draining: watch::Sender<bool>,
 }
 
 impl Shapes {
-    pub fn new(serve: Serve, config: &Config, access: &Access, draining: watch::Sender<bool>) -> Shapes {
+    pub fn new(admission: Arc<Admission>) -> Shapes {
+        let Gate { config, access } = &*admission.gate;
         Shapes {
-            serve,
-            offset_ages: access
-                .max_offset_age()
-                .map(|age| OffsetAges::open(age, config.offset_ages_file.clone())),
+            serve: admission.serve.clone(),
             heartbeat: config.heartbeat,
             page_timeout: config.page_timeout,
             // The stream must accept the position that a client is given.
@@ -64,7 +56,7 @@ impl Shapes {
             page_memory: PageMemory::new(config.first_sync_bytes, config.page_bytes),
             known_cursors: KnownCursors::default(),
             cipher: access.cipher.clone(),
-            draining,
+            admission,
         }
     }
 
@@ -77,7 +69,7 @@ impl Shapes {
     ) -> Result<Reply, Problem> {
         let meter = match grant {
             Some(grant) if grant.metered.is_some() => {
-                Box::pin(self.meter(shape, continuation.offset.clone(), grant)).await?
+                Box::pin(self.admission.meter(shape, continuation.offset.clone(), grant)).await?
             }
             _ => None,
         };
@@ -108,7 +100,8 @@ impl Shapes {
     fn with_lift(&self, rejection: Rejection, seen: Option<Position>, former: Lift) -> Problem {
         match (Problem::from(rejection), seen) {
             (Problem::Refetch(reason, Some(handle)), Some(seen)) => {
-                Problem::Lifted(reason, handle, former.or_over(seen, self.serve.status().frontier))
+                let lift = former.or_over(seen, self.serve.status().frontier);
+                Problem::RefetchWith(Some(reason), lift.handle_text(handle))
             }
             (problem, _) => problem,
         }
@@ -122,44 +115,14 @@ impl Shapes {
         };
         match self.serve.subscribe(shape).await {
             Ok(it) if (it.identity(), it.incarnation()) == (handle.identity, handle.incarnation) => {
-                Problem::StartAt {
-                    refetch: (!is_first).then_some(reason),
-                    handle,
-                    start: Start::OfStream(it.head()),
-                }
+                let handle = handle::text_with_note(handle, Start::OfStream(it.head()));
+                Problem::RefetchWith((!is_first).then_some(reason), handle)
             }
             _ => Refusal::overtaken().into(),
         }
     }
 
-    /// The earliest offset that a token may bring, if there is a bound. Call it before giving a client its first offset
-    /// too, so that the offset will be accepted.
-    pub fn earliest_offset(&self, subscription: &Subscription, grant: Option<&Grant>) -> Option<Position> {
-        let ages = grant.and(self.offset_ages.as_ref())?;
-        Some(ages.earliest(subscription.identity().epoch, subscription.head()))
-    }
-
-    /// The checks of an offset that admission leaves out: its age, and the rows that a client has read ahead of it.
-    pub async fn check_offset(
-        &self,
-        subscription: &Subscription,
-        offset: Position,
-        ahead: Option<&ReadAhead>,
-        grant: Option<&Grant>,
-    ) -> Result<(), Refusal> {
-        if self.earliest_offset(subscription, grant).is_some_and(|earliest| offset < earliest) {
-            return Err(Refusal::Refetch("offset_age"));
-        }
-        let Some(&ReadAhead { history, position }) = ahead else { return Ok(()) };
-        // A node that is behind those rows must not say that the client is up to date.
-        Box::pin(self.serve.retrace(history.epoch, history.incarnation, position)).await?;
-        if history != subscription.history() {
-            return Err(Refusal::Refetch("restored"));
-        }
-        Ok(())
-    }
-
-    /// [`Shapes::check_offset`] for a stream. Returns the earliest position at which the client's rows can be exact, and
+    /// [`Admission::check_offset`] for a stream. Returns the earliest position at which the client's rows can be exact, and
     /// so at which a response may end. A client keeps the offset of only one subset, and any node may have read another
     /// as far as it had come.
     async fn exact_from(
@@ -172,20 +135,8 @@ impl Shapes {
         if ahead.is_some() {
             Box::pin(self.serve.pass_source(subscription.identity().epoch)).await?;
         }
-        self.check_offset(subscription, offset, ahead, grant).await?;
+        self.admission.check_offset(subscription, offset, ahead, grant).await?;
         Ok(ahead.map_or(offset, |ahead| subscription.head().max(ahead.position).max(offset)))
-    }
-
-    /// Orders a refetch if the client was given its offset in another history that has the same name.
-    fn compare(&self, handle: Handle, offset: Position, brought: Option<Check>) -> Result<(), Refusal> {
-        match brought.and_then(|brought| Some(brought == self.check(handle, offset)?)) {
-            Some(false) => Err(Refusal::Refetch("restored")),
-            _ => Ok(()),
-        }
-    }
-
-    fn check(&self, handle: Handle, position: Position) -> Option<Check> {
-        self.serve.check_value(handle.identity.epoch, position).map(Check::of)
     }
 
     pub fn page_reader(
@@ -196,65 +147,6 @@ impl Shapes {
     ) -> PageReader {
         let (memory, user) = (self.page_memory.clone(), grant.map(|grant| grant.user.clone()));
         PageReader { memory, subscription: subscription.clone(), at, after: None, subset: None, user }
-    }
-
-    /// Admits a shape to a channel, as [`Shapes::answer`] would admit its live request.
-    pub async fn admit_to_channel(
-        &self,
-        shape: &Shape,
-        client: Resumption,
-        (ahead, wants_only_changes): (Option<ReadAhead>, bool),
-        (lift, check): (Lift, Option<Check>),
-        grant: Option<&Grant>,
-    ) -> Result<Admitted, Problem> {
-        let offset = client.received.position().unwrap_or_default();
-        if let Some(grant) = grant {
-            self.meter(shape, Offset::Through(offset), grant).await?;
-        }
-        let respond = |subscription, handle| async move {
-            self.compare(handle, offset, check)?;
-            let exact_from = self.exact_from(&subscription, offset, ahead.as_ref(), grant).await?;
-            let admitted = Admitted::new(subscription, shape, handle, offset).await?;
-            Ok(admitted.joining_from(exact_from))
-        };
-        match admit(&self.serve, shape, &client, respond).await {
-            Err(rejection) if wants_only_changes => Err(self.with_start(shape, rejection, false).await),
-            admitted => {
-                admitted.map_err(|rejection| self.with_lift(rejection, Some(lift.shown(offset)), lift))
-            }
-        }
-    }
-
-    /// Holds a request to its user's budget for reading the source. A page is read under the meter that this
-    /// returns. A request for changes may wait for hours, so the views that it needs are loaded here beforehand.
-    async fn meter(
-        &self,
-        shape: &Shape,
-        offset: Offset,
-        grant: &Grant,
-    ) -> Result<Option<Arc<Meter>>, Problem> {
-        let (Some(id), user) = (grant.metered, &grant.user) else { return Ok(None) };
-        match offset {
-            Offset::Start | Offset::Within(..) => {
-                return Ok(Some(Arc::new(user.begin_metered_read(id).await?)));
-            }
-            Offset::Through(_) if !user.has_hydrated(id) => {}
-            _ => return Ok(None),
-        }
-        let meter = Arc::new(user.begin_metered_read(id).await?);
-        let hydrate = |mut subscription: Subscription, _| {
-            meter.clone().run(subscription.clone(), |tab| async move {
-                subscription.charge_to(tab);
-                subscription.hydrate().await
-            })
-        };
-        // It is admitted as a new client, so that any other access paths are tried under the meter too.
-        let client = Resumption { received: Received::Nothing, handle: None, expired_handle: None };
-        match admit(&self.serve, shape, &client, hydrate).await.map_err(|rejection| rejection.refusal) {
-            // Admission orders a refetch itself, along with the next handle.
-            Ok(()) | Err(Refusal::Refetch(_)) => Ok(None),
-            Err(refusal) => Err(refusal.into()),
-        }
     }
 
     /// The rare paths are boxed, because an idle long poll keeps this future in memory.
@@ -272,7 +164,7 @@ impl Shapes {
                 self.exact_from(subscription, at, continuation.ahead.as_deref(), grant).await?
             }
             _ => {
-                self.earliest_offset(subscription, grant);
+                self.admission.earliest_offset(subscription, grant);
                 Position::default()
             }
         };
@@ -284,7 +176,7 @@ impl Shapes {
                 if let Some((at, check)) =
                     continuation.handle.and_then(|it| continuation.cursor.check(it, *after))
                 {
-                    self.compare(handle, at, Some(check))?;
+                    self.admission.compare(handle, at, Some(check))?;
                 }
                 let answer =
                     self.changes(subscription, handle, [*after, exact_from], continuation, grant).await?;
@@ -323,7 +215,7 @@ impl Shapes {
             }
         };
         let live = offset.received().position().filter(|_| continuation.mode != Mode::CatchUp);
-        let check = live.and_then(|position| self.check(handle, position));
+        let check = live.and_then(|position| self.admission.check(handle, position));
         Ok(Reply { plan: subscription.plan().clone(), handle, is_due, offset, check, up_to_date, body })
     }
 
@@ -370,7 +262,7 @@ impl Shapes {
         let &Continuation { mode, wants_only_changes, expired_handle, .. } = continuation;
         let (expiry, dialect) = (grant.map(|grant| grant.expiry), continuation.dialect());
         let mut feed = subscription.follow(after);
-        let mut draining = self.draining.subscribe();
+        let mut draining = self.admission.draining.subscribe();
         if mode == Mode::Events {
             // The first chunk is read before the headers are sent, so that a refusal can still be an HTTP
             // status.
@@ -407,14 +299,6 @@ impl Shapes {
         let framer = Framer::new(subscription.plan(), Format::Array).speaking(dialect);
         let body = Box::pin(changes_through(end, up_to_date, chunk, feed, framer)).await?;
         Ok(Some((Offset::Through(end), up_to_date, body)))
-    }
-}
-
-/// A request may wait for the store or the source, so its answer may hold what came after the token's end.
-pub fn check_expiry(grant: Option<&Grant>) -> Result<(), Problem> {
-    match grant.is_some_and(|grant| grant.expiry + EXPIRY_GRACE < Instant::now()) {
-        true => Err(Problem::other(StatusCode::UNAUTHORIZED, "the token has expired")),
-        false => Ok(()),
     }
 }
 

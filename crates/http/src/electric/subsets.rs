@@ -23,11 +23,13 @@ use sv_query::{QueryError, ReplicaMode, Shape};
 use sv_serve::{Handle, Received, Refusal, Resumption, Subscription, SubsetReader, admit};
 use tokio::time::{Instant, timeout_at};
 
-use crate::access::{Grant, Meter};
+use crate::access::quota::Meter;
+use crate::access::rules::Grant;
+use crate::admission::check_expiry;
 use crate::electric::pages::PageReader;
-use crate::electric::reply::{SubsetReply, value};
+use crate::electric::reply::SubsetReply;
 use crate::electric::request::{Continuation, Due};
-use crate::electric::shapes::{Shapes, check_expiry};
+use crate::electric::shapes::Shapes;
 use crate::electric::start::{NO_START, Start, Step};
 use crate::electric::subset_request::{SubsetRequest, invalid};
 use crate::stream::framer::Framer;
@@ -35,6 +37,7 @@ use crate::stream::handle;
 use crate::stream::offset::{Offset, ReadAhead, SubsetOffset};
 use crate::transport::body::{Body, Pieces};
 use crate::transport::problem::Problem;
+use crate::transport::response::value;
 
 /// Electric's client keeps its handle or its offset if the reply's is empty.
 const UNCHANGED: HeaderValue = HeaderValue::from_static("");
@@ -101,7 +104,7 @@ impl SubsetAnswer<'_> {
         let step = self.step();
         match step {
             Some(Step::Settle(handle, start)) => {
-                return Err(Problem::StartAt { refetch: None, handle, start });
+                return Err(Problem::RefetchWith(None, handle::text_with_note(handle, start)));
             }
             // Another request of this client may have been given a start by a node that is ahead of this one.
             Some(Step::ReadAhead(..) | Step::ReadLate | Step::ReadWithoutStart) => {
@@ -114,7 +117,7 @@ impl SubsetAnswer<'_> {
         let Resumption { received, handle: given, .. } = client;
         let admitted = |subscription, handle| ready(Ok((subscription, handle)));
         let (subscription, handle) = admit(&self.shapes.serve, self.shape, &client, admitted).await?;
-        self.shapes.earliest_offset(&subscription, self.grant);
+        self.shapes.admission.earliest_offset(&subscription, self.grant);
         let synced_at = self.synced_at();
         let reader = self.plan(&subscription, synced_at).await?;
         if step.is_some() {
@@ -122,7 +125,7 @@ impl SubsetAnswer<'_> {
         }
         if !self.continuation.wants_only_changes {
             if let Some(at) = synced_at {
-                self.shapes.check_offset(&subscription, at, None, self.grant).await?;
+                self.shapes.admission.check_offset(&subscription, at, None, self.grant).await?;
             }
             let at = synced_at.unwrap_or_else(|| subscription.head()).max(reader.since());
             let (handle, offset) = (value(handle::text(handle)), value(Offset::Through(at)));
@@ -136,7 +139,7 @@ impl SubsetAnswer<'_> {
                     false => subscription.head(),
                 };
                 let start = Start::Offered(at, round, rand::random());
-                return Err(Problem::StartAt { refetch: None, handle, start });
+                return Err(Problem::RefetchWith(None, handle::text_with_note(handle, start)));
             }
             if step == Some(Step::ReadLate) {
                 return self.read(subscription, reader, head, [UNCHANGED; 2]).await;
@@ -144,7 +147,7 @@ impl SubsetAnswer<'_> {
             let offset = SubsetOffset::new(Position::default(), None, rand::random());
             return self.read(subscription, reader, head, [value(NO_START), value(offset)]).await;
         };
-        self.shapes.check_offset(&subscription, after, ahead, self.grant).await?;
+        self.shapes.admission.check_offset(&subscription, after, ahead, self.grant).await?;
         let at = match step {
             Some(Step::ReadAhead(..)) => subscription.head(),
             // The client may yet adopt another start, but none that is later than its first rows.

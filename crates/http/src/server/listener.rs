@@ -10,14 +10,14 @@ use tokio::net::TcpListener;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 
-use crate::Access;
-use crate::Config;
-use crate::Node;
-use crate::Tls;
+use crate::access::rules::Access;
+use crate::config::Config;
 use crate::server::api::Api;
+use crate::server::api::Node;
 use crate::server::connection;
 use crate::transport::callers::Callers;
 use crate::transport::socket;
+use crate::transport::socket::Tls;
 
 /// Descriptors beyond `max_connections`, so that a full node can still say so, and answer health checks.
 const SPARE_CONNECTIONS: usize = 128;
@@ -53,7 +53,7 @@ impl Server {
     /// Serves until `stop` resolves with a notice period. During that period the health check fails, and all
     /// else works as usual. Then the listener closes, and every response ends at its next transaction boundary.
     pub async fn run(self, stop: impl Future<Output = Duration>) {
-        let descriptors = self.api.config.max_connections + SPARE_CONNECTIONS;
+        let descriptors = self.api.gate.config.max_connections + SPARE_CONNECTIONS;
         let free = Arc::new(Semaphore::new(descriptors));
         let notice = async {
             let notice = stop.await;
@@ -76,7 +76,8 @@ impl Server {
     }
 
     async fn accept(&self, free: &Arc<Semaphore>) {
-        let callers = Callers::new(self.api.config.max_connections, self.api.config.anonymous_bytes);
+        let callers =
+            Callers::new(self.api.gate.config.max_connections, self.api.gate.config.anonymous_bytes);
         for count in 1u64.. {
             if count.is_multiple_of(ACCEPTS_AT_ONCE) {
                 // A task that yields runs again only after every other that is ready, on whichever thread this loop is.

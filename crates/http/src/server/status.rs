@@ -6,8 +6,8 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use hyper::StatusCode;
 use hyper::header::{self, HeaderValue};
 
-use crate::electric::reply::Response;
 use crate::transport::problem::Problem;
+use crate::transport::response::Response;
 use crate::transport::socket::client_tls;
 
 pub const REPORT: &str = "/status.json";

@@ -8,8 +8,6 @@ use bytes::{Buf, BufMut};
 use sv_model::{Epoch, Incarnation, Position, TableId};
 use sv_serve::{Handle, Identity};
 
-use crate::stream::lift::Lift;
-
 const FORMAT: u8 = 3;
 /// It has the same fields. A node that would take a [lifted](crate::stream::lift) offset for a true one does not know it.
 const LIFTED_FORMAT: u8 = 4;
@@ -30,6 +28,7 @@ pub const DUE: &str = ".due";
 
 /// The note on a provisional handle, before the position of the offset that came with it.
 const FROM: &str = "from";
+const LIFT: &str = "lift";
 
 pub fn provisional_text(handle: Handle, from: Option<Position>) -> String {
     let note = from.map(|from| format!("{NOTE_SEPARATOR}{FROM}{from}")).unwrap_or_default();
@@ -49,8 +48,13 @@ pub fn text_with_note(handle: Handle, note: impl Display) -> String {
     format!("{}{NOTE_SEPARATOR}{note}", encode(FORMAT, handle))
 }
 
-pub fn lifted_text(handle: Handle, lift: Lift) -> String {
-    format!("{}{NOTE_SEPARATOR}{lift}", encode(LIFTED_FORMAT, handle))
+pub fn lifted_text(handle: Handle, lift: u64) -> String {
+    format!("{}{NOTE_SEPARATOR}{LIFT}{lift}", encode(LIFTED_FORMAT, handle))
+}
+
+/// The lift in a handle's note, or zero.
+pub fn lift(text: &str) -> u64 {
+    note(text).and_then(|note| note.strip_prefix(LIFT)?.parse().ok()).unwrap_or(0)
 }
 
 /// What [`text_with_note`] added.
@@ -59,7 +63,7 @@ pub fn note(text: &str) -> Option<&str> {
 }
 
 pub fn parse(text: &str) -> Option<Handle> {
-    let format = if Lift::in_handle(text).is_none() { FORMAT } else { LIFTED_FORMAT };
+    let format = if lift(text) == 0 { FORMAT } else { LIFTED_FORMAT };
     let text = text.split_once(NOTE_SEPARATOR).map_or(text, |(handle, _)| handle);
     // A plain handle's last character has only two bits, so it never ends like this.
     let (text, takes_upserts) = text.strip_suffix(UPSERTS).map_or((text, false), |text| (text, true));

@@ -6,15 +6,12 @@
 //! `lift + position / 8`, until the true one is greater. Commit records are aligned to 8 bytes, so no two commits are
 //! shown alike. Growing more slowly lets the stream return to true positions, which the client's other shapes may have.
 
-use std::fmt;
-
 use sv_model::Position;
 use sv_serve::Handle;
 
 use crate::stream::handle;
 
 const ALIGNMENT: u64 = 8;
-const NOTE: &str = "lift";
 
 /// The default shows every position as it is.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -37,7 +34,7 @@ impl Lift {
     }
 
     pub fn in_handle(text: &str) -> Lift {
-        Lift(handle::note(text).and_then(|note| note.strip_prefix(NOTE)?.parse().ok()).unwrap_or(0))
+        Lift(handle::lift(text))
     }
 
     pub fn is_none(self) -> bool {
@@ -45,7 +42,7 @@ impl Lift {
     }
 
     pub fn handle_text(self, handle: Handle) -> String {
-        if self.is_none() { handle::text(handle) } else { handle::lifted_text(handle, self) }
+        if self.is_none() { handle::text(handle) } else { handle::lifted_text(handle, self.0) }
     }
 
     pub fn shown(self, position: Position) -> Position {
@@ -58,12 +55,6 @@ impl Lift {
             Some(position) if position < shown && !self.is_none() => (position, self),
             _ => (shown, Lift::default()),
         }
-    }
-}
-
-impl fmt::Display for Lift {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{NOTE}{}", self.0)
     }
 }
 

@@ -20,7 +20,6 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
-use crate::access::SecretProof;
 use crate::transport::problem::Problem;
 
 /// An anonymous connection that is charged more than this is closed at once.
@@ -99,6 +98,14 @@ impl Callers {
             anonymous.evict(id);
         }
     }
+}
+
+/// What one connection has shown of the secret.
+#[derive(Default)]
+pub struct SecretProof {
+    pub was_right: AtomicBool,
+    /// Makes the delays of one connection's requests add up.
+    pub turn: tokio::sync::Mutex<()>,
 }
 
 /// The client on one connection.

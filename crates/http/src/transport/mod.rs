@@ -4,5 +4,7 @@ pub mod body;
 pub mod browsers;
 pub mod callers;
 pub mod gzip;
+pub mod jitter;
 pub mod problem;
+pub mod response;
 pub mod socket;

@@ -7,11 +7,9 @@ use sv_ports::IngestError;
 use sv_query::QueryError;
 use sv_serve::{Handle, Refusal, Rejection};
 
-use crate::electric::reply::{self, Response};
-use crate::electric::start::Start;
 use crate::stream::handle;
-use crate::stream::lift::Lift;
 use crate::transport::body::Body;
+use crate::transport::response::{self, Response};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Problem {
@@ -19,15 +17,8 @@ pub enum Problem {
     Invalid(&'static str, String),
     /// A 409, with the reason and the handle to start again with.
     Refetch(&'static str, Option<Handle>),
-    /// A 409 to a client that wants only changes. Its handle names the position from which the client's stream will
-    /// start if it next asks for a subset. Without a reason to refetch, the 409 is only for giving it that position.
-    StartAt {
-        refetch: Option<&'static str>,
-        handle: Handle,
-        start: Start,
-    },
-    /// A 409 to a client that has seen positions beyond the end of the log.
-    Lifted(&'static str, Handle, Lift),
+    /// A 409 whose handle has a note for the client's next request. Without a reason, it is only for giving that note.
+    RefetchWith(Option<&'static str>, String),
     /// A 503. The client should try again, on any node.
     Unavailable(&'static str),
     Other(StatusCode, String),
@@ -45,12 +36,7 @@ impl Problem {
     pub fn into_response(self) -> Response {
         let (status, body) = match self {
             Problem::Refetch(reason, handle) => return must_refetch(Some(reason), handle.map(handle::text)),
-            Problem::StartAt { refetch, handle, start } => {
-                return must_refetch(refetch, Some(handle::text_with_note(handle, start)));
-            }
-            Problem::Lifted(reason, handle, lift) => {
-                return must_refetch(Some(reason), Some(lift.handle_text(handle)));
-            }
+            Problem::RefetchWith(reason, handle) => return must_refetch(reason, Some(handle)),
             Problem::Invalid(parameter, message) => (
                 StatusCode::BAD_REQUEST,
                 json!({ "message": "Invalid request", "errors": { parameter: [message] } }),
@@ -59,7 +45,7 @@ impl Problem {
             Problem::Other(status, message) => (status, json!({ "message": message })),
         };
         metrics::counter!("sharedview_refusals_total", "status" => status.as_str().to_owned()).increment(1);
-        let mut response = reply::json(status, &body);
+        let mut response = response::json(status, &body);
         let (name, value) = match status {
             StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS => (RETRY_AFTER, "1"),
             StatusCode::UNAUTHORIZED => (WWW_AUTHENTICATE, "Bearer"),
@@ -76,11 +62,11 @@ fn must_refetch(reason: Option<&'static str>, handle: Option<String>) -> Respons
         metrics::counter!("sharedview_refetches_total", "reason" => reason).increment(1);
     }
     let body = Body::from(r#"[{"headers":{"control":"must-refetch"}}]"#.to_owned());
-    let mut response = reply::uncached(StatusCode::CONFLICT, body);
+    let mut response = response::uncached(StatusCode::CONFLICT, body);
     let headers = response.headers_mut();
-    headers.insert(CONTENT_TYPE, reply::JSON);
-    headers.insert(reply::REFETCH_REASON, reply::value(reason.unwrap_or("subset_start")));
-    headers.extend(handle.map(|handle| (reply::HANDLE, reply::value(handle))));
+    headers.insert(CONTENT_TYPE, response::JSON);
+    headers.insert(response::REFETCH_REASON, response::value(reason.unwrap_or("subset_start")));
+    headers.extend(handle.map(|handle| (response::HANDLE, response::value(handle))));
     response
 }
 

@@ -111,38 +111,3 @@ async fn a_lifted_shape_refetches_before_it_joins_a_channel() {
         channel.until(|channel, checkpoint| checkpoint.filter(|_| channel.members.contains(&0))).await;
     assert!(joined.position >= up_to_date(&plain.messages()).unwrap());
 }
-
-/// The package shows each checkpoint's position through the lift, and resumes from the true one.
-#[tokio::test]
-async fn a_client_that_lifts_checkpoints_itself_is_sent_lifted_changes_on_a_channel() {
-    let world = World::new(TASKS, &["--insecure"]).await;
-    let seen = up_to_date(&world.shape("table=tasks&offset=-1").await.messages()).unwrap() + (1 << 30);
-    let refetch = world.shape(&format!("{SHAPE}&handle=old&offset={seen}_0")).await;
-    let again = format!("{SHAPE}&offset=-1&expired_handle=old&handle={}", refetch.header("electric-handle"));
-    let mut page = world.shape(&again).await;
-    let mut shape = entry(0, &format!("/v1/shape?{SHAPE}"), &page);
-    shape["lifts"] = json!(true);
-    let mut open = json!({ "type": "open", "shapes": [shape] });
-    for id in [3, 4] {
-        let mut channel = Channel::open(&world.client, Transport::WebSocket, &[open.clone()]).await;
-        let joined = next_with(&mut channel, "joined").await;
-        assert_eq!(joined["joined"][0]["handle"], page.header("electric-handle"));
-        world.sql(&many_tasks(id..=id)).await;
-        let changes = next_with(&mut channel, "messages").await;
-        page = world.poll(SHAPE, &page).await;
-        assert_eq!(changes["messages"], json!(page.messages()[..1]));
-        assert!(lsn(&changes["messages"][0]) > seen);
-        open["cursor"] = next_with(&mut channel, "position").await["position"].take();
-        open["shapes"][0]["offset"] = Value::Null;
-    }
-}
-
-async fn next_with(channel: &mut Channel, field: &str) -> Value {
-    loop {
-        let frame = channel.frame().await;
-        assert_ne!(frame["type"], "ended");
-        if !frame[field].is_null() {
-            return frame;
-        }
-    }
-}

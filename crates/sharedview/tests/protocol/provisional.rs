@@ -33,17 +33,14 @@ async fn the_next_response_has_all_that_any_node_may_have_read() {
 }
 
 #[tokio::test]
-async fn a_shape_that_joins_a_channel_with_it_is_sent_whole_rows() {
+async fn a_channel_refuses_it() {
     let world = World::new(TASKS, &["--insecure"]).await;
     let shape = entry(0, &format!("/v1/shape?{CHANGES}"), &subset(&world).await);
     let open = json!({ "type": "open", "shapes": [shape] });
     let mut channel = Channel::open(&world.client, Transport::WebSocket, &[open]).await;
-    channel.until(|channel, _| channel.members.contains(&0).then_some(())).await;
-
-    world.sql("UPDATE tasks SET title = 'new' WHERE id = 2").await;
-    let change = &channel.changes().await.changes[&0][0];
-    assert_eq!(change["headers"]["operation"], "insert");
-    assert_eq!(change["value"], json!({ "id": "2", "owner": "2", "title": "new" }));
+    let ended = channel.end_of(0).await;
+    assert_eq!(ended["status"], 400);
+    assert!(ended["body"]["errors"]["subset"][0].as_str().unwrap().contains("live HTTP requests"), "{ended}");
 }
 
 /// The reply that is read at the offset arrives last, with or without one before it that was read ahead.

@@ -11,7 +11,7 @@ use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::Transport;
+use super::shared::Transport;
 
 /// RFC 9113, sections 3.4, 4.1, 6.2 and 6.10.
 const PREFACE_BYTES: usize = 24;

@@ -23,12 +23,13 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::{BUFFER_BYTES, Transport, await_request, draining};
+use super::shared::{BUFFER_BYTES, Transport, await_request, draining};
 use crate::channel::websocket::Upgrade;
-use crate::electric::reply::Response;
-use crate::server::api::{Api, Request, Routed, ShapeRequest};
+use crate::electric::endpoint::ShapeRequest;
+use crate::server::api::{Api, Request, Routed};
 use crate::transport::body::{Body, Pieces};
 use crate::transport::callers::Caller;
+use crate::transport::response::Response;
 
 pub async fn serve<T: Transport>(api: &Arc<Api>, mut transport: T) -> io::Result<()> {
     while let Some((mut raw, request)) = Box::pin(until_live(api, transport)).await {
@@ -58,7 +59,7 @@ async fn until_live<T: Transport>(api: &Arc<Api>, transport: T) -> Option<(RawCo
         service_fn(move |request| respond(shared.clone(), request, caller.clone(), cell.clone()).boxed());
     let mut connection = Builder::new()
         .timer(TokioTimer::new())
-        .header_read_timeout(api.config.request_timeout)
+        .header_read_timeout(api.gate.config.request_timeout)
         .max_buf_size(BUFFER_BYTES)
         .serve_connection(TokioIo::new(transport), service);
     let mut draining = pin!(draining(api).fuse());

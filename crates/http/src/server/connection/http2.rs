@@ -18,11 +18,11 @@ use tokio::time::sleep;
 use tokio_util::task::TaskTracker;
 
 use super::frames::FrameByFrame;
-use super::{BUFFER_BYTES, Transport, draining};
-use crate::electric::reply::Response;
+use super::shared::{BUFFER_BYTES, Transport, draining};
 use crate::server::api::{Api, Request, Routed};
 use crate::transport::body::{Body, Pieces};
 use crate::transport::callers::Routing;
+use crate::transport::response::Response;
 use crate::transport::socket::stalled;
 
 const MAX_STREAMS: u32 = 128;
@@ -34,7 +34,7 @@ pub async fn serve(api: &Arc<Api>, transport: impl Transport) {
     let service = service_fn(|request| {
         respond(api.clone(), Request::new(request, caller.clone()), caller.begin_routing())
     });
-    let connection = Builder::new(StallTimeouts { lease: api.config.lease, streams: streams.clone() })
+    let connection = Builder::new(StallTimeouts { lease: api.gate.config.lease, streams: streams.clone() })
         .max_concurrent_streams(MAX_STREAMS)
         .max_header_list_size(BUFFER_BYTES as u32)
         // Bodies are small and are read at once, so this is the protocol's least and not hyper's megabyte.
@@ -47,7 +47,7 @@ pub async fn serve(api: &Arc<Api>, transport: impl Transport) {
         // idleness.
         let mut idle_checks = 0;
         while idle_checks < 2 {
-            sleep(api.config.request_timeout / 2).await;
+            sleep(api.gate.config.request_timeout / 2).await;
             idle_checks = if streams.is_empty() { idle_checks + 1 } else { 0 };
         }
     };

@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_rustls::server::TlsStream;
 
-use super::Transport;
+use super::shared::Transport;
 use crate::transport::socket::{ClientSocket, poll_short_read};
 
 pub struct TlsSocket(pub Box<TlsStream<ClientSocket>>);

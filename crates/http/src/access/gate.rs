@@ -1,0 +1,94 @@
+//! Turns a URL and its credentials into the shape that its caller may have, in either protocol.
+
+use std::time::Duration;
+
+use hyper::{StatusCode, Uri};
+use sv_query::Shape;
+
+use super::parameters::Parameters;
+use super::rules::{Access, Grant};
+use super::tickets::Ticket;
+use crate::config::Config;
+use crate::transport::callers::Caller;
+use crate::transport::problem::Problem;
+
+pub const NAMED_SHAPES: &str = "/v1/shapes/";
+
+pub struct Gate {
+    pub config: Config,
+    pub access: Access,
+}
+
+/// A shape that a caller may have.
+pub struct Authorized<'a> {
+    pub parameters: Parameters<'a>,
+    pub shape: Shape,
+    /// It is `None` if the caller has the secret.
+    pub grant: Option<Grant>,
+}
+
+impl Gate {
+    pub fn check_path(&self, path: &str) -> Result<(), Problem> {
+        let advice = match path {
+            "/v1/shape" if self.config.named_shapes_only => "this node has only named shapes",
+            _ if path == "/v1/shape" || path.starts_with(NAMED_SHAPES) => return Ok(()),
+            _ => "try GET /v1/shape, /v1/health, /metrics or /status",
+        };
+        Err(Problem::other(StatusCode::NOT_FOUND, advice))
+    }
+
+    /// Parses the query string of a request that must have the secret in it.
+    pub async fn with_secret<'a>(&self, uri: &'a Uri, caller: &Caller) -> Result<Parameters<'a>, Problem> {
+        let attempt = self.access.secret.attempt(caller).await;
+        let parameters = Parameters::parse(uri.query().unwrap_or_default())?;
+        attempt.check(parameters.secret.as_deref())?;
+        caller.authenticate(None)?;
+        Ok(parameters)
+    }
+
+    /// Decides whether a caller may have the shape that a URL names, by HTTP and on a channel alike.
+    pub async fn authorize<'a>(
+        &self,
+        uri: &'a Uri,
+        token: Option<&str>,
+        caller: &Caller,
+    ) -> Result<Authorized<'a>, Problem> {
+        self.check_path(uri.path())?;
+        let (parameters, shape, grant) = match uri.path().strip_prefix(NAMED_SHAPES) {
+            Some(name) => {
+                let token = Box::pin(self.access.verify_token(token)).await?;
+                let parameters = Parameters::parse(uri.query().unwrap_or_default())?;
+                let (shape, grant) = Box::pin(self.access.open_named(name, token, &parameters)).await?;
+                caller.authenticate(Some(&grant.user.connections))?;
+                (parameters, shape, Some(grant))
+            }
+            None => {
+                let mut parameters = self.with_secret(uri, caller).await?;
+                let shape = parameters.shape()?;
+                (parameters, shape, None)
+            }
+        };
+        self.access.check_tables(&shape)?;
+        Ok(Authorized { parameters, shape, grant })
+    }
+
+    /// A ticket stands for a request to `/v1/shape`, so it opens nothing that such a request could not.
+    pub async fn redeem(&self, ticket: &str, caller: &Caller) -> Result<(Shape, Grant), Problem> {
+        self.check_path("/v1/shape")?;
+        self.ticket_lifetime()?;
+        let (shape, grant) = self.access.open_ticket(ticket).await?;
+        caller.authenticate(Some(&grant.user.connections))?;
+        self.access.check_tables(&shape)?;
+        Ok((shape, grant))
+    }
+
+    pub fn issue_ticket(&self, user: &str, uri: &Uri) -> Result<String, Problem> {
+        let query = uri.query().unwrap_or_default();
+        Ok(Ticket::issue(&self.access.cipher, user, query, self.ticket_lifetime()?))
+    }
+
+    fn ticket_lifetime(&self) -> Result<Duration, Problem> {
+        let advice = "tickets are off: start the engine with --ticket-lifetime";
+        self.config.ticket_lifetime.ok_or_else(|| Problem::other(StatusCode::FORBIDDEN, advice))
+    }
+}

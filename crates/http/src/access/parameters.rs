@@ -1,0 +1,202 @@
+//! Parses a query string, which names a shape in either protocol. Applications add parameters of their own, so unknown
+//! ones are ignored, unless they look like ours mistyped.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use sv_query::{ReplicaMode, Shape, Window};
+
+use super::misspellings;
+use crate::transport::problem::Problem;
+
+pub type Text<'a> = Option<Cow<'a, str>>;
+
+/// The names that [`Parameters::parse`] reads, apart from two aliases.
+const NAMES: [&str; 22] = [
+    "table",
+    "where",
+    "params",
+    "columns",
+    "queryable_columns",
+    "order_by",
+    "limit",
+    "replica",
+    "log",
+    "offset",
+    "handle",
+    "expired_handle",
+    "cursor",
+    "live",
+    "live_sse",
+    "ticket_for",
+    "secret",
+    "subset__where",
+    "subset__params",
+    "subset__order_by",
+    "subset__limit",
+    "subset__offset",
+];
+
+/// The parameters as they were sent.
+#[derive(Debug, Default)]
+pub struct Parameters<'a> {
+    pub handle: Text<'a>,
+    pub secret: Text<'a>,
+    /// The `subset__` parameters, without that prefix.
+    pub subset: Vec<(String, String)>,
+    /// The user for whom a proxy wants a ticket.
+    pub ticket_for: Text<'a>,
+    query: &'a str,
+    table: Text<'a>,
+    filter: Text<'a>,
+    params: BTreeMap<u32, String>,
+    columns: Text<'a>,
+    queryable_columns: Text<'a>,
+    order_by: Text<'a>,
+    limit: Text<'a>,
+    replica: Text<'a>,
+    pub log: Text<'a>,
+    pub offset: Text<'a>,
+    pub expired_handle: Text<'a>,
+    pub cursor: Text<'a>,
+    pub live: Text<'a>,
+    pub live_sse: Text<'a>,
+    pub experimental_live_sse: Text<'a>,
+    pub has_cache_buster: bool,
+}
+
+/// A repeated parameter is refused. If a proxy appends its `where` to the client's, neither may silently win.
+fn repeated(parameter: &'static str) -> Problem {
+    Problem::invalid(parameter, "it is given twice: send it once")
+}
+
+impl<'a> Parameters<'a> {
+    pub fn parse(query: &'a str) -> Result<Parameters<'a>, Problem> {
+        let mut this = Parameters { query, ..Parameters::default() };
+        for (name, value) in form_urlencoded::parse(query.as_bytes()) {
+            let (name, slot) = match &*name {
+                "table" => ("table", &mut this.table),
+                "where" => ("where", &mut this.filter),
+                "columns" => ("columns", &mut this.columns),
+                "queryable_columns" => ("queryable_columns", &mut this.queryable_columns),
+                "order_by" => ("order_by", &mut this.order_by),
+                "limit" => ("limit", &mut this.limit),
+                "replica" => ("replica", &mut this.replica),
+                "log" => ("log", &mut this.log),
+                "offset" => ("offset", &mut this.offset),
+                "handle" => ("handle", &mut this.handle),
+                "expired_handle" => ("expired_handle", &mut this.expired_handle),
+                "cursor" => ("cursor", &mut this.cursor),
+                "live" => ("live", &mut this.live),
+                "live_sse" => ("live_sse", &mut this.live_sse),
+                "experimental_live_sse" => ("experimental_live_sse", &mut this.experimental_live_sse),
+                "ticket_for" => ("ticket_for", &mut this.ticket_for),
+                "secret" | "api_secret" => ("secret", &mut this.secret),
+                name => {
+                    this.has_cache_buster |= name == "cache-buster";
+                    if let Some(number) = name.strip_prefix("params[") {
+                        this.add_param(number, value.into_owned())?;
+                    } else if let Some(part) = name.strip_prefix("subset__") {
+                        this.subset.push((part.to_owned(), value.into_owned()));
+                    }
+                    continue;
+                }
+            };
+            if slot.replace(value).is_some() {
+                return Err(repeated(name));
+            }
+        }
+        Ok(this)
+    }
+
+    fn add_param(&mut self, number: &str, value: String) -> Result<(), Problem> {
+        let number = number.strip_suffix(']').and_then(|number| number.parse().ok());
+        let number =
+            number.ok_or_else(|| Problem::invalid("params", "write params[1], params[2] and so on"))?;
+        self.params.insert(number, value).map_or(Ok(()), |_| Err(repeated("params")))
+    }
+
+    /// The value of a parameter that is not part of the protocol, for a named shape.
+    pub fn other(&self, name: &str) -> Result<String, Problem> {
+        let mut values = form_urlencoded::parse(self.query.as_bytes()).filter(|(other, _)| other == name);
+        match (values.next(), values.next()) {
+            (Some((_, value)), None) => Ok(value.into_owned()),
+            _ => Err(Problem::invalid("params", format!("this shape needs one value for `{name}`"))),
+        }
+    }
+
+    /// Refuses a parameter that is nearly one of ours, unless a named shape has declared it.
+    pub fn check_spelling(&self, is_declared: impl Fn(&str) -> bool) -> Result<(), Problem> {
+        let is_read = |name: &str| {
+            NAMES.contains(&name) && name != "params" || name.starts_with("params[") || is_declared(name)
+        };
+        for (name, _) in form_urlencoded::parse(self.query.as_bytes()).filter(|(name, _)| !is_read(name)) {
+            if let Some(meant) = misspellings::meant(&name, &NAMES) {
+                let spelling = if meant == "params" { "params[1]" } else { meant };
+                return Err(Problem::invalid(meant, misspellings::advice(&name, spelling)));
+            }
+        }
+        Ok(())
+    }
+
+    /// The name of the first parameter that chooses rows or columns, if the request has any.
+    pub fn defines_a_shape(&self) -> Option<&'static str> {
+        let given = [
+            ("table", self.table.is_some()),
+            ("where", self.filter.is_some()),
+            ("params", !self.params.is_empty()),
+            ("columns", self.columns.is_some() || self.queryable_columns.is_some()),
+            ("order_by", self.order_by.is_some()),
+            ("limit", self.limit.is_some()),
+        ];
+        given.into_iter().find_map(|(name, given)| given.then_some(name))
+    }
+
+    pub fn replica(&self) -> Result<ReplicaMode, Problem> {
+        match self.replica.as_deref() {
+            None | Some("default") => Ok(ReplicaMode::Default),
+            Some("full") => Ok(ReplicaMode::Full),
+            Some(_) => Err(Problem::invalid("replica", "it must be `default` or `full`")),
+        }
+    }
+
+    /// Builds the shape, moving its text out of the parameters.
+    pub fn shape(&mut self) -> Result<Shape, Problem> {
+        self.check_spelling(|_| false)?;
+        let given = |text: &mut Text| text.take().filter(|text| !text.is_empty()).map(Cow::into_owned);
+        let table =
+            given(&mut self.table).ok_or_else(|| Problem::invalid("table", "name the table to sync"))?;
+        // A proxy sends `queryable_columns` to hide the other columns, so ignoring it would leak them.
+        let columns = match (given(&mut self.columns), self.queryable_columns()) {
+            (Some(columns), Some(allowed)) if !names(&columns).all(|a| names(&allowed).any(|b| a == b)) => {
+                return Err(Problem::invalid("columns", "they must all be among `queryable_columns`"));
+            }
+            (columns, allowed) => columns.or(allowed),
+        };
+        let params = std::mem::take(&mut self.params);
+        let (filter, replica) = (given(&mut self.filter), self.replica()?);
+        let window = Window::new(given(&mut self.order_by), given(&mut self.limit).as_deref())?;
+        Ok(Shape { table, filter, params, columns, replica, window, ..Shape::default() })
+    }
+
+    pub fn queryable_columns(&self) -> Option<String> {
+        self.queryable_columns.as_deref().filter(|text| !text.is_empty()).map(str::to_owned)
+    }
+
+    pub fn wants_only_changes(&self) -> bool {
+        self.log.as_deref() == Some("changes_only")
+    }
+}
+
+/// The names in a comma list, unquoted or folded as in SQL.
+fn names(list: &str) -> impl Iterator<Item = String> {
+    let mut quoted = false;
+    let split = list.split(move |character| {
+        quoted ^= character == '"';
+        character == ',' && !quoted
+    });
+    split.map(str::trim).map(|name| match name.strip_prefix('"').and_then(|name| name.strip_suffix('"')) {
+        Some(name) => name.replace("\"\"", "\""),
+        None => name.to_ascii_lowercase(),
+    })
+}

@@ -1,0 +1,146 @@
+//! Who may sync what. The engine's secret opens any shape on the allowed tables. A token opens only the
+//! shapes that the operator has named, with the values that its claims give them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use hyper::StatusCode;
+use hyper::header::HeaderValue;
+use smallvec::{SmallVec, smallvec};
+use sv_model::TableName;
+use sv_query::{Origin, Shape};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::Instant;
+
+use super::error::AccessError;
+use super::named::{NamedShape, ShapesFile};
+use super::parameters::Parameters;
+use super::quota::{Quotas, ShapeId, User};
+use super::secret::HttpSecret;
+use super::tables::AllowedTables;
+use super::tickets::Ticket;
+use super::tokens::{Token, Tokens};
+use crate::access::cipher::Cipher;
+use crate::transport::problem::Problem;
+
+pub struct Access {
+    pub(crate) secret: HttpSecret,
+    pub(crate) cipher: Cipher,
+    tables: Option<AllowedTables>,
+    named: Option<Named>,
+    quotas: Quotas,
+}
+
+struct Named {
+    tokens: Tokens,
+    shapes: BTreeMap<String, NamedShape>,
+    max_offset_age: Option<Duration>,
+}
+
+/// What a valid token or ticket has given one request.
+pub struct Grant {
+    pub expiry: Instant,
+    pub user: Arc<User>,
+    pub shape: ShapeId,
+    /// The columns that a subset may name, if they are not just those that the shape returns.
+    pub queryable_columns: Option<String>,
+    /// Set if the client chose one of the shape's values, so that its reads count against the user's budget.
+    pub metered: Option<ShapeId>,
+    /// Counts the request towards its user's limit and its shape's, until the response has been sent.
+    permits: SmallVec<[OwnedSemaphorePermit; 2]>,
+}
+
+impl Access {
+    /// If there is no secret, anyone may sync anything.
+    pub fn new(secret: Option<&str>) -> Access {
+        let cipher = Cipher::new(secret.unwrap_or_default());
+        let quotas = Quotas::new(Default::default());
+        Access { secret: HttpSecret::new(secret), cipher, tables: None, named: None, quotas }
+    }
+
+    /// Refuses every table but these, in subqueries too.
+    pub fn only_tables(self, tables: BTreeSet<TableName>) -> Access {
+        Access { tables: Some(AllowedTables::new(tables)), ..self }
+    }
+
+    /// Opens the shapes in a TOML file to the holders of tokens.
+    pub fn with_named_shapes(self, file: &str, tokens: Tokens) -> Result<Access, AccessError> {
+        let file: ShapesFile = toml::from_str(file).map_err(|error| AccessError(error.to_string()))?;
+        let mut shapes = BTreeMap::new();
+        for (name, definition) in file.shapes {
+            let shape =
+                NamedShape::new(definition).map_err(|error| AccessError(format!("{name}: {error}")))?;
+            shapes.insert(name, shape);
+        }
+        let (quotas, max_offset_age) = (Quotas::new(file.limits), file.limits.max_offset_age);
+        Ok(Access { named: Some(Named { tokens, shapes, max_offset_age }), quotas, ..self })
+    }
+
+    /// How far back a token may read, if the file of named shapes says.
+    pub fn max_offset_age(&self) -> Option<Duration> {
+        self.named.as_ref()?.max_offset_age
+    }
+
+    pub(crate) fn check_tables(&self, shape: &Shape) -> Result<(), Problem> {
+        self.tables.as_ref().map_or(Ok(()), |tables| tables.check(shape))
+    }
+
+    pub(crate) async fn verify_token(&self, token: Option<&str>) -> Result<Token, Problem> {
+        let tokens = &self.named.as_ref().ok_or_else(no_such_shape)?.tokens;
+        let missing = || Problem::other(StatusCode::UNAUTHORIZED, "send `Authorization: Bearer <token>`");
+        tokens.verify(token.ok_or_else(missing)?).await
+    }
+
+    /// The shape is made from the file and the token on every request. A handle or an offset can only say
+    /// where in that shape's stream to go on.
+    pub(crate) async fn open_named(
+        &self,
+        name: &str,
+        token: Token,
+        parameters: &Parameters<'_>,
+    ) -> Result<(Shape, Grant), Problem> {
+        let named = self.named.as_ref().and_then(|it| it.shapes.get(name)).ok_or_else(no_such_shape)?;
+        let shape = named.shape(&token.claims, parameters)?;
+        let mut grant = self.grant(&token.user, &shape, token.expiry).await?;
+        grant.permits.push(named.enter().await?);
+        grant.queryable_columns = named.queryable_columns();
+        Ok((shape, grant))
+    }
+
+    /// A ticket's shape is parsed as its request was. It counts towards its user's limits, as if it were named.
+    pub(crate) async fn open_ticket(&self, text: &str) -> Result<(Shape, Grant), Problem> {
+        let (ticket, expiry) = Ticket::open(&self.cipher, text)?;
+        let shape = Parameters::parse(&ticket.query)?.shape()?;
+        self.grant(&ticket.user, &shape, expiry).await.map(|grant| (shape, grant))
+    }
+
+    async fn grant(&self, user: &str, shape: &Shape, expiry: Instant) -> Result<Grant, Problem> {
+        let (user, id) = (self.quotas.user(user)?, self.quotas.shape_id(shape));
+        let permits = smallvec![user.begin_request(id).await?];
+        let metered = shape.origins.values().any(|origin| *origin == Origin::Client).then_some(id);
+        Ok(Grant { expiry, user, shape: id, queryable_columns: None, metered, permits })
+    }
+}
+
+fn no_such_shape() -> Problem {
+    Problem::other(StatusCode::NOT_FOUND, "no shape has that name")
+}
+
+/// What follows the scheme in an `Authorization` header, if it is that scheme.
+fn credentials<'a>(authorization: Option<&'a HeaderValue>, scheme: &str) -> Option<&'a str> {
+    let (given, credentials) = authorization?.to_str().ok()?.split_once(' ')?;
+    given.eq_ignore_ascii_case(scheme).then_some(credentials.trim())
+}
+
+pub fn bearer_token(authorization: Option<&HeaderValue>) -> Option<&str> {
+    credentials(authorization, "bearer")
+}
+
+/// The password of HTTP basic authentication. The user's name is ignored.
+pub fn basic_password(authorization: Option<&HeaderValue>) -> Option<String> {
+    let pair = String::from_utf8(BASE64_STANDARD.decode(credentials(authorization, "basic")?).ok()?).ok()?;
+    Some(pair.split_once(':')?.1.to_owned())
+}

@@ -1,0 +1,117 @@
+//! Decides whether a client may go on from where it says that it is, in either protocol.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::StatusCode;
+use sv_model::Position;
+use sv_query::Shape;
+use sv_serve::{Handle, Received, Refusal, Resumption, Serve, Subscription, admit};
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use crate::access::gate::Gate;
+use crate::access::offset_age::OffsetAges;
+use crate::access::quota::Meter;
+use crate::access::rules::Grant;
+use crate::stream::cursor::Check;
+use crate::stream::offset::{Offset, ReadAhead};
+use crate::transport::problem::Problem;
+
+/// A long poll ends when its token expires. This is the time that it then has to make its answer.
+const EXPIRY_GRACE: Duration = Duration::from_secs(1);
+
+/// All that a protocol needs of a node that has the serve role.
+pub struct Admission {
+    pub gate: Arc<Gate>,
+    pub serve: Serve,
+    pub offset_ages: Option<OffsetAges>,
+    /// It turns true when the node shuts down, and every live response must end.
+    pub draining: watch::Sender<bool>,
+}
+
+impl Admission {
+    pub fn new(gate: Arc<Gate>, serve: Serve, draining: watch::Sender<bool>) -> Admission {
+        let open = |age| OffsetAges::open(age, gate.config.offset_ages_file.clone());
+        Admission { offset_ages: gate.access.max_offset_age().map(open), gate, serve, draining }
+    }
+
+    /// The earliest offset that a token may bring, if there is a bound. Call it before giving a client its first offset
+    /// too, so that the offset will be accepted.
+    pub fn earliest_offset(&self, subscription: &Subscription, grant: Option<&Grant>) -> Option<Position> {
+        let ages = grant.and(self.offset_ages.as_ref())?;
+        Some(ages.earliest(subscription.identity().epoch, subscription.head()))
+    }
+
+    /// The checks of an offset that admission leaves out: its age, and the rows that a client has read ahead of it.
+    pub async fn check_offset(
+        &self,
+        subscription: &Subscription,
+        offset: Position,
+        ahead: Option<&ReadAhead>,
+        grant: Option<&Grant>,
+    ) -> Result<(), Refusal> {
+        if self.earliest_offset(subscription, grant).is_some_and(|earliest| offset < earliest) {
+            return Err(Refusal::Refetch("offset_age"));
+        }
+        let Some(&ReadAhead { history, position }) = ahead else { return Ok(()) };
+        // A node that is behind those rows must not say that the client is up to date.
+        Box::pin(self.serve.retrace(history.epoch, history.incarnation, position)).await?;
+        if history != subscription.history() {
+            return Err(Refusal::Refetch("restored"));
+        }
+        Ok(())
+    }
+
+    /// Orders a refetch if the client was given its offset in another history that has the same name.
+    pub fn compare(&self, handle: Handle, offset: Position, brought: Option<Check>) -> Result<(), Refusal> {
+        match brought.and_then(|brought| Some(brought == self.check(handle, offset)?)) {
+            Some(false) => Err(Refusal::Refetch("restored")),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn check(&self, handle: Handle, position: Position) -> Option<Check> {
+        self.serve.check_value(handle.identity.epoch, position).map(Check::of)
+    }
+
+    /// Holds a request to its user's budget for reading the source. A page is read under the meter that this
+    /// returns. A request for changes may wait for hours, so the views that it needs are loaded here beforehand.
+    pub async fn meter(
+        &self,
+        shape: &Shape,
+        offset: Offset,
+        grant: &Grant,
+    ) -> Result<Option<Arc<Meter>>, Problem> {
+        let (Some(id), user) = (grant.metered, &grant.user) else { return Ok(None) };
+        match offset {
+            Offset::Start | Offset::Within(..) => {
+                return Ok(Some(Arc::new(user.begin_metered_read(id).await?)));
+            }
+            Offset::Through(_) if !user.has_hydrated(id) => {}
+            _ => return Ok(None),
+        }
+        let meter = Arc::new(user.begin_metered_read(id).await?);
+        let hydrate = |mut subscription: Subscription, _| {
+            meter.clone().run(subscription.clone(), |tab| async move {
+                subscription.charge_to(tab);
+                subscription.hydrate().await
+            })
+        };
+        // It is admitted as a new client, so that any other access paths are tried under the meter too.
+        let client = Resumption { received: Received::Nothing, handle: None, expired_handle: None };
+        match admit(&self.serve, shape, &client, hydrate).await.map_err(|rejection| rejection.refusal) {
+            // Admission orders a refetch itself, along with the next handle.
+            Ok(()) | Err(Refusal::Refetch(_)) => Ok(None),
+            Err(refusal) => Err(refusal.into()),
+        }
+    }
+}
+
+/// A request may wait for the store or the source, so its answer may hold what came after the token's end.
+pub fn check_expiry(grant: Option<&Grant>) -> Result<(), Problem> {
+    match grant.is_some_and(|grant| grant.expiry + EXPIRY_GRACE < Instant::now()) {
+        true => Err(Problem::other(StatusCode::UNAUTHORIZED, "the token has expired")),
+        false => Ok(()),
+    }
+}

@@ -1,0 +1,139 @@
+//! The requests of Electric's protocol, once their caller has been authorised.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Limited};
+use hyper::body::Incoming;
+use hyper::header::HeaderValue;
+use hyper::{Method, StatusCode, Uri};
+use sv_ports::Ingest;
+use sv_query::{Query, Shape};
+use sv_serve::Serve;
+use tokio::time::timeout;
+
+use super::reply::{Preferences, TICKET};
+use super::request::{Continuation, Mode};
+use super::shapes::Shapes;
+use super::subset_request::SubsetRequest;
+use super::subsets::SubsetAnswer;
+use crate::access::gate::{Authorized, Gate};
+use crate::access::parameters::Parameters;
+use crate::access::rules::Grant;
+use crate::stream::handle;
+use crate::transport::body::Body;
+use crate::transport::problem::Problem;
+use crate::transport::response::{self, Response};
+
+/// How long after its token has expired a response that is under way may go on.
+const EXPIRED_BODY_GRACE: Duration = Duration::from_secs(5);
+const MAX_POST_BYTES: usize = 256 << 10;
+
+/// An authorised request for a shape. It owns its data, so the connection's buffers can be freed while it
+/// waits.
+pub struct ShapeRequest {
+    shape: Shape,
+    continuation: Continuation,
+    subset: Option<Box<SubsetRequest>>,
+    preferences: Preferences,
+    grant: Option<Grant>,
+    ticket: Option<HeaderValue>,
+}
+
+impl ShapeRequest {
+    pub async fn read(
+        gate: &Gate,
+        Authorized { parameters, shape, mut grant }: Authorized<'_>,
+        (method, uri): (&Method, &Uri),
+        mut preferences: Preferences,
+        body: Incoming,
+    ) -> Result<Box<ShapeRequest>, Problem> {
+        let ticket_for = parameters.ticket_for.as_deref().filter(|_| grant.is_none());
+        let ticket = ticket_for.map(|user| gate.issue_ticket(user, uri)).transpose()?.map(response::value);
+        let body = match *method {
+            Method::POST => Box::pin(read_body(body, gate.config.request_timeout)).await?,
+            _ => Bytes::new(),
+        };
+        let mut continuation = parameters.continuation()?;
+        let queryable_columns = match &mut grant {
+            Some(grant) => grant.queryable_columns.take(),
+            None => parameters.queryable_columns(),
+        };
+        let subset = parameters.into_subset(&body, queryable_columns)?;
+        if method == Method::HEAD || subset.is_some() {
+            continuation.mode = Mode::CatchUp;
+        }
+        // A browser's cache would give a response to any site's page, without asking the node about that site.
+        preferences.public =
+            grant.is_none() && ticket.is_none() && method != Method::POST && !gate.config.local_sites_only;
+        Ok(Box::new(ShapeRequest { shape, continuation, subset, preferences, grant, ticket }))
+    }
+
+    pub fn is_live(&self) -> bool {
+        self.continuation.mode != Mode::CatchUp
+    }
+
+    /// The response keeps the request's grant until it has been sent.
+    pub async fn answer(mut self: Box<Self>, shapes: &Shapes) -> Response {
+        let mut response = self.reply(shapes).await.unwrap_or_else(Problem::into_response);
+        if let Some(ticket) = self.ticket.take().filter(|_| response.status().is_success()) {
+            response.headers_mut().insert(TICKET, ticket);
+        }
+        match self.grant.take() {
+            Some(grant) => response.map(|body| body.until(grant.expiry + EXPIRED_BODY_GRACE).holding(grant)),
+            None => response,
+        }
+    }
+
+    async fn reply(&self, shapes: &Shapes) -> Result<Response, Problem> {
+        let ShapeRequest { shape, continuation, subset, preferences, grant, .. } = self;
+        let (grant, config) = (grant.as_ref(), &shapes.admission.gate.config);
+        if let Some(request) = subset {
+            let answer = || {
+                SubsetAnswer { shapes, shape, request, continuation, grant, attempts: Default::default() }
+                    .reply()
+            };
+            let reply = Box::pin(shapes.serve.replanning(answer)).await?;
+            return Ok(reply.into_response(preferences, config));
+        }
+        let reply = shapes.serve.replanning(|| shapes.answer(shape, continuation, grant)).await?;
+        Ok(reply.into_response(continuation, preferences, config))
+    }
+}
+
+async fn read_body(body: Incoming, patience: Duration) -> Result<Bytes, Problem> {
+    let body = timeout(patience, Limited::new(body, MAX_POST_BYTES).collect()).await;
+    match body {
+        Ok(Ok(body)) => Ok(body.to_bytes()),
+        Ok(Err(_)) => {
+            Err(Problem::invalid("subset", format!("the body must be under {MAX_POST_BYTES} bytes")))
+        }
+        Err(_) => Err(Problem::Unavailable("the request's body came too slowly")),
+    }
+}
+
+/// Makes the clients of a shape, or of a whole table, refetch.
+pub async fn delete(
+    serve: &Serve,
+    ingest: &dyn Ingest,
+    mut parameters: Parameters<'_>,
+) -> Result<Response, Problem> {
+    serve.health()?;
+    let not_found = || Problem::other(StatusCode::NOT_FOUND, "there is no such shape");
+    let epoch = serve.status().epoch.ok_or_else(not_found)?;
+    let (table, query) = if let Some(handle) = &parameters.handle {
+        let handle = handle::parse(handle).filter(|handle| handle.identity.epoch == epoch);
+        handle.map(|handle| (handle.table, Some(handle.identity.query))).ok_or_else(not_found)?
+    } else {
+        let shape = parameters.shape()?;
+        let query = Query::parse(&shape)?;
+        let table = serve.catalog().table_named(&query.tables()[0]).ok_or_else(not_found)?.id;
+        let whole_table = shape == Shape { table: shape.table.clone(), ..Shape::default() };
+        (table, (!whole_table).then(|| query.hash()))
+    };
+    let position = ingest.delete_shape(table, query).await?;
+    // The shape is already deleted. This node waits to see that, because the caller's next request may come
+    // here.
+    _ = serve.reach(epoch, position).await;
+    Ok(response::uncached(StatusCode::ACCEPTED, Body::default()))
+}
