@@ -128,7 +128,8 @@ impl<'a> Parameters<'a> {
     /// Refuses a parameter that is nearly one of ours, unless a named shape has declared it.
     pub fn check_spelling(&self, is_declared: impl Fn(&str) -> bool) -> Result<(), Problem> {
         let is_read = |name: &str| {
-            NAMES.contains(&name) && name != "params" || name.starts_with("params[") || is_declared(name)
+            let is_numbered_or_part = name.starts_with("params[") || name.starts_with("subset__");
+            NAMES.contains(&name) && name != "params" || is_numbered_or_part || is_declared(name)
         };
         for (name, _) in form_urlencoded::parse(self.query.as_bytes()).filter(|(name, _)| !is_read(name)) {
             if let Some(meant) = misspellings::meant(&name, &NAMES) {
