@@ -2,9 +2,11 @@
 # they are installed) are fetched by the first test that needs them, into a cache: see tools/testing/testbed/src/install.rs.
 .PHONY: test lint deny doc
 test: lint deny
+	cd clients/typescript && npm test
 	cargo test --workspace --locked --no-fail-fast
 
-lint:
+lint: clients/typescript/node_modules
+	cd clients/typescript && npm run --silent lint
 	@cargo clippy --version >/dev/null 2>&1 && cargo fmt --version >/dev/null 2>&1 || rustup component add clippy rustfmt
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
@@ -57,12 +59,12 @@ demo demo-test: examples/boards/node_modules clients/typescript/dist
 	cargo build --release --locked -p sharedview -p sv-testbed --bin sharedview --bin demo
 	@exec $(RELEASE)/demo examples/boards $(if $(PORT),--port $(PORT)) $(if $(filter demo-test,$@),--check)
 
-examples/boards/node_modules: examples/boards/package-lock.json
-	cd examples/boards && npm ci --ignore-scripts --no-audit --no-fund
+%/node_modules: %/package-lock.json
+	cd $* && npm ci --ignore-scripts --no-audit --no-fund
 	@touch $@
 
-clients/typescript/dist: clients/typescript/package-lock.json $(wildcard clients/typescript/src/*)
-	cd clients/typescript && npm ci --ignore-scripts --no-audit --no-fund && npm run build
+clients/typescript/dist: clients/typescript/node_modules $(wildcard clients/typescript/src/*)
+	cd clients/typescript && npm run build
 	@touch $@
 
 # A real cluster under load and faults (docs/guarantees.md): make faults SEED=7 ROUNDS=25 ARGS='--only Disk'

@@ -29,14 +29,14 @@ const SHAPES: &str = r#"
 fn package() -> Result<PathBuf> {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../clients/typescript");
     let mut names = ["package.json", "package-lock.json", "tsconfig.json"].map(String::from).to_vec();
-    for source in fs::read_dir(root.join("src"))? {
-        names.push(format!("src/{}", source?.file_name().display()));
+    for source in fs::read_dir(root.join("src/legacy"))? {
+        names.push(format!("src/legacy/{}", source?.file_name().display()));
     }
     names.sort();
     let texts =
         names.iter().map(|name| fs::read_to_string(root.join(name))).collect::<Result<Vec<_>, _>>()?;
     let files: Vec<_> = names.iter().zip(&texts).map(|(name, text)| (&name[..], &text[..])).collect();
-    Ok(install::built(&files, "npm ci --no-audit && npm run build")?.join("dist/index.js"))
+    Ok(install::built(&files, "npm ci --no-audit && npm run build")?.join("dist/legacy/index.js"))
 }
 
 /// Runs a script with one argument: a JSON object that describes a cluster behind HAProxy.

@@ -1,0 +1,138 @@
+// The client as an app sees it. docs/client.md is the manual.
+
+import type { Delta, QueryKey, RowKey, Store } from "./delta.js"
+
+export type Row = Readonly<Record<string, unknown>>
+
+/**
+ * - `loading`: the result is not known. `rows` is empty, which says nothing about the result.
+ * - `live`: `rows` is the result at the client's position, and changes are arriving.
+ * - `behind`: `rows` is the result at the client's position, but that may be old, as when the client is offline.
+ * - `error`: the query was refused, and `rows` is empty.
+ */
+export type Status = "loading" | "live" | "behind" | "error"
+
+export type Transport = "websocket" | "sse"
+
+export type Value = string | number | bigint | boolean | Date | readonly (Value | null)[]
+
+export type Parsers = Readonly<Record<string, (text: string) => unknown>>
+
+export interface ClientOptions {
+  /** The engine's address, without `/v1/…`. */
+  url: string
+  /** Gives the user's current token, or nothing if nobody is signed in. */
+  token?: string | (() => string | null | undefined | Promise<string | null | undefined>)
+  /** The engine's secret, for queries that name a table. It must never reach a browser. */
+  secret?: string
+  store?: Store
+  /** Leaves every value as Postgres's text. */
+  raw?: boolean
+  /** More parsers, or others, by the name of the type. */
+  parsers?: Parsers
+  /** By default a WebSocket is tried first, if the runtime has one, and then server-sent events over POST. */
+  transport?: Transport
+  fetch?: (url: string, init: RequestInit) => Promise<Response>
+  /** For a runtime that has none, such as Node 20. The class of the `ws` package will do. */
+  WebSocket?: new (
+    url: string,
+  ) => unknown
+  /** How many milliseconds the other queries wait for one that is refetched, before it is `loading`. It is 2,000. */
+  patience?: number
+  /** How many milliseconds a closed query stays live, in case it is opened again. It is 0. */
+  keep?: number
+  /** Is told of errors in listeners, in `token` and in the store. By default they are printed. */
+  onError?: (error: unknown) => void
+}
+
+export interface QueryOptions {
+  /** Replaces the client's `raw` for this query. */
+  raw?: boolean
+}
+
+export interface NamedQuery extends QueryOptions {
+  /** The named shape's `request` values. */
+  params?: Readonly<Record<string, Value>>
+}
+
+/** A query that the app's own proxy defines. The proxy must pass on tickets. */
+export interface ProxiedQuery extends QueryOptions {
+  url: string
+  /** They are added to the URL. */
+  params?: Readonly<Record<string, Value>>
+}
+
+/** It needs the `secret`, if the engine has one. */
+export interface TableQuery extends QueryOptions {
+  table: string
+  where?: string
+  /** The values of `$1`, `$2` and so on. */
+  values?: readonly Value[]
+  columns?: string | readonly string[]
+  orderBy?: string
+  limit?: number
+}
+
+/** It is replaced whenever any of it changes, and is otherwise the same object. */
+export interface Snapshot<T = Row> {
+  readonly status: Status
+  /** In the query's order, if it has one. A row that has not changed is the same object as before. */
+  readonly rows: readonly T[]
+  /** The key of each of `rows`. */
+  readonly keys: readonly RowKey[]
+  /** Why the status is `error`, or why the last attempt to load failed if it is `loading`. */
+  readonly error?: Error
+}
+
+export interface Query<T = Row> extends Snapshot<T> {
+  /** Its name in deltas. Equal queries share it, and all their work. */
+  readonly key: QueryKey
+  readonly snapshot: Snapshot<T>
+  /** Resolves when the status is `live` or `behind`. It rejects if that is `error`, or if the query is closed first. */
+  readonly ready: Promise<void>
+  /** Calls the listener after each change of `snapshot`. Returns a function that removes it. */
+  subscribe(listener: (snapshot: Snapshot<T>) => void): () => void
+  close(): void
+}
+
+export interface Checkpoint {
+  /** A position in Postgres's log. */
+  readonly position: bigint
+}
+
+/**
+ * All queries change before any listener is called, and none changes until all have returned. The listeners of deltas
+ * come first, then those of queries, and then those of checkpoints. Each `on…` returns a function that removes one.
+ */
+export interface Client {
+  query<T = Row>(name: string, options?: NamedQuery): Query<T>
+  query<T = Row>(definition: ProxiedQuery | TableQuery): Query<T>
+  /** Every query that is `live` or `behind` equals its result at this position. */
+  readonly position: bigint | undefined
+  onCheckpoint(listener: (checkpoint: Checkpoint) => void): () => void
+  /** A store's saved state is the first delta, whose `after` is 0. Each later one follows the one before it. */
+  onDelta(listener: (delta: Delta) => void): () => void
+  /** The whole state, as a delta whose `after` is 0. */
+  state(): Delta
+  /** A row with the parsed columns of all the queries that hold it. */
+  get<T = Row>(key: RowKey): T | undefined
+  /** Asks for the token and all tickets again, and retries queries that failed. Call it when the user signs in or out. */
+  refresh(): Promise<void>
+  /** Resolves when the store has the present state, and rejects if that write fails. */
+  saved(): Promise<void>
+  /** Disconnects for good. The store keeps its rows. It resolves when the last write to the store has ended. */
+  close(): Promise<void>
+}
+
+/** The engine, or the app's proxy, has refused a query. */
+export class QueryError extends Error {
+  override readonly name = "QueryError"
+
+  constructor(
+    message: string,
+    /** The HTTP status. */
+    readonly status: number,
+  ) {
+    super(message)
+  }
+}

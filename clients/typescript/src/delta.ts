@@ -1,0 +1,125 @@
+// What leaves the client: rows and the place from which to resume, as one value. It is plain data, which
+// `structuredClone` can copy.
+
+/** Names a row among those of all tables. It is opaque. */
+export type RowKey = string
+
+/** Names a query. It is opaque, is the same each time that an app asks for that query, and holds no credentials. */
+export type QueryKey = string
+
+/** A row as Postgres prints it. */
+export type TextRow = Readonly<Record<string, string | null>>
+
+export interface Table {
+  readonly schema: string
+  readonly name: string
+  readonly primaryKey: readonly string[]
+}
+
+export interface Column {
+  readonly name: string
+  /** The `typname` of the type, or of its elements if it is an array. */
+  readonly type: string
+  readonly isArray: boolean
+}
+
+/**
+ * A row has the columns of all the queries that hold it. It loses those that only one query had when that query lets
+ * go of it, since nothing would keep them current.
+ */
+export interface RowChange {
+  readonly table: Table
+  /** It is left out if the row is new. */
+  readonly before?: TextRow
+  /** It is left out if no query holds the row any longer. */
+  readonly after?: TextRow
+}
+
+/** What a store keeps of a query whose rows it has. It is JSON. */
+export interface SavedQuery {
+  readonly handle: string
+  readonly columns: readonly Column[]
+}
+
+/** It is JSON. A store keeps it without looking inside. A client that does not know the version starts afresh. */
+export interface ResumeToken {
+  readonly version: 1
+  /** The position of the rows, in decimal. There is none before the first checkpoint. */
+  readonly cursor?: string
+  readonly cursorHandle?: string
+  readonly cursorCheck?: number
+  /** Whose rows they are. */
+  readonly user?: string
+}
+
+/**
+ * Takes the state numbered `after` to the one numbered `seq`. In both, every query equals its result at one position.
+ * State 0 is empty, so a whole state is a delta whose `after` is 0. Nobody may change a delta that they are given.
+ */
+export interface Delta {
+  readonly after: number
+  readonly seq: number
+  readonly resume: ResumeToken
+  readonly rows: ReadonlyMap<RowKey, RowChange>
+  /**
+   * The queries that have become ready or have a new handle. `null` is for one that has been closed, has failed or is
+   * loading again, and `members` then has each of its rows as leaving.
+   */
+  readonly queries: ReadonlyMap<QueryKey, SavedQuery | null>
+  /**
+   * The rows that have entered a query or moved in it, each with its sort key, and those that have left it, with
+   * `null`. A sort key is opaque, and is empty if the query has no order.
+   */
+  readonly members: ReadonlyMap<QueryKey, ReadonlyMap<RowKey, string | null>>
+}
+
+/** Keeps a client's state, so that a later client can show it at once and fetch only what it missed. */
+export interface Store {
+  /** Returns the sum of all that was written, as a delta whose `after` is 0, or nothing if the store is empty. */
+  load(): Promise<Delta | undefined>
+  /**
+   * Writes all of the delta in one transaction, or fails and writes none of it. It must fail unless the saved `seq`,
+   * which is 0 in an empty store, equals `delta.after`. The client makes one call at a time, merges the deltas that
+   * wait meanwhile, and tries again after a failure.
+   */
+  write(delta: Delta): Promise<void>
+}
+
+/** Adds up consecutive deltas, in time that is in proportion to the one that is added. */
+export class DeltaSum implements Delta {
+  readonly after: number
+  seq: number
+  resume: ResumeToken
+  readonly rows = new Map<RowKey, RowChange>()
+  readonly queries = new Map<QueryKey, SavedQuery | null>()
+  readonly members = new Map<QueryKey, Map<RowKey, string | null>>()
+
+  constructor(first: Delta) {
+    this.after = this.seq = first.after
+    this.resume = first.resume
+    this.add(first)
+  }
+
+  add(next: Delta): this {
+    if (next.after !== this.seq) throw new Error(`a delta after state ${next.after} cannot follow state ${this.seq}`)
+    this.seq = next.seq
+    this.resume = next.resume
+    // A whole state has nothing to remove.
+    const put = <Value>(map: Map<string, Value | null>, key: string, value: Value | null) =>
+      value === null && this.after === 0 ? map.delete(key) : map.set(key, value)
+    for (const [key, change] of next.rows) {
+      const { before, table } = this.rows.get(key) ?? change
+      if (change.after) this.rows.set(key, { table: change.table, before, after: change.after })
+      else if (before) this.rows.set(key, { table, before })
+      else this.rows.delete(key)
+    }
+    for (const [key, query] of next.queries) put(this.queries, key, query)
+    for (const [query, changes] of next.members) {
+      const members = this.members.get(query) ?? new Map()
+      for (const [key, sortKey] of changes) put(members, key, sortKey)
+      if (members.size > 0) this.members.set(query, members)
+      else this.members.delete(query)
+    }
+    return this
+  }
+}
