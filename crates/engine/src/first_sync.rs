@@ -278,13 +278,12 @@ impl Reading {
     ) -> Result<Filtered, EvalError> {
         let Some((Answer { asked, page }, done)) = &mut self.answer else { return Ok(Filtered::All) };
         let seek = subset.and_then(|subset| subset.plan.seek());
-        let is_cautious = self.scan.is_cautious_after(page);
         let cursor = |item: &Item| {
             let (group, row) = (&asked[item.group as usize], item.new.as_ref().expect("it is a row"));
             let primary_key = reader.plan.plan.table.primary_key_of(row);
             seek.map_or_else(
                 || Cursor { position: at, group: group.clone(), primary_key },
-                |seek| cursor_after(seek, at, group, row, is_cautious),
+                |seek| cursor_after(seek, at, group, row),
             )
         };
         for item in &page.items[*done..] {

@@ -75,17 +75,9 @@ impl Scan {
         (!self.groups.is_empty()).then(|| (groups.collect(), self.after.clone()))
     }
 
-    /// Whether an ordered scan must be [cautious](OrderedRange::is_cautious) once it has used any of this page.
-    pub fn is_cautious_after(&self, page: &Page) -> bool {
-        self.range.as_ref().is_some_and(|range| range.is_cautious || page.is_from_earlier_build)
-    }
-
     /// Moves past a page of the groups that [`Scan::next_read`] gave.
-    pub fn advance(&mut self, asked: &[Group], page @ Page { items, more, .. }: &Page) {
+    pub fn advance(&mut self, asked: &[Group], Page { items, more, .. }: &Page) {
         self.pages_read += 1;
-        if self.is_cautious_after(page) {
-            self.range = self.range.as_ref().map(|range| range.cautious().into());
-        }
         if let (Some(range), Some(_)) = (&mut self.range, more) {
             let last = items.last().and_then(|item| item.new.as_ref()).expect("the page ends with a row");
             *range = Arc::new(range.after(last));

@@ -39,11 +39,9 @@ impl SubsetRead {
         if let Some(reserved) = Edge::reserved_before(order, &stretches[0]) {
             stretches.push_front(reserved);
         }
-        let mut is_cautious = false;
         if let Some(Cursor { primary_key, .. }) = after {
-            let mut cells = primary_key.cells();
-            is_cautious = cells.next().flatten().is_some();
-            let start = Edge { row: Row::new(cells), columns: order.columns.len(), is_after: true };
+            let start =
+                Edge { row: Row::new(primary_key.cells()), columns: order.columns.len(), is_after: true };
             let key = start.key(order)?;
             // The row was found in one of the stretches, so that one is left.
             while stretches[0][1].key(order)? < key {
@@ -52,13 +50,7 @@ impl SubsetRead {
             stretches[0][0] = start;
         }
         let [from, to] = stretches.pop_front().expect("a seek has a stretch");
-        let range = OrderedRange {
-            order: order.clone(),
-            from,
-            to,
-            rows: self.wanted.min(FIRST_ROWS) as usize,
-            is_cautious,
-        };
+        let range = OrderedRange::new(order.clone(), [from, to], self.wanted.min(FIRST_ROWS) as usize);
         Ok(Scan::ordered(groups, at, range).followed_by(stretches))
     }
 
@@ -92,16 +84,9 @@ impl SubsetRead {
     }
 }
 
-/// Where a seek goes on after a row. In place of its primary key, the cursor holds whether the scan is cautious and then
-/// the row's sort columns. It never leaves the node.
-pub(crate) fn cursor_after(
-    seek: &Seek,
-    position: Position,
-    group: &Group,
-    row: &Row,
-    is_cautious: bool,
-) -> Cursor {
+/// Where a seek goes on after a row. In place of its primary key, the cursor holds the row's sort columns.
+/// It never leaves the node.
+pub(crate) fn cursor_after(seek: &Seek, position: Position, group: &Group, row: &Row) -> Cursor {
     let row = row.keep(&seek.order.slots());
-    let cells = std::iter::once(is_cautious.then_some(&[][..])).chain(row.cells());
-    Cursor { position, group: group.clone(), primary_key: Key::new(cells) }
+    Cursor { position, group: group.clone(), primary_key: Key::new(row.cells()) }
 }

@@ -36,7 +36,6 @@ pub struct PageRequest {
 pub struct SortedPage {
     pub rows: Vec<PageRow>,
     pub has_more: bool,
-    pub is_from_earlier_build: bool,
     _charge: Option<Charge>,
 }
 
@@ -107,7 +106,7 @@ impl Pages {
     pub fn end(&mut self, id: PageId, answer: Option<Page>, meter: &Meter) -> Vec<Task> {
         let Some(PageRead { request, page, waiters, .. }) = self.reads.remove(id) else { return Vec::new() };
         self.under_way.remove(&request);
-        if let Some(Page { items, more, is_from_earlier_build, .. }) = answer {
+        if let Some(Page { items, more, .. }) = answer {
             let rows = items.into_iter().map(|item| item.new.expect("a page of rows has only rows"));
             let rows = rows
                 .map(|row| {
@@ -124,12 +123,7 @@ impl Pages {
             page.get_or_init(|| {
                 let rows = rows?;
                 let bytes = rows.iter().map(|it| it.key.bytes() + size_of::<Row>() + it.row.encoded().len());
-                Ok(SortedPage {
-                    _charge: Some(meter.charge(bytes.sum())),
-                    rows,
-                    has_more: more.is_some(),
-                    is_from_earlier_build,
-                })
+                Ok(SortedPage { _charge: Some(meter.charge(bytes.sum())), rows, has_more: more.is_some() })
             });
             self.recent[0].insert(request, page);
         }

@@ -65,8 +65,6 @@ pub struct FirstRows {
     ranges: Vec<Arc<OrderedRange>>,
     /// The groups that are in no stream yet.
     others: Option<Listing>,
-    /// The groups of all the streams, in case they must begin again.
-    opened: Vec<Groups>,
     /// Those that are not finished.
     streams: Vec<Stream>,
     memo: Memo,
@@ -91,7 +89,7 @@ impl FirstRows {
         let stretches = Edge::reserved_before(&order, &bounds).into_iter().chain([bounds]);
         let range = |edges| OrderedRange::new(order.clone(), edges, wanted);
         let ranges = Vec::from_iter(stretches.map(range).map(Arc::new));
-        let (others, opened, streams, rows, bytes, is_stopped) = Default::default();
+        let (others, streams, rows, bytes, is_stopped) = Default::default();
         let memo = Memo::for_window(needed);
         let mut this = FirstRows {
             asker,
@@ -101,7 +99,6 @@ impl FirstRows {
             wanted,
             ranges,
             others,
-            opened,
             streams,
             memo,
             rows,
@@ -121,7 +118,6 @@ impl FirstRows {
         groups: &Groups,
         budget: &mut Budget,
     ) -> Result<(), EvalError> {
-        self.opened.push(groups.clone());
         for range in self.ranges.clone() {
             let request =
                 PageRequest { plan: self.asker.task.plan, groups: groups.clone(), at: self.at, range };
@@ -129,19 +125,6 @@ impl FirstRows {
             self.streams.push(Stream { request, page, taken: 0, pages_read: 0 });
         }
         Ok(())
-    }
-
-    /// Begins again with [cautious](OrderedRange::is_cautious) ranges, if an earlier build has given a page. The streams
-    /// are read side by side, so another may already have a page that counts on this one for the reserved keys.
-    fn heed_earlier_builds(&mut self, context: &mut Context, budget: &mut Budget) -> Result<(), EvalError> {
-        let mut pages = self.streams.iter().filter_map(Stream::arrived);
-        let OrderedRange { order, is_cautious, .. } = &*self.ranges[0];
-        if *is_cautious || !pages.any(|page| page.is_from_earlier_build) || !order.is_disputed() {
-            return Ok(());
-        }
-        self.ranges.iter_mut().for_each(|range| *range = range.cautious().into());
-        (self.streams, self.rows, self.bytes, self.is_stopped) = Default::default();
-        std::mem::take(&mut self.opened).iter().try_for_each(|it| self.open_streams(context, it, budget))
     }
 
     /// Lists more of the groups that share a read, and starts that read once it has them all.
@@ -264,7 +247,6 @@ impl FirstRows {
             self.list_others(context, budget).map_err(Reason::of_filter)?;
         }
         loop {
-            self.heed_earlier_builds(context, budget).map_err(Reason::of_filter)?;
             self.streams.retain(|stream| !stream.is_finished());
             if self.has_enough() || self.is_stopped || self.streams.is_empty() {
                 return Ok(Turn::Finished);

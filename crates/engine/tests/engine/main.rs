@@ -1,6 +1,7 @@
 mod backlogs;
 mod bystanders;
 mod cost;
+mod costly_texts;
 mod database;
 mod failures;
 mod large_transactions;
@@ -22,4 +23,3 @@ mod slow_reads;
 mod stories;
 mod subsets;
 mod twins;
-mod two_builds;
