@@ -20,6 +20,9 @@ const MAX_NAME_CHANGES: usize = 4096;
 pub fn fold(catalog: &mut Catalog, catalog_event: CatalogEvent, at: Position) {
     match catalog_event {
         CatalogEvent::Joined(mut table) if !catalog.tables.contains_key(&table.id) => {
+            if catalog.tables.is_empty() {
+                catalog.signed_from.get_or_insert(at);
+            }
             restart(&mut table, at);
             put(catalog, table);
         }
@@ -57,6 +60,7 @@ pub fn fold(catalog: &mut Catalog, catalog_event: CatalogEvent, at: Position) {
                 }
             }
         }
+        CatalogEvent::SigningBegan => _ = catalog.signed_from.get_or_insert(at),
         CatalogEvent::ShapeDeleted(id, Some(query)) => {
             let Some(table) = catalog.tables.get_mut(&id).map(Arc::make_mut) else { return };
             table.deleted_shapes.insert(query, at);

@@ -225,6 +225,7 @@ impl Leader {
         self.background_tasks.spawn(self.leadership.clone().reach_heads());
         self.background_tasks.spawn(self.leadership.clone().abandon_unused());
         self.background_tasks.spawn(self.leadership.clone().revise_statistics());
+        self.background_tasks.spawn(self.leadership.clone().note_signing());
         self.phase.send_replace(Phase::Leading(self.leadership.clone()));
         Ok(())
     }

@@ -34,6 +34,8 @@ pub enum CatalogEvent {
     /// These columns are [left out](Column::is_omitted) of the log from here on.
     Omitted(Vec<ColumnId>),
     Restored(Vec<ColumnId>),
+    /// Sets [`sv_model::Catalog::signed_from`] in a catalog that an earlier build began.
+    SigningBegan,
 }
 
 /// What a migration changed without streaming it.
