@@ -2,6 +2,7 @@
 //!
 //! They are replies to the read's call. Each is sent as it is made, before or after the answer. The call stays open
 //! until the read's last fill has ended, and the reader's node listens to its end even if the read has been given up.
+//! A call that does not reach its end may have lost some charges, so it forfeits the tab's deposit.
 
 use std::pin::Pin;
 use std::task::{Context, Poll};
@@ -59,6 +60,7 @@ async fn in_a_task<T: Send + 'static>(read: impl Future<Output = T> + Send + 'st
 
 /// Takes the charges out of a call's replies. An earlier build puts its charge in the page.
 pub(crate) fn collect(replies: Replies, tab: Tab) -> Replies {
+    let unsettled = tab.clone();
     let others = replies.try_filter_map(move |mut reply| {
         match &mut reply {
             NodeReply::Charge(bytes) | NodeReply::Page(sv_ports::Page { filled_bytes: bytes, .. }) => {
@@ -68,7 +70,29 @@ pub(crate) fn collect(replies: Replies, tab: Tab) -> Replies {
         }
         ready(Ok(Some(reply).filter(|reply| !matches!(reply, NodeReply::Charge(_)))))
     });
-    HeardOut(Some(others.boxed())).boxed()
+    HeardOut(Some(Unsettled { replies: others.boxed(), tab: Some(unsettled) }.boxed())).boxed()
+}
+
+/// Replies that forfeit their tab's deposit if they fail or are dropped before their end.
+struct Unsettled {
+    replies: Replies,
+    tab: Option<Tab>,
+}
+
+impl Stream for Unsettled {
+    type Item = Result<NodeReply, Unreachable>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        let next = self.replies.poll_next_unpin(context);
+        self.tab.take_if(|_| matches!(next, Poll::Ready(None)));
+        next
+    }
+}
+
+impl Drop for Unsettled {
+    fn drop(&mut self) {
+        self.tab.iter().for_each(Tab::forfeit);
+    }
 }
 
 /// Replies that a task goes on reading once they have been dropped. They are `None` after their end, or an error.

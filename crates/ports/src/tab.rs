@@ -5,18 +5,35 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::channel::mpsc::{UnboundedReceiver, unbounded};
 use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 #[derive(Clone)]
-pub struct Tab(Arc<dyn Fn(u64) + Send + Sync>);
+pub struct Tab(Arc<Terms<dyn Fn(u64) + Send + Sync>>);
+
+struct Terms<Charge: ?Sized> {
+    /// It is zero once it has been forfeited.
+    deposit: AtomicU64,
+    charge: Charge,
+}
 
 impl Tab {
     /// `charge` is given each number of bytes. It must not block.
     pub fn new(charge: impl Fn(u64) + Send + Sync + 'static) -> Tab {
-        Tab(Arc::new(charge))
+        Tab::with_deposit(0, charge)
+    }
+
+    /// A tab that is charged so many bytes if it is [forfeited](Tab::forfeit).
+    pub fn with_deposit(bytes: u64, charge: impl Fn(u64) + Send + Sync + 'static) -> Tab {
+        Tab(Arc::new(Terms { deposit: bytes.into(), charge }))
+    }
+
+    /// Charges the deposit, at most once, in place of what a node has read and can no longer report.
+    pub fn forfeit(&self) {
+        self.charge(self.0.deposit.swap(0, Ordering::Relaxed));
     }
 
     /// A new tab, and a stream of what is charged to it. The stream ends once every clone has been dropped.
@@ -27,7 +44,7 @@ impl Tab {
 
     pub fn charge(&self, bytes: u64) {
         if bytes > 0 {
-            (self.0)(bytes);
+            (self.0.charge)(bytes);
         }
     }
 

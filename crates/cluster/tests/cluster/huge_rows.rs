@@ -110,14 +110,19 @@ async fn a_charge_reaches_the_reader_while_the_store_node_is_still_reading() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "nobody was charged")]
-async fn known_issue_one_whose_store_node_is_cut_off_before_it_can_report_is_not() {
-    let (world, copies, cluster) = World::with_stores(3).await;
-    copies[0].state.lock().filled_bytes = 1;
-    world.cut_off(0);
-    let (before, (tab, charges)) = (copies[0].state.lock().reads, Tab::open());
-    cluster.read(Read { tab: Some(tab), ..world.everything() }).await.unwrap();
-    let charged: u64 = charges.collect::<Vec<_>>().await.iter().sum();
-    let filled = (copies[0].state.lock().reads - before) as u64;
-    assert!(charged == filled, "nobody was charged for {} of {filled}", filled - charged);
+async fn a_read_forfeits_its_deposit_only_if_a_store_node_is_cut_off_before_it_can_report() {
+    for is_cut_off in [false, true] {
+        let (world, copies, cluster) = World::with_stores(3).await;
+        copies[0].state.lock().filled_bytes = 1;
+        if is_cut_off {
+            world.cut_off(0);
+        }
+        let (before, (sum, charges)) = (copies[0].state.lock().reads, Tab::open());
+        let tab = Some(Tab::with_deposit(1000, move |bytes| sum.charge(bytes)));
+        cluster.read(Read { tab, ..world.everything() }).await.unwrap();
+        let charged: u64 = charges.collect::<Vec<_>>().await.iter().sum();
+        let filled = (copies[0].state.lock().reads - before) as u64;
+        assert!(filled > 0);
+        assert_eq!(charged, if is_cut_off { 1000 } else { filled });
+    }
 }

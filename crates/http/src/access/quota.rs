@@ -27,13 +27,17 @@ const SPARE_CONNECTIONS: usize = 100;
 const CLOSING_TIME: Duration = Duration::from_secs(1);
 /// The pages of first syncs that are read for one user at once.
 const PAGE_READS: usize = 16;
-/// The reads that count against a user's budget and may run at once. A read is charged when it ends, so the
+/// The reads that count against a user's budget and may run at once. A read's cost is known when it ends, so the
 /// user can overspend by this many.
 const METERED_READS: usize = 2;
 /// However large a read was, its user waits for at most this many minutes.
 const MAX_BUDGETS_PER_READ: f64 = 60.0;
 /// The source may have done much work for a read that is refused, even if it gave no rows.
 const LEAST_BUDGETS_PER_REFUSAL: f64 = 2.0;
+
+/// What a read is charged before it is made. It gets that back once every store node has reported what it really read,
+/// and so not if one crashes or is cut off. It is small, since such a failure is seldom the user's doing.
+const DEPOSIT_BUDGETS: f64 = 1.0 / 8.0;
 
 /// The `[limits]` in the file of named shapes.
 #[derive(Clone, Copy, Deserialize)]
@@ -163,7 +167,7 @@ struct Recent {
     shapes: Vec<RecentShape>,
     /// A leaky bucket: the time at which all that the source has read for the user will have drained away.
     source_drained_at: Instant,
-    /// The [`Account`]s to which a fill may still be charged.
+    /// The [`Account`]s to which a fill may still be charged. Each holds a deposit.
     open_accounts: usize,
 }
 
@@ -295,7 +299,9 @@ impl Drop for Account {
 impl Meter {
     /// Whether the user has gone over their budget.
     pub fn is_spent(&self) -> bool {
-        self.user.recent.lock().source_drained_at > Instant::now() + WINDOW
+        let recent = self.user.recent.lock();
+        let deposits = WINDOW.mul_f64(DEPOSIT_BUDGETS * recent.open_accounts as f64);
+        recent.source_drained_at.saturating_duration_since(Instant::now()) + deposits > WINDOW
     }
 
     /// Runs a read of the subscription, and charges the user for the fills that it puts on its tab. It has a task of its
@@ -307,7 +313,8 @@ impl Meter {
     ) -> Result<T, Refusal> {
         let account = Arc::new(Account::open(self.user.clone()));
         let on_the_tab = account.clone();
-        let read = read(Tab::new(move |bytes| on_the_tab.add(bytes)));
+        let deposit = self.user.limits.source_bytes_per_user.as_u64() as f64 * DEPOSIT_BUDGETS;
+        let read = read(Tab::with_deposit(deposit.ceil() as u64, move |bytes| on_the_tab.add(bytes)));
         let metered = tokio::spawn(async move {
             let outcome = read.await;
             account.add(subscription.take_source_bytes());
@@ -355,6 +362,15 @@ mod tests {
             assert!(limit.enter("requests").await.is_err());
         }
         assert_eq!(began.elapsed(), CLOSING_TIME);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn reads_that_nobody_has_reported_on_count_until_they_are_settled() {
+        let user = Quotas::new(Limits::default()).user("ann").ok().unwrap();
+        let mut accounts = Vec::from_iter((0..9).map(|_| Account::open(user.clone())));
+        assert!(user.begin_metered_read(ShapeId(1)).await.is_err());
+        accounts.pop();
+        assert!(user.begin_metered_read(ShapeId(1)).await.is_ok());
     }
 
     #[tokio::test(start_paused = true)]
