@@ -96,6 +96,10 @@ pub struct Table {
     pub deleted_shapes: BTreeMap<u64, Position>,
     #[serde(default)]
     pub name_changes: NameChanges,
+    /// Whether Postgres has row-level security on for it. The engine applies no policy, but refuses a named shape that
+    /// looks as if it had forgotten them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub row_security: bool,
     #[serde(flatten)]
     pub unknown: UnknownFields,
 }

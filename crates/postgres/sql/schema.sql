@@ -297,7 +297,7 @@ BEGIN
       FROM (SELECT DISTINCT atttypid, atttypmod, attndims FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped) used)
   SELECT json_build_object(
     'id', root::int8, 'name', json_build_object('schema', nspname, 'name', relname),
-    'schema_version', 0, 'deleted_shapes', '{}'::json,
+    'schema_version', 0, 'deleted_shapes', '{}'::json, 'row_security', relrowsecurity,
     'primary_key', ARRAY(SELECT attnum - 1 FROM pg_constraint, unnest(conkey) WITH ORDINALITY k(attnum, place)
       WHERE conrelid = root AND contype = 'p' ORDER BY place),
     'columns', ARRAY(SELECT json_build_object(

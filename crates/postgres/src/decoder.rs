@@ -380,8 +380,11 @@ impl Decoder {
             Message::Checked(mut table) => {
                 if let Some(before) = self.table(table.id) {
                     table.inherit(before);
-                    if table != *before {
+                    if (Table { row_security: before.row_security, ..table.clone() }) != *before {
                         events.push(SourceEvent::CatalogEvent(CatalogEvent::Left(table.id)));
+                    } else if table.row_security != before.row_security {
+                        // It changes no row, so it does no harm to hear of it late.
+                        self.state(CatalogEvent::Altered(table, Rewritten::Columns(Vec::new())), events);
                     }
                 }
             }

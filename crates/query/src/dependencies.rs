@@ -99,7 +99,8 @@ impl Dependencies {
             && !self.used_columns().any(|id| catalog.column(id).is_some_and(|column| column.is_omitted))
     }
 
-    /// Whether a name that some spelling of the plan may use has changed. `inner` are the tables of subqueries.
+    /// Whether a name that some spelling of the plan may use has changed, or a table has gained row-level security.
+    /// Either concerns only some of the shapes that share the plan, so each must be planned again. `inner` are the tables of subqueries.
     pub fn may_lose_a_name(&self, inner: &[Arc<Table>], before: &Catalog, after: &Catalog) -> bool {
         let read = || self.0.values().flat_map(|it| it.columns(&it.read));
         self.0.keys().any(|id| {
@@ -112,7 +113,9 @@ impl Dependencies {
                     && old.column_named(name).is_none()
                     && inner.iter().any(|table| table.id == *id)
             };
-            !Arc::ptr_eq(old, new) && read().any(|column| is_renamed_enum(column) || is_captured(column))
+            new.row_security && !old.row_security
+                || !Arc::ptr_eq(old, new)
+                    && read().any(|column| is_renamed_enum(column) || is_captured(column))
         })
     }
 }

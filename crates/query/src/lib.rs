@@ -17,6 +17,7 @@ mod null_sides;
 mod order_by;
 mod parse;
 mod paths;
+mod permission;
 mod plan;
 mod planner;
 mod query;
@@ -30,6 +31,7 @@ pub use collations::{CollationChoice, Collations, KnownCollation, KnownCollation
 pub use common::CommonConditions;
 pub use null_sides::NullSides;
 pub use order_by::OrderBy;
+pub use permission::Permission;
 pub use plan::{AccessPath, Index, Keys, Plan, Select, Term};
 pub use query::{HOW_TO_PAGE, KeyChoice, Query, QueryError, ReplicaMode, Shape, Window};
 pub use screen::Screen;

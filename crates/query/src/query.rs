@@ -12,7 +12,7 @@ use sv_model::{Catalog, Order, Position, Revision, Slot, Table, TableName};
 use crate::dependencies::Dependencies;
 use crate::parse::{self, Node};
 use crate::value::Allowance;
-use crate::{Collations, OrderBy, Origin, Params, Plan, bind, planner};
+use crate::{Collations, OrderBy, Origin, Params, Permission, Plan, bind, planner};
 
 /// Working out a filter's constants and keys may take this many steps, and so many more for each byte of its text and
 /// parameters.
@@ -32,6 +32,8 @@ pub struct Shape {
     pub columns: Option<String>,
     pub replica: ReplicaMode,
     pub window: Option<Window>,
+    /// It can only get the shape refused, so it is no part of [`Query::hash`].
+    pub permission: Permission,
 }
 
 impl Shape {
@@ -130,6 +132,7 @@ struct Parsed {
     window: Option<(OrderBy, NonZeroU32)>,
     hash: u64,
     has_client_params: bool,
+    permission: Permission,
 }
 
 impl Query {
@@ -158,6 +161,7 @@ impl Query {
             window,
             hash,
             has_client_params,
+            permission: shape.permission,
         })))
     }
 
@@ -186,6 +190,7 @@ impl Query {
             window: None,
             hash: 0,
             has_client_params: false,
+            permission: Permission::None,
         })))
     }
 
@@ -225,6 +230,7 @@ impl Query {
             catalog.table_named(name).cloned().ok_or_else(|| missing(format!("table {name} does not exist")))
         };
         let tables = self.0.tables.iter().enumerate().map(find).collect::<Result<Vec<_>, _>>()?;
+        self.0.permission.check(&self.0.filter, &tables)?;
         let columns = self.returned(&tables[0]).map_err(QueryError::about("columns"))?;
 
         let mut dependencies = Dependencies::new(&tables);

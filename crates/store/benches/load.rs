@@ -130,6 +130,7 @@ impl Source {
             primary_key: vec![0],
             deleted_shapes,
             name_changes: Default::default(),
+            row_security: false,
             unknown: Default::default(),
         };
         let arrangements = (0..4).map(arrangement).map(|by| (by.id(), (by, Position(0)))).collect();

@@ -80,6 +80,7 @@ fn table(id: u32, name: &str, columns: &[&str]) -> Table {
         primary_key: vec![0],
         deleted_shapes: BTreeMap::new(),
         name_changes: Default::default(),
+        row_security: false,
         unknown: Default::default(),
     }
 }

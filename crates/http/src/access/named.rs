@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use hyper::StatusCode;
 use serde::Deserialize;
 use serde_json::Value;
-use sv_query::{Origin, Query, QueryError, ReplicaMode, Shape, Window};
+use sv_query::{Origin, Permission, Query, QueryError, ReplicaMode, Shape, Window};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::parameters::Parameters;
@@ -113,6 +113,7 @@ impl NamedShape {
             columns: columns.clone().or_else(|| queryable_columns.clone()),
             replica,
             window: self.window.clone(),
+            permission: Permission::Named,
         }
     }
 }

@@ -57,6 +57,7 @@ pub fn tasks() -> Table {
         primary_key: vec![0],
         deleted_shapes: Default::default(),
         name_changes: Default::default(),
+        row_security: false,
         unknown: Default::default(),
     }
 }

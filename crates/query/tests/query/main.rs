@@ -9,6 +9,7 @@ mod generate;
 mod migrations;
 mod model;
 mod orders;
+mod permissions;
 mod plans;
 mod refusals;
 mod row_memos;

@@ -72,6 +72,7 @@ pub fn table(id: u32, name: &str, columns: &[&str]) -> Table {
         primary_key: vec![0],
         deleted_shapes: Default::default(),
         name_changes: Default::default(),
+        row_security: false,
         unknown: Default::default(),
     }
 }

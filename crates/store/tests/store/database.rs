@@ -95,6 +95,7 @@ fn table(id: TableId) -> Arc<Table> {
         primary_key: vec![0],
         deleted_shapes: BTreeMap::new(),
         name_changes: Default::default(),
+        row_security: false,
         unknown: Default::default(),
     })
 }

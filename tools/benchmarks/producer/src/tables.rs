@@ -137,6 +137,7 @@ pub fn describe(world: &World, name: &TableName) -> Option<Table> {
         primary_key,
         deleted_shapes: Default::default(),
         name_changes: Default::default(),
+        row_security: false,
         unknown: Default::default(),
     })
 }

@@ -365,6 +365,7 @@ pub fn describe(table: usize, state: &State) -> Table {
         primary_key: vec![0],
         deleted_shapes,
         name_changes: Default::default(),
+        row_security: false,
         unknown: Default::default(),
     }
 }
