@@ -48,6 +48,8 @@ export interface ClientOptions {
 export interface QueryOptions {
   /** Replaces the client's `raw` for this query. */
   raw?: boolean
+  /** Replaces the client's `patience` for this query, and can be `Infinity`. Among equal queries the largest counts. */
+  patience?: number
 }
 
 export interface NamedQuery extends QueryOptions {

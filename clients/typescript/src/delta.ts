@@ -21,6 +21,8 @@ export interface Column {
   /** The `typname` of the type, or of its elements if it is an array. */
   readonly type: string
   readonly isArray: boolean
+  /** Its place in the primary key, if it has one. */
+  readonly keyIndex?: number
 }
 
 /**
@@ -75,6 +77,8 @@ export interface Delta {
 
 /** Keeps a client's state, so that a later client can show it at once and fetch only what it missed. */
 export interface Store {
+  /** The default of the client's `patience`. It is `Infinity` if the store's readers cannot see that a query is loading. */
+  readonly patience?: number
   /** Returns the sum of all that was written, as a delta whose `after` is 0, or nothing if the store is empty. */
   load(): Promise<Delta | undefined>
   /**

@@ -1,0 +1,216 @@
+// Joins the core to the network, the store and the app.
+
+import type { Checkpoint, Client, ClientOptions, NamedQuery, ProxiedQuery, Query, Row, TableQuery } from "./api.js"
+import { Core, type Effect, type Event } from "./core.js"
+import type { Delta, QueryKey, RowKey, Store } from "./delta.js"
+import { keyOf } from "./keys.js"
+import { Network } from "./network.js"
+import { type Host, LiveQuery, listen } from "./query.js"
+import { Results } from "./results.js"
+import { Saver } from "./saver.js"
+import { sleep, type Timer } from "./timing.js"
+
+/** In milliseconds. A timer that is set for longer fires at once. */
+const MAX_TIME = 2 ** 31 - 1
+const PATIENCE = 2000
+/** How long a saved query stays live if the app does not open it. */
+const SAVED_QUERY_TIME = 30_000
+/** How long saved rows wait to learn whether they are the present user's. Offline, the token may never come. */
+const USER_PATIENCE = 2000
+
+export class LiveClient implements Client {
+  readonly #options: ClientOptions
+  readonly #core = new Core()
+  readonly #network: Network
+  readonly #host: Host
+  readonly #queries = new Set<LiveQuery>()
+  /** How many of `#queries` have each key, or when a key that none has is closed. */
+  readonly #uses = new Map<QueryKey, { count: number; closing?: Timer }>()
+  readonly #deltaListeners = new Set<(delta: Delta) => void>()
+  readonly #checkpointListeners = new Set<(checkpoint: Checkpoint) => void>()
+  readonly #events: Event[] = []
+  readonly #closed = new AbortController()
+  readonly #restored: Promise<void>
+  #saver?: Saver
+  #hold?: Timer
+  #heldSince?: number
+  #isStepping = false
+
+  constructor(options: ClientOptions) {
+    this.#options = options
+    this.#network = new Network(options, this.#core, this.#dispatch, this.#report)
+    this.#host = {
+      core: this.#core,
+      results: new Results(this.#core.state, options.parsers ?? {}),
+      release: (query) => this.#release(query),
+      call: (listeners, argument) => this.#call(listeners, argument),
+    }
+    this.#restored = options.store ? this.#restore(options.store) : Promise.resolve()
+    if (!options.store) this.#dispatch({ type: "restore", saved: undefined })
+  }
+
+  query<T>(definition: string | ProxiedQuery | TableQuery, options?: NamedQuery): Query<T> {
+    if (this.#closed.signal.aborted) throw new Error("the client has been closed")
+    const key = keyOf(definition, options)
+    const { raw = this.#options.raw ?? false, patience = this.#patience } =
+      typeof definition === "string" ? (options ?? {}) : definition
+    const use = this.#uses.get(key) ?? { count: 0 }
+    clearTimeout(use.closing)
+    this.#uses.set(key, { count: use.count + 1 })
+    const query = new LiveQuery(this.#host, key, raw, patience)
+    this.#queries.add(query)
+    this.#dispatch({ type: "open", query: key })
+    return query as Query as Query<T>
+  }
+
+  get position(): bigint | undefined {
+    const { cursor } = this.#core.state.resume
+    return cursor === undefined ? undefined : BigInt(cursor)
+  }
+
+  onCheckpoint(listener: (checkpoint: Checkpoint) => void): () => void {
+    return listen(this.#checkpointListeners, listener)
+  }
+
+  onDelta(listener: (delta: Delta) => void): () => void {
+    return listen(this.#deltaListeners, listener)
+  }
+
+  state(): Delta {
+    return this.#core.state.whole()
+  }
+
+  get<T = Row>(key: RowKey): T | undefined {
+    return this.#host.results.get(key, this.#options.raw ?? false) as T | undefined
+  }
+
+  async refresh(): Promise<void> {
+    await this.#network.token.refresh()
+    this.#dispatch({ type: "retry", onlyDenied: false })
+    await this.#network.renewTickets()
+  }
+
+  async saved(): Promise<void> {
+    await this.#restored
+    await this.#saver?.flush()
+  }
+
+  async close(): Promise<void> {
+    this.#closed.abort()
+    this.#network.close()
+    clearTimeout(this.#hold)
+    for (const query of this.#queries) query.close()
+    for (const { closing } of this.#uses.values()) clearTimeout(closing)
+    await this.#restored
+    await this.#saver?.close()
+  }
+
+  async #restore(store: Store) {
+    let saved: Delta | undefined
+    try {
+      saved = await store.load()
+      this.#saver = new Saver(store, this.#report)
+    } catch (error) {
+      this.#report(error)
+    }
+    if (saved) {
+      await Promise.race([this.#network.token.update().catch(() => {}), sleep(USER_PATIENCE, this.#closed.signal)])
+    }
+    this.#dispatch({ type: "restore", saved })
+  }
+
+  #release(query: LiveQuery) {
+    this.#queries.delete(query)
+    if (--this.#uses.get(query.key)!.count === 0) this.#closeIn(query.key, this.#options.keep ?? 0)
+  }
+
+  #closeIn(key: QueryKey, time: number) {
+    const close = () => {
+      this.#uses.delete(key)
+      this.#dispatch({ type: "close", query: key })
+    }
+    if (time > 0 && !this.#closed.signal.aborted) {
+      this.#uses.set(key, { count: 0, closing: setTimeout(close, Math.min(time, MAX_TIME)) })
+    } else close()
+  }
+
+  /** An event that a listener causes waits until all have been called, so that they all see one state. */
+  readonly #dispatch = (event: Event) => {
+    this.#events.push(event)
+    if (this.#isStepping) return
+    this.#isStepping = true
+    try {
+      while (this.#events.length > 0) {
+        const next = this.#events.shift()!
+        if (!this.#closed.signal.aborted) this.#step(next)
+      }
+    } finally {
+      this.#isStepping = false
+    }
+  }
+
+  #step(event: Event) {
+    const effects = this.#core.step(event)
+    if (event.type === "restore") {
+      this.#network.resume()
+      const { results, seq } = this.#core.state
+      for (const key of results.keys()) if (!this.#uses.has(key)) this.#closeIn(key, SAVED_QUERY_TIME)
+      if (seq > 0 && this.#deltaListeners.size > 0) this.#call(this.#deltaListeners, this.state())
+    }
+    for (const effect of effects) {
+      if (this.#closed.signal.aborted) return
+      if (effect.type === "publish") this.#publish(effect, event.type === "restore")
+      else if (effect.type === "hold") this.#setHold(effect.queries)
+      else this.#network.carryOut(effect)
+    }
+  }
+
+  get #patience(): number {
+    return this.#options.patience ?? this.#options.store?.patience ?? PATIENCE
+  }
+
+  /** The time counts from when publishing stopped, or queries that refetch in turn could stop it for ever. */
+  #setHold(keys: QueryKey[]) {
+    clearTimeout(this.#hold)
+    this.#heldSince = keys.length > 0 ? (this.#heldSince ?? Date.now()) : undefined
+    const asked = new Map<QueryKey, number>()
+    for (const { key, patience } of this.#queries) asked.set(key, Math.max(patience, asked.get(key) ?? 0))
+    const patienceOf = (key: QueryKey) => asked.get(key) ?? this.#patience
+    const least = Math.min(...keys.map(patienceOf))
+    if (least > MAX_TIME) return
+    const queries = keys.filter((key) => patienceOf(key) === least)
+    const time = Math.min(Math.max(this.#heldSince! + least - Date.now(), 0), least)
+    this.#hold = setTimeout(() => this.#dispatch({ type: "impatient", queries }), time)
+  }
+
+  /** The listeners of deltas have been given a restored state whole. */
+  #publish({ delta, isCheckpoint }: Extract<Effect, { type: "publish" }>, isRestored: boolean) {
+    if (delta) this.#saver?.add(delta)
+    if (delta && !isRestored) this.#call(this.#deltaListeners, delta)
+    for (const query of this.#queries) this.#guard(() => query.notify())
+    if (isCheckpoint) this.#call(this.#checkpointListeners, { position: this.position! })
+  }
+
+  #call<Argument>(listeners: Set<(argument: Argument) => void>, argument: Argument) {
+    for (const listener of [...listeners]) {
+      if (listeners.has(listener) && !this.#closed.signal.aborted) this.#guard(() => listener(argument))
+    }
+  }
+
+  #guard(action: () => unknown) {
+    try {
+      const result = action()
+      if (result instanceof Promise) result.catch(this.#report)
+    } catch (error) {
+      this.#report(error)
+    }
+  }
+
+  readonly #report = (error: unknown) => {
+    try {
+      ;(this.#options.onError ?? console.error)(error)
+    } catch (second) {
+      console.error(second)
+    }
+  }
+}

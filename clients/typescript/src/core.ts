@@ -1,0 +1,452 @@
+// The client's rules, as a reducer: events in, effects out, and no I/O, clock or promise.
+//
+// A change passes through three layers. It is *kept aside* when it arrives, *accepted* when a checkpoint moves the cursor
+// over it, and *published* when every query that is shown has reached the cursor. Five rules keep those exact:
+//
+//   1. Only a checkpoint moves the cursor. A page brings rows, and nothing else.
+//   2. Every response belongs to one life of one query. Whatever arrives for a life that has ended is dropped.
+//   3. State changes only in synchronous handlers. The client never waits for a listener.
+//   4. Rows and cursor leave as one value, a delta.
+//   5. Only the core says what is ready.
+
+import { QueryError, type Status } from "./api.js"
+import type { Column, Delta, QueryKey, ResumeToken, RowKey, SavedQuery, Table } from "./delta.js"
+import { isPersonal, isProxied } from "./keys.js"
+import type { CheckpointFrame, Cursor, EndedFrame, Message, NodeFrame, Schema } from "./protocol.js"
+import { describe, isTransient, MAX_SHAPES } from "./protocol.js"
+import { type Advance, type Edit, State } from "./state.js"
+
+/** A whole response to a `fetch` effect. */
+export interface Page {
+  handle: string
+  offset: string
+  schema: Schema
+  messages: Message[]
+  isUpToDate: boolean
+}
+
+type Refusal = Omit<EndedFrame, "type">
+
+export type Event =
+  /** It comes once, and nothing is fetched before it. */
+  | { type: "restore"; saved: Delta | undefined }
+  | { type: "open" | "close"; query: QueryKey }
+  | { type: "user"; user: string }
+  /** Queries that have failed try again, or only those that were denied access. */
+  | { type: "retry"; onlyDenied: boolean }
+  | { type: "page"; id: number; page: Page }
+  /** What a request got in place of a page. The status is 503 if there was no response. */
+  | ({ type: "refused" } & Refusal)
+  /** The proxy will give no new ticket. */
+  | ({ type: "revoked" } & Refusal)
+  | NodeFrame
+  /** The link has been replaced on purpose, or else lost. */
+  | { type: "disconnected"; isPlanned: boolean }
+  /** The channel as a whole was refused. */
+  | { type: "rejected"; error: QueryError }
+  /** The others will wait no longer for these. */
+  | { type: "impatient"; queries: QueryKey[] }
+
+/** A life as the channel is told of it. A member has no offset, and resumes from the cursor. */
+export interface Entry {
+  id: number
+  query: QueryKey
+  handle: string
+  offset?: string
+}
+
+export type Effect =
+  /** Asks for a page, after a wait that grows with `failures`. It is answered by `page` or `refused`. */
+  | { type: "fetch"; id: number; query: QueryKey; handle?: string; offset: string; failures: number }
+  | ({ type: "add" } & Entry)
+  /** The life has ended. */
+  | { type: "end"; id: number; isOnChannel: boolean }
+  /** The link must be dropped before any more of its frames are passed on. */
+  | { type: "reconnect" }
+  /** A shape's ticket has expired, or belongs to another user than its handle does. */
+  | { type: "renew"; id?: number }
+  /** Nothing is published until these queries have been refetched, or `impatient` names them. It replaces the last. */
+  | { type: "hold"; queries: QueryKey[] }
+  /** Statuses may have changed too. */
+  | { type: "publish"; delta?: Delta; isCheckpoint: boolean }
+
+/** One query, from a first sync to a refetch. Its id is never used again. */
+interface Life {
+  readonly id: number
+  readonly query: QueryRecord
+  /** A member that is `out` has been ended on this link for a reason that may pass. It is still exact at the cursor. */
+  stage: "fetching" | "joining" | "member" | "out"
+  handle?: string
+  offset: string
+  columns: readonly Column[]
+  table?: Table
+  aside: Message[][]
+  /** Until it is a member these are all its rows at `offset`. Then they are what has been accepted and not published. */
+  edits: Map<RowKey, Edit>
+  isWhole: boolean
+  /** What all its sort keys begin with. Only such keys can be compared. */
+  order?: string
+}
+
+interface QueryRecord {
+  readonly key: QueryKey
+  life?: Life
+  error?: QueryError
+  /** Its requests that have failed since it was last a member. */
+  failures: number
+  wasUnauthorized?: boolean
+}
+
+/** How often in a row the whole channel resumes for the sake of one member, before the others go on without it. */
+const MAX_RESUMES = 3
+
+export class Core {
+  readonly state = new State()
+  readonly #queries = new Map<QueryKey, QueryRecord>()
+  readonly #lives = new Map<number, Life>()
+  /** Queries whose rows must go at once, whatever else is held back. */
+  readonly #withdrawn = new Set<QueryKey>()
+  #effects: Effect[] = []
+  #cursor: Cursor = {}
+  #user?: string
+  #lastId = 0
+  #resumes = 0
+  #isRestored = false
+  #isCurrent = false
+  #awaited: QueryKey[] = []
+  #hasNewCheckpoint = false
+
+  step(event: Event): Effect[] {
+    this.#handle(event)
+    // The commonest events change nothing that can be seen.
+    const isSilent = ["heartbeat", "opened", "page", "changes"].includes(event.type) && this.#effects.length === 0
+    if (!isSilent) this.#publish()
+    return this.#effects.splice(0)
+  }
+
+  status(key: QueryKey): Status {
+    const query = this.#queries.get(key)
+    if (this.state.results.has(key)) return this.#isCurrent && this.#awaited.length === 0 ? "live" : "behind"
+    return query?.error && !query.life ? "error" : "loading"
+  }
+
+  error(key: QueryKey): QueryError | undefined {
+    return this.state.results.has(key) ? undefined : this.#queries.get(key)?.error
+  }
+
+  isOnChannel(id: number): boolean {
+    return (this.#lives.get(id)?.stage ?? "fetching") !== "fetching"
+  }
+
+  /** What a new link must be told. */
+  opening(): { cursor: Cursor; entries: Entry[] } {
+    return { cursor: this.#cursor, entries: this.#onChannel().map(entryOf) }
+  }
+
+  #handle(event: Event): void {
+    const life = "id" in event ? this.#lives.get(event.id) : undefined
+    if (event.type === "restore") this.#restore(event.saved)
+    else if (event.type === "open") this.#open(event.query)
+    else if (event.type === "close") this.#close(event.query)
+    else if (event.type === "user") this.#changeUser(event.user)
+    else if (event.type === "retry") this.#retry(event.onlyDenied)
+    else if (event.type === "page" && life) this.#takePage(life, event.page)
+    else if (event.type === "changes" && life) this.#keepAside(life, event.messages)
+    else if (event.type === "checkpoint") this.#accept(event)
+    else if ((event.type === "refused" || event.type === "ended") && life) this.#takeRefusal(life, event)
+    else if (event.type === "disconnected") this.#disconnect(event.isPlanned)
+    else if (event.type === "rejected") this.#reject(event.error)
+    else if (event.type === "revoked" && life) this.#fail(life.query, errorOf(event))
+    else if (event.type === "impatient") {
+      for (const key of event.queries) if (this.#awaited.includes(key)) this.#withdrawn.add(key)
+    }
+  }
+
+  #restore(saved: Delta | undefined) {
+    if (saved) {
+      const isWhole = this.state.restore(saved)
+      const { version, cursor, cursorHandle, cursorCheck, user } = saved.resume
+      const isUsable = isWhole && version === 1 && cursor !== undefined
+      if (isUsable) this.#cursor = { cursor, cursor_handle: cursorHandle, cursor_check: cursorCheck }
+      this.#user ??= user
+      for (const [key, { saved, members }] of this.state.results) {
+        if (!isUsable || (user !== this.#user && isPersonal(key))) {
+          this.#withdrawn.add(key)
+          continue
+        }
+        const query = this.#queries.get(key) ?? { key, failures: 0 }
+        this.#queries.set(key, query)
+        const order = orderOf(members.values().next().value)
+        Object.assign(this.#newLife(query), { stage: "member", isWhole: false, order, ...saved })
+        this.#hasNewCheckpoint = true
+      }
+      // No listener may see what is about to be withdrawn, so the store alone is told of that.
+      const erasure = this.state.apply(this.#takeWithdrawn(), isUsable ? this.state.resume : { version: 1 })
+      if (erasure) this.#effects.push({ type: "publish", delta: erasure, isCheckpoint: false })
+    }
+    this.#isRestored = true
+    for (const query of this.#queries.values()) if (!query.life) this.#begin(query)
+  }
+
+  #open(key: QueryKey) {
+    if (this.#queries.get(key)?.life) return
+    const query = { key, failures: 0 }
+    this.#queries.set(key, query)
+    this.#begin(query)
+  }
+
+  #close(key: QueryKey) {
+    const query = this.#queries.get(key)
+    if (query) this.#end(query)
+    this.#queries.delete(key)
+    this.#withdrawn.add(key)
+  }
+
+  #changeUser(user: string) {
+    const isChange = user !== this.#user && this.#user !== undefined
+    this.#user = user
+    for (const query of isChange ? this.#queries.values() : []) {
+      if (!isPersonal(query.key)) continue
+      this.#withdrawn.add(query.key)
+      Object.assign(query, { failures: 0, error: undefined, wasUnauthorized: false })
+      this.#begin(query)
+    }
+  }
+
+  #retry(onlyDenied: boolean) {
+    for (const query of this.#queries.values()) {
+      if (query.life || (onlyDenied && !isDenial(query.error?.status))) continue
+      Object.assign(query, { failures: 0, error: undefined })
+      this.#begin(query)
+    }
+  }
+
+  #newLife(query: QueryRecord): Life {
+    const id = ++this.#lastId
+    query.life = { id, query, stage: "fetching", offset: "-1", columns: [], aside: [], edits: new Map(), isWhole: true }
+    this.#lives.set(id, query.life)
+    return query.life
+  }
+
+  /** Starts a first sync. A 409's `handle` makes its URL one that no cache has a stale answer to. */
+  #begin(query: QueryRecord, handle?: string) {
+    this.#end(query)
+    if (!this.#isRestored) return
+    if (this.#lives.size < MAX_SHAPES) this.#fetch(Object.assign(this.#newLife(query), { handle }))
+    else this.#fail(query, new QueryError("a client can have at most 1,000 queries: close some, or use two", 400))
+  }
+
+  #end(query: QueryRecord) {
+    const { life } = query
+    if (!life) return
+    query.life = undefined
+    this.#lives.delete(life.id)
+    this.#effects.push({ type: "end", id: life.id, isOnChannel: life.stage === "joining" || life.stage === "member" })
+  }
+
+  #fail(query: QueryRecord, error: QueryError) {
+    this.#end(query)
+    query.error = error
+    this.#withdrawn.add(query.key)
+  }
+
+  #fetch(life: Life) {
+    const { id, query, handle, offset } = life
+    ;[life.stage, life.aside] = ["fetching", []]
+    this.#effects.push({ type: "fetch", id, query: query.key, handle, offset, failures: query.failures })
+  }
+
+  #takePage(life: Life, { handle, offset, schema, messages, isUpToDate }: Page) {
+    if (life.stage !== "fetching" || !this.#checkOrder(life, messages)) return
+    const columns = Object.entries(schema).map(([name, { type, dims, pk_index }]) => {
+      return { name, type, isArray: Boolean(dims), keyIndex: pk_index }
+    })
+    Object.assign(life, { handle, offset, columns })
+    applyMessages(life, messages)
+    if (isUpToDate) {
+      life.stage = "joining"
+      this.#effects.push({ type: "add", ...entryOf(life) })
+    } else {
+      this.#effects.push({ type: "fetch", id: life.id, query: life.query.key, handle, offset, failures: 0 })
+    }
+  }
+
+  #keepAside(life: Life, messages: Message[]) {
+    if (this.#checkOrder(life, messages)) life.aside.push(messages)
+  }
+
+  /** Refetches a window whose sort keys have changed their meaning, as when its enum has a new label. */
+  #checkOrder(life: Life, messages: Message[]): boolean {
+    for (const { headers } of messages) {
+      const order = orderOf(headers.sort_key)
+      life.order ??= order
+      if (order === undefined || order === life.order) continue
+      this.#refetch(life.query)
+      return false
+    }
+    return true
+  }
+
+  #refetch(query: QueryRecord, handle?: string) {
+    this.#begin(query, handle)
+    query.failures++
+  }
+
+  #accept({ position, check, behind, joined }: CheckpointFrame) {
+    for (const { id, handle } of joined ?? []) {
+      const life = this.#lives.get(id)
+      if (life?.stage !== "joining" && life?.stage !== "member") continue
+      Object.assign(life, { stage: "member", handle })
+      Object.assign(life.query, { failures: 0, error: undefined, wasUnauthorized: false })
+    }
+    const members = this.#onChannel().filter(({ stage }) => stage === "member")
+    // With no member there is no handle to say which history the position is in.
+    if (members.length === 0) return
+    for (const life of this.#onChannel()) if (life.stage === "out") this.#refetch(life.query)
+    for (const life of members) for (const messages of life.aside.splice(0)) applyMessages(life, messages)
+    this.#cursor = { cursor: position, cursor_handle: members[0]!.handle, cursor_check: check }
+    ;[this.#hasNewCheckpoint, this.#isCurrent, this.#resumes] = [true, !behind, 0]
+  }
+
+  #takeRefusal(life: Life, { type, status, headers, body }: Refusal & { type: string }) {
+    const { query } = life
+    const error = errorOf({ status, body })
+    const isEnded = type === "ended"
+    const wasMember = life.stage === "member"
+    if (isEnded) life.stage = wasMember ? "out" : "fetching"
+    if (status === 409) {
+      if (headers["sharedview-refetch-reason"] === "other_query") this.#doubtUser(query)
+      this.#refetch(query, headers["electric-handle"])
+    } else if (!isTransient(status) && (status !== 401 || (!isEnded && query.wasUnauthorized))) {
+      this.#fail(query, error)
+    } else if (isEnded && wasMember) {
+      this.#resumeWithout(life, status)
+    } else {
+      // A 401 may only mean that the token expired on its way.
+      query.wasUnauthorized ||= status === 401 && !isEnded
+      query.error = error
+      query.failures++
+      this.#fetch(life)
+    }
+  }
+
+  /** The query now means other rows, so these may be another user's. So may those of other queries. */
+  #doubtUser(query: QueryRecord) {
+    this.#withdrawn.add(query.key)
+    if (query.life?.stage === "out") this.#effects.push({ type: "renew" })
+  }
+
+  /** A member has ended for a reason that another node or a new token may cure. The cursor has not moved without it. */
+  #resumeWithout({ id, query }: Life, status: number) {
+    if (status === 401) this.#effects.push({ type: "renew", id })
+    // Each link brings a new token, so this one will not do. A ticket is only ever refused by its proxy.
+    if (status === 401 && this.#resumes > 0 && !isProxied(query.key)) {
+      this.#withdrawn.add(query.key)
+      this.#refetch(query)
+    } else if (this.#resumes < MAX_RESUMES || this.#onChannel().every(({ stage }) => stage === "out")) {
+      this.#resumes++
+      this.#disconnect(false)
+      this.#effects.push({ type: "reconnect" })
+    }
+  }
+
+  /** The next link sends again whatever followed the last checkpoint, and may have its first at an earlier position. */
+  #disconnect(isPlanned: boolean) {
+    for (const life of this.#lives.values()) {
+      life.aside = []
+      if (life.stage === "out") life.stage = "member"
+    }
+    this.#isCurrent &&= isPlanned
+  }
+
+  #reject(error: QueryError) {
+    // A POST is refused like this if many of its shapes are, and then only HTTP can tell why.
+    const isForShapes = error.status === 429 && ++this.#resumes > MAX_RESUMES
+    for (const { query, stage } of this.#onChannel()) {
+      if (isForShapes) this.#refetch(query)
+      else if (stage === "joining" && !isTransient(error.status)) this.#fail(query, error)
+    }
+  }
+
+  #onChannel(): Life[] {
+    return [...this.#lives.values()].filter(({ stage }) => stage !== "fetching")
+  }
+
+  /** The queries that are shown, and are not at the cursor since they are being refetched. */
+  #lagging(): QueryKey[] {
+    const isLagging = (key: QueryKey) => !this.#withdrawn.has(key) && !isAtCursor(this.#queries.get(key)?.life)
+    return [...this.state.results.keys()].filter(isLagging)
+  }
+
+  #takeWithdrawn(): Map<QueryKey, Advance | null> {
+    const changes = new Map(Array.from(this.#withdrawn, (key) => [key, null]))
+    this.#withdrawn.clear()
+    return changes
+  }
+
+  #publish() {
+    const lagging = this.#lagging()
+    const changes = this.#takeWithdrawn()
+    if (!this.#isRestored) return
+    if (lagging.join("\n") !== this.#awaited.join("\n")) this.#effects.push({ type: "hold", queries: lagging })
+    this.#awaited = lagging
+    const isCheckpoint = this.#hasNewCheckpoint && lagging.length === 0
+    let resume: ResumeToken = { ...this.state.resume, user: this.#user }
+    if (isCheckpoint) {
+      for (const life of this.#lives.values()) if (isAtCursor(life)) changes.set(life.query.key, this.#advance(life))
+      const { cursor, cursor_handle, cursor_check } = this.#cursor
+      resume = { version: 1, cursor, cursorHandle: cursor_handle, cursorCheck: cursor_check, user: this.#user }
+      this.#hasNewCheckpoint = false
+    }
+    const isEmpty = this.state.results.size === 0 && ![...changes.values()].some(Boolean)
+    const delta = isEmpty ? undefined : this.state.apply(changes, resume)
+    this.#effects.push({ type: "publish", delta, isCheckpoint: isCheckpoint && this.state.results.size > 0 })
+  }
+
+  #advance(life: Life): Advance {
+    const { edits, isWhole, columns } = life
+    const known = isWhole ? undefined : this.state.results.get(life.query.key)?.saved
+    const saved: SavedQuery = known && known.handle === life.handle ? known : { handle: life.handle!, columns }
+    if (edits.size > 0) life.edits = new Map()
+    life.isWhole = false
+    return { saved, edits, isWhole }
+  }
+}
+
+const isAtCursor = (life: Life | undefined) => life?.stage === "member" || life?.stage === "out"
+
+const errorOf = ({ status, body }: { status: number; body: unknown }) => new QueryError(describe(status, body), status)
+
+const isDenial = (status: number | undefined) => status === 401 || status === 403
+
+const orderOf = (sortKey: string | undefined) => (sortKey ? sortKey.slice(0, sortKey.indexOf(".") + 1) : undefined)
+
+function entryOf(life: Life): Entry {
+  return {
+    id: life.id,
+    query: life.query.key,
+    handle: life.handle!,
+    offset: isAtCursor(life) ? undefined : life.offset,
+  }
+}
+
+function applyMessages(life: Life, messages: Message[]) {
+  const { edits } = life
+  for (const { key, value, headers } of messages) {
+    if (key === undefined) continue
+    if (headers.operation === "delete") {
+      if (life.isWhole) edits.delete(key)
+      else edits.set(key, null)
+      continue
+    }
+    life.table ??= tableOf(headers.relation!, life.columns)
+    const earlier = edits.get(key)
+    const text = earlier ? { ...earlier.text, ...value } : value!
+    edits.set(key, { table: life.table, text, sortKey: headers.sort_key ?? earlier?.sortKey })
+  }
+}
+
+function tableOf([schema, name]: [string, string], columns: readonly Column[]): Table {
+  const keys = columns.filter(({ keyIndex }) => keyIndex !== undefined).sort((a, b) => a.keyIndex! - b.keyIndex!)
+  return { schema, name, primaryKey: keys.map((column) => column.name) }
+}

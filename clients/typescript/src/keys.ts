@@ -1,0 +1,63 @@
+// A query's key says how to ask for it, so that a saved query can resume before the app has opened it again.
+
+import type { NamedQuery, ProxiedQuery, TableQuery, Value } from "./api.js"
+import type { QueryKey } from "./delta.js"
+import { print } from "./values.js"
+
+const PROXY = "proxy "
+const NAMED = "/v1/shapes/"
+const RESERVED = ["offset", "handle", "expired_handle", "live", "live_sse", "cursor", "log", "cache-buster"]
+
+export const isProxied = (key: QueryKey): boolean => key.startsWith(PROXY)
+
+/** Whether the query's rows depend on who the user is. */
+export const isPersonal = (key: QueryKey): boolean => isProxied(key) || key.startsWith(NAMED)
+
+/** The proxy's URL, or else a path on the engine. */
+export const urlOf = (key: QueryKey): string => (isProxied(key) ? key.slice(PROXY.length) : key)
+
+export function withParameters(url: string, parameters: Record<string, string | undefined>): string {
+  const given = Object.entries(parameters).filter((pair): pair is [string, string] => pair[1] !== undefined)
+  return given.length > 0 ? `${url}${url.includes("?") ? "&" : "?"}${new URLSearchParams(given)}` : url
+}
+
+export function keyOf(query: string | ProxiedQuery | TableQuery, options: NamedQuery = {}): QueryKey {
+  if (typeof query === "string" && query !== "") {
+    allowOnly(options, "a named shape", ["params"])
+    return withParameters(NAMED + encodeURIComponent(query), printed(options.params))
+  }
+  if (typeof query === "object" && "url" in query && typeof query.url === "string") {
+    allowOnly(query, "a query through a proxy", ["url", "params"])
+    return PROXY + withParameters(query.url.replace(/#.*/, ""), printed(query.params))
+  }
+  if (typeof query === "object" && "table" in query && typeof query.table === "string") {
+    allowOnly(query, "a query of a table", ["table", "where", "values", "columns", "orderBy", "limit"])
+    const { table, where, values = [], columns, orderBy, limit } = query
+    const quoted = (name: string) => `"${name.replaceAll('"', '""')}"`
+    return withParameters("/v1/shape", {
+      table,
+      where,
+      ...Object.fromEntries(Array.from(values, (value, index) => [`params[${index + 1}]`, print(value)])),
+      columns: typeof columns === "string" ? columns : columns?.map(quoted).join(","),
+      order_by: orderBy,
+      limit: limit?.toString(),
+    })
+  }
+  throw new TypeError("a query is a shape's name, or an object with a `url` or a `table`")
+}
+
+/** An option that was ignored, such as a misspelt `where`, would give other rows than the app meant. */
+function allowOnly(options: object, kind: string, names: string[]) {
+  for (const [name, value] of Object.entries(options)) {
+    if (value !== undefined && ![...names, "raw", "patience"].includes(name)) {
+      throw new TypeError(`${kind} has no option \`${name}\`: it takes ${names.join(", ")}, raw and patience`)
+    }
+  }
+}
+
+function printed(params: Readonly<Record<string, Value>> = {}): Record<string, string> {
+  const names = Object.keys(params).sort()
+  const reserved = names.find((name) => RESERVED.includes(name))
+  if (reserved) throw new TypeError(`\`${reserved}\` belongs to the protocol, and cannot be a query's parameter`)
+  return Object.fromEntries(names.map((name) => [name, print(params[name]!)]))
+}

@@ -1,0 +1,234 @@
+// Carries out the core's effects on the network, and adds the credentials, which the core never sees.
+
+import type { ClientOptions, Transport } from "./api.js"
+import { Connection } from "./connection.js"
+import type { Core, Effect, Entry, Event } from "./core.js"
+import type { QueryKey } from "./delta.js"
+import { isPersonal, isProxied, urlOf, withParameters } from "./keys.js"
+import { type Answer, ask, type Fetch, refusal } from "./pages.js"
+import { isTransient, openFrames, type ShapeEntry } from "./protocol.js"
+import { backOff, sleep, type Timer } from "./timing.js"
+import { Token } from "./token.js"
+
+/** In milliseconds. How long a request may be silent. It doubles for a life each time that it runs out. */
+const REQUEST_PATIENCE = 10_000
+/** How long a new link waits for tickets. */
+const TICKET_PATIENCE = 2000
+
+/** What one life has on the network. */
+interface Requests {
+  readonly id: number
+  readonly query: QueryKey
+  readonly ended: AbortController
+  patience: number
+  retryAfter?: number
+  ticket?: string
+  /** When the ticket should be renewed, by the wall clock, which goes on while a device sleeps. */
+  renewAt: number
+  renewal?: Promise<void>
+  timer?: Timer
+}
+
+export class Network {
+  readonly token: Token
+  readonly #url: string
+  readonly #secret?: string
+  readonly #fetch: Fetch
+  readonly #core: Core
+  readonly #dispatch: (event: Event) => void
+  readonly #connection: Connection
+  readonly #lives = new Map<number, Requests>()
+  readonly #closed = new AbortController()
+
+  constructor(options: ClientOptions, core: Core, dispatch: (event: Event) => void, report: (error: unknown) => void) {
+    const { transport, fetch = (url, init) => globalThis.fetch(url, init) } = options
+    const WebSocket = (options.WebSocket ?? globalThis.WebSocket) as typeof globalThis.WebSocket | undefined
+    if (transport === "websocket" && !WebSocket) throw new TypeError("this runtime has no WebSocket: pass one")
+    if (transport && !["websocket", "sse"].includes(transport)) throw new TypeError("`transport` is websocket or sse")
+    const transports: Transport[] = transport ? [transport] : WebSocket ? ["websocket", "sse"] : ["sse"]
+    this.#url = engineUrl(options.url)
+    this.#secret = options.secret
+    // A browser's `fetch` refuses to be called as a method of anything else.
+    this.#fetch = (url, init) => fetch(url, init)
+    this.#core = core
+    this.#dispatch = dispatch
+    this.token = new Token(options.token, {
+      user: (user) => dispatch({ type: "user", user }),
+      changed: (token) => this.#sendToken(token),
+      renewed: () => dispatch({ type: "retry", onlyDenied: true }),
+      error: report,
+    })
+    this.#connection = new Connection(
+      { url: `${this.#url}/v1/channel`, fetch: this.#fetch, WebSocket, transports },
+      {
+        prepare: () => this.#prepare(),
+        opening: () => {
+          const { cursor, entries } = core.opening()
+          return openFrames(
+            cursor,
+            Array.from(entries, (entry) => this.#shapeOf(entry)),
+          )
+        },
+        frame: (frame) => {
+          if (frame.type === "checkpoint") this.token.checkUser()
+          dispatch(frame)
+        },
+        disconnected: (isPlanned) => dispatch({ type: "disconnected", isPlanned }),
+        rejected: (error) => dispatch({ type: "rejected", error }),
+      },
+    )
+  }
+
+  carryOut(effect: Effect) {
+    if (this.#closed.signal.aborted) return
+    if (effect.type === "fetch") {
+      void this.#fetchPage(effect)
+    } else if (effect.type === "add") {
+      this.#connection.send({ type: "add", ...this.#shapeOf(effect) })
+      this.#connection.start()
+    } else if (effect.type === "end") {
+      this.#forget(effect.id)
+      if (this.#lives.size === 0) this.#connection.stop()
+      else if (effect.isOnChannel) this.#connection.send({ type: "remove", id: effect.id })
+    } else if (effect.type === "reconnect") {
+      this.#connection.retry()
+    } else if (effect.type === "renew") {
+      void this.renewTickets(effect.id)
+    }
+  }
+
+  /** Connects the queries that the core has taken from a store. */
+  resume() {
+    const { entries } = this.#core.opening()
+    for (const entry of entries) this.#requestsOf(entry)
+    if (entries.length > 0) this.#connection.start()
+  }
+
+  async renewTickets(id?: number) {
+    const entries = this.#core.opening().entries.filter((it) => isProxied(it.query) && it.id === (id ?? it.id))
+    await Promise.all(entries.map((entry) => this.#renew(this.#requestsOf(entry))))
+  }
+
+  close() {
+    this.#closed.abort()
+    this.token.close()
+    this.#connection.close()
+    for (const id of this.#lives.keys()) this.#forget(id)
+  }
+
+  #requestsOf({ id, query }: { id: number; query: QueryKey }): Requests {
+    const life = this.#lives.get(id) ?? {
+      id,
+      query,
+      ended: new AbortController(),
+      patience: REQUEST_PATIENCE,
+      renewAt: 0,
+    }
+    this.#lives.set(id, life)
+    return life
+  }
+
+  #forget(id: number) {
+    const life = this.#lives.get(id)
+    this.#lives.delete(id)
+    life?.ended.abort()
+    clearTimeout(life?.timer)
+  }
+
+  #pathOf(query: QueryKey): string {
+    return isPersonal(query) ? urlOf(query) : withParameters(query, { secret: this.#secret })
+  }
+
+  #shapeOf({ id, query, handle, offset }: Entry): ShapeEntry {
+    if (isProxied(query)) return { id, handle, offset, token: this.#lives.get(id)?.ticket }
+    return { id, handle, offset, url: this.#pathOf(query), token: isPersonal(query) ? this.token.text : undefined }
+  }
+
+  #sendToken(token: string) {
+    const isNamed = ({ query }: Entry) => isPersonal(query) && !isProxied(query)
+    if (this.#core.opening().entries.some(isNamed)) this.#connection.send({ type: "token", token })
+  }
+
+  async #prepare() {
+    const { entries } = this.#core.opening()
+    if (entries.some(({ query }) => isPersonal(query))) await this.token.update()
+    const due = [...this.#lives.values()].filter(({ id, query, renewAt }) => {
+      return isProxied(query) && renewAt <= Date.now() && this.#core.isOnChannel(id)
+    })
+    if (due.length === 0) return
+    await Promise.race([Promise.all(due.map((life) => this.#renew(life))), sleep(TICKET_PATIENCE, this.#closed.signal)])
+  }
+
+  async #fetchPage({ failures, handle, offset, ...entry }: Extract<Effect, { type: "fetch" }>) {
+    const life = this.#requestsOf(entry)
+    if (failures > 0) await sleep((life.retryAfter ?? 0) + backOff(failures), life.ended.signal)
+    // A cache may hold a stale first page, or one that was cut short.
+    const buster = failures > 1 && offset === "-1" ? Math.random().toString(36).slice(2) : undefined
+    const answer = await this.#ask(life, { offset, handle, "cache-buster": buster }, failures > 0)
+    if (answer) this.#dispatch(answer.event)
+  }
+
+  /** Returns nothing if the life has ended before the request could be made. */
+  async #ask(life: Requests, place: Record<string, string | undefined>, isRetry: boolean): Promise<Answer | undefined> {
+    const { id, query, patience, ended } = life
+    const init: RequestInit = isRetry ? { cache: "reload" } : {}
+    if (isPersonal(query)) {
+      const waiting = new AbortController()
+      const tooSlow = sleep(patience, waiting.signal).then(() => ({ error: "it has not answered" }))
+      ended.signal.addEventListener("abort", () => waiting.abort(), { signal: waiting.signal })
+      const failure = await Promise.race([this.token.update().catch((error: unknown) => ({ error })), tooSlow])
+      waiting.abort()
+      if (failure) return refusal(id, 503, `there is no token: ${failure.error}`)
+      if (this.token.text) init.headers = { authorization: `Bearer ${this.token.text}` }
+    }
+    if (ended.signal.aborted) return
+    const url = withParameters((isProxied(query) ? "" : this.#url) + this.#pathOf(query), place)
+    const answer = await ask(this.#fetch, { id, query, url, init, patience, signal: ended.signal })
+    if (answer.hasTimedOut) life.patience *= 2
+    life.retryAfter = answer.retryAfter
+    if (answer.ticket && isProxied(query)) {
+      life.ticket = answer.ticket
+      // A ticket begins with its lifetime.
+      const time = Math.min(Number.parseInt(answer.ticket, 10) / 2, 3_600_000)
+      life.renewAt = Date.now() + time
+      this.#renewIn(life, time)
+    }
+    return answer
+  }
+
+  #renewIn(life: Requests, time: number, failures = 0) {
+    clearTimeout(life.timer)
+    if (!life.ended.signal.aborted) life.timer = setTimeout(() => this.#renew(life, failures), time)
+  }
+
+  /** Asks the proxy for no rows, and so only for a ticket. The node tells if that is for another shape. */
+  #renew(life: Requests, failures = 0): Promise<void> {
+    life.renewAt = 0
+    life.renewal ??= this.#ask(life, { offset: "now" }, false).then((answer) => {
+      life.renewal = undefined
+      if (!answer || life.ended.signal.aborted) return
+      const { event, ticket } = answer
+      if (event.type === "page") {
+        if (this.#core.isOnChannel(life.id)) this.#connection.send({ type: "token", token: ticket!, ids: [life.id] })
+      } else if (isTransient(event.status) || event.status === 409 || (event.status === 401 && failures === 0)) {
+        this.#renewIn(life, (answer.retryAfter ?? 0) + backOff(failures + 1), failures + 1)
+      } else {
+        this.#dispatch({ ...event, type: "revoked" })
+      }
+    })
+    return life.renewal
+  }
+}
+
+function engineUrl(given: unknown): string {
+  const advice = "`url` must be the engine's address, such as https://sync.example.com, with no /v1/… and no ?…"
+  let url: URL
+  try {
+    url = new URL(given as string, globalThis.location?.href)
+  } catch {
+    throw new TypeError(advice)
+  }
+  const isPlain = /^https?:$/.test(url.protocol) && !/[?#]|\/v1\/(shapes?|channel)\b/.test(url.href)
+  if (given === undefined || !isPlain) throw new TypeError(advice)
+  return url.href.replace(/\/$/, "")
+}

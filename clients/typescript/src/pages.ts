@@ -1,0 +1,92 @@
+// Requests over HTTP. The core is given a whole response or a refusal, and never a part.
+
+import type { Event } from "./core.js"
+import type { QueryKey } from "./delta.js"
+import { isProxied } from "./keys.js"
+import type { Timer } from "./timing.js"
+
+export type Fetch = (url: string, init: RequestInit) => Promise<Response>
+
+export interface Answer {
+  event: Extract<Event, { type: "page" | "refused" }>
+  ticket?: string
+  /** How many milliseconds to wait before asking again. */
+  retryAfter?: number
+  hasTimedOut?: boolean
+}
+
+export interface Request {
+  id: number
+  query: QueryKey
+  url: string
+  init: RequestInit
+  /** How many milliseconds it may be silent. */
+  patience: number
+  signal: AbortSignal
+}
+
+export function refusal(id: number, status: number, body: unknown, headers = {}): Answer {
+  return { event: { type: "refused", id, status, headers, body } }
+}
+
+export async function ask(fetch: Fetch, { id, query, url, init, patience, signal }: Request): Promise<Answer> {
+  const request = new AbortController()
+  const abort = () => request.abort()
+  let timer: Timer | undefined
+  const expectMore = () => {
+    clearTimeout(timer)
+    timer = setTimeout(abort, patience)
+  }
+  signal.addEventListener("abort", abort)
+  expectMore()
+  try {
+    const response = await fetch(url, { ...init, signal: request.signal })
+    let text = ""
+    await readText(response, (more) => {
+      text += more
+      expectMore()
+    })
+    return interpret(id, query, response, text)
+  } catch (error) {
+    return { ...refusal(id, 503, `no whole response: ${error}`), hasTimedOut: request.signal.aborted }
+  } finally {
+    clearTimeout(timer)
+    signal.removeEventListener("abort", abort)
+  }
+}
+
+function interpret(id: number, query: QueryKey, { status, headers }: Response, text: string): Answer {
+  if (status !== 200) {
+    const retryAfter = Math.min(Number(headers.get("retry-after")) || 0, 60) * 1000
+    return { ...refusal(id, status, lenientJson(text), Object.fromEntries(headers)), retryAfter }
+  }
+  const [handle, offset, schema] = ["handle", "offset", "schema"].map((name) => headers.get(`electric-${name}`))
+  const ticket = headers.get("sharedview-ticket") ?? undefined
+  const hint = "A proxy must pass on the engine's headers, and expose them to other origins"
+  if (!handle || !offset || !schema) return refusal(id, 400, `the response is not a shape's. ${hint}`)
+  if (isProxied(query) && !ticket) {
+    return refusal(id, 400, `no ticket came: set --ticket-lifetime, and have the proxy add ticket_for. ${hint}`)
+  }
+  // A proxy may end a body cleanly although the node did not, and then only its syntax shows that.
+  const messages = JSON.parse(text)
+  const isUpToDate = messages.at(-1)?.headers.control === "up-to-date"
+  const page = { handle, offset, schema: JSON.parse(schema), messages, isUpToDate }
+  return { event: { type: "page", id, page }, ticket }
+}
+
+export async function readText(response: Response, take: (text: string) => void): Promise<void> {
+  // React Native has no streams.
+  if (!response.body) return take(await response.text())
+  const [reader, decoder] = [response.body.getReader(), new TextDecoder()]
+  for (let read = await reader.read(); !read.done; read = await reader.read()) {
+    take(decoder.decode(read.value, { stream: true }))
+  }
+}
+
+export function lenientJson(text: string): unknown {
+  try {
+    return JSON.parse(text)
+  } catch {
+    return text
+  }
+}

@@ -1,0 +1,93 @@
+// What the engine sends and takes. docs/protocol.md describes the messages, and docs/channels.md the frames.
+
+import type { TextRow } from "./delta.js"
+
+/** A control message has no `key`. The `value` of an update may have only the columns that changed. */
+export interface Message {
+  key?: string
+  value?: TextRow
+  headers: { operation?: "insert" | "update" | "delete"; relation?: [string, string]; sort_key?: string }
+}
+
+/** The `electric-schema` header. */
+export type Schema = Record<string, { type: string; dims?: number; pk_index?: number }>
+
+export interface ShapeEntry {
+  id: number
+  url?: string
+  token?: string
+  handle: string
+  offset?: string
+}
+
+export interface Cursor {
+  cursor?: string
+  cursor_handle?: string
+  cursor_check?: number
+}
+
+export type OpenFrame = Cursor & { type: "open"; token?: string; shapes: ShapeEntry[]; more?: boolean }
+
+export type ClientFrame =
+  | OpenFrame
+  | ({ type: "add" } & ShapeEntry)
+  | { type: "remove"; id: number }
+  | { type: "token"; token: string; ids?: number[] }
+
+export interface CheckpointFrame {
+  type: "checkpoint"
+  position: string
+  check?: number
+  behind?: boolean
+  joined?: { id: number; handle: string }[]
+}
+
+export interface EndedFrame {
+  type: "ended"
+  id: number
+  status: number
+  headers: Record<string, string | undefined>
+  body: unknown
+}
+
+export type NodeFrame =
+  | { type: "opened"; heartbeat: number }
+  | { type: "changes"; id: number; messages: Message[] }
+  | CheckpointFrame
+  | EndedFrame
+  | { type: "heartbeat" }
+  | { type: "closed"; code: number; reason: string }
+
+export const MAX_SHAPES = 1000
+
+/** Whether the same request may succeed later, or on another node. */
+export const isTransient = (status: number): boolean => status === 408 || status === 429 || status >= 500
+
+/** The text of an error's body, which may be a proxy's. */
+export function describe(status: number, body: unknown): string {
+  const { message, errors } = (body ?? {}) as { message?: unknown; errors?: object }
+  const text = typeof body === "string" ? body.slice(0, 200) : typeof message === "string" ? message : ""
+  return `${status} ${text}${errors ? `: ${JSON.stringify(errors)}` : ""}`.trim()
+}
+
+/** A frame is well within the node's limit if its shapes have this many characters, which are all ASCII. */
+const OPEN_LENGTH = 32_000
+
+/** Lists the shapes in as many frames as it takes. A token that shapes share is sent once in each frame. */
+export function openFrames(cursor: Cursor, shapes: ShapeEntry[]): OpenFrame[] {
+  const frames: OpenFrame[] = []
+  let length = Infinity
+  for (const { token, ...shape } of shapes) {
+    const added = JSON.stringify(shape).length
+    if (length + added + (token?.length ?? 0) > OPEN_LENGTH) {
+      frames.push({ type: "open", ...cursor, token, shapes: [], more: true })
+      length = token?.length ?? 0
+    }
+    const frame = frames.at(-1)!
+    const own = token === frame.token ? undefined : (token ?? "")
+    frame.shapes.push({ ...shape, token: own })
+    length += added + (own?.length ?? 0)
+  }
+  delete frames.at(-1)?.more
+  return frames
+}

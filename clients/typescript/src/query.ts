@@ -1,0 +1,123 @@
+// One use of a query by the app. It reads the core's state, and decides nothing.
+
+import type { Query, Row, Snapshot } from "./api.js"
+import type { Core } from "./core.js"
+import type { QueryKey } from "./delta.js"
+import type { Results, Rows } from "./results.js"
+
+const NO_ROWS: Rows = { rows: Object.freeze([]), keys: Object.freeze([]) }
+
+export interface Host {
+  core: Core
+  results: Results
+  release(query: LiveQuery): void
+  call<Argument>(listeners: Set<(argument: Argument) => void>, argument: Argument): void
+}
+
+export class LiveQuery implements Query {
+  readonly key: QueryKey
+  readonly patience: number
+  readonly #host: Host
+  readonly #isRaw: boolean
+  readonly #listeners = new Set<(snapshot: Snapshot) => void>()
+  #snapshot?: Snapshot
+  #revision?: number
+  /** What the listeners last heard of. */
+  #told: unknown[]
+  #waiting?: { promise: Promise<void>; resolve(): void; reject(error: unknown): void; outcome?: string }
+  #closed?: Snapshot
+
+  constructor(host: Host, key: QueryKey, isRaw: boolean, patience: number) {
+    this.patience = patience
+    this.key = key
+    this.#host = host
+    this.#isRaw = isRaw
+    this.#told = this.#summary()
+  }
+
+  get status() {
+    return this.#closed?.status ?? this.#host.core.status(this.key)
+  }
+
+  get error() {
+    return this.#closed?.error ?? this.#host.core.error(this.key)
+  }
+
+  get rows(): readonly Row[] {
+    return this.snapshot.rows
+  }
+
+  get keys() {
+    return this.snapshot.keys
+  }
+
+  get snapshot(): Snapshot {
+    if (this.#closed) return this.#closed
+    const { status, error } = this
+    const [known, result] = [this.#snapshot, this.#host.core.state.results.get(this.key)]
+    const hasSameRows = known !== undefined && this.#revision === result?.revision
+    if (hasSameRows && known.status === status && known.error === error) return known
+    const { rows, keys } = hasSameRows ? known : result ? this.#host.results.rowsOf(result, this.#isRaw) : NO_ROWS
+    this.#revision = result?.revision
+    this.#snapshot = { status, rows, keys, error }
+    return this.#snapshot
+  }
+
+  get ready(): Promise<void> {
+    const { status } = this
+    const outcome = status === "behind" ? "live" : status
+    // A settled promise is kept for as long as the status agrees with it.
+    if (!this.#waiting || (this.#waiting.outcome ?? outcome) !== outcome) {
+      const settlers = { resolve() {}, reject(_: unknown) {} }
+      const promise = new Promise<void>((resolve, reject) => Object.assign(settlers, { resolve, reject }))
+      // An app that has kept the promise and no longer waits for it must not crash.
+      promise.catch(() => {})
+      this.#waiting = { promise, ...settlers }
+    }
+    const { promise } = this.#waiting
+    this.#settle()
+    return promise
+  }
+
+  subscribe(listener: (snapshot: Snapshot) => void): () => void {
+    return listen(this.#listeners, listener)
+  }
+
+  /** A closed query keeps no rows, since nothing would withdraw them. */
+  close() {
+    if (this.#closed) return
+    this.#closed = { status: "error", ...NO_ROWS, error: new Error("the query has been closed") }
+    this.#snapshot = undefined
+    this.#listeners.clear()
+    this.#settle()
+    this.#host.release(this)
+  }
+
+  /** The client calls it whenever the core has published. */
+  notify() {
+    const summary = this.#summary()
+    if (summary.every((part, index) => part === this.#told[index])) return
+    this.#told = summary
+    if (this.#waiting) this.#settle()
+    if (this.#listeners.size > 0) this.#host.call(this.#listeners, this.snapshot)
+  }
+
+  #summary(): unknown[] {
+    return [this.status, this.error, this.#host.core.state.results.get(this.key)?.revision]
+  }
+
+  #settle() {
+    const [{ status }, waiting] = [this, this.#waiting]
+    if (!waiting || status === "loading") return
+    waiting.outcome ??= status === "error" ? "error" : "live"
+    if (status === "error") waiting.reject(this.error)
+    else waiting.resolve()
+  }
+}
+
+/** A listener that is added twice is called twice, and each removal is of one of those. */
+export function listen<Argument>(listeners: Set<(it: Argument) => void>, listener: (it: Argument) => void): () => void {
+  const entry = (argument: Argument) => listener(argument)
+  listeners.add(entry)
+  return () => void listeners.delete(entry)
+}

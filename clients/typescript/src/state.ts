@@ -1,0 +1,152 @@
+// The published state: what listeners and stores see. It changes only by whole deltas.
+
+import type { Column, Delta, QueryKey, ResumeToken, RowChange, RowKey, SavedQuery, Table, TextRow } from "./delta.js"
+
+/** What has happened to one row of one query. An update has only the columns that changed. `null` is a deletion. */
+export type Edit = { table: Table; text: TextRow; sortKey?: string } | null
+
+/** Takes a query from the published position to another. */
+export interface Advance {
+  saved: SavedQuery
+  edits: ReadonlyMap<RowKey, Edit>
+  /** The edits are a whole result, so any other row has left. */
+  isWhole: boolean
+}
+
+export interface Result {
+  saved: SavedQuery
+  /** Each row's sort key. */
+  readonly members: Map<RowKey, string>
+  /** It changes whenever one of the rows does. */
+  revision: number
+}
+
+/** Queries at one position agree about a row, so it is kept once, with the columns of all that hold it. */
+export interface SharedRow {
+  table: Table
+  text: TextRow
+  holders: Result[]
+}
+
+export class State {
+  seq = 0
+  resume: ResumeToken = { version: 1 }
+  readonly results = new Map<QueryKey, Result>()
+  readonly rows = new Map<RowKey, SharedRow>()
+  #revisions = 0
+
+  /** Takes on a saved state. Returns false if that is not whole, in which case the caller must withdraw all of it. */
+  restore({ seq, resume, rows, queries, members }: Delta): boolean {
+    ;[this.seq, this.resume] = [seq, resume]
+    let isWhole = true
+    for (const [key, { table, after }] of rows) if (after) this.rows.set(key, { table, text: after, holders: [] })
+    for (const [query, saved] of queries) {
+      if (!saved) continue
+      const result: Result = { saved, members: new Map(), revision: ++this.#revisions }
+      this.results.set(query, result)
+      for (const [key, sortKey] of members.get(query) ?? []) {
+        if (sortKey === null) continue
+        result.members.set(key, sortKey)
+        if (!this.rows.get(key)?.holders.push(result)) isWhole = false
+      }
+    }
+    return isWhole
+  }
+
+  whole(): Delta {
+    const results = [...this.results]
+    return {
+      after: 0,
+      seq: this.seq,
+      resume: this.resume,
+      rows: new Map(Array.from(this.rows, ([key, { table, text }]) => [key, { table, after: text }])),
+      queries: new Map(results.map(([query, { saved }]) => [query, saved])),
+      members: new Map(results.map(([query, { members }]) => [query, new Map(members)])),
+    }
+  }
+
+  /** Advances some queries and withdraws others, which are `null`. Returns nothing if that changes nothing. */
+  apply(changes: ReadonlyMap<QueryKey, Advance | null>, resume: ResumeToken): Delta | undefined {
+    const queries = new Map<QueryKey, SavedQuery | null>()
+    const members = new Map<QueryKey, Map<RowKey, string | null>>()
+    const touched = new Map<RowKey, RowChange>()
+    const touch = (key: RowKey, { table, text }: SharedRow, isNew: boolean) =>
+      touched.has(key) || touched.set(key, { table, before: isNew ? undefined : text })
+
+    for (const [query, advance] of changes) {
+      const known = this.results.get(query)
+      const result = known ?? (advance && { saved: advance.saved, members: new Map<RowKey, string>(), revision: 0 })
+      if (!result) continue
+      const moves = new Map<RowKey, string | null>()
+      const leave = (key: RowKey) => {
+        const row = this.rows.get(key)
+        if (!result.members.delete(key)) return
+        moves.set(key, null)
+        if (!row) return
+        touch(key, row, false)
+        row.holders = row.holders.filter((holder) => holder !== result)
+      }
+      if (!advance || advance.isWhole) for (const key of result.members.keys()) if (!advance?.edits.get(key)) leave(key)
+      for (const [key, edit] of advance?.edits ?? []) {
+        if (!edit) {
+          leave(key)
+          continue
+        }
+        const [held, place] = [this.rows.get(key), result.members.get(key)]
+        const row = held ?? { table: edit.table, text: edit.text, holders: [] }
+        touch(key, row, !held)
+        if (held) [row.table, row.text] = [edit.table, { ...row.text, ...edit.text }]
+        else this.rows.set(key, row)
+        if (place === undefined) row.holders = [...row.holders, result]
+        const sortKey = edit.sortKey ?? place ?? ""
+        if (sortKey === place) continue
+        result.members.set(key, sortKey)
+        moves.set(key, sortKey)
+      }
+      if (moves.size > 0) members.set(query, moves)
+      if (!advance || !known || advance.saved !== known.saved) queries.set(query, advance?.saved ?? null)
+      if (!advance) {
+        this.results.delete(query)
+        continue
+      }
+      if (advance.isWhole || advance.edits.size > 0) result.revision = ++this.#revisions
+      result.saved = advance.saved
+      this.results.set(query, result)
+    }
+
+    const rows = new Map<RowKey, RowChange>()
+    for (const [key, { table, before }] of touched) {
+      const row = this.rows.get(key)!
+      if (row.holders.length === 0) {
+        this.rows.delete(key)
+        rows.set(key, { table, before })
+        continue
+      }
+      if (before) row.text = withoutOrphans(row)
+      if (before && isSame(before, row.text)) row.text = before
+      else rows.set(key, { table: row.table, before, after: row.text })
+    }
+    if (rows.size + queries.size + members.size === 0 && isSame(resume, this.resume)) return
+    this.resume = resume
+    return { after: this.seq, seq: ++this.seq, resume, rows, queries, members }
+  }
+}
+
+/** The columns of all the queries that hold a row. */
+export function columnsOf({ holders }: SharedRow): readonly Column[] {
+  const lists = new Set(holders.map(({ saved }) => saved.columns))
+  if (lists.size === 1) return holders[0]!.saved.columns
+  return [...new Map([...lists].flat().map((column) => [column.name, column])).values()]
+}
+
+/** Drops the columns that no holder has, since they would go stale. */
+function withoutOrphans(row: SharedRow): TextRow {
+  const count = Object.keys(row.text).length
+  if (row.holders.some(({ saved }) => saved.columns.length === count)) return row.text
+  return Object.fromEntries(columnsOf(row).map(({ name }) => [name, row.text[name] ?? null]))
+}
+
+function isSame(a: object, b: object): boolean {
+  const entries = Object.entries(a)
+  return entries.length === Object.keys(b).length && entries.every(([name, value]) => value === b[name as keyof object])
+}

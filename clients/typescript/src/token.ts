@@ -1,0 +1,134 @@
+// The user's token: who it names, and when to ask for the next.
+
+import type { ClientOptions } from "./api.js"
+import type { Timer } from "./timing.js"
+
+/** In milliseconds. The interval for a token that is missing, or that this machine's clock takes for expired. */
+const POLL_TIME = 10_000
+const [MIN_RENEWAL_TIME, MAX_RENEWAL_TIME] = [250, 3_600_000]
+/** How long others share a call that has not answered. */
+const SHARING_TIME = 5000
+const NOTICE_INTERVAL = 1000
+
+export interface TokenEvents {
+  /** Comes with each answer of the app's, before anything else is done with it. */
+  user(user: string): void
+  changed(token: string): void
+  /** A token that came by itself, and not for a request, differs from the one before it. */
+  renewed(): void
+  error(error: unknown): void
+}
+
+export class Token {
+  text?: string
+  readonly #source: ClientOptions["token"]
+  readonly #events: TokenEvents
+  #call?: Promise<void>
+  #calledAt = 0
+  #noticedAt = 0
+  #timer?: Timer
+  #isSynchronous = false
+  #isClosed = false
+
+  constructor(source: ClientOptions["token"], events: TokenEvents) {
+    this.#source = source
+    this.#events = events
+  }
+
+  /** Asks the app, or shares a call that is under way. It rejects if the app's function does. */
+  update(): Promise<void> {
+    return this.#call && Date.now() - this.#calledAt < SHARING_TIME ? this.#call : this.refresh()
+  }
+
+  /** Asks the app. The answer to any earlier call is ignored, since it may be the former user's. */
+  refresh(): Promise<void> {
+    const finish = (action: () => void) => {
+      if (this.#call !== call) return this.#call
+      this.#call = undefined
+      action()
+    }
+    const call: Promise<void> = this.#ask().then(
+      (text) => finish(() => this.#take(text)),
+      (error) =>
+        finish(() => {
+          this.#schedule()
+          this.#events.error(error)
+          throw error
+        }),
+    )
+    ;[this.#call, this.#calledAt] = [call, Date.now()]
+    return call
+  }
+
+  /** Notices a change of user or of claims at once, if the app's function answers at once and so is cheap to call. */
+  checkUser() {
+    if (!this.#isSynchronous || typeof this.#source !== "function") return
+    try {
+      const text = this.#source()
+      if (text instanceof Promise) text.catch(() => {})
+      else if (text !== this.text && this.#isNews(text)) this.#take(text)
+    } catch {
+      // The next renewal reports it.
+    }
+  }
+
+  close() {
+    this.#isClosed = true
+    clearTimeout(this.#timer)
+  }
+
+  /** A function that signs a token for each call may put anything in it, and over POST each costs a new request. */
+  #isNews(text: string | null | undefined): boolean {
+    if (userOf(text) !== userOf(this.text)) return true
+    if (rightsOf(text) === rightsOf(this.text) || Math.abs(Date.now() - this.#noticedAt) < NOTICE_INTERVAL) return false
+    this.#noticedAt = Date.now()
+    return true
+  }
+
+  async #ask() {
+    const text = typeof this.#source === "function" ? this.#source() : this.#source
+    this.#isSynchronous = typeof text !== "object" || text === null
+    return text
+  }
+
+  #take(given: string | null | undefined) {
+    const [former, text] = [this.text, given || undefined]
+    this.text = text
+    this.#events.user(userOf(text))
+    if (text && text !== former) this.#events.changed(text)
+    if (text !== former || !this.#timer) this.#schedule()
+  }
+
+  #schedule() {
+    clearTimeout(this.#timer)
+    if (this.#isClosed || typeof this.#source !== "function") return
+    const left = (claimsOf(this.text)?.exp ?? 0) * 1000 - Date.now()
+    const time = left > 0 ? Math.min(Math.max(left / 2, MIN_RENEWAL_TIME), MAX_RENEWAL_TIME) : POLL_TIME
+    this.#timer = setTimeout(async () => {
+      const former = this.text
+      this.#schedule()
+      await this.update().catch(() => {})
+      if (this.text !== former) this.#events.renewed()
+    }, time)
+  }
+}
+
+function claimsOf(token: string | null | undefined): { sub?: unknown; iss?: unknown; exp?: number } | undefined {
+  try {
+    const payload = atob(token!.split(".")[1]!.replace(/-/g, "+").replace(/_/g, "/"))
+    // Parsing rounds a long number, and could make two users' the same.
+    return JSON.parse(payload.replace(/("\s*:\s*)(\d{16,})(?=\s*[,}])/g, '$1"$2"'))
+  } catch {
+    return undefined
+  }
+}
+
+/** All tokens that are not JWTs name one user. The engine tells those apart, as it does tokens with other claims. */
+function userOf(token: string | null | undefined): string {
+  const claims = claimsOf(token)
+  return token ? JSON.stringify([claims?.iss, claims?.sub]) : ""
+}
+
+/** It is the same for a token that has only been renewed. */
+const rightsOf = (token: string | null | undefined) =>
+  JSON.stringify({ ...claimsOf(token), exp: 0, iat: 0, nbf: 0, jti: 0 })
