@@ -16,11 +16,11 @@ const PARSERS: Parsers = {
   jsonb: JSON.parse,
 }
 
-/** The types whose `typdelim` is not a comma. The last two are PostGIS's. */
+/** The engine describes an array whose `typdelim` is not a comma as a plain type. The last two are PostGIS's. */
 const SEPARATORS = new Map([
-  ["box", ";"],
-  ["geometry", ":"],
-  ["geography", ":"],
+  ["_box", ";"],
+  ["_geometry", ":"],
+  ["_geography", ":"],
 ])
 
 export type Reader = (text: TextRow) => Row
@@ -29,8 +29,9 @@ export type Reader = (text: TextRow) => Row
 export function reader(columns: readonly Column[], parsers?: Parsers): Reader {
   const known = new Map(parsers && Object.entries({ ...PARSERS, ...parsers }))
   const fields = columns.map(({ name, type, isArray }) => {
-    const item = known.get(type) ?? String
-    const parse = isArray && parsers ? (text: string) => parseArray(text, SEPARATORS.get(type) ?? ",", item) : item
+    const separator = isArray ? "," : known.has(type) ? undefined : SEPARATORS.get(type)
+    const item = known.get(separator && !isArray ? type.slice(1) : type) ?? String
+    const parse = separator && parsers ? (text: string) => parseArray(text, separator, item) : item
     return { name, parse }
   })
   // A copy of this has a column called `__proto__` as its own property, which an assignment would not create.
