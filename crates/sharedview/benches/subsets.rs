@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
-use sv_testbed::{Engine, Postgres, PostgresOptions};
+use sv_testbed::{Engine, EngineOptions, Postgres, PostgresOptions};
 
 const CLIENTS: usize = 8;
 const PAGE: usize = 20;
@@ -228,7 +228,9 @@ async fn main() -> Result<()> {
         rows / ROWS_PER_PROJECT
     );
     postgres.execute(&create).await?;
-    let engine = Engine::start(&postgres.url()).await?;
+    let engine =
+        Engine::start_with(EngineOptions::default().with_subsets().flag("--database-url", postgres.url()))
+            .await?;
     let bench = Bench { postgres, engine, http: reqwest::Client::new(), rows, answers: RefCell::default() };
     let is_done = Cell::new(false);
     let measured = measure(&bench).inspect(|_| is_done.set(true));

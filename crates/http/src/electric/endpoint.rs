@@ -25,6 +25,10 @@ use crate::transport::body::Body;
 use crate::transport::problem::Problem;
 use crate::transport::response::{self, Response};
 
+const SUBSETS_ARE_OFF: &str = "subsets are off, because Electric's client can miss changes or keep deleted rows when it \
+    loads them. Use an eager collection, or @sharedview/client/tanstack with a narrower query. To accept that risk, \
+    start the engine with --electric-subsets";
+
 /// How long after its token has expired a response that is under way may go on.
 const EXPIRED_BODY_GRACE: Duration = Duration::from_secs(5);
 const MAX_POST_BYTES: usize = 256 << 10;
@@ -60,6 +64,9 @@ impl ShapeRequest {
             None => parameters.queryable_columns(),
         };
         let subset = parameters.into_subset(&body, queryable_columns)?;
+        if subset.is_some() && !gate.config.electric_subsets {
+            return Err(Problem::invalid("subset", SUBSETS_ARE_OFF));
+        }
         if method == Method::HEAD || subset.is_some() {
             continuation.mode = Mode::CatchUp;
         }

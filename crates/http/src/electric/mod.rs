@@ -2,7 +2,9 @@
 //!
 //! `request` parses the query string. `shapes` then asks the serve role for a page of rows (`page_start`, `pages`),
 //! for the changes since an offset, or for a stream of them (`events`), and `reply` adds the headers.
-//! `subsets` asks it for some of the rows.
+//!
+//! `subsets` asks it for some of the rows, with the help of `subset_request` and `start`. **Those three are frozen,** and
+//! run only under `--electric-subsets`. No rule on the server covers the races in Electric's client, so add none.
 
 pub mod endpoint;
 pub mod events;

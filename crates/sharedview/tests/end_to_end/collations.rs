@@ -26,7 +26,7 @@ async fn source(version: u32) -> Result<Postgres> {
 }
 
 fn having(environment: Environment) -> EngineOptions {
-    EngineOptions { environment, ..Default::default() }
+    EngineOptions { environment, ..Default::default() }.with_subsets()
 }
 
 /// The handle and offset of a client that has rows.

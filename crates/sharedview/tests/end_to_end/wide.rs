@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use sv_checker::{Query, Refetches, Transport, now};
-use sv_testbed::eventually;
+use sv_testbed::{EngineOptions, eventually};
 
 use crate::scene::{PATIENCE, Scene, catch_up};
 
@@ -108,7 +108,7 @@ async fn a_wide_column_that_an_absent_client_uses_is_logged_once() -> Result<()>
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_subset_can_filter_on_a_column_that_was_omitted() -> Result<()> {
-    let mut scene = Scene::start(DOCUMENTS).await?;
+    let mut scene = Scene::start_with(DOCUMENTS, EngineOptions::default().with_subsets()).await?;
     scene.follow(&counters()).await?;
     until_omitted(&scene).await?;
     scene

@@ -9,7 +9,9 @@ use crate::scene::{Scene, TEAMS, header};
 
 #[tokio::test]
 async fn a_bad_window_is_told_what_to_do() -> Result<()> {
-    let scene = Scene::start_with(TEAMS, EngineOptions::default().flag("--max-window-rows", 20)).await?;
+    let scene =
+        Scene::start_with(TEAMS, EngineOptions::default().with_subsets().flag("--max-window-rows", 20))
+            .await?;
     let start = ("offset", "-1");
     for (parameters, words) in [
         (vec![start, ("limit", "5")], "`limit` needs an `order_by`"),

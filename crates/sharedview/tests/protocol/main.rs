@@ -63,7 +63,7 @@ impl World {
 fn options(flags: &[&str]) -> EngineOptions {
     EngineOptions {
         arguments: flags.iter().map(|flag| flag.to_string()).collect(),
-        ..EngineOptions::default()
+        ..EngineOptions::default().with_subsets()
     }
 }
 

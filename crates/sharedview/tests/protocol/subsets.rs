@@ -116,6 +116,34 @@ fn orders() -> [Value; 6] {
 
 /// Pages are small, so that most replies take several.
 #[tokio::test]
+async fn without_the_flag_every_form_of_subset_is_refused_and_streams_go_on() {
+    let mut world = World::new(TASKS, &[]).await;
+    world.engine.options.environment.retain(|(name, _)| name != "SHAREDVIEW_ELECTRIC_SUBSETS");
+    world.engine.restart().await.unwrap();
+    let (first, now) =
+        (world.shape("table=tasks&offset=-1").await, world.shape(&format!("{CHANGES}&offset=now")).await);
+    for place in ["offset=-1", "offset=now", &first.place(), &now.place()] {
+        for shape in ["table=tasks", CHANGES] {
+            let path = format!("/v1/shape?{shape}&{place}");
+            let mut replies = vec![post(&world.client, &path, &json!({})).await];
+            for part in ["where=true", "where=", "order_by=id", "where_expr=1", "params=[]"] {
+                replies.push(world.client.get(&format!("{path}&subset__{part}")).await);
+            }
+            for reply in replies {
+                assert_eq!(reply.status, 400, "{reply:?}");
+                for words in ["--electric-subsets", "miss changes", "@sharedview/client/tanstack"] {
+                    assert!(reply.text().contains(words), "{reply:?}");
+                }
+                assert!(!reply.headers.contains_key("electric-handle"), "it would move the stream");
+            }
+        }
+    }
+    world.sql("UPDATE tasks SET title = 'new' WHERE id = 2").await;
+    assert_eq!(ids(&world.poll("table=tasks", &first).await.messages()), [2]);
+    assert_eq!(ids(&world.poll(CHANGES, &now).await.messages()), [2]);
+}
+
+#[tokio::test]
 async fn its_rows_are_those_that_postgres_gives_whether_or_not_the_shape_is_resident() {
     let world = World::new(CARDS, &["--page-bytes", "4KiB"]).await;
     let shapes = [VISIBLE, "rank < 2000 OR project = 9", "true", "project = 6"];

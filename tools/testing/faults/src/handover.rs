@@ -54,7 +54,7 @@ pub async fn run(
     role.create(&postgres).await?;
     let capture = Capture::begin(&postgres.url()).await?;
     let options = EngineOptions { environment: libraries::environment()?, ..EngineOptions::default() };
-    let mut options = options.flag("--database-url", Role::url(&[postgres.port()]));
+    let mut options = options.with_subsets().flag("--database-url", Role::url(&[postgres.port()]));
     let disk = cuts_power.then(|| Disk::attach(&mut options)).transpose()?;
     let active = Engine::start_with(options.flag("--drain-notice", "0s")).await?;
     let standby =

@@ -85,7 +85,8 @@ impl World {
         let mut cluster = Cluster::start(&Role::url(&[postgres.port()]), options).await?;
         let (mut machines, mut postgres_proxies, mut standby_proxies) = (Vec::new(), Vec::new(), Vec::new());
         for node in NODES {
-            let (machine, mut options) = Machine::new()?;
+            let (machine, options) = Machine::new()?;
+            let mut options = options.with_subsets();
             // So that a change of indexes or statistics revises the access paths within an episode.
             options.environment.push(("SHAREDVIEW_STATISTICS_INTERVAL".to_owned(), "2s".to_owned()));
             options.environment.extend(libraries::environment()?);

@@ -3,17 +3,19 @@
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use sv_testbed::{Balancer, Cluster, ClusterOptions, Postgres, Process, Scratch, eventually, free_port};
+use sv_testbed::{
+    Balancer, Cluster, ClusterOptions, EngineOptions, Postgres, Process, Scratch, eventually, free_port,
+};
 
 use super::{MORE_TEAMS, small};
 use crate::electric_client::script;
 use crate::scene::{PATIENCE, TEAMS};
 
 /// Runs a script with the proxy's name, the URLs of the proxy and the database, and the ids of two nodes to kill.
-async fn run(name: &str, proxy: &str) -> Result<()> {
+async fn run(name: &str, proxy: &str, engine: EngineOptions) -> Result<()> {
     let postgres = Postgres::start().await?;
     postgres.execute(&format!("{TEAMS};{MORE_TEAMS}")).await?;
-    let cluster = Cluster::start(&postgres.url(), ClusterOptions { store: 2, ..small() }).await?;
+    let cluster = Cluster::start(&postgres.url(), ClusterOptions { store: 2, engine, ..small() }).await?;
     cluster.wait_until_placed(2).await?;
     let ports = cluster.serve.iter().map(|node| node.port());
     let balancer = match proxy {
@@ -37,20 +39,20 @@ async fn run(name: &str, proxy: &str) -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_library_follows_moves_while_nodes_are_killed() -> Result<()> {
-    run("ecosystem.mjs", "haproxy").await
+    run("ecosystem.mjs", "haproxy", small().engine).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn behind_nginx_they_are_as_exact_and_their_requests_collapse() -> Result<()> {
-    run("ecosystem.mjs", "nginx").await
+    run("ecosystem.mjs", "nginx", small().engine).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn tanstack_db_is_right_in_every_mode_while_nodes_are_killed() -> Result<()> {
-    run("tanstack.mjs", "haproxy").await
+    run("tanstack.mjs", "haproxy", small().engine.with_subsets()).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn each_rule_for_subsets_wins_a_race_that_is_lost_without_it() -> Result<()> {
-    run("subset-rules.mjs", "haproxy").await
+    run("subset-rules.mjs", "haproxy", small().engine.with_subsets()).await
 }
