@@ -13,7 +13,7 @@ use crate::process::run;
 ///
 /// Most of a build is its libraries, so this shares the target folder of the test that calls it. Two things keep it
 /// from replacing anything there. The program is built as an example of another name, and the engine's own crates are
-/// built without optimisation, which is quick and gives their files other hashes.
+/// built with other settings, which gives their files other hashes.
 pub fn earlier_engine(commit: &str) -> Result<PathBuf> {
     let folder = cached(&format!("sharedview-{commit}"), |folder| {
         let (source, archive) = (folder.join("source"), folder.join("source.tar"));
@@ -32,7 +32,7 @@ pub fn earlier_engine(commit: &str) -> Result<PathBuf> {
         // `--workspace` gives the libraries the features that they have in `make test`.
         let mut cargo = Command::new(env!("CARGO"));
         cargo.args(["build", "--locked", "--workspace", "--example", "earlier", "--target-dir"]).arg(target);
-        for setting in ["opt-level=0", "debug=false", "incremental=false"] {
+        for setting in ["codegen-units=64", "debug=false", "incremental=false"] {
             cargo.args(["--config", &format!("profile.dev.{setting}")]);
         }
         run(cargo.current_dir(&source))?;

@@ -1,138 +1,147 @@
-//! A cluster under writes is upgraded one node at a time from real earlier builds, and is then rolled back.
+//! The last release runs under writes, all its nodes stop, and this build starts on the same data directories, log and
+//! database. Nobody may refetch, and no stored row may be read from Postgres again.
 //!
 //! If a change makes these tests fail, it has broken a rule of `docs/formats.md`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use sv_checker::{Capture, Client, Query, Refetches, Transport, now};
-use sv_testbed::{Cluster, ClusterOptions, EngineOptions, Node, Postgres, earlier_engine, engine_binary};
+use sv_testbed::{Cluster, ClusterOptions, Engine, EngineOptions, Postgres, earlier_engine, engine_binary};
 
-use super::{MORE_TEAMS, Stage, small};
-use crate::scene::{Scene, TEAMS, catch_up, visible_to};
+use super::{MORE_TEAMS, Stage, small, total};
+use crate::scene::{Processes, Scene, TEAMS, TOUCH, catch_up, visible_to};
 
-/// The oldest build that may run beside this one. `docs/upgrading.md` says how their formats differ.
-const OLDEST: &str = "869e205";
-/// An ingester must be newer, because the SQL that it installs in Postgres was last broken by this commit.
-const OLDEST_INGESTER: &str = "6c16b74";
+const RELEASE: &str = "2b732361";
+const FILLS: &str = r#"sharedview_store_filled_groups_total{from="source"}"#;
+/// A move and some changes, which every query below notices.
+const WRITES: &str = "
+    UPDATE tasks SET priority = priority + 1;
+    INSERT INTO team_projects VALUES (1, 4) ON CONFLICT DO NOTHING;
+    UPDATE tasks SET project_id = 3 - project_id WHERE project_id IN (1, 2)";
 
-/// A filter that earlier builds accept may not come to need an arrangement that they cannot read.
-const NOT_IN: &str =
-    "(project_id, priority) NOT IN (SELECT project_id, team_id FROM team_projects WHERE team_id = 1)";
+/// Their handles depend on different parts of a plan.
+fn queries() -> Vec<Query> {
+    let others = "SELECT project_id, team_id FROM team_projects WHERE team_id = 1";
+    vec![
+        visible_to(6),
+        visible_to(6).first(5, "priority DESC NULLS LAST, title"),
+        Query { full_replica: true, ..Query::all("tasks") }.columns(&["id", "priority"]),
+        Query::new("tasks", "project_id = $1 OR id < 30").param(2),
+        Query::new("tasks", &format!("(project_id, priority) NOT IN ({others})")),
+    ]
+}
 
-/// Each node's role, and its index among those of that role.
-const NODES: [(&str, usize); 7] =
-    [("ingest", 0), ("ingest", 1), ("store", 0), ("store", 1), ("store", 2), ("serve", 0), ("serve", 1)];
-
-/// `$SV_EARLIER` names another commit, for every role.
-async fn earlier(role: &str) -> Result<PathBuf> {
-    let oldest = if role == "ingest" { OLDEST_INGESTER } else { OLDEST };
-    let commit = std::env::var("SV_EARLIER").unwrap_or(oldest.into());
+/// `$SV_EARLIER` names another commit.
+async fn release() -> Result<PathBuf> {
+    let commit = std::env::var("SV_EARLIER").unwrap_or(RELEASE.into());
     tokio::task::spawn_blocking(move || earlier_engine(&commit)).await?
 }
 
-/// After `--resume-grace`, the earlier builds count a client's missed history again for every page that they send it,
-/// which takes minutes with pages as small as these. That history is far too light for the count to end in a refetch.
-fn choose_build(options: &mut EngineOptions, binary: &Path) -> Result<()> {
-    let grace = (binary != engine_binary()?).then(|| ("SHAREDVIEW_RESUME_GRACE".into(), "1h".into()));
-    options.environment = Vec::from_iter(grace);
-    options.binary = Some(binary.to_owned());
-    Ok(())
-}
-
-fn nodes<'a>(cluster: &'a mut Cluster, role: &str) -> &'a mut Vec<Node> {
-    match role {
-        "ingest" => &mut cluster.ingest,
-        "store" => &mut cluster.store,
-        _ => &mut cluster.serve,
-    }
-}
-
-async fn start_earlier(postgres: Postgres, url: &str) -> Result<Stage> {
-    let capture = Capture::begin(&postgres.url()).await?;
-    let mut cluster =
-        Cluster::start(url, ClusterOptions { ingest: 0, store: 0, serve: 0, ..small() }).await?;
-    for (role, _) in NODES {
-        let mut options = small().engine;
-        choose_build(&mut options, &earlier(role).await?)?;
-        let node = cluster.spawn_with(role, options)?;
-        nodes(&mut cluster, role).push(node);
-    }
-    cluster.wait_until_healthy().await?;
-    cluster.wait_until_placed(3).await?;
-    let mut stage = Stage::around(Scene::around(cluster.serve_urls(), cluster, postgres, capture)?).await?;
-    stage.scene.follow(&Query::new("tasks", NOT_IN)).await?;
-    stage.flows().await?;
-    Ok(stage)
-}
-
-/// Replaces a node as `docs/upgrading.md` says to. The mixed cluster must then deliver changes, moves and a first
-/// sync, and resume a client that was away meanwhile.
-async fn replace(stage: &mut Stage, (role, index): (&str, usize), binary: &Path) -> Result<()> {
-    println!("{role} {index} becomes {}", binary.display());
-    let absent = stage.scene.synced(&visible_to(6), Transport::LongPoll).await?;
-    let from = now();
-    let node = &mut nodes(stage.cluster(), role)[index];
-    ensure!(node.stop().await?.success(), "{role} {index} did not stop cleanly");
-    choose_build(&mut node.options, binary)?;
-    node.restart().await?;
-    stage.cluster().wait_until_placed(3).await?;
-    stage.scene.excuse(from, Refetches::None);
-
-    stage.flows().await.with_context(|| format!("after {role} {index}"))?;
-    resume(stage, absent, from).await
-}
-
-/// Upgrades in this order. A client that synced on the earlier build then resumes on this one.
-async fn upgrade(stage: &mut Stage, order: impl Iterator<Item = (&str, usize)>) -> Result<()> {
-    let (absent, from) = (stage.scene.synced(&visible_to(5), Transport::LongPoll).await?, now());
-    for node in order {
-        replace(stage, node, &engine_binary()?).await?;
-    }
-    resume(stage, absent, from).await
-}
-
-/// The limit on delays applies from the client's return.
-async fn resume(stage: &Stage, mut client: Client, left_at: u64) -> Result<()> {
-    let last = stage.scene.commit("UPDATE tasks SET priority = priority + 1 WHERE id = 10").await?;
-    client.was_away_since(left_at);
-    catch_up(&mut client, last).await.map(|()| client.leave())
-}
-
-/// Rolls back in this order. A client that synced before the upgrade then resumes, from history that both builds wrote.
-async fn roll_back_and_judge(mut stage: Stage, order: impl Iterator<Item = (&str, usize)>) -> Result<()> {
-    for node in order {
-        replace(&mut stage, node, &earlier(node.0).await?).await?;
-    }
-    assert_eq!(stage.judge().await?.refetches, 0);
-    Ok(())
-}
-
 async fn database() -> Result<Postgres> {
-    // Nothing runs until both are built, since that can take minutes.
-    tokio::try_join!(earlier("ingest"), earlier("store"))?;
+    // Nothing runs until the release is built, since that can take minutes.
+    release().await?;
     let postgres = Postgres::start().await?;
     postgres.execute(&format!("{TEAMS};{MORE_TEAMS}")).await?;
     Ok(postgres)
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_cluster_is_upgraded_with_its_ingesters_first_and_rolled_back() -> Result<()> {
-    let postgres = database().await?;
-    let url = postgres.url();
-    let mut stage = start_earlier(postgres, &url).await?;
-    upgrade(&mut stage, NODES.into_iter()).await?;
-    roll_back_and_judge(stage, NODES.into_iter()).await
+/// Clients that leave at the end of a first sync, and one that leaves after its first page. The release then records
+/// changes that they miss.
+async fn leave(scene: &mut Scene<impl Processes>) -> Result<Vec<Client>> {
+    let mut clients = Vec::new();
+    for query in queries() {
+        clients.push(scene.synced(&query, Transport::LongPoll).await?);
+        scene.follow(&query).await?;
+    }
+    let mut unfinished = scene.nodes.client(&visible_to(9), Transport::LongPoll).untimed();
+    unfinished.request().await;
+    ensure!(unfinished.handle().is_some() && unfinished.position() == 0, "its first sync has more pages");
+    clients.push(unfinished);
+    scene.commit_for_all(WRITES).await?;
+    Ok(clients)
+}
+
+async fn come_back(scene: &Scene<impl Processes>, clients: Vec<Client>, left_at: u64) -> Result<()> {
+    let last = scene.commit(TOUCH).await?;
+    for mut client in clients {
+        client.was_away_since(left_at);
+        catch_up(&mut client, last).await.map(|()| client.leave())?;
+    }
+    Ok(())
+}
+
+async fn stop(engine: &mut Engine) -> Result<()> {
+    ensure!(engine.stop().await?.success(), "a node did not stop cleanly");
+    engine.options.binary = None;
+    Ok(())
+}
+
+/// `prepare` runs while no node does.
+async fn upgrade_a_cluster(
+    postgres: Postgres,
+    url: &str,
+    prepare: impl AsyncFnOnce(&Postgres) -> Result<()>,
+) -> Result<()> {
+    let capture = Capture::begin(&postgres.url()).await?;
+    let engine = EngineOptions { binary: Some(release().await?), ..small().engine };
+    let cluster = Cluster::start(url, ClusterOptions { ingest: 2, engine, ..small() }).await?;
+    cluster.wait_until_placed(3).await?;
+    let mut stage = Stage::around(Scene::around(cluster.serve_urls(), cluster, postgres, capture)?).await?;
+    stage.flows().await?;
+    let (from, absent) = (now(), leave(&mut stage.scene).await?);
+    assert!(total(&stage.cluster().store, FILLS).await? > 0.0);
+
+    for node in stage.cluster().nodes() {
+        stop(node).await?;
+    }
+    stage.scene.commit(WRITES).await?;
+    prepare(&stage.scene.postgres).await?;
+    stage.cluster().nodes().try_for_each(|node| node.respawn())?;
+    stage.cluster().wait_until_healthy().await?;
+    stage.cluster().wait_until_placed(3).await?;
+    stage.scene.excuse(from, Refetches::None);
+
+    come_back(&stage.scene, absent, from).await?;
+    assert_eq!(total(&stage.cluster().store, FILLS).await?, 0.0, "the stores have lost rows");
+    assert_eq!(stage.judge().await?.refetches, 0);
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_cluster_whose_role_owns_nothing_is_upgraded_with_its_ingesters_last_and_rolled_back() -> Result<()>
-{
+async fn a_cluster_keeps_its_clients_and_its_rows() -> Result<()> {
+    let postgres = database().await?;
+    let url = postgres.url();
+    upgrade_a_cluster(postgres, &url, async |_| Ok(())).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_does_one_whose_role_owns_nothing() -> Result<()> {
     let postgres = database().await?;
     let url = postgres.create_role("sync").await?;
-    postgres.follow_doctor(&earlier("ingest").await?, &url).await?;
-    let mut stage = start_earlier(postgres, &url).await?;
-    stage.scene.postgres.follow_doctor(&engine_binary()?, &url).await?;
-    upgrade(&mut stage, NODES.into_iter().rev()).await?;
-    roll_back_and_judge(stage, NODES.into_iter().rev()).await
+    postgres.follow_doctor(&release().await?, &url).await?;
+    let follow_doctor = async |postgres: &Postgres| postgres.follow_doctor(&engine_binary()?, &url).await;
+    upgrade_a_cluster(postgres, &url, follow_doctor).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_does_a_single_process() -> Result<()> {
+    let postgres = database().await?;
+    let capture = Capture::begin(&postgres.url()).await?;
+    let options = EngineOptions { binary: Some(release().await?), ..small().engine };
+    let engine = Engine::start_with(options.flag("--database-url", postgres.url())).await?;
+    let mut scene = Scene::around(vec![engine.url()], engine, postgres, capture)?;
+    scene.synced(&visible_to(9), Transport::LongPoll).await?.leave();
+    let (from, absent) = (now(), leave(&mut scene).await?);
+    assert!(scene.engine.metric(FILLS).await? > 0.0);
+
+    stop(&mut scene.engine).await?;
+    scene.commit(WRITES).await?;
+    scene.engine.restart().await?;
+    scene.excuse(from, Refetches::None);
+
+    come_back(&scene, absent, from).await?;
+    assert_eq!(scene.engine.metric(FILLS).await?, 0.0, "the store has lost rows");
+    assert_eq!(scene.judge().await?.refetches, 0);
+    Ok(())
 }
