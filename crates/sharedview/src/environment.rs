@@ -3,16 +3,22 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use clap::CommandFactory;
 
 use crate::arguments::Arguments;
 
 const PREFIX: &str = "SHAREDVIEW_";
 
-/// Refuses a variable that is nearly one of the program's.
+/// Refuses a variable that is nearly one of the program's, and one of the command's own that is empty. A template
+/// leaves that behind, and taking it for unset could drop a restriction too.
 pub fn check() -> Result<()> {
-    let known = known();
+    let (known, program) = (known(), Arguments::command());
+    let command = std::env::args_os().nth(1).and_then(|name| program.find_subcommand(name));
+    for name in command.into_iter().flat_map(clap::Command::get_arguments).filter_map(clap::Arg::get_env) {
+        let is_empty = std::env::var(name).is_ok_and(|value| value.trim().is_empty());
+        ensure!(!is_empty, "{} is empty: give it a value, or unset it", name.display());
+    }
     for name in names().filter(|name| !known.contains(name)) {
         if let Some(meant) = meant(&name, &known) {
             bail!("there is no variable {name}: did you mean {meant}? If it is one of your own, rename it");

@@ -64,7 +64,7 @@ impl Gate {
             }
             None => {
                 let mut parameters = self.with_secret(uri, caller).await?;
-                let shape = parameters.shape()?;
+                let shape = self.access.shape_of_proxy(&mut parameters)?;
                 (parameters, shape, None)
             }
         };

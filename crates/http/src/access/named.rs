@@ -8,7 +8,7 @@ use serde_json::Value;
 use sv_query::{Origin, Permission, Query, QueryError, ReplicaMode, Shape, Window};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::parameters::Parameters;
+use super::parameters::{Parameters, refuse_blank};
 use super::quota::{Limits, RequestLimit};
 use crate::transport::problem::Problem;
 
@@ -41,6 +41,9 @@ pub struct Definition {
     require: BTreeMap<String, Value>,
     /// The requests that may be open on a node at once, from all users together.
     max_requests: Option<u32>,
+    /// Every holder of a token is meant to get the same rows, even from a table with row-level security.
+    #[serde(default)]
+    public: bool,
 }
 
 #[derive(Deserialize)]
@@ -63,10 +66,36 @@ impl NamedShape {
         let window =
             Window::new(definition.order_by.clone(), definition.limit.map(|it| it.to_string()).as_deref())?;
         let named = NamedShape { definition, window, requests: RequestLimit::new(requests) };
-        Query::parse(
-            &named.with(vec![Default::default(); named.definition.params.len()], ReplicaMode::Default),
-        )?;
+        named.check()?;
         Ok(named)
+    }
+
+    /// Refuses the slips that would open more rows or columns than were meant.
+    fn check(&self) -> Result<(), QueryError> {
+        let Definition { filter, columns, queryable_columns, params, .. } = &self.definition;
+        for (key, text) in [("where", filter), ("columns", columns), ("queryable_columns", queryable_columns)]
+        {
+            refuse_blank(key, text.as_deref())?;
+        }
+        let shape = self.with(vec![Default::default(); params.len()], ReplicaMode::Default);
+        Query::parse(&shape)?;
+        for (number, param) in (1..).zip(params) {
+            let mut without = shape.clone();
+            without.params.remove(&number);
+            if let (Param::Claim(name), Ok(_)) = (param, Query::parse(&without)) {
+                let message = format!(
+                    "`where` does not use ${number}, so the claim `{name}` restricts nothing: use it, or take it out of `params`"
+                );
+                return Err(QueryError { parameter: "params", message });
+            }
+        }
+        Ok(())
+    }
+
+    fn permission(&self) -> Permission {
+        let Definition { params, require, public, .. } = &self.definition;
+        let has_claim = params.iter().any(|param| matches!(param, Param::Claim(_))) || !require.is_empty();
+        if has_claim || *public { Permission::Named } else { Permission::NamedWithoutClaim }
     }
 
     pub fn queryable_columns(&self) -> Option<String> {
@@ -113,7 +142,7 @@ impl NamedShape {
             columns: columns.clone().or_else(|| queryable_columns.clone()),
             replica,
             window: self.window.clone(),
-            permission: Permission::Named,
+            permission: self.permission(),
         }
     }
 }

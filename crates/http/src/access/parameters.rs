@@ -4,7 +4,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use sv_query::{ReplicaMode, Shape, Window};
+use sv_query::{QueryError, ReplicaMode, Shape, Window};
 
 use super::misspellings;
 use crate::transport::problem::Problem;
@@ -68,6 +68,17 @@ pub struct Parameters<'a> {
 /// A repeated parameter is refused. If a proxy appends its `where` to the client's, neither may silently win.
 fn repeated(parameter: &'static str) -> Problem {
     Problem::invalid(parameter, "it is given twice: send it once")
+}
+
+/// An unset variable in a template gives an empty value. Taking that for none would drop a restriction.
+pub fn refuse_blank(parameter: &'static str, value: Option<&str>) -> Result<(), QueryError> {
+    match value.is_some_and(|value| value.trim().is_empty()) {
+        true => Err(QueryError {
+            parameter,
+            message: format!("`{parameter}` is empty: fill it in, or leave it out"),
+        }),
+        false => Ok(()),
+    }
 }
 
 impl<'a> Parameters<'a> {
@@ -164,6 +175,19 @@ impl<'a> Parameters<'a> {
     /// Builds the shape, moving its text out of the parameters.
     pub fn shape(&mut self) -> Result<Shape, Problem> {
         self.check_spelling(|_| false)?;
+        for (name, text) in [
+            ("where", &self.filter),
+            ("columns", &self.columns),
+            ("queryable_columns", &self.queryable_columns),
+            ("order_by", &self.order_by),
+            ("limit", &self.limit),
+            ("ticket_for", &self.ticket_for),
+        ] {
+            refuse_blank(name, text.as_deref())?;
+        }
+        if self.filter.is_none() && !self.params.is_empty() {
+            return Err(Problem::invalid("where", "there are `params`, but no `where` to use them in"));
+        }
         let given = |text: &mut Text| text.take().filter(|text| !text.is_empty()).map(Cow::into_owned);
         let table =
             given(&mut self.table).ok_or_else(|| Problem::invalid("table", "name the table to sync"))?;
@@ -181,7 +205,7 @@ impl<'a> Parameters<'a> {
     }
 
     pub fn queryable_columns(&self) -> Option<String> {
-        self.queryable_columns.as_deref().filter(|text| !text.is_empty()).map(str::to_owned)
+        self.queryable_columns.as_deref().map(str::to_owned)
     }
 
     pub fn wants_only_changes(&self) -> bool {

@@ -11,7 +11,7 @@ use hyper::StatusCode;
 use hyper::header::HeaderValue;
 use smallvec::{SmallVec, smallvec};
 use sv_model::TableName;
-use sv_query::{Origin, Shape};
+use sv_query::{Origin, Permission, Shape};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
@@ -19,7 +19,7 @@ use super::error::AccessError;
 use super::named::{NamedShape, ShapesFile};
 use super::parameters::Parameters;
 use super::quota::{Quotas, ShapeId, User};
-use super::secret::HttpSecret;
+use super::secret::{HttpSecret, LINE_ENDS};
 use super::tables::AllowedTables;
 use super::tickets::Ticket;
 use super::tokens::{Token, Tokens};
@@ -56,7 +56,7 @@ pub struct Grant {
 impl Access {
     /// If there is no secret, anyone may sync anything.
     pub fn new(secret: Option<&str>) -> Access {
-        let cipher = Cipher::new(secret.unwrap_or_default());
+        let cipher = Cipher::new(secret.unwrap_or_default().trim_end_matches(LINE_ENDS));
         let quotas = Quotas::new(Default::default());
         Access { secret: HttpSecret::new(secret), cipher, tables: None, named: None, quotas }
     }
@@ -110,10 +110,16 @@ impl Access {
         Ok((shape, grant))
     }
 
+    /// Where there is a secret, a proxy may have written the filter to say what one user may see.
+    pub(crate) fn shape_of_proxy(&self, parameters: &mut Parameters<'_>) -> Result<Shape, Problem> {
+        let permission = if self.secret.is_set() { Permission::ByProxy } else { Permission::None };
+        Ok(Shape { permission, ..parameters.shape()? })
+    }
+
     /// A ticket's shape is parsed as its request was. It counts towards its user's limits, as if it were named.
     pub(crate) async fn open_ticket(&self, text: &str) -> Result<(Shape, Grant), Problem> {
         let (ticket, expiry) = Ticket::open(&self.cipher, text)?;
-        let shape = Parameters::parse(&ticket.query)?.shape()?;
+        let shape = self.shape_of_proxy(&mut Parameters::parse(&ticket.query)?)?;
         self.grant(&ticket.user, &shape, expiry).await.map(|grant| (shape, grant))
     }
 

@@ -22,11 +22,12 @@ const MAX_OWED_GUESSES: u64 = 60;
 const DELAY: Duration = Duration::from_secs(1);
 /// Addresses are hashed into this many counters, so that memory does not grow with their number.
 const BUCKETS: usize = 4096;
+pub const LINE_ENDS: [char; 2] = ['\r', '\n'];
 
 pub struct HttpSecret {
-    /// The secret's hash, which compares in constant time and hides its length. It is `None` if anyone is let
-    /// in.
-    hash: Option<blake3::Hash>,
+    /// The hashes of the secret's [`spellings`], which compare in constant time and hide its length. There are none if
+    /// anyone is let in.
+    hashes: Vec<blake3::Hash>,
     /// For each bucket, the time at which its wrong guesses will all be forgiven, in seconds since `started`.
     forgiven_at: Box<[AtomicU64]>,
     hasher: RandomState,
@@ -40,21 +41,31 @@ pub struct Attempt<'a> {
     _turn: Option<MutexGuard<'a, ()>>,
 }
 
+/// A secret without the line end that a file adds, and also with it, since the other side may have read the same file.
+pub fn spellings(secret: &str) -> impl Iterator<Item = &str> {
+    let bare = secret.trim_end_matches(LINE_ENDS);
+    std::iter::once(bare).chain((bare != secret).then_some(secret))
+}
+
 impl HttpSecret {
     pub fn new(secret: Option<&str>) -> HttpSecret {
         HttpSecret {
-            hash: secret.map(|secret| blake3::hash(secret.as_bytes())),
+            hashes: secret.into_iter().flat_map(spellings).map(|it| blake3::hash(it.as_bytes())).collect(),
             forgiven_at: (0..BUCKETS).map(|_| AtomicU64::new(0)).collect(),
             hasher: RandomState::new(),
             started: Instant::now(),
         }
     }
 
+    pub fn is_set(&self) -> bool {
+        !self.hashes.is_empty()
+    }
+
     /// Waits until the caller may have a secret checked. Call it before parsing the request, so that a waiting
     /// request holds little memory.
     pub async fn attempt<'a>(&'a self, caller: &'a Caller) -> Attempt<'a> {
         let must_wait = || {
-            self.hash.is_some()
+            self.is_set()
                 && !caller.secret.was_right.load(Relaxed)
                 && self.bucket(caller.address).load(Relaxed) > self.now() + FREE_GUESSES
         };
@@ -86,8 +97,8 @@ impl HttpSecret {
 impl Attempt<'_> {
     pub fn check(self, given: Option<&str>) -> Result<(), Problem> {
         let Attempt { secret, caller, .. } = self;
-        let is_right =
-            secret.hash.is_none() || secret.hash == given.map(|given| blake3::hash(given.as_bytes()));
+        let is_right = !secret.is_set()
+            || given.is_some_and(|given| secret.hashes.contains(&blake3::hash(given.as_bytes())));
         if is_right {
             caller.secret.was_right.store(true, Relaxed);
             return Ok(());

@@ -13,6 +13,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::error::AccessError;
+use super::secret::spellings;
 use crate::transport::problem::Problem;
 
 /// The least length of an HS256 key in RFC 7518. A shorter one can be guessed offline from any token.
@@ -36,7 +37,18 @@ struct VerifyingKey {
     key: DecodingKey,
 }
 
-type KeySet = Arc<[VerifyingKey]>;
+#[derive(Clone, Default)]
+struct KeySet {
+    keys: Arc<[VerifyingKey]>,
+    /// The last read of the JWKS failed, so the issuer may have other keys by now.
+    is_outdated: bool,
+}
+
+impl KeySet {
+    fn for_id(&self, id: Option<&String>) -> impl Iterator<Item = &VerifyingKey> {
+        self.keys.iter().filter(move |key| key.id.is_none() || id.is_none() || key.id.as_ref() == id)
+    }
+}
 
 pub struct Keys {
     /// Empty until a JWKS has first been read.
@@ -48,14 +60,14 @@ pub struct Keys {
 
 impl Keys {
     pub fn secret(secret: &str) -> Result<Keys, AccessError> {
-        let key =
-            DecodingKey::from_secret(secret.as_bytes()).ok().filter(|_| secret.len() >= MIN_SECRET_BYTES);
-        let key = key.ok_or(AccessError(format!("a JWT secret needs {MIN_SECRET_BYTES} bytes or more")))?;
-        Ok(Keys {
-            current: watch::channel([VerifyingKey { id: None, key }].into()).1,
-            stale: None,
-            waiting: Semaphore::new(0),
-        })
+        if spellings(secret).any(|it| it.len() < MIN_SECRET_BYTES) {
+            return Err(AccessError(format!("a JWT secret needs {MIN_SECRET_BYTES} bytes or more")));
+        }
+        let key = |text: &str| {
+            Some(VerifyingKey { id: None, key: DecodingKey::from_secret(text.as_bytes()).ok()? })
+        };
+        let keys = KeySet { keys: spellings(secret).filter_map(key).collect(), is_outdated: false };
+        Ok(Keys { current: watch::channel(keys).1, stale: None, waiting: Semaphore::new(0) })
     }
 
     /// Spawns a task that reads the keys from a JWKS and refreshes them. The last good set is kept while the
@@ -75,7 +87,7 @@ impl Keys {
     async fn for_id(&self, id: Option<&String>) -> Result<KeySet, Problem> {
         let mut current = self.current.clone();
         let keys = current.borrow_and_update().clone();
-        let Some(stale) = self.stale.as_ref().filter(|_| !keys.iter().any(|key| key.matches_id(id))) else {
+        let Some(stale) = self.stale.as_ref().filter(|_| keys.for_id(id).next().is_none()) else {
             return Ok(keys);
         };
         stale.notify_one();
@@ -83,14 +95,9 @@ impl Keys {
             .waiting
             .try_acquire()
             .map_err(|_| Problem::Unavailable("the token's key is not known yet"))?;
-        _ = timeout(MIN_REFRESH + FETCH_TIME, current.changed()).await;
-        Ok(self.current.borrow().clone())
-    }
-}
-
-impl VerifyingKey {
-    fn matches_id(&self, id: Option<&String>) -> bool {
-        self.id.is_none() || id.is_none() || self.id.as_ref() == id
+        let is_late = timeout(MIN_REFRESH + FETCH_TIME, current.changed()).await.is_err();
+        let keys = current.borrow().clone();
+        Ok(KeySet { is_outdated: keys.is_outdated || is_late, ..keys })
     }
 }
 
@@ -98,10 +105,10 @@ async fn refresh(url: Uri, keys: watch::Sender<KeySet>, stale: Arc<Notify>) {
     while !keys.is_closed() {
         let url = url.clone();
         match tokio::task::spawn_blocking(|| fetch(url)).await.unwrap_or_else(|error| Err(error.into())) {
-            Ok(fetched) => _ = keys.send_replace(fetched),
+            Ok(fetched) => _ = keys.send_replace(KeySet { keys: fetched, is_outdated: false }),
             Err(error) => {
                 tracing::warn!(%error, "cannot read the JWKS");
-                keys.send_modify(|_| {});
+                keys.send_modify(|keys| keys.is_outdated = true);
             }
         }
         sleep(MIN_REFRESH).await;
@@ -109,7 +116,7 @@ async fn refresh(url: Uri, keys: watch::Sender<KeySet>, stale: Arc<Notify>) {
     }
 }
 
-fn fetch(url: Uri) -> Result<KeySet, Box<dyn std::error::Error + Send + Sync>> {
+fn fetch(url: Uri) -> Result<Arc<[VerifyingKey]>, Box<dyn std::error::Error + Send + Sync>> {
     let config = ureq::Agent::config_builder()
         .https_only(url.scheme_str() == Some("https"))
         .timeout_global(Some(FETCH_TIME))
@@ -152,10 +159,10 @@ impl Tokens {
             return Err(refused("is not signed with a known key"));
         }
         let keys = self.keys.for_id(id.as_ref()).await?;
-        if keys.is_empty() {
+        if keys.keys.is_empty() {
             return Err(Problem::Unavailable("this node has no keys to check tokens with"));
         }
-        for VerifyingKey { key, .. } in keys.iter().filter(|key| key.matches_id(id.as_ref())) {
+        for VerifyingKey { key, .. } in keys.for_id(id.as_ref()) {
             match jsonwebtoken::decode(token, key, &self.validation(key)).map_err(|error| error.into_kind()) {
                 Ok(verified) => return read_claims(verified.claims),
                 Err(ErrorKind::ImmatureSignature) => return Err(refused("is not valid yet")),
@@ -166,6 +173,12 @@ impl Tokens {
                 }
                 Err(_) => {}
             }
+        }
+        // A 401 would end the client's stream, and applications often sign the user out for one.
+        if keys.is_outdated && !keys.keys.iter().any(|key| id.is_some() && key.id == id) {
+            return Err(Problem::Unavailable(
+                "the token's key is not known, and the issuer's keys cannot be read",
+            ));
         }
         Err(refused("is not signed with a known key"))
     }
@@ -178,7 +191,8 @@ impl Tokens {
             validation.required_spec_claims.insert("iss".into());
         }
         if let Some(audience) = &self.audience {
-            validation.set_audience(&[audience]);
+            // One audience can be a URL with a comma in it, so the whole text counts too.
+            validation.set_audience(&Vec::from_iter(audience.split(',').map(str::trim).chain([&**audience])));
             validation.required_spec_claims.insert("aud".into());
         }
         validation

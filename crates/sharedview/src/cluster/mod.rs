@@ -122,7 +122,12 @@ fn peer_secret(ServeArguments { cluster, access, source, .. }: &ServeArguments) 
     match (&cluster.peer_secret, &access.secret, &source.database_url) {
         (Some(peer_secret), secret, _) => {
             check_secret_length("--peer-secret", peer_secret)?;
-            ensure!(secret.as_ref() != Some(peer_secret), "--peer-secret must differ from --secret");
+            // A file adds a line end, perhaps on only some of the nodes.
+            let peer_secret = peer_secret.trim_end();
+            ensure!(
+                secret.as_deref().map(str::trim_end) != Some(peer_secret),
+                "--peer-secret must differ from --secret"
+            );
             Ok(Secret::new(peer_secret))
         }
         // The node was started with --insecure.

@@ -6,6 +6,7 @@ mod database;
 mod hoarding;
 mod large_frames;
 mod secrets;
+mod slips;
 mod slow_readers;
 mod smuggling;
 mod subsets;
@@ -342,6 +343,10 @@ async fn published_keys_rotate_and_cannot_be_used_as_secrets() {
     for key in [old.public_key_raw(), KEY.as_bytes()] {
         assert_eq!(status(&bearer(&world, &signed(key, json!({})))).await, 401);
     }
+    // While the keys cannot be read, a node cannot tell whether an unknown one is good.
+    *published.lock().unwrap() = Value::Null;
+    assert_eq!(status(&token("new", &new)).await, 503);
+    assert_eq!([status(&token("old", &old)).await, status(&token("old", &new)).await], [200, 401]);
     publish("new", &new);
     assert_eq!(status(&token("new", &new)).await, 200);
     assert_eq!(status(&token("old", &old)).await, 401);

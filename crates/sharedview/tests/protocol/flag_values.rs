@@ -83,3 +83,10 @@ fn other_variables_such_as_those_of_kubernetes_are_logged_without_their_values()
         );
     }
 }
+
+#[test]
+fn an_empty_variable_is_refused_by_its_name() {
+    for name in ["SHAREDVIEW_ALLOW_TABLE", "SHAREDVIEW_JWT_ISSUER", "SHAREDVIEW_REFUSE_SCANS"] {
+        assert!(said_with(name, "").contains(&format!("{name} is empty")), "{name}");
+    }
+}
