@@ -19,12 +19,6 @@ impl Histogram {
         other.0.iter().for_each(|(micros, count)| *self.0.entry(*micros).or_default() += count);
     }
 
-    /// Takes away some of the durations that it has.
-    pub fn subtract(&mut self, part: &Histogram) {
-        part.0.iter().for_each(|(micros, count)| *self.0.entry(*micros).or_default() -= count);
-        self.0.retain(|_, count| *count > 0);
-    }
-
     pub fn merged<'a>(parts: impl IntoIterator<Item = &'a Histogram>) -> Histogram {
         let mut whole = Histogram::default();
         parts.into_iter().for_each(|part| whole.merge(part));

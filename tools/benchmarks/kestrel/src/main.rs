@@ -6,12 +6,14 @@ use std::str::FromStr;
 
 use anyhow::Result;
 use clap::Parser;
+use kestrel::report::Verdict;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
 #[derive(Parser)]
 #[command(about = "Puts a sync engine under the Kestrel load, and holds it to the gates")]
 enum Command {
-    /// Conducts a run. It exits with 0 if every gate passes, 2 if one does not, and 1 if it could not run.
+    /// Conducts a run. It exits with 0 if every raised gate passes, 2 if one does not, 3 if the run is
+    /// void, and 1 if it could not run.
     Run(Box<kestrel::run::options::Options>),
     /// Holds up to 15,000 of a run's clients.
     Worker {
@@ -22,7 +24,7 @@ enum Command {
     Meter {
         #[arg(long, value_name = "HOST:PORT")]
         coordinator: String,
-        /// The role is `serve`, `store`, `ingest`, `nats` or `producer`.
+        /// The role is `serve`, `store`, `ingest`, `nats` or `producer`, or `proxy`, which is not the engine's.
         #[arg(long, value_name = "ROLE=PID", value_parser = with_role::<u32>)]
         process: Vec<(String, u32)>,
         #[arg(long, value_name = "ROLE=PATH", value_parser = with_role::<PathBuf>)]
@@ -43,8 +45,10 @@ fn main() -> Result<ExitCode> {
         Command::Run(options) => {
             let runtime =
                 tokio::runtime::Builder::new_multi_thread().worker_threads(3).enable_all().build()?;
-            if !runtime.block_on(kestrel::run::run(*options))?.report()? {
-                return Ok(ExitCode::from(2));
+            match runtime.block_on(kestrel::run::run(*options))?.report()? {
+                Verdict::Pass => {}
+                Verdict::Fail => return Ok(ExitCode::from(2)),
+                Verdict::Void => return Ok(ExitCode::from(3)),
             }
         }
         Command::Worker { coordinator } => {

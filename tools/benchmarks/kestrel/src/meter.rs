@@ -14,9 +14,12 @@ use serde::{Deserialize, Serialize};
 use crate::control::{Part, Peer};
 
 /// Processes in these roles are measured, but are not the engine's.
-pub const OUTSIDE_ENGINE: [&str; 5] = ["postgres", "walsender", "clients", "writers", OTHERS];
+pub const OUTSIDE_ENGINE: [&str; 7] =
+    ["postgres", "walsender", "proxy", "clients", "writers", OTHERS, STOLEN];
 /// The rest of the machine, which shows whether the run had it to itself.
 const OTHERS: &str = "others";
+/// The time for which a virtual machine's cores waited for the host's.
+const STOLEN: &str = "stolen";
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
@@ -55,12 +58,13 @@ impl Meter {
         }
         let mut reading = Reading::new();
         self.processes.values().for_each(|(role, usage)| add(&mut reading, role, *usage));
-        if let Some(mut others) = machine_usage() {
+        if let Some((mut others, stolen)) = machine_usage() {
             for usage in reading.values() {
                 others.user_seconds -= usage.user_seconds;
                 others.system_seconds -= usage.system_seconds;
             }
             add(&mut reading, OTHERS, others);
+            add(&mut reading, STOLEN, Usage { system_seconds: stolen, ..Usage::default() });
         }
         for (role, folder) in folders {
             add(&mut reading, role, Usage { disk_bytes: disk_bytes(folder), ..Usage::default() });
@@ -89,15 +93,16 @@ pub fn usage_of(pid: u32) -> Option<Usage> {
     })
 }
 
-fn machine_usage() -> Option<Usage> {
+/// The whole machine's, and the seconds that were [`STOLEN`].
+fn machine_usage() -> Option<(Usage, f64)> {
     let stat = fs::read_to_string("/proc/stat").ok()?;
     let ticks = sysconf(SysconfVar::CLK_TCK).ok()?? as f64;
     let seconds: Vec<f64> = stat.split_whitespace().skip(1).map_while(|field| field.parse().ok()).collect();
-    let &[user, nice, system, _idle, _disk, interrupts, soft_interrupts, ..] = &seconds[..] else {
+    let &[user, nice, system, _idle, _disk, interrupts, soft_interrupts, stolen, ..] = &seconds[..] else {
         return None;
     };
     let system_seconds = (system + interrupts + soft_interrupts) / ticks;
-    Some(Usage { user_seconds: (user + nice) / ticks, system_seconds, ..Usage::default() })
+    Some((Usage { user_seconds: (user + nice) / ticks, system_seconds, ..Usage::default() }, stolen / ticks))
 }
 
 fn disk_bytes(folder: &Path) -> u64 {

@@ -34,9 +34,19 @@ impl KeyKind {
 pub struct SourceRead {
     pub at: i64,
     pub table: String,
-    /// The column by which it looked rows up. It is empty if the query scanned the table.
+    /// The column by which it looked rows up. It is empty if the query scanned the table, unless that was for the
+    /// distinct values of some columns. Then it is [`DISTINCT`] and their names.
     pub column: String,
     pub keys: Vec<u32>,
+}
+
+pub const DISTINCT: &str = "distinct ";
+
+impl SourceRead {
+    /// Whether it asked only which groups have rows.
+    pub fn is_scan_of_keys(&self) -> bool {
+        self.column.starts_with(DISTINCT)
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]

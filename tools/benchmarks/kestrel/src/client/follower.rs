@@ -1,22 +1,27 @@
 //! One client: the protocol's state machine, and a load balancer's choice of node.
 
 mod channel;
+mod waits;
 
 use std::cell::{Cell, RefCell};
 use std::hash::BuildHasher;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{Mutex, OwnedSemaphorePermit};
 
+use self::waits::{Behind, OwnDelay};
 use super::gunzip::Gunzip;
-use super::http::{Connection, Head, Piece, escape};
+use super::http::{Connection, Head, Piece, Response, escape};
 use super::ledger::Ledger;
 use super::message::{Message, Splitter};
-use super::records::{Assignment, Count, FirstSync, Outcome, Progress, Receipt, Recovery};
+use super::records::{Assignment, Cause, Count, Outcome, Progress};
 use super::screen::Screen;
+use super::timings::Receipt;
+use crate::model::oracle::Owed;
 use crate::model::profile::SECOND;
 use crate::model::random::Random;
 use crate::model::screens;
@@ -24,6 +29,8 @@ use crate::model::subscribers::{Habit, Subscription};
 use crate::now;
 
 const STALLED_BUFFER_BYTES: u32 = 4 << 10;
+/// A client's number is its worker's, followed by so many bits.
+const CLIENT_BITS: u32 = 22;
 const SAMPLE_EVERY: i64 = 5 * SECOND;
 
 /// What all of a worker's clients share.
@@ -36,13 +43,27 @@ pub struct Shared {
     pub receipts: RefCell<Vec<Receipt>>,
     /// How many clients there have been that could have a screen.
     viewers: Cell<u32>,
+    next_client: Cell<u32>,
+    /// Clients that have lost their connection take turns to connect, or a thousand of them would hold up the others.
+    turn: Mutex<()>,
 }
 
 impl Shared {
     pub fn new(assignment: Assignment, clock_offset: i64) -> Rc<Shared> {
         let random = Random::new(assignment.seed, 1_000 + assignment.index as u64).into();
-        let (progress, outcome, receipts, viewers) = Default::default();
-        Rc::new(Shared { assignment, clock_offset, random, progress, outcome, receipts, viewers })
+        let (progress, outcome, receipts, viewers, turn) = Default::default();
+        let next_client = Cell::new((assignment.index as u32) << CLIENT_BITS);
+        Rc::new(Shared {
+            assignment,
+            clock_offset,
+            random,
+            progress,
+            outcome,
+            receipts,
+            viewers,
+            next_client,
+            turn,
+        })
     }
 
     fn now(&self) -> i64 {
@@ -51,20 +72,6 @@ impl Shared {
 
     pub fn count(&self, count: Count) {
         self.progress.borrow_mut().add(count, 1);
-    }
-
-    /// Returns what notes that a client has been shown a transaction. Those that it missed by choice are not timed.
-    fn receiver(&self, behind: Option<Behind>, node: usize, at: i64) -> impl Fn(u64) {
-        let (is_delivery, lost_node) = match behind {
-            Some(Behind::CutOff { node, .. }) => (true, Some(node)),
-            behind => (behind.is_none(), None),
-        };
-        move |position| {
-            if is_delivery {
-                self.receipts.borrow_mut().push(Receipt { position, at, node: node as u16, lost_node });
-                self.count(Count::Deliveries);
-            }
-        }
     }
 
     fn screen_for(&self, subscription: Subscription, keeps_rows: bool) -> Option<Box<Screen>> {
@@ -85,22 +92,9 @@ impl Shared {
     }
 }
 
-/// Why a client is not current.
-#[derive(Clone, Copy, PartialEq)]
-enum Behind {
-    Syncing {
-        since: i64,
-    },
-    /// The client chose to leave, so the changes that it missed are not timed.
-    Resuming,
-    CutOff {
-        node: u16,
-        since: i64,
-    },
-}
-
 pub struct Follower {
     shared: Rc<Shared>,
+    number: u32,
     subscription: Subscription,
     habit: Habit,
     long_polls: bool,
@@ -114,6 +108,13 @@ pub struct Follower {
     /// It is set for a client with a channel, and then takes the place of the four fields above.
     screen: Option<Box<Screen>>,
     behind: Option<Behind>,
+    /// Where it was when it had to refetch, until it has.
+    owed: Option<Owed>,
+    own: OwnDelay,
+    /// When the bytes that it read last reached the socket, by this machine's clock.
+    arrived: i64,
+    /// From the arrival of its last response until its next request, by the same clock.
+    late_request: Range<i64>,
     next_sample: i64,
     /// Limits how many first syncs run at once. It is released at the first up-to-date.
     pub permit: Option<OwnedSemaphorePermit>,
@@ -141,6 +142,7 @@ impl Follower {
         let (long_polls, keeps_rows) = (habit != Habit::Stalls && random.chance(0.1), random.chance(0.01));
         Follower {
             shared: shared.clone(),
+            number: shared.next_client.replace(shared.next_client.get() + 1),
             subscription,
             habit,
             long_polls,
@@ -151,23 +153,14 @@ impl Follower {
             cursor: String::new(),
             ledger: Ledger::new(keeps_rows),
             screen: shared.screen_for(subscription, keeps_rows),
-            behind: Some(Behind::Syncing { since: shared.now() }),
+            behind: None,
+            owed: None,
+            own: OwnDelay::default(),
+            arrived: 0,
+            late_request: 0..0,
             next_sample: 0,
             permit: None,
         }
-    }
-
-    /// Counts the client as present. Call this before [`Follower::follow`], and call [`Follower::leave`] after
-    /// dropping that future.
-    pub fn arrive(&self) {
-        self.shared.progress.borrow_mut().behind += 1;
-    }
-
-    pub fn leave(&mut self) {
-        let mut progress = self.shared.progress.borrow_mut();
-        *if self.behind.is_some() { &mut progress.behind } else { &mut progress.current } -= 1;
-        self.behind = Some(Behind::Resuming);
-        self.ledger.drop_unkept();
     }
 
     pub fn claim(&self, complete: bool) {
@@ -190,7 +183,7 @@ impl Follower {
             let Err(error) = self.converse(&mut failures).await else { continue };
             self.shared.complain(Count::Retries, format!("{error:#}"));
             self.ledger.drop_unkept();
-            self.fall_behind(Behind::CutOff { node: self.node as u16, since: self.shared.now() });
+            self.fall_behind(Cause::CutOff { node: self.node as u16 });
             failures += 1;
             let nodes = self.shared.assignment.nodes.len();
             if failures > 1 && nodes > 1 {
@@ -203,9 +196,39 @@ impl Follower {
         }
     }
 
-    async fn connect(&self, receive_buffer: Option<u32>) -> Result<Connection> {
+    async fn connect(&mut self, receive_buffer: Option<u32>) -> Result<Connection> {
+        let (began, node) = (now(), self.shared.assignment.nodes[self.node]);
+        if self.lost_node().is_some() {
+            // The sockets are polled before a task that yields goes on, so one client connects for each poll.
+            let _turn = self.shared.turn.lock().await;
+            tokio::task::yield_now().await;
+        }
+        self.own.add(began, now());
         let source = 1 + self.shared.random.borrow_mut().below(64) as u8;
-        Connection::open(self.shared.assignment.nodes[self.node], source, receive_buffer).await
+        let connection = Connection::open(node, source, receive_buffer).await;
+        // On loopback the kernel connects at once, unless the node's backlog is full, and then a second later.
+        if node.ip().is_loopback() && now() - self.own.counted_to < SECOND {
+            self.own.add(began, now());
+        }
+        connection
+    }
+
+    /// Reads more of a response, and counts the time for which those bytes waited for this client.
+    async fn read(
+        &mut self,
+        connection: &mut Connection,
+        response: &mut Response,
+        mut take: impl FnMut(&mut Self, Piece) -> Result<()>,
+    ) -> Result<()> {
+        let take = |piece: Piece, arrived| {
+            self.arrived = arrived;
+            take(self, piece)
+        };
+        connection.read_timed(response, take).await?;
+        if self.behind.is_some() {
+            self.own.add(self.arrived, now());
+        }
+        Ok(())
     }
 
     /// Opens an event stream with a small buffer, to be held and never read again.
@@ -230,9 +253,11 @@ impl Follower {
         loop {
             let streams = self.behind.is_none() && !self.long_polls;
             let mut response = connection.get(&self.target(), self.shared.assignment.gzip).await?;
+            self.late_request = self.arrived..now();
             let mut exchange = Exchange::default();
             while !response.is_complete() {
-                connection.read(&mut response, |piece| self.take(piece, streams, &mut exchange)).await?;
+                let take = |this: &mut Self, piece: Piece| this.take(piece, streams, &mut exchange);
+                self.read(&mut connection, &mut response, take).await?;
             }
             let closes = exchange.head.closes;
             self.conclude(exchange, streams)?;
@@ -306,10 +331,11 @@ impl Follower {
         let mut progress = self.shared.progress.borrow_mut();
         progress.add(Count::Rows, message.operation.is_some().into());
         if let (Some(due), None) = (message.due, self.behind) {
-            progress.lag.record(self.shared.now() - due);
+            progress.lag.record(self.arrived + self.shared.clock_offset - due);
         }
         drop(progress);
         if let (true, true, Some(position)) = (streams, message.up_to_date, message.position) {
+            // An event stream carries no offset. The protocol says that this one is valid, and the real client uses it.
             self.offset = format!("{position}_0");
             self.keep(true);
         }
@@ -348,31 +374,22 @@ impl Follower {
     fn refetch(&mut self, handle: Option<String>, how: &str) {
         let count = match (self.habit, self.behind) {
             (Habit::Sleeps, _) => Count::SleeperRefetches,
-            (_, Some(Behind::CutOff { .. })) => Count::FailoverRefetches,
+            (_, Some(Behind { cause: Cause::CutOff { .. }, .. })) => Count::FailoverRefetches,
             _ => Count::Refetches,
         };
         self.shared.complain(count, format!("must refetch: {how}"));
         self.shared.outcome.borrow_mut().refetched_at.push(self.shared.now());
         self.claim(false);
-        self.fall_behind(Behind::Resuming);
+        self.lose_place();
         (self.handle, self.offset) = (handle, "-1".into());
         self.ledger = Ledger::new(self.ledger.keeps_rows());
-    }
-
-    fn fall_behind(&mut self, why: Behind) {
-        if self.behind.is_none() {
-            self.behind = Some(why);
-            let mut progress = self.shared.progress.borrow_mut();
-            progress.current -= 1;
-            progress.behind += 1;
-        }
     }
 
     /// Keeps the messages received so far, and notes the time. A transaction counts as delivered when an
     /// application would be shown it.
     fn keep(&mut self, up_to_date: bool) {
-        let at = self.shared.now();
-        let kept = self.ledger.keep(up_to_date, self.shared.receiver(self.behind, self.node, at));
+        let (receive, at) = self.receiver();
+        let kept = self.ledger.keep(up_to_date, receive);
         self.check(kept);
         if up_to_date {
             self.note_up_to_date(at);
@@ -386,26 +403,8 @@ impl Follower {
             outcome.samples.extend(self.tasks().sample(self.subscription));
             outcome.companions.extend(self.screen.iter().flat_map(|screen| screen.claims(Ledger::sample)));
         }
-        if let Some(behind) = self.behind.take() {
-            self.catch_up(behind, at);
-        }
-    }
-
-    fn catch_up(&mut self, behind: Behind, at: i64) {
-        self.permit = None;
-        let (mut progress, mut outcome) =
-            (self.shared.progress.borrow_mut(), self.shared.outcome.borrow_mut());
-        progress.behind -= 1;
-        progress.current += 1;
-        match behind {
-            Behind::Syncing { since } => {
-                let rows = self.tasks().claim(self.subscription, false).map_or(0, |claim| claim.rows.count);
-                outcome.first_syncs.push(FirstSync { began: since, took: at - since, rows });
-            }
-            Behind::CutOff { node, since } => {
-                outcome.recoveries.push(Recovery { node, lost_at: since, current_at: at })
-            }
-            Behind::Resuming => progress.add(Count::Woke, (self.habit == Habit::Sleeps).into()),
+        if self.behind.is_some() {
+            self.catch_up(at);
         }
     }
 }

@@ -1,20 +1,58 @@
 //! Inflates a body as it arrives. A real client keeps an inflater of 40 KB for the whole response. These
-//! borrow one until the next flush, so a server that referred back across a flush would be called wrong.
+//! borrow one until the next flush, so a server that referred back across a flush or a stored block would be called wrong.
 
 use std::cell::RefCell;
 
 use flate2::{Crc, Decompress, FlushDecompress, Status};
 
+use super::memo::Memo;
+
 const HEADER_BYTES: usize = 10;
 /// Deflate, with no optional fields.
 const HEADER_START: [u8; 4] = [0x1f, 0x8b, 8, 0];
 const FLUSH: [u8; 5] = [0, 0, 0, 0xff, 0xff];
+const LAST_BLOCK: [u8; 5] = [1, 0, 0, 0xff, 0xff];
 const MOST_SPARE: usize = 64;
 
 thread_local! {
     #[allow(clippy::vec_box, reason = "a response has room for a pointer, not for an inflater")]
     static SPARE: RefCell<Vec<Box<Decompress>>> = const { RefCell::new(Vec::new()) };
     static TEXT: RefCell<Vec<u8>> = RefCell::new(vec![0; 64 << 10]);
+    static INFLATER: RefCell<Decompress> = RefCell::new(Decompress::new(false));
+    static INFLATED: RefCell<Memo<Option<Vec<u8>>>> = const { RefCell::new(Memo::new()) };
+}
+
+/// Gives `take` the text of some deflate blocks that end in a flush. It is `None` if they are anything else.
+pub fn with_inflated<T>(blocks: &[u8], take: impl FnOnce(&[u8]) -> T) -> Option<T> {
+    let inflate = |inflater: &mut Decompress| {
+        // A last block can follow only if the flush was one, and not the same bytes in the middle of a block.
+        let (stream, mut text) = ([blocks, &LAST_BLOCK].concat(), Vec::new());
+        inflater.reset(false);
+        loop {
+            text.reserve(12 * stream.len());
+            let rest = &stream[inflater.total_in() as usize..];
+            if inflater.decompress_vec(rest, &mut text, FlushDecompress::None).ok()? == Status::StreamEnd {
+                return (inflater.total_in() as usize == stream.len()).then_some(text);
+            }
+            (text.len() == text.capacity()).then_some(())?;
+        }
+    };
+    INFLATED
+        .with_borrow_mut(|memo| memo.get(blocks, || INFLATER.with_borrow_mut(inflate)).as_deref().map(take))
+}
+
+/// Reads a stored block, or the blocks up to a flush, if all of that has arrived. Returns what follows.
+fn whole_blocks(bytes: &[u8], take: impl FnOnce(&[u8])) -> Option<&[u8]> {
+    if let &[0, low, high, not_low, not_high, ref rest @ ..] = bytes
+        && [low, high] == [!not_low, !not_high]
+    {
+        let (text, rest) = rest.split_at_checked(u16::from_le_bytes([low, high]).into())?;
+        take(text);
+        return Some(rest);
+    }
+    let (blocks, rest) = bytes.split_at(memchr::memmem::find(bytes, &FLUSH[1..])? + FLUSH[1..].len());
+    // The block that ends a body looks like a flush.
+    (blocks != LAST_BLOCK).then(|| with_inflated(blocks, take))?.map(|()| rest)
 }
 
 #[derive(Default)]
@@ -28,13 +66,22 @@ pub struct Gunzip {
 
 impl Gunzip {
     /// Inflates the next bytes of the body. An error says what is wrong with it.
-    pub fn feed(&mut self, mut bytes: &[u8], take: impl FnMut(&[u8])) -> Result<(), &'static str> {
+    pub fn feed(&mut self, mut bytes: &[u8], mut take: impl FnMut(&[u8])) -> Result<(), &'static str> {
         while usize::from(self.header_bytes) < HEADER_BYTES {
             let Some(byte) = bytes.split_off_first() else { return Ok(()) };
             if HEADER_START.get(usize::from(self.header_bytes)).is_some_and(|expected| expected != byte) {
                 return Err("a body that is not gzip");
             }
             self.header_bytes += 1;
+        }
+        while self.inflater.is_none()
+            && self.trailer.is_none()
+            && let Some(rest) = whole_blocks(bytes, |text| {
+                self.checksum.update(text);
+                take(text);
+            })
+        {
+            bytes = rest;
         }
         if self.trailer.is_none() && !bytes.is_empty() {
             bytes = TEXT.with_borrow_mut(|text| self.inflate(bytes, text, take))?;
@@ -101,5 +148,21 @@ mod tests {
         assert!(read(&wire[..wire.len() - 1], 7).is_err());
         wire[30] ^= 1;
         assert!(read(&wire, 7).is_err());
+    }
+
+    #[test]
+    fn blocks_that_were_seen_before_are_checked_like_any_others() {
+        let shared: Vec<u8> = (0..900).flat_map(|number| format!("{},", number % 30).into_bytes()).collect();
+        let mut encoder = flate2::write::DeflateEncoder::new(Vec::new(), Default::default());
+        encoder.write_all(&shared).and_then(|()| encoder.flush()).unwrap();
+        let (blocks, stored) = (&encoder.get_ref()[..], b"\0\x04\0\xfb\xff\0\0\xff\xff");
+        let (text, mut checksum) = ([&shared, &stored[5..], &shared].concat(), Crc::new());
+        checksum.update(&text);
+        let trailer = [checksum.sum(), checksum.amount()].map(u32::to_le_bytes).concat();
+        let wire =
+            [&HEADER_START[..], &[0; 6], blocks, stored, &FLUSH, blocks, &LAST_BLOCK, &trailer].concat();
+        (1..=wire.len()).for_each(|size| assert!(read(&wire, size).unwrap() == text));
+        assert!(read(&[&wire[..10], &wire[10 + blocks.len()..]].concat(), wire.len()).is_err());
+        assert_eq!(with_inflated(&[&blocks[..blocks.len() / 2], &FLUSH[1..]].concat(), |_| ()), None);
     }
 }

@@ -2,14 +2,16 @@
 
 use std::cell::RefCell;
 use std::future::poll_fn;
+use std::io::{self, ErrorKind, IoSliceMut};
 use std::net::{Ipv4Addr, SocketAddr};
-use std::pin::Pin;
+use std::os::fd::AsRawFd;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use nix::sys::socket::{setsockopt, sockopt};
-use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
+use nix::sys::time::TimeValLike;
+use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::{TcpSocket, TcpStream};
 
 /// How long a response may be silent before the client gives up, as in the real client.
@@ -17,7 +19,8 @@ const SILENCE: Duration = Duration::from_secs(45);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 thread_local! {
-    static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; 64 << 10]);
+    /// One client works through at most this much while the others wait.
+    static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; 16 << 10]);
 }
 
 #[derive(Debug, Default)]
@@ -35,7 +38,9 @@ pub enum Piece<'a> {
     Body(&'a [u8]),
 }
 
-pub struct Connection(TcpStream);
+pub struct Connection {
+    stream: TcpStream,
+}
 
 impl Connection {
     /// On loopback, `source` picks one of many addresses, so that ports do not run out.
@@ -48,7 +53,8 @@ impl Connection {
         receive_buffer.map(|bytes| socket.set_recv_buffer_size(bytes)).transpose()?;
         let stream = tokio::time::timeout(CONNECT_TIMEOUT, socket.connect(node)).await??;
         stream.set_nodelay(true)?;
-        Ok(Connection(stream))
+        setsockopt(&stream, sockopt::ReceiveTimestamp, &true)?;
+        Ok(Connection { stream })
     }
 
     pub async fn get(&mut self, target: &str, gzip: bool) -> Result<Response> {
@@ -79,7 +85,7 @@ impl Connection {
     }
 
     pub async fn write(&mut self, bytes: &[u8]) -> Result<()> {
-        Ok(self.0.write_all(bytes).await?)
+        Ok(self.stream.write_all(bytes).await?)
     }
 
     /// Waits for more of the response, and passes its head or body bytes to `take`.
@@ -88,20 +94,53 @@ impl Connection {
         response: &mut Response,
         mut take: impl FnMut(Piece) -> Result<()>,
     ) -> Result<()> {
+        self.read_timed(response, |piece, _| take(piece)).await
+    }
+
+    /// The same, and tells `take` when the bytes reached the socket.
+    pub async fn read_timed(
+        &mut self,
+        response: &mut Response,
+        mut take: impl FnMut(Piece, i64) -> Result<()>,
+    ) -> Result<()> {
         let read = poll_fn(|context| {
             BUFFER.with_borrow_mut(|buffer| {
-                let mut buffer = ReadBuf::new(buffer);
-                ready!(Pin::new(&mut self.0).poll_read(context, &mut buffer))?;
-                let bytes = buffer.filled();
-                Poll::Ready(response.feed(bytes, &mut take).map(|()| bytes.len()))
+                loop {
+                    ready!(self.stream.poll_read_ready(context))?;
+                    let Some((length, arrived)) = self.try_receive(buffer)? else { continue };
+                    let fed = response.feed(&buffer[..length], &mut |piece| take(piece, arrived));
+                    return Poll::Ready(fed.map(|()| length));
+                }
             })
         });
         let length = tokio::time::timeout(SILENCE, read).await.context("silence")??;
-        if length > 4 << 10 {
+        if length > 8 << 10 && !response.is_complete() {
             // A first sync must not hold up the clients beside it.
             tokio::task::yield_now().await;
         }
         Ok(())
+    }
+
+    /// Returns how many bytes it read, and the kernel's time of arrival of the last of them.
+    fn try_receive(&self, buffer: &mut [u8]) -> io::Result<Option<(usize, i64)>> {
+        let (mut received, room) = (None, buffer.len());
+        let outcome = self.stream.try_io(Interest::READABLE, || {
+            let (mut parts, mut control) = ([IoSliceMut::new(buffer)], [0; 64]);
+            let message =
+                recvmsg::<()>(self.stream.as_raw_fd(), &mut parts, Some(&mut control), MsgFlags::empty())?;
+            let arrived = match message.cmsgs()?.next() {
+                Some(ControlMessageOwned::ScmTimestamp(time)) => time.num_microseconds(),
+                // The end of a stream has none.
+                _ => crate::now(),
+            };
+            received = Some((message.bytes, arrived));
+            // A short read has emptied the socket. Saying so saves the call that would find it out.
+            if message.bytes < room { Err(ErrorKind::WouldBlock.into()) } else { Ok(()) }
+        });
+        match outcome {
+            Err(error) if error.kind() != ErrorKind::WouldBlock => Err(error),
+            _ => Ok(received),
+        }
     }
 }
 
@@ -215,6 +254,29 @@ pub fn escape(text: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn bytes_are_timed_from_when_they_reached_the_socket() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut connection = Connection::open(listener.local_addr().unwrap(), 1, None).await.unwrap();
+        let mut server = listener.accept().await.unwrap().0;
+        // The kernel begins to take times a moment after the first socket asks for them.
+        for _ in 0..1000 {
+            let before = crate::now();
+            server.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await.unwrap();
+            tokio::time::sleep(Duration::from_millis(5)).await;
+            let (read_at, mut arrived) = (crate::now(), 0);
+            let take = |_: Piece, at| {
+                arrived = at;
+                Ok(())
+            };
+            connection.read_timed(&mut Response::default(), take).await.unwrap();
+            if (before..read_at).contains(&arrived) {
+                return;
+            }
+        }
+        panic!("every read had the time at which it was made");
+    }
 
     #[test]
     fn a_chunked_response_may_be_cut_anywhere() {

@@ -109,6 +109,11 @@ impl Ledger {
         self.replica.iter_mut().for_each(|replica| replica.pending.clear());
     }
 
+    /// The position up to which the client has been shown everything, if it has had an up-to-date.
+    pub fn shown(&self) -> Option<u64> {
+        self.current.map(|_| self.kept.told.max(self.kept.last_change))
+    }
+
     /// What the client had received by its last up-to-date, if it has had one.
     pub fn claim<Shape>(&self, subscription: Shape, complete: bool) -> Option<Claim<Shape>> {
         let Tally { rows, from, changes, told, .. } = self.current?;

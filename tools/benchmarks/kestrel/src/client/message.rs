@@ -1,8 +1,18 @@
 //! Reads messages out of a JSON array or an event stream as it arrives, hashing cells instead of keeping them.
 
+use std::cell::RefCell;
+
+use super::memo::{Memo, WORTH_REMEMBERING};
 use crate::model::task::{ATTRIBUTES, COLUMNS, Cells, Operation, UPDATED_AT, parse_number, parse_time};
 
-#[derive(Debug, Default, PartialEq)]
+const PUBLIC: &str = "public";
+
+thread_local! {
+    /// The whole messages in a text about [`PUBLIC`], and how many bytes follow them.
+    static PARSED: RefCell<Memo<(Vec<Message>, usize)>> = const { RefCell::new(Memo::new()) };
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Message {
     pub operation: Option<Operation>,
     pub cells: Cells,
@@ -24,7 +34,7 @@ pub struct Splitter {
 
 impl Default for Splitter {
     fn default() -> Self {
-        Splitter::in_schema("public")
+        Splitter::in_schema(PUBLIC)
     }
 }
 
@@ -35,12 +45,29 @@ impl Splitter {
 
     pub fn feed(&mut self, bytes: &[u8], take: impl FnMut(Message)) {
         if self.unfinished.is_empty() {
-            self.unfinished = split(bytes, self.schema, take).to_vec();
+            self.unfinished = split_once_for_all(bytes, self.schema, take).to_vec();
         } else {
             self.unfinished.extend(bytes);
-            self.unfinished = split(&self.unfinished, self.schema, take).to_vec();
+            self.unfinished = split_once_for_all(&self.unfinished, self.schema, take).to_vec();
         }
     }
+}
+
+/// Does what [`split`] does, but parses a text only for the first of the clients that receive it.
+fn split_once_for_all<'a>(bytes: &'a [u8], schema: &str, take: impl FnMut(Message)) -> &'a [u8] {
+    if bytes.len() < WORTH_REMEMBERING || schema != PUBLIC {
+        return split(bytes, schema, take);
+    }
+    let parse = || {
+        let mut messages = Vec::new();
+        let unfinished = split(bytes, schema, |message| messages.push(message)).len();
+        (messages, unfinished)
+    };
+    PARSED.with_borrow_mut(|memo| {
+        let (messages, unfinished) = memo.get(bytes, parse);
+        messages.iter().copied().for_each(take);
+        &bytes[bytes.len() - unfinished..]
+    })
 }
 
 /// Passes each whole message to `take`, skipping the punctuation between them, and returns the bytes of an
@@ -171,6 +198,14 @@ data: {"headers": {"control": "up-to-date", "global_last_seen_lsn": "13"}}"#;
             let (mut splitter, mut messages) = (Splitter::default(), Vec::new());
             wire.chunks(size).for_each(|bytes| splitter.feed(bytes, |message| messages.push(message)));
             assert_eq!(messages, expected);
+            // Long pieces are remembered, and the second client gets them from there.
+            for _ in 0..2 {
+                let (mut splitter, mut messages) = (Splitter::default(), Vec::new());
+                for bytes in wire.repeat(9).chunks(WORTH_REMEMBERING + size) {
+                    splitter.feed(bytes, |message| messages.push(message));
+                }
+                assert_eq!(messages, expected.repeat(9));
+            }
         }
     }
 }

@@ -4,10 +4,12 @@ mod follower;
 mod gunzip;
 pub mod http;
 pub mod ledger;
+mod memo;
 pub mod message;
 pub mod real;
 pub mod records;
 pub mod screen;
+pub mod timings;
 mod websocket;
 pub mod worker;
 

@@ -22,8 +22,8 @@ use crate::model::task::Operation;
 pub struct Screen {
     user: u32,
     shapes: [Shape; 4],
-    /// The position of the last checkpoint.
-    cursor: Option<u64>,
+    /// What the last checkpoint gave to resume from. It is opaque.
+    cursor: Option<String>,
     /// The rules that the node has broken, until the caller takes them.
     pub broken: Vec<&'static str>,
 }
@@ -71,6 +71,7 @@ struct Frame<'a> {
     #[serde(borrow)]
     messages: Option<&'a RawValue>,
     position: Option<&'a str>,
+    cursor: Option<&'a str>,
     #[serde(default)]
     joined: Vec<Joined>,
     #[serde(default)]
@@ -132,8 +133,7 @@ impl Screen {
             json!({ "id": id, "url": self.url(shape, assignment), "handle": shape.handle, "offset": offset })
         };
         let shapes: Value = self.shapes.iter().enumerate().map(entry).collect();
-        json!({ "type": "open", "cursor": self.cursor.map(|it| it.to_string()), "shapes": shapes })
-            .to_string()
+        json!({ "type": "open", "cursor": self.cursor, "shapes": shapes }).to_string()
     }
 
     /// An error ends the connection.
@@ -156,12 +156,13 @@ impl Screen {
     }
 
     fn take_checkpoint(&mut self, frame: Frame) -> Result<Event> {
-        self.cursor = Some(frame.position.context("no position")?.parse()?);
+        let position = Some(frame.position.context("no position")?.parse()?);
+        self.cursor = frame.cursor.or(frame.position).map(String::from);
         for Joined { id, handle } in frame.joined {
             let shape = self.shapes.get_mut(id).context("an unknown id")?;
             (shape.standing, shape.handle) = (Standing::Member, Some(handle));
         }
-        let up_to_date = Message { up_to_date: true, position: self.cursor, ..Message::default() };
+        let up_to_date = Message { up_to_date: true, position, ..Message::default() };
         let (mut transactions, mut is_current) = (Vec::new(), !frame.behind);
         for Shape { ledger, standing, .. } in &mut self.shapes {
             if *standing == Standing::Member {

@@ -1,16 +1,12 @@
 //! Just enough of a WebSocket's client, with no buffer of its own while it is idle.
 
-use std::cell::RefCell;
 use std::io::Cursor;
 
-use anyhow::{Result, bail, ensure};
-use flate2::{Decompress, FlushDecompress};
+use anyhow::{Context, Result, bail};
 use tungstenite::protocol::frame::coding::{Data, OpCode};
 use tungstenite::protocol::frame::{Frame, FrameHeader};
 
-thread_local! {
-    static INFLATER: RefCell<Decompress> = RefCell::new(Decompress::new(false));
-}
+use super::gunzip::with_inflated;
 
 /// The headers of a request to upgrade. Browsers always offer compression.
 pub fn handshake(offers_deflate: bool) -> String {
@@ -44,8 +40,12 @@ impl Messages {
             let after_header = &rest[cursor.position() as usize..];
             let Some((payload, after)) = after_header.split_at_checked(length as usize) else { break };
             match header {
-                FrameHeader { opcode: OpCode::Data(Data::Text), is_final: true, rsv1, .. } => {
-                    if rsv1 { take(&inflate(payload)?) } else { take(payload) }?
+                FrameHeader { opcode: OpCode::Data(Data::Text), is_final: true, rsv1: false, .. } => {
+                    take(payload)?
+                }
+                FrameHeader { opcode: OpCode::Data(Data::Text), is_final: true, .. } => {
+                    let blocks = [payload, &[0, 0, 0xff, 0xff]].concat();
+                    with_inflated(&blocks, &mut take).context("a message that does not inflate")??
                 }
                 _ => bail!("a WebSocket frame of type {}", header.opcode),
             }
@@ -54,21 +54,4 @@ impl Messages {
         self.unfinished = rest.to_vec();
         Ok(())
     }
-}
-
-fn inflate(payload: &[u8]) -> Result<Vec<u8>> {
-    let (deflated, mut text) = ([payload, &[0, 0, 0xff, 0xff]].concat(), Vec::new());
-    INFLATER.with_borrow_mut(|inflater| {
-        inflater.reset(false);
-        while text.len() == text.capacity() {
-            text.reserve(8 * deflated.len());
-            inflater.decompress_vec(
-                &deflated[inflater.total_in() as usize..],
-                &mut text,
-                FlushDecompress::Sync,
-            )?;
-        }
-        ensure!(inflater.total_in() as usize == deflated.len(), "a message that does not inflate");
-        Ok(text)
-    })
 }

@@ -9,7 +9,8 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
 
 use super::follower::{Follower, Shared};
-use super::records::{Assignment, Count, Outcome, Request, Timings};
+use super::records::{Assignment, Count, Outcome, Request};
+use super::timings::Timings;
 use crate::control::{Part, Peer};
 use crate::model::subscribers::{Habit, Subscription};
 
@@ -62,7 +63,6 @@ pub async fn run(coordinator: &str) -> Result<()> {
 async fn obey(mut peer: Peer, shared: Rc<Shared>) -> Result<()> {
     let mut phase = spawn_local(gather(shared.clone()));
     let mut end_churn = None;
-    let mut positions = Vec::new();
     loop {
         match peer.receive().await? {
             Request::Progress => {}
@@ -72,9 +72,7 @@ async fn obey(mut peer: Peer, shared: Rc<Shared>) -> Result<()> {
             }
             Request::End => drop(end_churn.take()),
             Request::Finish => {
-                let outcome = finish(&shared, (&mut phase).await?).await;
-                peer.send(&outcome).await?;
-                positions = outcome.positions;
+                peer.send(&finish(&shared, (&mut phase).await?).await).await?;
                 continue;
             }
             Request::Clock => {
@@ -82,7 +80,7 @@ async fn obey(mut peer: Peer, shared: Rc<Shared>) -> Result<()> {
                 continue;
             }
             Request::Time(timetable) => {
-                let timings = Timings::new(&shared.receipts.borrow(), &positions, &timetable);
+                let timings = Timings::new(&shared.receipts.borrow(), &timetable);
                 return peer.send(&timings).await;
             }
         }
@@ -174,6 +172,6 @@ async fn finish(shared: &Shared, clients: Clients) -> Outcome {
     clients.away.iter().for_each(|(_, follower)| follower.claim(false));
     let mut positions: Vec<_> = shared.receipts.borrow().iter().map(|receipt| receipt.position).collect();
     positions.sort_unstable();
-    positions.dedup();
+    let positions = positions.chunk_by(u64::eq).map(|same| (same[0], same.len() as u32)).collect();
     Outcome { positions, ..shared.outcome.take() }
 }

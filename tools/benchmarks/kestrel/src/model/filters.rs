@@ -21,6 +21,8 @@ pub const TABLES: &str = "
         ADD watcher_ids int4[] NOT NULL, ADD attributes jsonb NOT NULL;
     CREATE TABLE admins (user_id int4 PRIMARY KEY);
     INSERT INTO admins SELECT generate_series(2000000000, 2000000009)";
+/// The rows of `admins`, as above.
+pub const ADMINS: std::ops::Range<u32> = 2_000_000_000..2_000_000_010;
 
 pub const INDEXES: [&str; 4] = [
     "CREATE INDEX ON tasks (org_id, assignee_id)",
@@ -88,7 +90,12 @@ impl Details {
     }
 }
 
-fn print_due(due: u32) -> String {
+/// The multiple of [`RANGE_STEP`] that a time falls in, or the first if it is before all due dates.
+pub fn step_of(time: &[u8]) -> Option<u32> {
+    Some(((parse_time(time)? - FIRST_DUE) / SECOND / i64::from(RANGE_STEP)).clamp(0, u32::MAX.into()) as u32)
+}
+
+pub fn print_due(due: u32) -> String {
     let mut text = Vec::new();
     print_time(FIRST_DUE + i64::from(due) * SECOND, &mut text);
     String::from_utf8_lossy(&text).into_owned()

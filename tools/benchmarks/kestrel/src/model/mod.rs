@@ -5,6 +5,7 @@ pub mod filters;
 pub mod lists;
 pub mod maintenance;
 pub mod oracle;
+pub mod overload;
 pub mod profile;
 pub mod random;
 pub mod screens;

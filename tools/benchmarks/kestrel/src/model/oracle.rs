@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::filters::Filter;
 use super::state::{By, Change, Commit, Index, Link, State};
-use super::subscribers::Subscription;
+use super::subscribers::{Kind, Subscription};
 use super::task::{Cells, Digest, Operation, Task};
 use super::traffic::Storm;
 use super::windows::Windows;
@@ -45,6 +45,22 @@ impl<Shape> Claim<Shape> {
     }
 }
 
+/// A client stopped waiting for changes, because it left, had to refetch, or the run ended. Only the oracle knows
+/// whether any had been committed that it never received.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Owed {
+    pub subscription: Subscription,
+    /// It had everything up to this position.
+    pub after: u64,
+    /// The time at which it stopped waiting.
+    pub until: i64,
+    pub client: u32,
+    pub kind: Kind,
+    pub node: u16,
+    /// The node that it had lost, if it was not current again.
+    pub lost_node: Option<u16>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Flaw {
     WrongState,
@@ -70,19 +86,27 @@ pub struct Verdict {
     pub flaws: Vec<(Flaw, String)>,
     /// How many subscriptions gained or lost rows in each storm, by position.
     pub storm_subscriptions: BTreeMap<u64, usize>,
+    /// Each transaction that a client waited for in vain: its position, and the index of the [`Owed`].
+    pub never_delivered: Vec<(u64, usize)>,
 }
 
 /// Checks every claim. `commits` is the whole log since the start, in order. Threads share the subscriptions,
 /// and each replays the log.
-pub fn judge(world: &World, commits: &[Commit], claims: &[Claim]) -> Verdict {
+pub fn judge(world: &World, commits: &[Commit], claims: &[Claim], owed: &[Owed]) -> Verdict {
     let index = Index::new(world);
     let most_threads = (REPLAYED_AT_ONCE / commits.len().max(1)).clamp(1, 16);
     let threads =
         std::thread::available_parallelism().map_or(1, |cores| cores.get().min(most_threads)) as u64;
     let hasher = foldhash::fast::FixedState::default();
     let judge_share = |share| {
-        let mine = claims.iter().filter(|claim| hasher.hash_one(claim.subscription) % threads == share);
-        Replay::new(State::new(world, &index)).judge(commits, mine.collect())
+        let is_mine = |subscription| hasher.hash_one(subscription) % threads == share;
+        let mut replay = Replay::new(State::new(world, &index));
+        for (index, owed) in owed.iter().enumerate().filter(|(_, owed)| is_mine(owed.subscription)) {
+            replay.watch(owed.subscription);
+            replay.owed.push((index, *owed));
+        }
+        replay.owed.sort_unstable_by_key(|(_, owed)| std::cmp::Reverse(owed.after));
+        replay.judge(commits, claims.iter().filter(|claim| is_mine(claim.subscription)).collect())
     };
     let mut verdict = Verdict::default();
     std::thread::scope(|scope| {
@@ -90,6 +114,7 @@ pub fn judge(world: &World, commits: &[Commit], claims: &[Claim]) -> Verdict {
         for share in shares {
             let share = share.join().expect("the oracle does not panic");
             verdict.flaws.extend(share.flaws);
+            verdict.never_delivered.extend(share.never_delivered);
             for (position, count) in share.storm_subscriptions {
                 *verdict.storm_subscriptions.entry(position).or_default() += count;
             }
@@ -105,6 +130,8 @@ struct Stream {
     last_change: u64,
     /// The query's rows, if it has been evaluated since its last change.
     rows: Option<Digest>,
+    /// For each client that has received none of the changes from here on, its [`Owed`]'s index and `until`.
+    waiting: Vec<(usize, i64)>,
 }
 
 /// The database as the log is replayed, and what each watched subscription should have been sent so far.
@@ -114,6 +141,8 @@ pub struct Replay<'a> {
     /// The subscribed users who have ever been in each team.
     viewers: HashMap<u32, Vec<u32>>,
     windows: Windows,
+    /// Those that begin later in the log, with their indexes. The next is last.
+    owed: Vec<(usize, Owed)>,
     verdict: Verdict,
 }
 
@@ -131,6 +160,7 @@ impl<'a> Replay<'a> {
             streams: HashMap::default(),
             viewers: HashMap::default(),
             windows: Windows::default(),
+            owed: Vec::new(),
             verdict: Verdict::default(),
         }
     }
@@ -208,6 +238,9 @@ impl<'a> Replay<'a> {
     }
 
     pub fn commit(&mut self, commit: &Commit) {
+        while let Some((index, owed)) = self.owed.pop_if(|(_, owed)| owed.after < commit.position) {
+            self.streams.entry(owed.subscription).or_default().waiting.push((index, owed.until));
+        }
         let mut candidates: Vec<_> =
             commit.changes.iter().flat_map(|change| self.candidates(*change)).collect();
         for candidate in &mut candidates {
@@ -241,7 +274,11 @@ impl<'a> Replay<'a> {
             };
             let stream = self.streams.get_mut(&subscription).expect("the subscription is watched");
             stream.changes.add(cells.change_hash(operation, commit.position));
-            reached += usize::from(stream.last_change != commit.position);
+            if stream.last_change != commit.position {
+                reached += 1;
+                stream.waiting.retain(|(_, until)| *until > commit.at);
+                self.verdict.never_delivered.extend(stream.waiting.iter().map(|it| (commit.position, it.0)));
+            }
             (stream.last_change, stream.rows) = (commit.position, None);
         };
         for Candidate { old, new, subscriptions } in candidates {

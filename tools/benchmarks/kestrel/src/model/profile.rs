@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::overload::Overload;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
 pub enum Size {
@@ -43,6 +45,7 @@ pub struct Profile {
     /// How many seconds of history the engine keeps, in a run that is long enough to reach that. Only such a run
     /// has the `level` gate.
     pub retention: Option<u32>,
+    pub overload: Option<Overload>,
     pub engine_cores: Option<f64>,
     pub engine_gib: Option<f64>,
 }
@@ -64,6 +67,7 @@ impl Profile {
             views: 1.0,
             seconds: 180,
             retention: None,
+            overload: None,
             engine_cores: Some(128.0),
             engine_gib: Some(120.0),
         };
@@ -101,6 +105,23 @@ impl Profile {
     /// Scales the size of a big view from the `fleet` profile down to this one.
     pub fn viewed(&self, in_fleet: u32) -> u32 {
         (f64::from(in_fleet) * self.views).ceil() as u32
+    }
+
+    /// How many commits are due in a second of the measured run.
+    pub fn commits_in(&self, second: u32) -> u32 {
+        let surges =
+            self.overload == Some(Overload::Commits) && Overload::Commits.seconds().contains(&second);
+        self.commits_per_second * if surges { 3 } else { 1 }
+    }
+
+    /// A commit that reaches more clients than this is a broadcast.
+    pub fn broadcast_reach(&self) -> u64 {
+        10_000 * u64::from(Profile::of(self.size).clients) / 1_500_000
+    }
+
+    pub fn raised_engine_cores(&self) -> Option<f64> {
+        let raised = if self.mix == Mix::default() { 3.5 } else { 5.0 };
+        if self.size == Size::Machine { Some(raised) } else { self.engine_cores }
     }
 
     pub fn deliveries_per_second(&self) -> f64 {

@@ -7,7 +7,7 @@ use super::filters::Filter;
 use super::profile::Profile;
 use super::random::Random;
 use super::task::Task;
-use super::windows::{LIMIT, Window};
+use super::windows::{LIMIT, Order, Window};
 use super::world::{GIANT_TEAM, LARGE_TEAM, ORGANISATION, World, spread};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -28,7 +28,45 @@ pub enum Subscription {
     Window(Window),
 }
 
+/// The kinds of query for which the report gives percentiles.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Visible,
+    InOrganisation,
+    Assigned,
+    Labelled,
+    InTenant,
+    Due,
+    Watcher,
+    Customer,
+    AssigneeOrAdmin,
+    NewestWindow,
+    DueWindow,
+    /// `Visible`, on a channel with three more shapes.
+    Channel,
+    /// One that only the sweep has.
+    Other,
+}
+
 impl Subscription {
+    pub fn kind(self) -> Kind {
+        match self {
+            Subscription::Visible(_) => Kind::Visible,
+            Subscription::InOrganisation(_) => Kind::InOrganisation,
+            Subscription::Assigned(_) => Kind::Assigned,
+            Subscription::Labelled(_) => Kind::Labelled,
+            Subscription::Filtered(Filter::InTenant(_)) => Kind::InTenant,
+            Subscription::Filtered(Filter::Due(_)) => Kind::Due,
+            Subscription::Filtered(Filter::Watcher(_)) => Kind::Watcher,
+            Subscription::Filtered(Filter::Customer(_)) => Kind::Customer,
+            Subscription::Filtered(Filter::AssigneeOrAdmin(_)) => Kind::AssigneeOrAdmin,
+            Subscription::Window(Window { order: Order::Newest, .. }) => Kind::NewestWindow,
+            Subscription::Window(Window { order: Order::DueFirst, .. }) => Kind::DueWindow,
+            Subscription::Filtered(_) | Subscription::FilteredInTeam(_) => Kind::Other,
+        }
+    }
+
     /// The where clause and its parameters.
     pub fn query(self) -> (String, Vec<String>) {
         const VISIBLE: &str = "project_id IN (SELECT project_id FROM team_projects WHERE team_id IN \

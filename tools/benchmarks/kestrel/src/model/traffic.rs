@@ -144,6 +144,8 @@ pub struct Traffic<'a> {
     subscribers: &'a Subscribers,
     random: Random,
     start: i64,
+    /// The whole seconds since `start`, and the writes so far in this one.
+    second: i64,
     count: i64,
     next_id: u32,
     /// Deliveries that the profile has asked for so far, less those that the writes should have made.
@@ -166,6 +168,7 @@ impl<'a> Traffic<'a> {
             subscribers,
             random: Random::new(world.seed, 4),
             start,
+            second: 0,
             count: 0,
             next_id: world.task_count(),
             deliveries_owed: 0.0,
@@ -366,12 +369,15 @@ impl Iterator for Traffic<'_> {
     type Item = (i64, Write);
 
     fn next(&mut self) -> Option<(i64, Write)> {
-        let rate = i64::from(self.profile.commits_per_second);
-        let due = self.start + self.count * SECOND / rate;
-        if self.count % rate == 0 {
+        let measured = u32::try_from(self.second - WARM_UP / SECOND);
+        let rate =
+            i64::from(measured.map_or(self.profile.commits_per_second, |it| self.profile.commits_in(it)));
+        let due = self.start + self.second * SECOND + self.count * SECOND / rate;
+        if self.count == 0 {
             self.plan_second(due);
         }
-        self.count += 1;
+        self.count = (self.count + 1) % rate;
+        self.second += i64::from(self.count == 0);
         self.deliveries_owed += self.profile.concerned * MEAN_REACH;
         if let Some((_, write)) = self.appointments.pop_front_if(|(at, _)| *at <= due) {
             return Some((due, write));

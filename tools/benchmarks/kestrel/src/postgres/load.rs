@@ -35,6 +35,17 @@ const INDEXES: [&str; 7] = [
 const COPIES: usize = 12;
 const PROJECTS_AT_A_TIME: u32 = 200;
 
+/// A value that differs between any two databases that [`load`] makes. It samples the rows, so it also changes with the
+/// code that generates them.
+pub fn contents(world: &World, mix: Mix) -> impl std::hash::Hash + use<> {
+    let schema = (TABLES, INDEXES, filters::TABLES, mix.filters.then_some(filters::INDEXES));
+    let ids = (0..world.task_count()).rev().step_by(world.task_count() as usize / 10_000 + 1);
+    let project = |id| (world.task_ids(id), world.owner(id), world.organisation(id), world.archived(id));
+    let projects = Vec::from_iter((0..world.project_count()).map(project));
+    let members = Vec::from_iter(world.members_of_team.pairs());
+    (schema, world.seed, print_tasks(ids.filter_map(|id| world.task(id))), projects, members)
+}
+
 pub async fn load(url: &str, world: &Arc<World>, mix: Mix) -> Result<()> {
     let client = connect(url).await?;
     client.batch_execute(TABLES).await?;

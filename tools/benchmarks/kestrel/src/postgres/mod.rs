@@ -1,6 +1,7 @@
 //! Postgres as the source: loading it, writing to it, and reading back what it did.
 
 pub mod bare;
+mod kept;
 pub mod load;
 pub mod log;
 pub mod maintenance;
@@ -9,13 +10,15 @@ pub mod writer;
 
 use std::io::Write;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use sv_testbed::{Postgres, PostgresOptions, free_port};
+use sv_testbed::{Postgres, PostgresOptions, Scratch, free_port};
 
+use self::kept::Kept;
 use self::writer::Writer;
 use crate::model::maintenance::original_columns;
 use crate::model::oracle::Claim;
@@ -43,6 +46,10 @@ pub struct Options {
     pub standby: bool,
     #[arg(long, value_name = "NAME=VALUE")]
     pub postgres_setting: Vec<String>,
+    /// Keep a copy of the loaded data in this folder, in place of any other. A run with the same seed, size and mix
+    /// starts from it.
+    #[arg(long, value_name = "FOLDER")]
+    pub keep_data: Option<PathBuf>,
     /// The writers' connections. The default is one for every 100 commits a second, since each waits for the disk.
     #[arg(long)]
     pub writers: Option<u32>,
@@ -56,12 +63,14 @@ pub struct Database {
     /// The writers connect ahead of time, so that the first writes are not late.
     /// They stay open to the end. Hundreds of backends that exit together would hold up the last deliveries.
     writers: Vec<Arc<Writer>>,
+    _data: Scratch,
 }
 
 impl Database {
     pub async fn load(Load { world, profile, .. }: &Load, options: &Options) -> Result<Database> {
         let connections = options.writers.unwrap_or((profile.commits_per_second / 100).max(16));
-        let buffers_mib = (world.row_count() * 300 / (1 << 20)).clamp(128, 16 << 10);
+        let buffers_mib =
+            (world.row_count() * if world.has_details { 500 } else { 300 } / (1 << 20)).clamp(128, 16 << 10);
         let port = options.postgres_listen.map(|address| address.port());
         let for_loading = PostgresOptions { tls: options.tls, port, ..PostgresOptions::default() }
             .set("shared_buffers", format!("{buffers_mib}MB"))
@@ -73,11 +82,27 @@ impl Database {
             .set("max_worker_processes", 32)
             .set("max_parallel_workers", 32)
             .set("log_line_prefix", "%n %u ");
-        let mut server = Postgres::start_with(for_loading).await?;
-        load::load(&server.url(), world, profile.mix).await?;
+        let (data, contents) =
+            (Scratch::new("kestrel-postgres")?, (for_loading.version, load::contents(world, profile.mix)));
+        let kept = options.keep_data.as_ref().map(|folder| Kept::open(folder, contents)).transpose()?;
+        let is_loaded = kept.as_ref().map_or(Ok(false), |kept| kept.restore(&data.join("data")))?;
+        let mut server =
+            Postgres::start_with(PostgresOptions { data_dir: Some(data.join("data")), ..for_loading })
+                .await?;
+        if !is_loaded {
+            load::load(&server.url(), world, profile.mix).await?;
+            // Stopping makes a checkpoint too, but is cut short if that takes long.
+            server.execute("CHECKPOINT").await?;
+        }
+        if let Some(kept) = kept.filter(|_| !is_loaded) {
+            server.stop().await;
+            kept.save(server.data_dir())?;
+            server.restart().await?;
+        }
 
-        let for_running =
-            "wal_level=logical max_wal_senders=16 fsync=on checkpoint_timeout=30min max_wal_size=16GB";
+        // The engine refuses to make a slot that could fill the disk.
+        let for_running = "wal_level=logical max_wal_senders=16 fsync=on checkpoint_timeout=30min max_wal_size=16GB \
+            max_slot_wal_keep_size=256GB";
         let settings = for_running.split(' ').chain(options.postgres_setting.iter().map(String::as_str));
         settings
             .filter_map(|setting| setting.split_once('='))
@@ -115,6 +140,7 @@ impl Database {
             other,
             options: options.clone(),
             writers: writers.into_iter().map(Arc::new).collect(),
+            _data: data,
         })
     }
 

@@ -5,7 +5,7 @@ use std::hash::BuildHasher;
 use foldhash::quality::FixedState;
 
 use crate::model::task::COLUMNS;
-use crate::source::SourceRead;
+use crate::source::{DISTINCT, SourceRead};
 
 const TABLES: [&str; 4] = ["tasks", "projects", "team_projects", "team_members"];
 const KEY_COLUMNS: [&str; 7] =
@@ -53,11 +53,18 @@ fn words(text: &str) -> impl Iterator<Item = &str> {
 /// first key column and the next closing bracket.
 fn read(entry: &Entry, sql: &str) -> Option<SourceRead> {
     let sql = sql.to_ascii_lowercase();
-    let (_, from) = sql.split_once("select ")?.1.split_once("from ")?;
+    let (selected, from) = sql.split_once("select ")?.1.split_once("from ")?;
     let mut words = words(from.split(')').next()?);
     let table = words.find(|word| !["only", "public"].contains(word)).filter(|word| TABLES.contains(word))?;
     if let Some((condition, arrays)) = from.split_once(" unnest(") {
         return Some(read_by_tuples(entry, table, condition, arrays.split(" union ").next()?));
+    }
+    if selected.starts_with(DISTINCT) && !from.contains(" where ") {
+        let columns = Vec::from_iter(
+            self::words(selected).filter(|word| COLUMNS.contains(word) || KEY_COLUMNS.contains(word)),
+        );
+        let column = format!("{DISTINCT}{}", columns.join(", "));
+        return Some(SourceRead { at: entry.at, table: table.into(), column, keys: Vec::new() });
     }
     let column = words.find(|word| KEY_COLUMNS.contains(word)).unwrap_or_default();
     let values = words.flat_map(|word| {
@@ -96,6 +103,14 @@ mod tests {
         assert_eq!(first.column, "(assignee_id, org_id)");
         assert_eq!(first.keys[1], second.keys[0]);
         assert!(first.keys[0] != first.keys[1] && second.keys[0] != second.keys[1]);
+    }
+
+    #[test]
+    fn a_scan_of_keys_is_told_from_a_scan_of_rows() {
+        let log = r#"1.0 engine0 LOG:  statement: SELECT DISTINCT t."project_id" FROM "public"."tasks" t
+2.0 engine0 LOG:  statement: SELECT t."project_id", t."title" FROM "public"."tasks" t"#;
+        let [keys, rows] = &parse(log)[..] else { panic!("there are two reads") };
+        assert!(keys.is_scan_of_keys() && keys.column == "distinct project_id" && !rows.is_scan_of_keys());
     }
 
     #[test]

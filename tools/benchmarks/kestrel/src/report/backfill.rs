@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use serde_json::{Value, json};
 
-use crate::client::records::Timings;
+use crate::client::timings::Timings;
 use crate::histogram::Histogram;
 use crate::model::maintenance::is_backfill;
 use crate::model::state::Commit;
@@ -52,7 +52,7 @@ impl<'a> Backfill<'a> {
             "committed_at_second": second(self.commit.at),
             "bare_reader_caught_up_at_second": second(*self.during.end()),
             "bare_reader_slowest_ms": bare_reader.quantile(1.0),
-            "clients_slowest_ms": Histogram::merged(timings.beside_backfill.values()).quantile(1.0),
+            "clients_slowest_ms": timings.beside_backfill.among(0..i64::MAX).whole.quantile(1.0),
             "clients_most_behind_bare_reader_ms": timings.behind_bare_reader.quantile(1.0),
         })
     }

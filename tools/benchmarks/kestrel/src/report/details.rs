@@ -2,11 +2,12 @@
 
 use serde_json::{Map, Value, json};
 
-use super::gates::{failovers, first_syncs};
 use super::level::fifths;
 use super::storms::{StormReport, group_reads};
+use super::timed::{failovers, first_syncs, waits};
 use super::{Results, Sample, engine_total};
-use crate::client::records::Count;
+use crate::client::records::{Cause, Count};
+use crate::client::timings::Times;
 use crate::meter::OUTSIDE_ENGINE;
 use crate::model::profile::SECOND;
 use crate::run::faults::{Fault, Injected};
@@ -21,6 +22,14 @@ pub fn details(results: &Results, storms: &[StormReport]) -> Value {
     let (options, last, reads) = (&results.options, &results.last, &results.history.reads);
     let faults = results.injected.iter().filter(|_| !options.faults().is_empty());
     let flaws = results.verdict.flaws.iter().take(10).map(|(flaw, text)| format!("{flaw:?}: {text}"));
+    let timings = &results.timings;
+    let kind = |(kind, deliveries): (&_, &Times)| {
+        let syncs = first_syncs(results, |wait| wait.kind == *kind).whole;
+        let mut row = deliveries.whole.summary();
+        (row["kind"], row["first_syncs"], row["first_sync_p99_ms"]) =
+            (json!(kind), json!(syncs.count()), json!(syncs.quantile(0.99)));
+        row
+    };
     json!({
         "setting": {
             "source": if results.source_connections.is_some() { "postgres" } else { "log producer" },
@@ -36,6 +45,9 @@ pub fn details(results: &Results, storms: &[StormReport]) -> Value {
             "clock_error_ms": results.clock_error as f64 / 1e3,
             "clock_drift_ms": results.clock_drift as f64 / 1e3,
             "seconds_to_sync_all": round(results.gathered_seconds),
+            "overload": results.load.profile.overload,
+            "engine_confined_to_cores": options.engine_cores(),
+            "proxy": results.samples.iter().any(|sample| sample.usage.contains_key("proxy")),
             "cold_start": options.cold_start,
             "retention_seconds": results.load.profile.retention,
         },
@@ -50,13 +62,23 @@ pub fn details(results: &Results, storms: &[StormReport]) -> Value {
             "arrivals_on_unread_data": last.get(Count::ArrivedOnUnread),
         },
         "times": [
-            named("commit to receipt", results.timings.during(0..i64::MAX).summary()),
-            named("of which in the walsender", results.timings.in_source.summary()),
-            named("of which in the engine", results.timings.in_engine.summary()),
+            timed("ordinary changes", &timings.ordinary.among(0..i64::MAX)),
+            timed("broadcasts", &timings.broadcasts.among(0..i64::MAX)),
+            timed("commit to receipt", &timings.during(0..i64::MAX)),
+            named("of which in the walsender", timings.in_source.summary()),
+            named("of which after it", timings.in_engine.summary()),
             named("write due to confirmed", results.history.lateness.summary()),
-            named("first sync", first_syncs(results).summary()),
-            named("failover", failovers(results).summary()),
+            timed("first sync", &first_syncs(results, |_| true)),
+            timed("larger first sync", &waits(results, |wait| matches!(wait.cause, Cause::FirstSync { rows: 2_001.. }))),
+            timed("resume", &waits(results, |wait| wait.cause == Cause::Resume)),
+            timed("failover", &failovers(results)),
+            timed("other lost connection", &waits(results, |it| it.lost_node().is_some() && !results.is_failover(it))),
         ],
+        "kinds": timings.kinds.0.iter().map(kind).collect::<Vec<_>>(),
+        "counted_with_their_whole_wait": {
+            "deliveries_never_made": results.verdict.never_delivered.len(),
+            "clients_never_current": results.waits.iter().filter(|wait| !wait.was_served).count(),
+        },
         "source": {
             "connections": results.source_connections,
             "queries": reads.as_ref().map(Vec::len),
@@ -69,6 +91,7 @@ pub fn details(results: &Results, storms: &[StormReport]) -> Value {
         "storms": storms,
         "backfill": results.backfill().map(|it| it.details(results.start, &results.timings)),
         "faults": faults.map(|injected| fault(results, injected)).collect::<Vec<_>>(),
+        "deaths": results.deaths,
         "complaints": last.complaints,
         "flaws": flaws.collect::<Vec<_>>(),
     })
@@ -77,15 +100,14 @@ pub fn details(results: &Results, storms: &[StormReport]) -> Value {
 /// The run second by second, in which to look up faults that it did not make itself.
 pub fn seconds(results: &Results) -> Vec<Value> {
     let mut cut_off = vec![(0, 0); results.samples.len()];
-    for recovery in results.recoveries.iter().filter(|recovery| recovery.lost_at >= results.start) {
-        if let Some((clients, longest)) =
-            cut_off.get_mut(((recovery.lost_at - results.start) / SECOND) as usize)
-        {
-            (*clients, *longest) = (*clients + 1, (recovery.current_at - recovery.lost_at).max(*longest));
+    for wait in results.waits.iter().filter(|wait| wait.lost_node().is_some() && wait.began >= results.start)
+    {
+        if let Some((clients, longest)) = cut_off.get_mut(((wait.began - results.start) / SECOND) as usize) {
+            (*clients, *longest) = (*clients + 1, wait.took().max(*longest));
         }
     }
     let second = |((second, sample), (clients, longest)): ((i64, &Sample), (u64, i64))| {
-        let deliveries = results.timings.during(second..second + 1);
+        let Times { whole: deliveries, own } = results.timings.during(second..second + 1);
         json!({
             "second": second,
             "current": sample.progress.current,
@@ -93,12 +115,22 @@ pub fn seconds(results: &Results) -> Vec<Value> {
             "p50_ms": deliveries.quantile(0.5),
             "p99_ms": deliveries.quantile(0.99),
             "slowest_ms": deliveries.quantile(1.0),
+            "own_p99_ms": own.quantile(0.99),
             "late": results.late.during(second),
             "clients_cut_off": clients,
             "longest_cut_off_ms": longest / 1_000,
         })
     };
     (0..).zip(&results.samples).zip(cut_off).map(second).collect()
+}
+
+/// Some times, and the load generator's own delay in them.
+fn timed(name: &str, times: &Times) -> Value {
+    let mut row = named(name, times.whole.summary());
+    for (field, quantile) in [("own_p50_ms", 0.5), ("own_p99_ms", 0.99), ("own_max_ms", 1.0)] {
+        row[field] = json!(times.own.quantile(quantile));
+    }
+    row
 }
 
 fn named(name: &str, fields: Value) -> Value {
@@ -145,11 +177,13 @@ fn fault(results: &Results, injected: &Injected) -> Value {
     let mut deliveries = results.timings.during(first_second..first_second + i64::from(Fault::SECONDS));
     let commits = results.history.commits.iter().filter(|commit| during.contains(&commit.at));
     commits
-        .filter_map(|commit| results.timings.storms.get(&commit.position))
+        .filter_map(|commit| results.timings.storms.0.get(&commit.position))
         .for_each(|storm| deliveries.merge(storm));
-    let recoveries = results.recoveries.iter().filter(|recovery| during.contains(&recovery.lost_at));
+    let deliveries = deliveries.whole;
+    let recoveries =
+        results.waits.iter().filter(|wait| wait.lost_node().is_some() && during.contains(&wait.began));
     let recovered_ms =
-        recoveries.clone().map(|recovery| (recovery.current_at - injected.at) as f64 / 1e3).reduce(f64::max);
+        recoveries.clone().map(|recovery| (recovery.ended - injected.at) as f64 / 1e3).reduce(f64::max);
     let refetches = results.refetched_at.iter().filter(|at| during.contains(at)).count();
     let read_again =
         |reads| group_reads(reads).filter(|(at, count)| *count > 1 && during.contains(at)).count();
@@ -189,12 +223,14 @@ pub fn print(details: &Value) {
                 let mut names: Vec<_> = first.keys().collect();
                 names.sort_by_key(|name| !first[*name].is_string());
                 let width = |name: &String| {
-                    rows.iter().map(|row| text(&row[name]).len()).fold(name.len(), usize::max)
+                    rows.iter()
+                        .map(|row| text(row.get(name).unwrap_or(&Value::Null)).len())
+                        .fold(name.len(), usize::max)
                 };
                 let line = |cell: &dyn Fn(&String) -> String| {
                     names.iter().map(|name| format!("{:>1$}  ", cell(name), width(name))).collect::<String>()
                 };
-                let body = rows.iter().map(|row| line(&|name| text(&row[name])));
+                let body = rows.iter().map(|row| line(&|name| text(row.get(name).unwrap_or(&Value::Null))));
                 std::iter::once(line(&String::clone)).chain(body).collect()
             }
             (Value::Object(fields), _) => {

@@ -25,7 +25,7 @@ pub fn fifths(results: &Results) -> [Cost; 5] {
         let mean_mib = |bytes: fn(&Sample) -> Option<f64>| {
             Some(samples[from..to].iter().map(bytes).sum::<Option<f64>>()? / (to - from) as f64 / MIB)
         };
-        let deliveries = results.timings.during(from as i64..to as i64);
+        let deliveries = results.timings.during(from as i64..to as i64).whole;
         Cost {
             cores: engine_cores(&samples[from], &samples[to]),
             memory_mib: mean_mib(engine_bytes),

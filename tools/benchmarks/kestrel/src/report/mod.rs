@@ -1,12 +1,16 @@
 //! What a run found: the load that it achieved, its gates, and its plots.
 
+mod achieved;
 mod backfill;
+mod check;
 mod details;
 mod gates;
 mod late;
 mod level;
 mod plot;
 mod storms;
+mod summary;
+mod timed;
 
 use std::sync::Arc;
 
@@ -15,12 +19,16 @@ use serde_json::json;
 
 pub use self::backfill::Backfill;
 pub use self::late::Late;
+pub use self::summary::Verdict;
+use self::timed::Target;
 use crate::client::real::RealOutcome;
-use crate::client::records::{FirstSync, Progress, Recovery, Timings};
+use crate::client::records::{Progress, Wait};
+use crate::client::timings::Timings;
 use crate::meter::{OUTSIDE_ENGINE, Reading, Usage};
-use crate::model::oracle::Verdict;
+use crate::model::oracle;
+use crate::model::profile::SECOND;
 use crate::run::Load;
-use crate::run::faults::Injected;
+use crate::run::faults::{Fault, Injected};
 use crate::run::options::Options;
 use crate::source::History;
 
@@ -32,6 +40,13 @@ pub struct Sample {
     pub at: i64,
     pub usage: Reading,
     pub progress: Progress,
+}
+
+impl Sample {
+    fn cores_since(&self, earlier: &Sample, role: &str) -> f64 {
+        let seconds = |it: &Sample| it.usage.get(role).map_or(0.0, |it| it.user_seconds + it.system_seconds);
+        (seconds(self) - seconds(earlier)) * 1e6 / (self.at - earlier.at) as f64
+    }
 }
 
 pub struct Results {
@@ -47,10 +62,11 @@ pub struct Results {
     pub last: Progress,
     pub timings: Timings,
     pub late: Late,
-    pub verdict: Verdict,
+    pub verdict: oracle::Verdict,
     pub real: RealOutcome,
-    pub first_syncs: Vec<FirstSync>,
-    pub recoveries: Vec<Recovery>,
+    pub waits: Vec<Wait>,
+    /// The engine's processes that ended by themselves.
+    pub deaths: Vec<String>,
     pub refetched_at: Vec<i64>,
     /// Summed over the nodes.
     pub counters: Counters,
@@ -88,49 +104,66 @@ impl Results {
         &self.samples[..self.samples.len().min(self.load.profile.seconds as usize + 1)]
     }
 
+    /// The first second that the gates on time and cores cover.
+    fn judged_from(&self) -> i64 {
+        self.load.profile.overload.map_or(0, |overload| overload.recovered_by().into())
+    }
+
+    /// Whether a client waited because its serve node was killed.
+    fn is_failover(&self, wait: &Wait) -> bool {
+        let kill = self.injected.iter().find(|it| it.fault == Fault::KillServe);
+        wait.lost_node().is_some_and(|node| self.killed_nodes.contains(&node))
+            && kill.is_none_or(|kill| wait.ended >= kill.at && wait.began <= kill.at + 12 * SECOND)
+    }
+
     fn backfill(&self) -> Option<Backfill<'_>> {
         Backfill::of(&self.load.world, &self.history)
     }
 
-    /// Prints and writes everything, the gates last, and returns whether they all passed.
-    pub fn report(&self) -> Result<bool> {
+    /// Prints and writes everything, the gates last, and returns the verdict under the raised ones.
+    pub fn report(&self) -> Result<Verdict> {
         let storms = storms::storms(self);
-        let load = gates::achieved(self, &storms);
-        let gates = gates::gates(self, &storms, &load);
+        let load = achieved::achieved(self, &storms);
+        let [gates, first] = [Target::Raised, Target::First].map(|it| gates::gates(self, &storms, &load, it));
         let details = details::details(self, &storms);
         details::print(&details);
         println!("\n{:<34}{:>14}{:>14}", "load", "achieved", "asked");
         for (name, achieved, asked) in &load {
-            println!("{name:<34}{:>14}{:>14}", gates::figure(Some(*achieved)), gates::figure(Some(*asked)));
+            println!("{name:<34}{:>14}{:>14}", check::figure(Some(*achieved)), check::figure(Some(*asked)));
         }
         if self.options.is_experiment() {
             println!("\nAN EXPERIMENT: this is not the load of the {:?} profile.", self.options.profile);
         }
-        gates::print(&gates);
+        check::print("first gates", &first);
+        check::print("raised gates", &gates);
+        summary::print(self, &gates, &first);
 
         if let Some(path) = &self.options.json {
-            let column = |pick: fn(&gates::Achieved) -> f64| -> serde_json::Map<_, _> {
+            let column = |pick: fn(&achieved::Achieved) -> f64| -> serde_json::Map<_, _> {
                 load.iter().map(|row| (row.0.to_owned(), json!(pick(row)))).collect()
             };
             let json = json!({
-                "profile": self.options.profile,
-                "mix": self.load.profile.mix,
-                "seed": self.load.world.seed,
-                "experiment": self.options.is_experiment(),
-                "achieved": column(|row| row.1),
-                "asked": column(|row| row.2),
-                "gates": gates,
-                "details": details,
-                "counters": self.counters,
-                "start": self.start,
-                "seconds": details::seconds(self),
-            });
+                           "profile": self.options.profile,
+                           "mix": self.load.profile.mix,
+                           "seed": self.load.world.seed,
+                           "experiment": self.options.is_experiment(),
+                           "achieved": column(|row| row.1),
+                           "asked": column(|row| row.2),
+                           "verdict": Verdict::of(&gates),
+            "gates": gates,
+            "first_verdict": Verdict::of(&first),
+            "first_gates": first,
+                           "details": details,
+                           "counters": self.counters,
+                           "start": self.start,
+                           "seconds": details::seconds(self),
+                       });
             std::fs::write(path, format!("{json:#}\n"))?;
         }
         let beside_json = self.options.json.as_ref().map(|path| path.with_extension("svg"));
         if let Some(path) = self.options.svg.clone().or(beside_json) {
             std::fs::write(path, plot::plot(self, &storms))?;
         }
-        Ok(gates.iter().all(|gate| gate.pass))
+        Ok(Verdict::of(&gates))
     }
 }

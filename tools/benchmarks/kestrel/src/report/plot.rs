@@ -26,7 +26,7 @@ pub fn plot(results: &Results, storms: &[StormReport]) -> String {
     let quantile = |(name, quantile): (&str, f64)| {
         (
             name.to_owned(),
-            (0..seconds).map(|at| results.timings.during(at..at + 1).quantile(quantile)).collect(),
+            (0..seconds).map(|at| results.timings.during(at..at + 1).whole.quantile(quantile)).collect(),
         )
     };
     let latency = Panel {

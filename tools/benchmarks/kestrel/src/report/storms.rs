@@ -4,6 +4,7 @@ use foldhash::{HashMap, HashSet};
 use serde::Serialize;
 
 use super::Results;
+use crate::client::timings::Times;
 use crate::model::maintenance::is_backfill;
 use crate::model::profile::SECOND;
 use crate::model::traffic::Storm;
@@ -20,6 +21,10 @@ pub struct StormReport {
     pub subscriptions: usize,
     pub clients: u64,
     pub last_client_ms: Option<f64>,
+    /// The load generator's longest delay with any one client.
+    pub own_ms: Option<f64>,
+    #[serde(skip)]
+    pub times: Times,
     pub source_queries: Option<usize>,
 }
 
@@ -30,8 +35,8 @@ pub fn storms(results: &Results) -> Vec<StormReport> {
     let commits = results.history.commits.iter().filter(|commit| !is_backfill(&results.load.world, commit));
     let storms = commits.filter_map(|commit| Some((commit, Storm::of(commit)?)));
     let report = |(commit, storm): (&crate::model::state::Commit, Storm)| {
-        let timings = results.timings.storms.get(&commit.position).cloned().unwrap_or_default();
-        let last_client_ms = timings.quantile(1.0);
+        let times = results.timings.storms.0.get(&commit.position).cloned().unwrap_or_default();
+        let last_client_ms = times.whole.quantile(1.0);
         // The log's times are in milliseconds, rounded down.
         let during =
             commit.at - 1_000..commit.at + ((last_client_ms.unwrap_or(0.0) * 1e3) as i64).max(2 * SECOND);
@@ -49,8 +54,10 @@ pub fn storms(results: &Results) -> Vec<StormReport> {
             },
             resident: !moved.insert(storm) || storm == Storm::Batch,
             subscriptions: results.verdict.storm_subscriptions.get(&commit.position).copied().unwrap_or(0),
-            clients: timings.count(),
+            clients: times.whole.count(),
             last_client_ms,
+            own_ms: times.own.quantile(1.0),
+            times,
             source_queries: results.history.reads.as_ref().map(|reads| reads.iter().filter(caused).count()),
         }
     };
@@ -58,7 +65,7 @@ pub fn storms(results: &Results) -> Vec<StormReport> {
 }
 
 /// New clients and ordinary moves read the source all the time. A read is put down to a storm if it is a
-/// scan, or names what the storm moved, the team concerned, one of its subscribed members, or a subscribed label.
+/// scan of rows, or names what the storm moved, the team concerned, one of its subscribed members, or a subscribed label.
 fn concerns(results: &Results, storm: Storm, read: &SourceRead) -> bool {
     let world = &results.load.world;
     let names = |key: &u32| match (storm, KeyKind::of(&read.table, &read.column)) {
@@ -76,7 +83,7 @@ fn concerns(results: &Results, storm: Storm, read: &SourceRead) -> bool {
         (_, KeyKind::Team) => *key == GIANT_TEAM,
         (_, KeyKind::Label) => world.subscribed_labels.binary_search(key).is_ok(),
     };
-    read.keys.is_empty() || read.keys.iter().any(names)
+    !read.is_scan_of_keys() && (read.keys.is_empty() || read.keys.iter().any(names))
 }
 
 /// For every read of a group, when it was, and how many reads of that group there had then been.

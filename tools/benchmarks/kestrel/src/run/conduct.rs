@@ -4,24 +4,27 @@ use anyhow::{Context, Result};
 use tokio::task::JoinHandle;
 
 use super::Stage;
+use super::cores::confine;
 use super::faults::{Fault, Injected};
 use crate::client::real::{RealClients, RealOutcome};
 use crate::client::records::{Count, Progress, Request};
 use crate::control::{Peer, ask_all};
 use crate::meter::{self, Reading, RemoteMeter};
+use crate::model::overload::Overload;
 use crate::model::profile::SECOND;
 use crate::model::subscribers::Subscription;
 use crate::model::traffic::WARM_UP;
+use crate::postgres::Database;
 use crate::report::{Counters, Sample, engine_bytes, engine_cores};
 use crate::source::{History, ProducerRequest};
 use crate::{now, sleep_until};
 
 /// How long the load goes on after the measured run, for the serve node that is killed then.
 const FAILOVER_SECONDS: u32 = 8;
-/// After the last write, the run ends once no client has received anything for this long. A change that has not
-/// arrived by then is missing.
+/// After the last write, the run ends once no client has received anything for this long, plus the longest delay
+/// that was seen lately. A change that has not arrived by then is missing.
 const QUIET: i64 = 5 * SECOND / 2;
-const LONGEST_DRAIN: i64 = 90 * SECOND;
+const LONGEST_DRAIN: i64 = 60 * SECOND;
 
 pub struct Conducted {
     pub start: i64,
@@ -38,7 +41,7 @@ type Writing = JoinHandle<Result<(History, Option<Peer>)>>;
 
 impl Stage {
     pub(super) async fn tell_workers(&mut self, request: &Request) -> Result<Progress> {
-        self.deployment.check_alive()?;
+        self.deployment.note_deaths();
         let log = || std::fs::read_to_string(self.scratch.join("log")).unwrap_or_default();
         Ok(Progress::merged(&ask_all(&mut self.workers, request).await.with_context(log)?))
     }
@@ -78,9 +81,28 @@ impl Stage {
         }))
     }
 
+    /// Gives the engine its cores for a second of the run, if it is confined. The log producer stands for Postgres,
+    /// and must keep its schedule, so it is with the load.
+    fn divide_cores(&self, second: u32) -> Result<()> {
+        let Some(cores) = &self.cores else { return Ok(()) };
+        if second == 0 {
+            let postgres = self.database.iter().flat_map(Database::processes).map(|(_, pid)| pid);
+            let own = self.children.iter().map(|(_, child)| child.pid()).chain([std::process::id()]);
+            confine(postgres.chain(own), cores.of_load())?;
+        }
+        let is_starved = self.load.profile.overload == Some(Overload::Cores)
+            && Overload::Cores.seconds().contains(&second);
+        let count = if is_starved { Overload::FEW_CORES } else { usize::MAX };
+        let engine = self.deployment.processes().into_iter().map(|(_, pid)| pid);
+        confine(engine, &cores.of_engine()[..count.min(cores.of_engine().len())])
+    }
+
     /// The seconds of the run at which faults strike, and how many seconds it has in all.
     fn plan_faults(&self) -> (Vec<(u32, Fault)>, u32) {
         let (seconds, faults) = (self.load.profile.seconds, self.options.faults());
+        if self.load.profile.overload.is_some() {
+            return (Vec::new(), seconds);
+        }
         if faults.is_empty() && self.deployment.serve.len() > 1 {
             return (vec![(seconds, Fault::KillServe)], seconds + FAILOVER_SECONDS);
         }
@@ -101,6 +123,7 @@ impl Stage {
         // If a meter is late at second 0, its last reading is used. Without this one, that would charge the
         // first syncs' CPU to the run.
         self.read_meters().await?;
+        self.divide_cores(0)?;
         let start = now() + WARM_UP + SECOND / 2;
         let end = start / SECOND + 1 + i64::from(self.load.profile.seconds);
         self.say(format!("the measured run is over by {end}, in seconds since 1970"));
@@ -112,6 +135,7 @@ impl Stage {
             let progress =
                 self.tell_workers(if second == 0 { &Request::Begin } else { &Request::Progress }).await?;
             samples.push(Sample { at: now(), usage: self.read_meters().await?, progress });
+            self.divide_cores(second)?;
             self.show(second, &samples);
             if second == self.load.profile.seconds {
                 counted = self.deployment.counters().await;
@@ -136,7 +160,10 @@ impl Stage {
         self.tell_workers(&Request::End).await?;
         let (history, producer) = writing.await??;
         self.producer = producer;
-        let last = self.drain().await?;
+        let lately = samples.iter().rev().take(10).filter_map(|sample| sample.progress.lag.quantile(1.0));
+        let last = self.drain(QUIET + (lately.fold(0.0, f64::max) * 1e3) as i64).await?;
+        // Checking the run takes every core.
+        self.cores.iter().try_for_each(|cores| confine([std::process::id()], &cores.all))?;
         // For a node that has since been killed, the counters from before the kill are used.
         let nodes = self.deployment.counters().await.into_iter().zip(counted);
         let mut counters = Counters::new();
@@ -150,7 +177,7 @@ impl Stage {
         Ok(Conducted { start, samples, injected, history, last, counters, source_connections, real })
     }
 
-    async fn drain(&mut self) -> Result<Progress> {
+    async fn drain(&mut self, quiet: i64) -> Result<Progress> {
         let began = now();
         let mut changed = (0, began);
         loop {
@@ -159,7 +186,7 @@ impl Stage {
             if progress.behind > 0 || progress.get(Count::Rows) != changed.0 {
                 changed = (progress.get(Count::Rows), now());
             }
-            if now() - changed.1 > QUIET || now() - began > LONGEST_DRAIN {
+            if now() - changed.1 > quiet || now() - began > LONGEST_DRAIN {
                 return Ok(progress);
             }
         }

@@ -11,6 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use super::options::Options;
+use crate::client::http::escape;
 use crate::client::worker::MOST_SOCKETS;
 use crate::report::Counters;
 
@@ -20,7 +21,7 @@ const RESUME_BYTES: &str = "256MiB";
 
 #[derive(Default)]
 pub struct Deployment {
-    /// Where clients connect.
+    /// Where clients connect. These are the serve nodes, until the engine has edges to put in front of them.
     pub nodes: Vec<SocketAddr>,
     /// The serve nodes, in the order of `nodes`. This and the fields below are empty if somebody else started
     /// the engine.
@@ -28,6 +29,14 @@ pub struct Deployment {
     pub store: Vec<Engine>,
     pub ingest: Vec<Engine>,
     pub nats: Option<Nats>,
+    secret: Option<String>,
+    /// The processes that have ended by themselves, each with the end of its log.
+    pub deaths: Vec<String>,
+}
+
+/// The secret that the nodes of a run show each other.
+pub fn peer_secret(options: &Options) -> String {
+    format!("peer-{}", options.hosts.secret.as_deref().unwrap_or_default())
 }
 
 /// How many processes it takes to hold some sockets, when they are not spread quite evenly.
@@ -39,8 +48,9 @@ impl Deployment {
     /// Starts the processes, without waiting for them to be healthy. If there is no database, the caller must
     /// start a log producer on [`Deployment::nats`].
     pub async fn start(options: &Options, sockets: usize, database_urls: &[String]) -> Result<Deployment> {
+        let mut deployment = Deployment { secret: options.hosts.secret.clone(), ..Deployment::default() };
         if !options.hosts.nodes.is_empty() {
-            return Ok(Deployment { nodes: options.hosts.nodes.clone(), ..Deployment::default() });
+            return Ok(Deployment { nodes: options.hosts.nodes.clone(), ..deployment });
         }
         let wanted = &options.engine;
         let binary = wanted.engine.clone().map_or_else(engine_binary, Ok)?;
@@ -51,17 +61,23 @@ impl Deployment {
             arguments: wanted.engine_argument.clone(),
             ..Default::default()
         };
+        if let Some(secret) = &deployment.secret {
+            base = base.flag("--secret", secret);
+        }
         if let Some(retention) = options.profile().retention.map(|seconds| format!("{seconds}s")) {
             base = base.flag("--retention", &retention).flag("--replay-age", &retention);
             base = base.flag("--resume-bytes", RESUME_BYTES);
         }
-        let mut deployment = Deployment::default();
         if needs_cluster || wanted.serve_nodes.is_some() {
             let nats = Nats::start(wanted.nats_servers).await?;
-            let node = |role: &str, options: sv_testbed::EngineOptions| {
+            let node = |role: &str, settings: sv_testbed::EngineOptions| {
                 let peer = format!("127.0.0.1:{}", free_port()?);
                 Engine::spawn(
-                    options.flag("--nats", nats.url()).flag("--peer-listen", peer).flag("--roles", role),
+                    settings
+                        .flag("--peer-secret", peer_secret(options))
+                        .flag("--nats", nats.url())
+                        .flag("--peer-listen", peer)
+                        .flag("--roles", role),
                 )
             };
             let nodes = |role, count| (0..count).map(|_| node(role, base.clone())).collect::<Result<_>>();
@@ -83,7 +99,8 @@ impl Deployment {
             engine.wait_until_healthy().await?;
         }
         for node in &self.nodes {
-            eventually(&format!("{node}"), Duration::from_secs(900), || get(*node, "/v1/health")).await?;
+            eventually(&format!("{node}"), Duration::from_secs(900), || self.get(*node, "/v1/health"))
+                .await?;
         }
         Ok(())
     }
@@ -112,19 +129,17 @@ impl Deployment {
             .collect()
     }
 
-    /// Fails if a process has ended that the run did not kill.
-    pub fn check_alive(&mut self) -> Result<()> {
+    /// Adds to [`Deployment::deaths`] the processes that have ended, and that the run did not kill.
+    pub fn note_deaths(&mut self) {
         for engine in self.serve.iter_mut().chain(&mut self.store).chain(&mut self.ingest) {
             if let Some(status) = engine.exit_status() {
                 let log = engine.log();
                 let lines: Vec<_> = log.lines().collect();
-                anyhow::bail!(
-                    "an engine process ended, {status}:\n{}",
-                    lines[lines.len().saturating_sub(30)..].join("\n")
-                );
+                let end = lines[lines.len().saturating_sub(30)..].join("\n");
+                self.deaths.push(format!("an engine process ended, {status}:\n{end}"));
+                engine.kill();
             }
         }
-        Ok(())
     }
 
     /// Each node's counters, or `None` if it does not answer.
@@ -137,7 +152,7 @@ impl Deployment {
         };
         let others = self.store.iter().chain(&self.ingest).map(|node| ([127, 0, 0, 1], node.port()).into());
         let scrape =
-            async |node| Some(get(node, "/metrics").await.ok()?.lines().filter_map(counter).collect());
+            async |node| Some(self.get(node, "/metrics").await.ok()?.lines().filter_map(counter).collect());
         join_all(self.nodes.iter().copied().chain(others).map(scrape)).await
     }
 
@@ -149,16 +164,18 @@ impl Deployment {
         let listening = join_all(self.nodes.iter().map(listens)).await;
         (0..).zip(listening).filter(|(_, listens)| !listens).map(|(node, _)| node).collect()
     }
-}
 
-async fn get(node: SocketAddr, path: &str) -> Result<String> {
-    let mut response = String::new();
-    let exchange = async {
-        let mut stream = TcpStream::connect(node).await?;
-        stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await?;
-        stream.read_to_string(&mut response).await
-    };
-    tokio::time::timeout(Duration::from_secs(3), exchange).await??;
-    ensure!(response.split(' ').nth(1) == Some("200"), "{response}");
-    Ok(response)
+    async fn get(&self, node: SocketAddr, path: &str) -> Result<String> {
+        let query =
+            self.secret.as_ref().map(|secret| format!("?secret={}", escape(secret))).unwrap_or_default();
+        let mut response = String::new();
+        let exchange = async {
+            let mut stream = TcpStream::connect(node).await?;
+            stream.write_all(format!("GET {path}{query} HTTP/1.0\r\n\r\n").as_bytes()).await?;
+            stream.read_to_string(&mut response).await
+        };
+        tokio::time::timeout(Duration::from_secs(3), exchange).await??;
+        ensure!(response.split(' ').nth(1) == Some("200"), "{response}");
+        Ok(response)
+    }
 }

@@ -1,15 +1,16 @@
 //! After the run, reads the source's log, and uses it to time and to check what the clients recorded.
 
 use anyhow::Result;
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Stage;
 use super::conduct::Conducted;
 use super::faults::Fault;
-use crate::client::records::{Committed, Outcome, Request, Timetable, Timings};
+use crate::client::records::{Outcome, Request};
+use crate::client::timings::{Class, Committed, Receipt, Timetable, Timings};
 use crate::control::{Drift, Peer, ask_all};
-use crate::model::oracle::judge;
+use crate::model::oracle::{Owed, judge};
 use crate::model::screens;
 use crate::model::state::Commit;
 use crate::model::traffic::Storm;
@@ -33,7 +34,7 @@ impl Stage {
             drifts.push(worker.measure_drift().await?);
         }
         let (serve_nodes, store_nodes) = (self.deployment.nodes.len(), self.deployment.store.len());
-        self.deployment = Default::default();
+        let deaths = std::mem::take(&mut self.deployment).deaths;
 
         self.say("reading the source's log".into());
         let mut states: Vec<_> = outcomes.iter().flat_map(|outcome| outcome.samples.clone()).collect();
@@ -48,8 +49,6 @@ impl Stage {
         if let Some(mut producer) = self.producer.take() {
             history.reads = Some(producer.ask(&ProducerRequest::Reads).await?);
         }
-        let (timings, late) =
-            self.time_deliveries((&outcomes, &drifts), &history, start, &killed_nodes).await?;
 
         let mut claims: Vec<_> = outcomes.iter().flat_map(|outcome| outcome.claims.clone()).collect();
         let connected = claims.iter().filter(|claim| claim.complete).map(|claim| claim.subscription);
@@ -57,14 +56,22 @@ impl Stage {
         let (clients_checked, states_checked) = (claims.len(), states.len());
         self.say(format!("checking {clients_checked} clients and {states_checked} states"));
         claims.extend(states.into_iter().chain(real.claims.clone()));
-        let mut verdict = judge(&self.load.world, &history.commits, &claims);
+        let corrected = |(outcome, drift): (&Outcome, &Drift)| {
+            Vec::from_iter(outcome.owed.iter().map(|owed| Owed { until: drift.correct(owed.until), ..*owed }))
+        };
+        let owed: Vec<_> = outcomes.iter().zip(&drifts).flat_map(corrected).collect();
+        let mut verdict = judge(&self.load.world, &history.commits, &claims, &owed);
         let companions: Vec<_> = outcomes.iter().flat_map(|outcome| outcome.companions.clone()).collect();
         verdict.flaws.extend(screens::judge(&self.load.world, &history.commits, &companions));
+        let in_vain =
+            Vec::from_iter(verdict.never_delivered.iter().map(|it| Receipt::in_vain(it.0, &owed[it.1])));
+        let (timings, late) =
+            self.time_deliveries((&outcomes, &drifts), &in_vain, &history, start, &killed_nodes).await?;
         Ok(Results {
             clock_error: clock_error.unwrap_or(0),
             clock_drift: drifts.iter().map(|drift| drift.micros.abs()).max().unwrap_or(0),
-            first_syncs: outcomes.iter().flat_map(|outcome| outcome.first_syncs.clone()).collect(),
-            recoveries: outcomes.iter().flat_map(|outcome| outcome.recoveries.clone()).collect(),
+            waits: outcomes.iter().flat_map(|outcome| outcome.waits.clone()).collect(),
+            deaths,
             refetched_at: outcomes.iter().flat_map(|outcome| outcome.refetched_at.clone()).collect(),
             options: self.options,
             load: self.load,
@@ -93,22 +100,32 @@ impl Stage {
     async fn time_deliveries(
         &mut self,
         (outcomes, drifts): (&[Outcome], &[Drift]),
+        in_vain: &[Receipt],
         history: &History,
         start: i64,
         killed_nodes: &[u16],
     ) -> Result<(Timings, Late)> {
         let backfill = Backfill::of(&self.load.world, history);
-        let entry = |commit: &Commit| (commit.position, committed(history, backfill.as_ref(), commit));
-        let log: Vec<_> = history.commits.iter().map(entry).collect();
+        let mut reach = HashMap::<u64, u64>::default();
+        let received = outcomes.iter().flat_map(|outcome| outcome.positions.iter().copied());
+        for (position, clients) in received.chain(in_vain.iter().map(|receipt| (receipt.position, 1))) {
+            *reach.entry(position).or_default() += u64::from(clients);
+        }
+        let broadcast_reach = self.load.profile.broadcast_reach();
+        let entry = |commit: &Commit| {
+            let is_broadcast = *reach.get(&commit.position)? > broadcast_reach;
+            Some((commit.position, committed(history, backfill.as_ref(), commit, is_broadcast)))
+        };
+        let log: Vec<_> = history.commits.iter().filter_map(entry).collect();
         let ask = async |((worker, outcome), &drift): ((&mut Peer, &Outcome), &Drift)| {
             // The log and the positions are both sorted, so they are merged. A binary search for each of a
             // hundred million positions took a minute.
             let mut log = log.iter().peekable();
-            let find = |wanted: &u64| {
+            let find = |(wanted, _): &(u64, u32)| {
                 while log.next_if(|(position, _)| position < wanted).is_some() {}
-                log.next_if(|(position, _)| position == wanted).map(|(_, commit)| *commit)
+                log.next_if(|(position, _)| position == wanted).copied()
             };
-            let commits = outcome.positions.iter().map(find).collect();
+            let commits = outcome.positions.iter().filter_map(find).collect();
             let request =
                 Request::Time(Timetable { start, drift, commits, killed_nodes: killed_nodes.to_vec() });
             anyhow::Ok((worker.host, worker.ask::<Timings>(&request).await?))
@@ -122,16 +139,30 @@ impl Stage {
             }
             timings.merge(&part);
         }
+        drop(answers);
+        let timetable =
+            Timetable { start, drift: Drift::default(), commits: log, killed_nodes: killed_nodes.to_vec() };
+        timings.merge(&Timings::new(in_vain, &timetable));
         Ok((timings, late))
     }
 }
 
-fn committed(history: &History, backfill: Option<&Backfill>, commit: &Commit) -> Committed {
+fn committed(
+    history: &History,
+    backfill: Option<&Backfill>,
+    commit: &Commit,
+    is_broadcast: bool,
+) -> Committed {
     // The commit was sent between two samples of the walsender. The earlier is used, so that any doubt is
     // charged to the engine.
     let first_after = history.sent.partition_point(|(_, sent)| *sent <= commit.position);
     let sent_at =
         history.sent.get(first_after).map(|_| history.sent[first_after.saturating_sub(1)].0.max(commit.at));
     let bare_read_at = backfill.and_then(|backfill| backfill.read_at(commit));
-    Committed { at: commit.at, sent_at, bare_read_at, is_storm: Storm::of(commit).is_some() }
+    let class = match Storm::of(commit) {
+        Some(_) => Class::Storm,
+        None if is_broadcast => Class::Broadcast,
+        None => Class::Ordinary,
+    };
+    Committed { at: commit.at, sent_at, bare_read_at, class }
 }

@@ -1,11 +1,13 @@
 //! The coordinator: it sets a run up, conducts it, and gathers what happened.
 
 mod conduct;
+mod cores;
 mod deployment;
 pub mod faults;
 mod gather;
 pub mod options;
 
+use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Command;
@@ -16,7 +18,8 @@ use anyhow::{Context, Result, ensure};
 use sv_testbed::{Process, Scratch};
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 
-use self::deployment::{Deployment, processes_for};
+use self::cores::Cores;
+use self::deployment::{Deployment, peer_secret, processes_for};
 use self::faults::Fault;
 use self::options::Options;
 use crate::client::records::Assignment;
@@ -59,6 +62,7 @@ struct Stage {
     deployment: Deployment,
     database: Option<Database>,
     meter: Meter,
+    cores: Option<Cores>,
     scratch: Scratch,
 }
 
@@ -86,10 +90,11 @@ impl Stage {
         let began = crate::now();
         let seed = options.seed.unwrap_or(began as u64 % 1_000_000_000);
         let has_producer = options.engine.producer.is_some() || options.hosts.remote_producer;
-        ensure!(
-            !(has_producer && (options.profile().mix.filters || options.profile().mix.windows)),
-            "the log producer lacks `filters` and `windows`: use --mix dependencies,batches"
-        );
+        let cores = options.engine_cores().map(Cores::divide).transpose()?;
+        if options.hosts.nodes.is_empty() {
+            let random = || format!("{:032x}", RandomState::new().hash_one(began));
+            options.hosts.secret.get_or_insert_with(random);
+        }
         ensure!(
             !(options.profile().mix.maintenance
                 && (has_producer || options.faults().contains(&Fault::Promote))),
@@ -107,6 +112,7 @@ impl Stage {
             deployment: Deployment::default(),
             database: None,
             meter: Meter::default(),
+            cores,
             scratch: Scratch::new("kestrel")?,
         };
         stage.say(format!("seed {seed}: loading {} rows", stage.load.world.row_count()));
@@ -144,18 +150,27 @@ impl Stage {
     async fn admit_peers(&mut self, listener: &TcpListener) -> Result<()> {
         let address = listener.local_addr()?.to_string();
         let remote = self.options.hosts.remote_workers;
-        let workers = remote.unwrap_or(processes_for(self.load.subscribers.clients.len()).max(2));
-        ensure!(
-            workers >= processes_for(self.load.subscribers.clients.len()),
-            "too few workers for these clients"
-        );
+        let needed = processes_for(self.load.subscribers.clients.len());
+        let spare = std::thread::available_parallelism()?.get() / 2;
+        let workers = remote.or(self.options.hosts.workers).unwrap_or(needed.max(spare).max(2));
+        ensure!(workers >= needed, "these clients need at least {needed} workers");
         for _ in 0..if remote.is_none() { workers } else { 0 } {
             self.spawn("clients", &std::env::current_exe()?, &["worker", "--coordinator", &address])?;
         }
         if let Some(program) = self.options.engine.producer.clone() {
             let nats = self.deployment.nats.as_ref().context("with --nodes, use --remote-producer")?.url();
             let peer = format!("127.0.0.1:{}", sv_testbed::free_port()?);
-            let arguments = ["--coordinator", &address, "--nats", &nats, "--peer-listen", &peer];
+            let secret = peer_secret(&self.options);
+            let arguments = [
+                "--coordinator",
+                &address,
+                "--nats",
+                &nats,
+                "--peer-listen",
+                &peer,
+                "--peer-secret",
+                &secret,
+            ];
             self.spawn("producer", &program, &arguments)?;
         }
         let expected = workers + self.options.hosts.remote_meters + usize::from(self.database.is_none());
@@ -214,7 +229,8 @@ impl Stage {
         Ok(hands)
     }
 
-    /// Connects all the clients, and returns how many seconds it took until every one was current.
+    /// Connects all the clients, and returns how many seconds it took until every one was current. If some never
+    /// are, the run begins without them, and they count with their whole wait.
     async fn connect_clients(&mut self) -> Result<f64> {
         let (subscribers, workers, hands) =
             (&self.load.subscribers, self.workers.len(), self.deal_clients()?);
@@ -257,13 +273,17 @@ impl Stage {
             if progress.current > best.0 {
                 best = (progress.current, crate::now());
             }
-            let stuck = crate::now() - best.1 > 60 * crate::model::profile::SECOND;
-            ensure!(
-                !stuck,
-                "stuck at {} of {everybody} clients: {:?}",
-                progress.current,
-                progress.complaints
-            );
+            ensure!(self.deployment.deaths.is_empty(), "{}", self.deployment.deaths.join("\n"));
+            if crate::now() - best.1 > 60 * crate::model::profile::SECOND {
+                let stuck = format!(
+                    "stuck at {} of {everybody} clients: {:?}",
+                    progress.current, progress.complaints
+                );
+                // A worker connects its last clients only as earlier ones become current.
+                ensure!(progress.current + progress.behind == everybody, stuck);
+                self.say(stuck);
+                break;
+            }
         }
         Ok((crate::now() - began) as f64 / 1e6)
     }

@@ -4,6 +4,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
 use super::faults::Fault;
+use crate::model::overload::Overload;
 use crate::model::profile::{Mix, Profile, Size};
 
 /// A run of this length or more must show that its cost levels off.
@@ -19,6 +20,9 @@ pub struct Options {
     /// The default is a fresh one.
     #[arg(long)]
     pub seed: Option<u64>,
+    /// Overload the engine for a while, and judge the `overload` gate in place of the usual ones.
+    #[arg(long, value_enum, conflicts_with_all = ["faults", "seconds", "nodes"])]
+    pub overload: Option<Overload>,
     /// Where to write the results.
     #[arg(long, value_name = "FILE")]
     pub json: Option<PathBuf>,
@@ -59,9 +63,9 @@ pub enum MixName {
     Dependencies,
     /// Every 10 s one transaction edits 5,000 tasks.
     Batches,
-    /// A fifth more subscriptions, which filter by two columns, a range, an array, jsonb or an admin test. It needs Postgres.
+    /// A fifth more subscriptions, which filter by two columns, a range, an array, jsonb or an admin test.
     Filters,
-    /// A tenth more subscriptions, which are the first 50 of a user's tasks in an order. It needs Postgres.
+    /// A tenth more subscriptions, which are the first 50 of a user's tasks in an order.
     Windows,
     /// A column is added to `tasks`, and one transaction backfills it in a million tasks. It needs Postgres.
     Maintenance,
@@ -80,6 +84,9 @@ pub struct EngineOptions {
     /// Run a cluster with this many. The default is a single process if the clients fit in one.
     #[arg(long)]
     pub serve_nodes: Option<usize>,
+    /// Hold the engine and NATS to so many cores, and all else to the rest. With --overload the default is 7.
+    #[arg(long, conflicts_with = "nodes", value_parser = clap::value_parser!(u16).range(1..))]
+    pub engine_cores: Option<u16>,
     #[arg(long, default_value_t = 2)]
     pub store_nodes: usize,
     #[arg(long, default_value_t = 3)]
@@ -97,9 +104,12 @@ pub struct Hosts {
     /// Serve nodes that you have started. The run then starts no engine.
     #[arg(long, value_delimiter = ',', value_parser = resolve, value_name = "HOST:PORT,…")]
     pub nodes: Vec<SocketAddr>,
-    /// The secret of those nodes.
+    /// The secret of those nodes. Nodes that the run starts get a random one.
     #[arg(long, env = "KESTREL_SECRET", hide_env_values = true)]
     pub secret: Option<String>,
+    /// How many `kestrel worker`s to start here. The default is one for every two cores, or as many as the clients need.
+    #[arg(long, conflicts_with = "remote_workers")]
+    pub workers: Option<usize>,
     /// How many `kestrel worker`s to wait for. The default is to start them here.
     #[arg(long)]
     pub remote_workers: Option<usize>,
@@ -154,6 +164,10 @@ impl Options {
         }
     }
 
+    pub fn engine_cores(&self) -> Option<usize> {
+        self.engine.engine_cores.map(usize::from).or(self.overload.map(|_| Overload::USUAL_CORES))
+    }
+
     /// The profile and the mix that were named, before any experiment.
     fn named_profile(&self) -> Profile {
         let has = |part| self.mix.contains(&part) || self.mix.contains(&MixName::Rough);
@@ -165,7 +179,9 @@ impl Options {
             maintenance: has(MixName::Maintenance),
             channels: has(MixName::Channels),
         };
-        Profile { mix, ..Profile::of(self.profile) }
+        let standard = Profile::of(self.profile);
+        let seconds = self.overload.map_or(standard.seconds, Overload::run_seconds);
+        Profile { mix, overload: self.overload, seconds, ..standard }
     }
 
     pub fn profile(&self) -> Profile {
@@ -187,6 +203,9 @@ impl Options {
 
     /// Whether the run is anything other than its profile.
     pub fn is_experiment(&self) -> bool {
-        self.profile() != self.named_profile() || !self.changes.faults.is_empty() || self.postgres.standby
+        self.profile() != self.named_profile()
+            || !self.changes.faults.is_empty()
+            || self.postgres.standby
+            || self.engine.engine_cores.is_some()
     }
 }

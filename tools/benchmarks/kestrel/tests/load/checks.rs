@@ -79,7 +79,7 @@ fn check(load: &Load, commits: &[Commit], clients: &[(Subscription, &[Value])]) 
         claims.extend([ledger.claim(*subscription, true), ledger.sample(*subscription)].map(Option::unwrap));
     }
     let mut flaws: Vec<_> =
-        judge(&load.world, commits, &claims).flaws.into_iter().map(|flaw| flaw.0).collect();
+        judge(&load.world, commits, &claims, &[]).flaws.into_iter().map(|flaw| flaw.0).collect();
     flaws.sort();
     flaws.dedup();
     (flaws, broken)

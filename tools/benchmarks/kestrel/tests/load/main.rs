@@ -4,6 +4,7 @@ mod checks;
 mod maintenance;
 mod screens;
 mod shape;
+mod waits;
 mod windows;
 
 use kestrel::model::profile::{Mix, Profile, SECOND, Size};

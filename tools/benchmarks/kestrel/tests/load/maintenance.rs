@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use kestrel::client::records::{Committed, Receipt, Timetable, Timings};
+use kestrel::client::timings::{Class, Committed, Receipt, Timetable, Timings};
 use kestrel::model::profile::SECOND;
 use kestrel::model::state::{Change, Commit, Index, State};
+use kestrel::model::subscribers::Kind;
 use kestrel::postgres::bare::ReadTimes;
 use kestrel::postgres::maintenance::Maintenance;
 use kestrel::report::Backfill;
@@ -49,20 +50,25 @@ fn deliveries_are_timed_against_the_bare_reader_only_until_it_has_caught_up() {
         at: it.at,
         sent_at: None,
         bare_read_at: backfill.read_at(it),
-        is_storm: false,
+        class: Class::Ordinary,
     };
-    let commits = history.commits.iter().map(committed).map(Some).collect();
+    let commits = history.commits.iter().map(|it| (it.position, committed(it))).collect();
     let timetable = Timetable { start: 0, drift: Default::default(), commits, killed_nodes: Vec::new() };
     let receipt = |(it, delay): (&Commit, i64)| Receipt {
         position: it.position,
         at: it.at + delay + 100_000,
+        own: 0,
+        asked_at: 0,
+        asked_late: 0,
+        client: 0,
+        kind: Kind::Visible,
         node: 0,
         lost_node: None,
     };
     let receipts = Vec::from_iter(history.commits.iter().zip(bare_delays).map(receipt));
-    let timings = Timings::new(&receipts, &[0, 1, 2, 3, 4, 5], &timetable);
+    let timings = Timings::new(&receipts, &timetable);
     let summary =
         |it: &kestrel::histogram::Histogram| (it.count(), (it.quantile(1.0).unwrap() / 100.0).round());
     assert_eq!(summary(&timings.behind_bare_reader), (3, 1.0));
-    assert_eq!(summary(&timings.outside_backfill(0..6)), (3, 8.0));
+    assert_eq!(summary(&timings.outside_backfill(0..6).whole), (3, 8.0));
 }

@@ -1,10 +1,11 @@
 //! The data and the traffic match `docs/kestrel.md`.
 
-use kestrel::model::profile::{Mix, Profile, Size};
+use kestrel::model::overload::Overload;
+use kestrel::model::profile::{Mix, Profile, SECOND, Size};
 use kestrel::model::random::mix;
 use kestrel::model::state::{Change, Index, Link, State};
 use kestrel::model::subscribers::{Habit, Subscription};
-use kestrel::model::traffic::{Storm, Traffic, Write};
+use kestrel::model::traffic::{Storm, Traffic, WARM_UP, Write};
 use kestrel::model::world::{GIANT_TEAM, LARGE_TEAM, ORGANISATION};
 use kestrel::run::Load;
 
@@ -127,4 +128,15 @@ fn the_standard_mix_is_the_same_as_ever() {
     );
     let all = all.replace(", details: None", "");
     assert_eq!(all.bytes().fold(0, |digest, byte| mix(digest ^ u64::from(byte))), 10_284_721_810_006_929_404);
+}
+
+#[test]
+fn an_overload_triples_the_commits_for_twenty_seconds() {
+    let Load { profile, world, subscribers } = smoke(1);
+    let (profile, mut commits) = (Profile { overload: Some(Overload::Commits), ..profile }, [0; 40]);
+    let dues = Traffic::new(&profile, &world, &subscribers, -WARM_UP).map(|(due, _)| due);
+    for due in dues.take_while(|due| *due < 40 * SECOND).filter(|due| *due >= 0) {
+        commits[(due / SECOND) as usize] += 1;
+    }
+    assert_eq!(commits[..], [[500; 10], [1_500; 10], [1_500; 10], [500; 10]].concat());
 }

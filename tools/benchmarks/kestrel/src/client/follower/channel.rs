@@ -5,7 +5,7 @@ use anyhow::{Context, Result, bail, ensure};
 use super::{Behind, Follower};
 use crate::client::gunzip::Gunzip;
 use crate::client::http::{Connection, Head, Piece, Response};
-use crate::client::records::Count;
+use crate::client::records::{Cause, Count};
 use crate::client::screen::{Event, Screen};
 use crate::client::websocket::{Messages, handshake, text_message};
 
@@ -29,12 +29,12 @@ impl Follower {
         }
         let (mut response, mut messages) = self.open_channel(&mut connection).await?;
         loop {
-            let take = |piece: Piece| {
+            let take = |this: &mut Self, piece: Piece| {
                 let Piece::Body(bytes) = piece else { return Ok(()) };
                 shared.progress.borrow_mut().add(Count::WireBytes, bytes.len() as u64);
-                messages.feed(bytes, |frame| self.take_frame(frame))
+                messages.feed(bytes, |frame| this.take_frame(frame))
             };
-            connection.read(&mut response, take).await?;
+            self.read(&mut connection, &mut response, take).await?;
             if self.behind.is_none() {
                 *failures = 0;
             }
@@ -56,18 +56,18 @@ impl Follower {
         let mut response = connection.get(target, self.shared.assignment.gzip).await?;
         let (mut head, mut gunzip, mut body) = (Head::default(), Gunzip::default(), Vec::new());
         while !response.is_complete() {
-            let take = |piece: Piece| {
+            let take = |this: &mut Self, piece: Piece| {
                 match piece {
                     Piece::Head(whole) => head = whole,
                     Piece::Body(bytes) => {
-                        self.shared.progress.borrow_mut().add(Count::WireBytes, bytes.len() as u64);
+                        this.shared.progress.borrow_mut().add(Count::WireBytes, bytes.len() as u64);
                         let mut keep = |text: &[u8]| body.extend_from_slice(text);
-                        if head.gzipped { self.check(gunzip.feed(bytes, keep)) } else { keep(bytes) }
+                        if head.gzipped { this.check(gunzip.feed(bytes, keep)) } else { keep(bytes) }
                     }
                 }
                 Ok(())
             };
-            connection.read(&mut response, take).await?;
+            self.read(connection, &mut response, take).await?;
         }
         if head.gzipped {
             self.check(gunzip.finish());
@@ -80,6 +80,7 @@ impl Follower {
         let (handle, offset) =
             head.handle.zip(head.offset).context("no electric-handle or electric-offset")?;
         let rows = self.screen().take_page(id, &body, handle, offset)?;
+        self.own.add(self.arrived, crate::now());
         self.note_rows(rows, body.len());
         Ok(head.closes)
     }
@@ -90,10 +91,10 @@ impl Follower {
             Event::Checkpoint { transactions, is_current } => {
                 self.note_rows(0, frame.len());
                 self.shared.count(Count::Checkpoints);
-                let at = self.shared.now();
-                transactions.into_iter().for_each(self.shared.receiver(self.behind, self.node, at));
+                let (receive, at) = self.receiver();
+                transactions.into_iter().for_each(receive);
                 if is_current {
-                    if let Some(Behind::Syncing { .. }) = self.behind {
+                    if let Some(Behind { cause: Cause::FirstSync { .. }, .. }) = self.behind {
                         self.shared.count(Count::Screens);
                     }
                     self.note_up_to_date(at);
