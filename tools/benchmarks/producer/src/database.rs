@@ -13,7 +13,8 @@ use sv_model::Position;
 use sv_ports::{Anchor, CatalogEvent, SourceEvent};
 use tokio::sync::Notify;
 
-use crate::tables::{Record, look_up};
+use crate::lookup::Lookup;
+use crate::tables::Record;
 
 /// Positions are as far apart as Postgres's would be, so that they take as many digits.
 const STRIDE: u64 = 600;
@@ -91,7 +92,8 @@ impl Database {
     /// Commits each write when it is due. It blocks until the last.
     pub fn write(&self, from: i64, until: i64) {
         let Load { profile, world, subscribers } = self.load;
-        let writes = (until - from) / SECOND * i64::from(profile.commits_per_second);
+        let seconds = 0..((until - from) / SECOND) as u32;
+        let writes: u64 = seconds.map(|second| u64::from(profile.commits_in(second))).sum();
         self.inner.lock().state.expect_writes(writes as usize);
         for (due, write) in
             Traffic::new(profile, world, subscribers, from).take_while(|(due, _)| *due < until)
@@ -123,10 +125,10 @@ impl Database {
     }
 
     /// Counts the read, and returns its rows with the position of a watermark at which they are exact.
-    pub fn read(&self, table: &str, column: &str, keys: Vec<u32>) -> (Vec<Record>, Position) {
+    pub fn read(&self, lookup: Lookup) -> (Vec<Record>, Position) {
         let inner = &mut *self.inner.lock();
-        let records = keys.iter().flat_map(|key| look_up(&inner.state, table, column, *key)).collect();
-        inner.reads.push(SourceRead { at: self.now(), table: table.into(), column: column.into(), keys });
+        let records = lookup.records(&inner.state);
+        inner.reads.push(SourceRead { at: self.now(), ..lookup.read });
         inner.log.push_back((self.now(), Content::Nothing));
         self.grown.notify_one();
         (records, inner.head())

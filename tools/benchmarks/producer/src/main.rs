@@ -1,6 +1,7 @@
 //! The log producer: an ingest node whose source is generated. Everything after the source is shipped code.
 
 mod database;
+mod lookup;
 mod source;
 mod tables;
 

@@ -6,8 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use foldhash::HashSet;
 use futures::{StreamExt, stream};
-use kestrel::model::task::parse_number;
-use sv_model::{Arrangement, Catalog, Epoch, Incarnation, Key, Position, Table, TableName};
+use sv_model::{Arrangement, Catalog, Epoch, Incarnation, Position, Table, TableName};
 use sv_ports::{
     CatalogEvent, Fill, FillPart, IngestError, KeysToRead, OpenedSource, Pace, Priority, RestartRecord,
     SavedLog, Source, SourceEvent, SourceSession,
@@ -15,6 +14,7 @@ use sv_ports::{
 use tokio::time::{Instant, sleep_until};
 
 use crate::database::Database;
+use crate::lookup::Lookup;
 use crate::tables::describe;
 
 const IDLE: Duration = Duration::from_millis(200);
@@ -68,7 +68,7 @@ impl SourceSession for Generated {
 
     async fn join(&self, name: TableName) -> Result<(), IngestError> {
         let table =
-            describe(&self.0.load.world, &name).ok_or(IngestError::Invalid(format!("there is no {name}")))?;
+            describe(self.0.load, &name).ok_or(IngestError::Invalid(format!("there is no {name}")))?;
         self.emit(Some(CatalogEvent::Joined(table))).await
     }
 
@@ -102,14 +102,9 @@ impl SourceSession for Generated {
         _: Priority,
     ) -> Result<Fill, IngestError> {
         let keys = keys()?;
-        let columns = arrangement.by.0.iter().map(|(slot, _)| table.column(*slot));
-        let indexed =
-            columns.enumerate().find_map(|(place, column)| Some((place, column.filter(|it| it.indexed)?)));
-        let (place, column) =
-            indexed.ok_or(IngestError::Invalid("the producer reads by index only".into()))?;
-        let number = |key: &Key| u32::try_from(parse_number(key.cells().nth(place)??)?).ok();
-        let numbers: HashSet<_> = keys.iter().filter_map(number).collect();
-        let (records, watermark) = self.0.read(&table.name.name, &column.name, numbers.into_iter().collect());
+        let lookup = Lookup::new(&table, &arrangement.by, &keys);
+        let (records, watermark) =
+            self.0.read(lookup.ok_or(IngestError::Invalid("the producer reads by index only".into()))?);
 
         let (world, keys) = (&self.0.load.world, keys.into_iter().collect::<HashSet<_>>());
         let parts = stream::iter(records).chunks(ROWS_PER_PART).map(move |records| {

@@ -1,19 +1,22 @@
-//! Kestrel's four tables, as Postgres would describe them and print their rows.
+//! Kestrel's tables, as Postgres would describe them and print their rows.
 
-use kestrel::model::state::{By, Link, State};
+use kestrel::model::filters::{ADMINS, ROWS, print_due};
+use kestrel::model::state::Link;
 use kestrel::model::task::{COLUMNS, DETAILS, Task};
 use kestrel::model::world::World;
-use sv_model::{Collation, Column, Position, Row, Table, TableId, TableName, Type, TypeKind};
+use kestrel::run::Load;
+use sv_model::{Collation, Column, Hints, Position, Row, Table, TableId, TableName, Type, TypeKind};
 
-const NAMES: [&str; 4] = ["tasks", "projects", "team_projects", "team_members"];
+const NAMES: [&str; 5] = ["tasks", "projects", "team_projects", "team_members", "admins"];
 
-/// A row of any of the four tables.
+/// A row of any table.
 #[derive(Clone, Copy)]
 pub enum Record {
     Task(Task),
     Project { id: u32, archived: bool },
     Shared { team: u32, project: u32 },
     Member { team: u32, user: u32 },
+    Admin(u32),
 }
 
 impl Record {
@@ -33,6 +36,7 @@ impl Record {
             Record::Project { .. } => 1,
             Record::Shared { .. } => 2,
             Record::Member { .. } => 3,
+            Record::Admin(_) => 4,
         })
     }
 
@@ -51,60 +55,64 @@ impl Record {
             Record::Shared { team, project: other } | Record::Member { team, user: other } => {
                 cells.extend([text(team), text(other)]);
             }
+            Record::Admin(user) => cells.push(text(user)),
         }
         Row::new(cells.iter().map(|cell| Some(&cell[..])))
     }
 }
 
-/// The rows with a value in a column, which must be one that [`describe`] calls indexed.
-pub fn look_up(state: &State, table: &str, column: &str, key: u32) -> Vec<Record> {
-    let world = state.world;
-    let tasks = |by| state.tasks(by, key).into_iter().map(Record::Task).collect();
-    let project = |id| Record::Project { id, archived: state.holds(Link::Archived { project: id }) };
-    let each = |values: &[u32], record: &dyn Fn(u32) -> Record| values.iter().copied().map(record).collect();
+/// A column's type, the type's oid, and about how many values the column has.
+fn type_and_values(world: &World, table: &str, column: &str) -> (&'static str, u32, u32) {
+    let teams = world.owner(world.projects.cold.end - 1);
     match (table, column) {
-        ("tasks", "id") => state.task(key).into_iter().map(Record::Task).collect(),
-        ("tasks", "project_id") => tasks(By::Project),
-        ("tasks", "assignee_id") => tasks(By::Assignee),
-        ("tasks", _) => tasks(By::Label),
-        ("projects", "id") => (key < world.project_count()).then(|| project(key)).into_iter().collect(),
-        ("projects", _) => {
-            (0..world.project_count()).filter(|id| world.organisation(*id) == key).map(project).collect()
-        }
-        ("team_projects", "team_id") => {
-            each(state.projects_of_team.get(key), &|project| Record::Shared { team: key, project })
-        }
-        ("team_projects", _) => {
-            each(state.teams_of_project.get(key), &|team| Record::Shared { team, project: key })
-        }
-        (_, "team_id") => each(state.members_of_team.get(key), &|user| Record::Member { team: key, user }),
-        _ => each(state.teams_of_user.get(key), &|team| Record::Member { team, user: key }),
+        ("tasks", "id") => ("int8", 20, world.task_count()),
+        ("tasks", "org_id") => ("int4", 23, 999),
+        ("admins", _) => ("int4", 23, ADMINS.len() as u32),
+        (_, "id" | "project_id") => ("int4", 23, world.project_count()),
+        (_, "assignee_id" | "user_id") => ("int4", 23, world.users.cold.end),
+        (_, "label_id") => ("int4", 23, world.labels),
+        (_, "team_id") => ("int4", 23, teams),
+        (_, "org_id") => ("int4", 23, teams / 20 + 2),
+        (_, "title") => ("text", 25, world.task_count()),
+        (_, "status") => ("text", 25, 4),
+        (_, "priority") => ("int2", 21, 4),
+        (_, "archived") => ("bool", 16, 2),
+        (_, "watcher_ids") => ("int4", 23, world.task_count()),
+        (_, "attributes") => ("jsonb", 3802, world.task_count() / ROWS),
+        _ => ("timestamptz", 1184, world.task_count()),
     }
 }
 
-pub fn describe(world: &World, name: &TableName) -> Option<Table> {
+/// What the indexes that Kestrel makes in Postgres, and its statistics, would say about a column.
+fn hints(Load { world, profile, .. }: &Load, table: &str, column: &str) -> Hints {
+    let is_detail = table == "tasks" && COLUMNS[DETAILS..].contains(&column);
+    let operators: &[&str] = match column {
+        _ if is_detail && !profile.mix.filters => &[],
+        "watcher_ids" => &["=", "@>"],
+        "attributes" => &["?", "@>"],
+        _ if is_detail || column.ends_with("id") => &["=", ">="],
+        _ => &[],
+    };
+    Hints {
+        operators: operators.iter().map(|operator| operator.to_string()).collect(),
+        bounds: (column == "due_at").then(|| [0, world.active_task_count()].map(print_due)),
+        ..Hints::default()
+    }
+}
+
+pub fn describe(load @ Load { world, .. }: &Load, name: &TableName) -> Option<Table> {
     let id = NAMES.iter().position(|known| name.schema == "public" && *known == name.name)?;
     let (columns, primary_key): (&[&str], _) = match id {
+        0 if world.has_details => (&COLUMNS, vec![0]),
         0 => (&COLUMNS[..DETAILS], vec![0]),
         1 => (&["id", "org_id", "archived"], vec![0]),
         2 => (&["team_id", "project_id"], vec![0, 1]),
-        _ => (&["team_id", "user_id"], vec![0, 1]),
+        3 => (&["team_id", "user_id"], vec![0, 1]),
+        _ => (&["user_id"], vec![0]),
     };
-    let teams = world.owner(world.projects.cold.end - 1);
     let column = |(slot, name): (u16, &&str)| {
-        let (type_name, oid, distinct) = match *name {
-            "id" if id == 0 => ("int8", 20, world.task_count()),
-            "id" | "project_id" => ("int4", 23, world.project_count()),
-            "assignee_id" | "user_id" => ("int4", 23, world.users.cold.end),
-            "label_id" => ("int4", 23, world.labels),
-            "team_id" => ("int4", 23, teams),
-            "org_id" => ("int4", 23, teams / 20 + 2),
-            "title" => ("text", 25, world.task_count()),
-            "status" => ("text", 25, 4),
-            "priority" => ("int2", 21, 4),
-            "archived" => ("bool", 16, 2),
-            _ => ("timestamptz", 1184, world.task_count()),
-        };
+        let ((type_name, oid, distinct), hints) =
+            (type_and_values(world, NAMES[id], name), hints(load, NAMES[id], name));
         Column {
             slot,
             name: name.to_string(),
@@ -113,18 +121,18 @@ pub fn describe(world: &World, name: &TableName) -> Option<Table> {
                 qualifier: None,
                 oid,
                 kind: TypeKind::Builtin,
-                dimensions: 0,
+                dimensions: (*name == "watcher_ids").into(),
                 modifier: -1,
             },
             not_null: true,
             collation: Collation::libc("C"),
             schema_version: Position(0),
             altered_at: Position::default(),
-            hints: Default::default(),
             revisions: Vec::new(),
             unavailable: None,
             is_omitted: false,
-            indexed: name.ends_with("id"),
+            indexed: !hints.operators.is_empty(),
+            hints,
             distinct: Some(distinct.into()),
             unknown: Default::default(),
         }
