@@ -91,6 +91,19 @@ bench:
 	$(RELEASE)/kestrel run --profile $(PROFILE) --inside $(RELEASE)/inside.json $(if $(JSON),--json $(JSON)) \
 		$(if $(filter smoke,$(PROFILE)),--serve-nodes 2) $(ARGS)
 
+# The rough mix with a tenth of the clients, which costs the engine nearly as much. The first run loads the data.
+ROUGH = --mix dependencies,batches,filters,windows,channels
+.PHONY: bench-rough bench-against
+bench-rough:
+	cargo build --release --locked -p sharedview -p kestrel -p kestrel-producer
+	$(RELEASE)/kestrel run --profile machine $(ROUGH) --rows 1000000 --subscriptions 4000 --clients 12000 --serve-nodes 13 \
+		--seconds 20 --seed $(or $(SEED),1) --keep-data $(RELEASE)/kestrel-data $(if $(JSON),--json $(JSON)) $(ARGS)
+
+# Another build and this one in turn: make bench-against OTHER=path/to/sharedview PROFILE=machine ARGS='--seconds 60'
+bench-against:
+	cargo build --release --locked -p sharedview -p kestrel -p kestrel-producer
+	tools/benchmarks/kestrel/alternate $(OTHER) $(RELEASE)/sharedview $(or $(ROUNDS),3) --profile $(PROFILE) $(ARGS)
+
 # Measures and draws the plots of how cost grows (docs/performance.md).
 .PHONY: plots
 plots:
