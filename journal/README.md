@@ -39,6 +39,8 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 
 ## Serving
 
+- [The layers of `http`](http-layers.md): two protocols on one gate and one admission, with no circles.
+- [Tails and feeds](tail-and-feeds.md): the interface at which workers and edges will be cut.
 - [Filters](filters.md): evaluated exactly as in Postgres, on rows that stay text, or else refused.
 - [Spellings](spellings.md): our own lexer follows Postgres's rules, and a test enumerates what can be written.
 - [The gaps in the language](language.md): `CASE`, row comparisons and subqueries as values are rewritten into terms that already have access paths.

@@ -2,8 +2,8 @@
 
 ## The problem
 
-`http` had 45 files in one heap, with circles of imports through `api`, `problem`, `reply` and `access`. Three things were about to be done to it at once: a signature on handles, a witness in offsets, and later an edge role.
-A channel's session held the whole `Api`, so the simulation could not run it, and had a copy of its logic. To read a shape's place, the session wrote an Electric query string and parsed that again.
+`http` had 49 files, most in one folder, with circles of imports through `api`, `problem`, `reply` and `access`. Three things were about to be done to it at once: a signature on handles, a witness in offsets, and later an edge role.
+A channel's session held the whole `Api`, so the simulation could not run it. To read a shape's place, the session wrote an Electric query string and parsed that again.
 
 ## What was done
 

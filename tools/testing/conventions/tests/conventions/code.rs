@@ -1,6 +1,7 @@
 //! Which way dependencies point, and what the inner crates may not use.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 
 use crate::{File, assert_none, files};
 
@@ -120,13 +121,60 @@ fn the_engine_and_its_driver_have_no_circles_of_imports() {
         let known: BTreeSet<_> = modules.keys().copied().collect();
         let through_lib = modules.values().flatten().filter(|import| !known.contains(*import));
         assert_none("import each item from the module that defines it", through_lib.map(|it| it.to_string()));
-        while let Some(leaf) = modules.iter().find(|(_, imports)| imports.is_empty()).map(|(leaf, _)| *leaf) {
-            modules.remove(leaf);
-            modules.values_mut().for_each(|imports| _ = imports.remove(leaf));
-        }
-        assert_none(
-            "these modules are in a circle, or import one",
-            modules.keys().map(|it| format!("{name}::{it}")),
-        );
+        assert_no_circle(name, modules);
     }
+}
+
+fn assert_no_circle<Module: Ord + Clone + Display>(
+    name: &str,
+    mut modules: BTreeMap<Module, BTreeSet<Module>>,
+) {
+    while let Some(leaf) = modules.iter().find(|(_, imports)| imports.is_empty()).map(|it| it.0.clone()) {
+        modules.remove(&leaf);
+        modules.values_mut().for_each(|imports| _ = imports.remove(&leaf));
+    }
+    assert_none(
+        "these modules are in a circle, or import one",
+        modules.keys().map(|it| format!("{name}::{it}")),
+    );
+}
+
+/// Its folders are large, so this looks at each file. One that imports through `lib` or a `mod.rs` is in a circle if
+/// that imports it in turn.
+#[test]
+fn the_files_of_http_have_no_circles_of_imports_and_its_protocols_are_apart() {
+    let module = |file: &File| {
+        let path = file.path.strip_prefix("crates/http/src").unwrap().with_extension("");
+        let path = format!("crate::{}", path.display()).replace('/', "::");
+        path.trim_end_matches("::mod").trim_end_matches("::lib").to_owned()
+    };
+    let files = sources(&["http"]);
+    let known = BTreeSet::from_iter(files.iter().map(module));
+    let mut modules = BTreeMap::new();
+    for file in &files {
+        let own = module(file);
+        let parent = own.rsplit_once("::").map_or("", |(parent, _)| parent);
+        let used = file.text.lines().filter_map(|line| line.trim_start_matches("pub ").strip_prefix("use "));
+        let imports = used.filter_map(|path| {
+            let path = match own.as_str() {
+                "crate" => format!("crate::{path}"),
+                _ => path.replacen("super::", &format!("{parent}::"), 1).replacen(
+                    "self::",
+                    &format!("{own}::"),
+                    1,
+                ),
+            };
+            let holds =
+                |it: &&String| path.strip_prefix(*it).is_some_and(|rest| rest.starts_with([':', ';']));
+            known.iter().filter(holds).max_by_key(|it| it.len()).filter(|it| **it != own).cloned()
+        });
+        modules.insert(own.clone(), BTreeSet::from_iter(imports));
+    }
+    for (one, other) in [("crate::electric", "crate::channel"), ("crate::channel", "crate::electric")] {
+        let knows = modules.iter().filter(|(own, _)| own.starts_with(one));
+        let knows = knows.filter(|(_, imports)| imports.iter().any(|it| it.starts_with(other)));
+        assert_none("neither protocol imports the other", knows.map(|(own, _)| own.clone()));
+    }
+    assert!(modules["crate::channel::post"].contains("crate::channel::session"), "imports are not found");
+    assert_no_circle("http", modules);
 }
