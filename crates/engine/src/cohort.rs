@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sv_model::{Cursor, Group, Position, Priority, SortKey, Want};
+use sv_model::{Cursor, Group, Position, Priority, SortKey, Want, planted};
 use sv_query::{CommonConditions, EvalError};
 
 use crate::budget::Budget;
@@ -476,6 +476,7 @@ impl Cohort {
                 continue;
             }
             let events = match events.partition_point(|event| event.is_within(&member.from)) {
+                _ if planted!("cohort-repeats-events") => events.clone(),
                 0 => events.clone(),
                 known => events[known..].into(),
             };

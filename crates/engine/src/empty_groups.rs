@@ -4,7 +4,7 @@
 //! that knowledge current for everybody else: any change to a group removes it from here. This is only a cache.
 //! Forgetting a group costs a read, and changes no answer.
 
-use sv_model::{Arrangement, ArrangementId, Batch, Catalog, Group, Key, Page, Position};
+use sv_model::{Arrangement, ArrangementId, Batch, Catalog, Group, Key, Page, Position, planted};
 
 use crate::ids::Map;
 use crate::key_map::KeyMap;
@@ -37,7 +37,9 @@ impl EmptyGroups {
     pub fn is_empty_from(&self, group: &Group, position: Position) -> bool {
         let known =
             self.arrangements.get(&group.arrangement).and_then(|(_, keys)| keys.get(group.key.encoded()));
-        known.is_some_and(|known| known.is_empty && known.since <= position)
+        known.is_some_and(|known| {
+            known.is_empty && (known.since <= position || planted!("empty-group-backdated"))
+        })
     }
 
     /// Starts to watch groups that are about to be read, so that a change during the read is not missed.
@@ -96,6 +98,8 @@ impl EmptyGroups {
             self.arrangements.values_mut().filter(|(_, keys)| !keys.is_empty())
         {
             let changes = batch.transactions.iter().flat_map(|transaction| &transaction.changes);
+            let changes =
+                changes.filter(|change| !planted!("filled-group-thought-empty") || change.old.is_some());
             for change in changes.filter(|change| change.table == *table) {
                 change.each_key(by, |key| self.bytes -= forget(keys, key));
             }

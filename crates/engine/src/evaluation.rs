@@ -6,7 +6,7 @@
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use sv_model::{Position, Row};
+use sv_model::{Position, Row, planted};
 use sv_query::{EvalError, Plan};
 
 use crate::budget::Budget;
@@ -43,6 +43,7 @@ pub fn decide(
         }
         (Some(row), None) => probe.includes(row),
     };
+    let earlier = if planted!("old-row-by-new-views") { now } else { earlier };
     let (was, is) = (includes(earlier, &candidate.before, 0)?, includes(now, &candidate.after, 1)?);
     let columns = reader.plan.plan.columns.iter().copied();
     let (operation, probe, sent) = match (&candidate.before, &candidate.after) {

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use sv_model::{Cursor, EvalError, Group, Key, Position, Row, SortKey, Xid};
+use sv_model::{Cursor, EvalError, Group, Key, Position, Row, SortKey, Xid, planted};
 use sv_query::RowMemo;
 
 use crate::progress::{Order, Progress};
@@ -174,7 +174,8 @@ impl Candidate {
     }
 
     pub(crate) fn rows(&self) -> impl Iterator<Item = &Row> {
-        self.before.iter().filter(|_| !self.is_moved).chain(&self.after)
+        let skips_old = self.is_moved || planted!("old-routing-key-ignored") && self.after.is_some();
+        self.before.iter().filter(move |_| !skips_old).chain(&self.after)
     }
 
     /// The keys of `before` and `after` in the order of the plan, which must be a window's.

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use sv_model::value::TOO_MUCH_WORK;
-use sv_model::{Group, Key, Position};
+use sv_model::{Group, Key, Position, planted};
 use sv_query::{EvalError, NullSides, Plan, SelectId, Subqueries};
 
 use crate::plan::SharedPlan;
@@ -140,12 +140,14 @@ impl Flips<'_> {
         }
         // Where unknown differs from false, a value matters to every row if it is NULL, or if it has several columns,
         // since `(1, NULL)` is unknown against `(1, 5)`.
-        if self.plan.plan.selects[select].output.0.len() > 1 || flips.iter().any(Key::has_null) {
+        let has_null = || flips.iter().any(Key::has_null) && !planted!("null-under-negation");
+        if self.plan.plan.selects[select].output.0.len() > 1 || has_null() {
             return Ok(None);
         }
         // `NULL IN` an empty result is false, and is otherwise unknown.
         let has_any = |probe: Probe<'_>| probe.any(select, &mut |_| true);
-        Ok(Some(LeftSides { values: flips, null: has_any(self.probe.before())? != has_any(self.probe)? }))
+        let null = has_any(self.probe.before())? != has_any(self.probe)? && !planted!("empty-under-negation");
+        Ok(Some(LeftSides { values: flips, null }))
     }
 
     /// The values that may have flipped: those of the deltas, and those behind a flip further in.

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use sv_model::{Cursor, Group, Key, Page, Position, Row, SortKey, Xid};
+use sv_model::{Cursor, Group, Key, Page, Position, Row, SortKey, Xid, planted};
 
 use crate::budget::Budget;
 use crate::bundle::{Bundle, Cut};
@@ -315,7 +315,10 @@ impl MovedRows {
             }
         }
         let primary_key = plan.plan.table.primary_key_of(row);
-        moves.retain(|(at, ..)| self.writes.next(&primary_key, *at) == replaced && replaced != Some(*at));
+        moves.retain(|(at, ..)| match self.writes.next(&primary_key, *at) {
+            next if planted!("moved-row-of-a-later-version") => next != Some(*at) && replaced.is_none(),
+            next => next == replaced && replaced != Some(*at),
+        });
         moves.sort_unstable();
         moves.dedup();
         // The candidates for all the row's groups share one copy.

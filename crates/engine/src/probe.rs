@@ -6,7 +6,7 @@
 use std::cell::Cell;
 
 use sv_model::value::TOO_MUCH_WORK;
-use sv_model::{Group, Key, Position, Row, Slot};
+use sv_model::{Group, Key, Position, Row, Slot, planted};
 use sv_query::{EvalError, Keys, Params, Plan, RowMemo, SelectId, Subqueries, might_equal};
 
 use crate::budget::filter_units;
@@ -154,7 +154,7 @@ impl<'a> Probe<'a> {
                 }
             }
         }
-        Ok(first.as_ref() == Some(group))
+        Ok(first.as_ref() == Some(group) || planted!("row-sent-twice"))
     }
 
     /// The first of a row's groups, which are in order, that the subscription reaches.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use sv_model::{Cursor, Position, Row};
+use sv_model::{Cursor, Position, Row, planted};
 
 use crate::context::Context;
 use crate::ids::SubscriptionId;
@@ -18,7 +18,8 @@ pub fn cached_rows(
     at: Position,
 ) -> Option<Vec<Arc<SortedRow>>> {
     let margin = context.worker.windows.margin(id)?;
-    let is_exact = margin.since <= at && at <= pipelines.position_of(context, id)?;
+    let is_exact = (margin.since <= at || planted!("window-synced-from-later-rows"))
+        && at <= pipelines.position_of(context, id)?;
     Some(margin.window().filter(|_| is_exact)?.cloned().collect())
 }
 

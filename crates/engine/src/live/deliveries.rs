@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use sv_model::{Position, Priority};
+use sv_model::{Position, Priority, planted};
 
 use super::barriers::Barriers;
 use super::fence_index::{FenceIndex, Skipped};
@@ -121,7 +121,8 @@ impl Deliveries {
 
     /// The position up to which a live subscription has been given everything, if that is short of the frontier.
     pub fn position_of(&self, context: &Context, id: SubscriptionId) -> Option<Position> {
-        let barrier = self.barriers.first(context.reader(id)?);
+        let barrier =
+            self.barriers.first(context.reader(id)?).filter(|_| !planted!("deferred-move-overtaken"));
         barrier.into_iter().chain(self.pending.get(&id).and_then(Pending::decided)).min()
     }
 
@@ -181,7 +182,7 @@ impl Deliveries {
 
     /// It must be told of a span's changed views before the span's rows are posted.
     pub fn follow_views(&mut self, context: &Context, span: Span, views: &[ViewKey]) {
-        if !self.fences.is_empty() {
+        if !self.fences.is_empty() && !planted!("window-new-reader-unindexed") {
             views.iter().for_each(|view| self.fences.follow(context, (self.plan, span), view));
         }
     }
@@ -190,7 +191,7 @@ impl Deliveries {
         self.twins.tick(context);
         self.forget_skipped_if_current();
         let old = self.fences.tick(context.shared.tick);
-        self.post_skipped(context, old);
+        self.post_skipped(context, if planted!("window-old-skips-dropped") { Vec::new() } else { old });
     }
 
     /// Lets go of all the rows that are kept only because windows were spared them. Returns whether there were any.
@@ -250,6 +251,7 @@ impl Deliveries {
             };
             if bundle.is_watched(order, margin.watched(), budget)
                 || self.barriers.first(reader).is_some_and(|at| at < span.through)
+                    && !planted!("window-behind-barrier-unwatching")
             {
                 concerned.insert(*id);
             }
@@ -262,7 +264,9 @@ impl Deliveries {
         let span = Span { after: context.frontier(), through: context.frontier() };
         let asker =
             Asker { task: self.task(id, Scale::Opening), priority: Priority::Resume, subscription: None };
-        self.fences.widen(id, context.reader(id).expect("it is going live"));
+        if !planted!("window-opening-unindexed") {
+            self.fences.widen(id, context.reader(id).expect("it is going live"));
+        }
         match WindowStage::new(context, (asker, id), (span, None), Vec::new()) {
             Ok(stage) => {
                 self.pending_of(context, id, Scale::Opening).running =
@@ -312,7 +316,8 @@ impl Deliveries {
             }
             Some(running) => *running,
             None => {
-                let through = self.barriers.first(reader).unwrap_or(context.frontier());
+                let barrier = self.barriers.first(reader).filter(|_| !planted!("delivery-passes-a-barrier"));
+                let through = barrier.unwrap_or(context.frontier());
                 let after = pending.decided().expect("a pending subscription has bundles");
                 let ready = pending.routed.iter().filter(|(after, _)| *after < through);
                 let bulk = match scale {
@@ -330,6 +335,7 @@ impl Deliveries {
                     context.worker.subscriptions.get(id).and_then(|it| it.delivered).expect("it is live");
                 let count = pending.routed.len();
                 let skipped = self.fences.skipped_after(reader, after).into_iter();
+                let skipped = skipped.filter(|_| !planted!("window-skipped-rows-forgotten"));
                 let skipped = skipped.filter(|(span, _)| span.after < through).map(|(_, bundle)| bundle);
                 let ready =
                     pending.routed.drain_filter(|(after, _)| *after < through).map(|(_, bundle)| bundle);
@@ -396,9 +402,13 @@ impl Deliveries {
         }
         if is_widened {
             let reader = context.reader(id).expect("it was just read");
-            self.fences.widen(id, reader);
+            if !planted!("window-widening-unindexed") {
+                self.fences.widen(id, reader);
+            }
             let skipped = self.fences.skipped_after(reader, span.through);
-            self.post_after(context, id, span.through, &skipped);
+            if !planted!("window-later-rows-forgotten") {
+                self.post_after(context, id, span.through, &skipped);
+            }
         }
     }
 

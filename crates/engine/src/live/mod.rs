@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use slotmap::SlotMap;
-use sv_model::{Batch, Position, Priority};
+use sv_model::{Batch, Position, Priority, planted};
 
 pub use self::deliveries::Deliveries;
 use crate::budget::Budget;
@@ -202,7 +202,9 @@ impl Pipeline {
             if !self.uncommitted.is_unwanted {
                 self.uncommitted.changes.extend(later);
             }
-            self.uncommitted.views.extend(views.iter().cloned());
+            self.uncommitted
+                .views
+                .extend(views.iter().filter(|_| !planted!("first-parts-forgotten")).cloned());
         }
         whole.extend(changes);
         changed_views.extend(views.into_iter().filter(|_| span.after < span.through));
@@ -323,7 +325,9 @@ impl Pipeline {
         let known =
             Set::from_iter(first.changes.iter().filter(|it| it.spread.is_none()).map(|it| it.order()));
         let sifted = Vec::from_iter(sifted.filter(|it| it.spread.is_some() || !known.contains(&it.order())));
-        first.changes.extend(sifted);
+        if !planted!("new-view-not-sifted-again") {
+            first.changes.extend(sifted);
+        }
         self.route_changed(context, first.span, &first.changes);
     }
 
@@ -411,6 +415,10 @@ impl Pipeline {
     /// Gives up on a move. The readers of its views will get its rows by catching up, a page at a time.
     pub fn abandon_move(&mut self, context: &mut Context, id: MoveId, cause: &'static str) {
         let (span, rows) = self.end_move(context, id);
+        if planted!("abandoned-move-unnoticed") {
+            self.deliveries.lift(context, &rows.views(), span.after);
+            return;
+        }
         self.fall_behind(context, &rows.views(), span, cause);
     }
 

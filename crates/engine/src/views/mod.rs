@@ -20,7 +20,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use slotmap::SlotMap;
-use sv_model::{Batch, Group, Key, Position, Row, TableId, Xid};
+use sv_model::{Batch, Group, Key, Position, Row, TableId, Xid, planted};
 use sv_query::Plan;
 
 use self::family::{Family, FamilyName};
@@ -165,7 +165,7 @@ impl Views {
                         for (support, difference) in family::differences(supports) {
                             let rest = view.rest_of(&support);
                             view.update(id, &mut family.holders, (&support.value, &rest), |it| {
-                                it.append(position, difference)
+                                it.append(Position(position.0 + u64::from(planted!("move-late"))), difference)
                             });
                             view.deltas.push_back(Delta { position, xid, value: support.value, rest });
                             self.deltas += 1;
@@ -297,7 +297,7 @@ impl Views {
             && budget.spend(1).is_some()
         {
             let hold = self.views.get_mut(id).and_then(|view| view.expire_holds(horizon.tick));
-            let hold = hold.filter(|hold| *hold < position);
+            let hold = hold.filter(|hold| *hold < position && !planted!("compaction-past-a-hold"));
             if !self.trim_one(id, hold.unwrap_or(position)) {
                 self.to_trim.pop_front();
                 held.extend(hold.map(|_| id));

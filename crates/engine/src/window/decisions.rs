@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::task::Poll;
 
-use sv_model::{Order, Position, SortKey, Xid};
+use sv_model::{Order, Position, SortKey, Xid, planted};
 use sv_query::EvalError;
 
 use crate::budget::Budget;
@@ -148,7 +148,9 @@ impl Decisions {
         let Entry { key, candidate, .. } = entry;
         match self.transactions.get_mut(&candidate.position) {
             Some(full) if full.events.len() >= self.most_events => {
-                full.cut_at(key);
+                if !planted!("window-large-transaction-uncut") {
+                    full.cut_at(key);
+                }
                 return Ok(false);
             }
             _ if candidate.position <= self.after => return Ok(false),

@@ -11,7 +11,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use sv_model::{Order, Position, Row, SortKey, Xid};
+use sv_model::{Order, Position, Row, SortKey, Xid, planted};
 
 use super::decisions::{Decisions, Transaction};
 use super::first_rows::{FirstRows, Turn};
@@ -221,7 +221,7 @@ impl WindowStage {
             return Err(Reason::TooSlow);
         }
         let mut crossings = Crossings::default();
-        if let Some(key) = cut {
+        if let Some(key) = cut.filter(|_| !planted!("window-cut-ignored")) {
             // The client must be told which rows leave, so those that are not cached are read as they were.
             if !self.margin.can_cut(&key) {
                 self.span.after = position.before();
