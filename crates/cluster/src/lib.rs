@@ -6,6 +6,7 @@
 //! does I/O, so the simulation can supply its own transport and carry the announcements itself.
 
 mod charges;
+mod commit_times;
 mod member_list;
 mod merge;
 pub mod net;

@@ -166,6 +166,9 @@ impl ClusterNode {
         match (request, &self.store, self.ingest()) {
             (NodeRequest::Read(read), Some(store), _) => page(store.read(read).await),
             (NodeRequest::ReadResident(read), Some(store), _) => page(store.read_resident(read).await),
+            (NodeRequest::CommitTimes(read), Some(store), _) => {
+                store.commit_times(read).await.map_or_else(NodeReply::StoreFailed, NodeReply::CommitTimes)
+            }
             (NodeRequest::Copy { request, .. }, Some(store), _) => {
                 NodeReply::Copy(store.answer(request).await)
             }

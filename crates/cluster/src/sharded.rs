@@ -12,7 +12,8 @@ use async_trait::async_trait;
 use futures::future::{BoxFuture, join, join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use sv_ports::{Health, NodeId, Outage, Page, Read, Shard, Store, StoreError, Want};
+use sv_model::CommitTimes;
+use sv_ports::{CommitsRead, Health, NodeId, Outage, Page, Read, Shard, Store, StoreError, Want};
 use tokio::sync::{OnceCell, SemaphorePermit};
 use tokio::time::sleep;
 
@@ -22,7 +23,7 @@ use crate::wire::{NodeReply, NodeRequest};
 use crate::{Cluster, Unreachable};
 
 /// After this long the other copy is asked too. It answers only if the groups are resident there.
-const HEDGE_AFTER: Duration = Duration::from_millis(100);
+pub(crate) const HEDGE_AFTER: Duration = Duration::from_millis(100);
 /// A node that answers pings, but has not answered a read for this long, is taken to be stuck. The other copy may
 /// then fill the groups.
 const STUCK_AFTER: Duration = Duration::from_secs(20);
@@ -55,6 +56,10 @@ impl Store for Cluster {
 
     async fn read_resident(&self, read: Read) -> Result<Page, StoreError> {
         read.in_windows(|window| read_page(self, window, false)).await
+    }
+
+    async fn commit_times(&self, read: CommitsRead) -> Result<CommitTimes, StoreError> {
+        crate::commit_times::read(self, read).await
     }
 
     /// One working node is enough, since it is given the shards of the others. While all is well, one is asked.

@@ -7,12 +7,12 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sv_model::collation::{CollationId, CollationReport};
 use sv_model::{
-    Arrangement, ColumnId, DecodeError, Position, SourceHistory, TableId, TableName, UnknownFields, Want,
-    format,
+    Arrangement, ColumnId, CommitTimes, DecodeError, Position, SourceHistory, TableId, TableName,
+    UnknownFields, Want, format,
 };
 use sv_ports::{
-    FillPart, FillRequest, Health, IngestError, NodeId, Page, Priority, Read, ShardSet, SourceSnapshot,
-    StoreError, Tab,
+    CommitsRead, FillPart, FillRequest, Health, IngestError, NodeId, Page, Priority, Read, ShardSet,
+    SourceSnapshot, StoreError, Tab,
 };
 
 /// The range of versions that this build speaks. A new field or variant needs no new version: see
@@ -30,6 +30,7 @@ pub enum NodeRequest {
     Read(Read),
     /// A hedged read. It never goes to the source, so it cannot cause a second fill of the same group.
     ReadResident(Read),
+    CommitTimes(CommitsRead),
     /// A call from one store node to another. Only the store understands its contents.
     Copy {
         priority: Priority,
@@ -77,6 +78,7 @@ impl NodeRequest {
         match self {
             NodeRequest::Read(read) | NodeRequest::ReadResident(read) => read.priority,
             NodeRequest::Fill(fill) => fill.priority,
+            NodeRequest::CommitTimes(_) => Priority::Resume,
             NodeRequest::Copy { priority: Priority::Background, .. } => Priority::Background,
             // Clients are waiting, and a peer that is slow to say what it has is passed over.
             NodeRequest::Copy { .. }
@@ -96,6 +98,7 @@ impl NodeRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NodeReply {
     Page(Page),
+    CommitTimes(CommitTimes),
     StoreFailed(StoreError),
     Copy(Bytes),
     Position(Position),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use hyper::StatusCode;
 use sv_model::Position;
 use sv_query::Shape;
-use sv_serve::{Handle, Received, Refusal, Resumption, Serve, Subscription, admit};
+use sv_serve::{Received, Refusal, Resumption, Serve, Subscription, admit};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -14,7 +14,6 @@ use crate::access::gate::Gate;
 use crate::access::offset_age::OffsetAges;
 use crate::access::quota::Meter;
 use crate::access::rules::Grant;
-use crate::stream::cursor::Check;
 use crate::stream::offset::{Offset, ReadAhead};
 use crate::transport::problem::Problem;
 
@@ -61,18 +60,6 @@ impl Admission {
             return Err(Refusal::Refetch("restored"));
         }
         Ok(())
-    }
-
-    /// Orders a refetch if the client was given its offset in another history that has the same name.
-    pub fn compare(&self, handle: Handle, offset: Position, brought: Option<Check>) -> Result<(), Refusal> {
-        match brought.and_then(|brought| Some(brought == self.check(handle, offset)?)) {
-            Some(false) => Err(Refusal::Refetch("restored")),
-            _ => Ok(()),
-        }
-    }
-
-    pub fn check(&self, handle: Handle, position: Position) -> Option<Check> {
-        self.serve.check_value(handle.identity.epoch, position).map(Check::of)
     }
 
     /// Holds a request to its user's budget for reading the source. A page is read under the meter that this

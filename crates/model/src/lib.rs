@@ -23,6 +23,7 @@ mod read;
 mod row;
 mod statistics;
 pub mod value;
+mod witness;
 
 pub use batch::{Batch, Change, Checkpoint, Transaction};
 pub use catalog::{
@@ -42,6 +43,7 @@ pub use printing::one_line;
 pub use read::{Cursor, Item, Page, Priority, Want};
 pub use row::{Cell, Cells, Row, Slot, WIDE_VALUE_BYTES};
 pub use statistics::{ColumnStatistics, Revision};
+pub use witness::{CommitTime, CommitTimes, Witness};
 
 /// An error that Postgres would raise too, such as a division by zero, or a row that we cannot judge exactly.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]

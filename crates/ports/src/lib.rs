@@ -35,7 +35,7 @@ pub use source::{
     CatalogEvent, IncarnationStart, KeysToRead, Kinship, OpenedSource, RestartRecord, Rewritten,
     SortedChanges, Source, SourceEvent, SourceServer, SourceSession, database_of,
 };
-pub use store::{Read, Store, StoreError};
+pub use store::{CommitsRead, Read, Store, StoreError};
 pub use sv_model::{Cursor, Item, Page, Priority, Want};
 pub use tab::{Charges, Tab};
 pub use turns::{Turn, Turns};

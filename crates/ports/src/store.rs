@@ -3,7 +3,7 @@
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
-use sv_model::{Cursor, Group, Item, Lineage, Page, Position, Priority, SourceHistory, Want};
+use sv_model::{CommitTimes, Cursor, Group, Item, Lineage, Page, Position, Priority, SourceHistory, Want};
 
 use crate::{Health, IngestError, Outage, Tab};
 
@@ -91,6 +91,16 @@ impl Read {
     }
 }
 
+/// Asks for the commits that a position's [witness](sv_model::Witness) is made of, and for those of its neighbours.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CommitsRead {
+    pub history: SourceHistory,
+    /// The read fails unless the store knows the last commit at or before this position.
+    pub at: Position,
+    /// The reader has followed the log this far. It is in the same block as `at`, and not before it.
+    pub through: Position,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 pub enum StoreError {
     /// The history is gone for good, so the reader's clients must refetch. This is never returned while any node
@@ -129,6 +139,12 @@ pub trait Store: Send + Sync + 'static {
     /// A read that never goes to the source. It gives `Unavailable` if it needs a group that is not resident.
     async fn read_resident(&self, _: Read) -> Result<Page, StoreError> {
         Err(Outage::NotResident.into())
+    }
+
+    /// Every commit from some commit on, up to [`CommitsRead::through`]. They begin with the last one before its block,
+    /// unless the store's times begin later.
+    async fn commit_times(&self, _: CommitsRead) -> Result<CommitTimes, StoreError> {
+        Err(StoreError::TooOld)
     }
 
     /// Whether any store node is following the log and answers.

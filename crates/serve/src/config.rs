@@ -22,6 +22,9 @@ pub struct Config {
     /// The greatest limit that a window may have.
     pub max_window_rows: u32,
     pub max_subscriptions: usize,
+    /// How many of the latest commits' times are kept in memory, at 16 bytes each. Half as many of the older ones are
+    /// cached from the store.
+    pub recent_commits: usize,
     pub scans: ScanPolicy,
     pub text_order: TextOrderPolicy,
     /// How long a subscription outlives its last client.
@@ -52,6 +55,7 @@ impl Default for Config {
             window_bytes: 512 << 20,
             max_window_rows: 1000,
             max_subscriptions: 1_000_000,
+            recent_commits: 1 << 20,
             scans: ScanPolicy::AllowAll,
             text_order: TextOrderPolicy::Source,
             linger: Duration::from_secs(60),

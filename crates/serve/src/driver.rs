@@ -81,11 +81,13 @@ fn hear(node: &Node, event: LogEvent) {
         LogEvent::Start(checkpoint) => {
             node.recent.forget();
             node.stalls.lock().forget_positions();
-            *node.check_values.write() = Default::default();
+            let position = checkpoint.position;
+            // The subscriptions end first, so that none is given a witness of what follows.
             state.start(checkpoint);
+            node.witnesses.start(position);
         }
         LogEvent::Batch(batch) => {
-            node.check_values.write().note(&batch);
+            node.witnesses.note(&batch);
             state.follow(batch);
         }
     }

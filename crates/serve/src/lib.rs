@@ -15,7 +15,6 @@
 
 mod admission;
 mod channel;
-mod check_values;
 mod client;
 mod collations;
 mod column_leases;
@@ -50,6 +49,7 @@ mod subset_paths;
 mod tail;
 mod timeline;
 mod upkeep;
+mod witnesses;
 
 pub use admission::{Handle, Received, Rejection, Resumption, admit};
 pub use channel::{Admitted, Changes, Channel, ChannelShape, Checkpoint, ShapeId, Update};

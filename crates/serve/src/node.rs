@@ -10,7 +10,6 @@ use sv_ports::{Ingest, Log, Store, watch};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
 
-use crate::check_values::CheckValues;
 use crate::column_leases::{ColumnLeases, LEASES_PER_RETENTION};
 use crate::config::Config;
 use crate::hearing::Hearing;
@@ -21,6 +20,7 @@ use crate::recent::RecentFrontiers;
 use crate::refusal::Refusal;
 use crate::stalls::StallWatch;
 use crate::state::State;
+use crate::witnesses::Witnesses;
 
 /// How long a request waits for the log, or for its turn, before it is told to try again.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
@@ -50,7 +50,7 @@ pub(crate) struct Node {
     pub overload: OverloadWatch,
     pub stalls: Mutex<StallWatch>,
     pub recent: RecentFrontiers,
-    pub check_values: RwLock<CheckValues>,
+    pub witnesses: Witnesses,
     /// The turns of clients that stay connected, and are being moved to better access paths.
     pub path_changes: Semaphore,
     pub dictionaries: Dictionaries,
@@ -65,6 +65,7 @@ impl Node {
             held_pages: HeldPages::new(config.buffer_bytes),
             recent: RecentFrontiers::new(config.resume_grace),
             hearing: Hearing::new(config.silence),
+            witnesses: Witnesses::new(store.clone(), config.recent_commits),
             config,
             log,
             store,
@@ -73,7 +74,6 @@ impl Node {
             progress: watch::Sender::new(None),
             overload: OverloadWatch::new(),
             stalls: Mutex::default(),
-            check_values: RwLock::default(),
             dictionaries: Dictionaries::default(),
             column_leases: ColumnLeases::default(),
             path_changes: Semaphore::new(CONCURRENT_PATH_CHANGES),

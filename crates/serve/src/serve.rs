@@ -141,12 +141,6 @@ impl Serve {
         }
     }
 
-    /// A hash of a commit shortly before the position, if this node remembers one. A client that was given another value
-    /// with that position has seen commits that a restore undid.
-    pub fn check_value(&self, epoch: Epoch, position: Position) -> Option<u16> {
-        self.node.check_values.read().at(epoch, position)
-    }
-
     /// Waits until this node has passed every position that any node had reached at the call. It asks the source where
     /// its log ends, and so fails while the source is down.
     pub async fn overtake_all_nodes(&self) -> Result<(), Refusal> {

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use sv_engine::{Identity, TICK};
-use sv_model::{Cursor, Incarnation, Position, SourceHistory, planted};
+use sv_model::{Cursor, Incarnation, Position, SourceHistory, Witness, planted};
 use sv_ports::Tab;
 use sv_query::{Plan, Shape};
 use tokio::time::sleep;
@@ -86,6 +86,35 @@ impl Subscription {
     pub fn continues(&self, incarnation: Incarnation, position: Position) -> bool {
         let position = if planted!("undone-offset-accepted") { Position(0) } else { position };
         self.0.shared.lineage.includes(incarnation, position)
+    }
+
+    /// What a client must be given with a position, and bring back. It is `None` for history from before the commits'
+    /// times were kept. It waits for the store if the position is older than this node remembers.
+    pub async fn witness(&self, position: Position) -> Result<Option<Witness>, Refusal> {
+        let Client { node, shared, .. } = &self.0;
+        let witness = match node.witnesses.in_memory(position) {
+            None => {
+                Box::pin(node.hearing.unless_let_go(node.witnesses.find(self.history(), position))).await?
+            }
+            known => known,
+        };
+        // Otherwise the node may have started afresh, in another future than the one that the client's rows are from.
+        shared.is_open().map(|()| witness)
+    }
+
+    /// [`Subscription::witness`], if that needs no read.
+    pub fn witness_in_memory(&self, position: Position) -> Option<Witness> {
+        self.0.node.witnesses.in_memory(position)
+    }
+
+    /// Orders a refetch unless this history has the witness that the client brought with its offset, if it brought one.
+    pub async fn confirm(&self, offset: Position, brought: Option<Witness>) -> Result<(), Refusal> {
+        let Some(brought) = brought.filter(|_| !planted!("witness-not-compared")) else { return Ok(()) };
+        match self.witness(offset).await? {
+            Some(own) if own == brought => Ok(()),
+            Some(_) => Err(Refusal::Refetch("restored")),
+            None => Err(Refusal::Refetch("retention")),
+        }
     }
 
     /// The node's frontier, from which a first sync or `offset=now` can start.

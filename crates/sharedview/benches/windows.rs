@@ -101,7 +101,14 @@ impl Bench<'_> {
     }
 
     async fn catch_up(&self, client: &mut Client, position: u64) -> Result<()> {
-        let reached = |client: &Client| client.place.as_ref()?[1].strip_suffix("_0")?.parse::<u64>().ok();
+        let reached = |client: &Client| {
+            client.place.as_ref()?[1]
+                .split_once('_')
+                .filter(|it| !it.1.starts_with('p'))?
+                .0
+                .parse::<u64>()
+                .ok()
+        };
         while reached(client) < Some(position) {
             tokio::time::sleep(Duration::from_millis(2)).await;
             self.request(client).await?;

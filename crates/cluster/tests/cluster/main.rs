@@ -1,6 +1,7 @@
 //! The cluster's logic against a model store, and its network against real sockets.
 
 mod addresses;
+mod commit_times;
 mod failed_disks;
 mod formats;
 mod fuzz;

@@ -206,6 +206,12 @@ impl ModelCopy {
 
 #[async_trait]
 impl Store for ModelCopy {
+    async fn commit_times(&self, _: sv_ports::CommitsRead) -> Result<sv_model::CommitTimes, StoreError> {
+        let mut state = self.state.lock();
+        state.reads += 1;
+        state.refusal.clone().map_or(Ok(Default::default()), Err)
+    }
+
     async fn read_resident(&self, read: Read) -> Result<Page, StoreError> {
         if self.state.lock().cold {
             return Err(StoreError::Unavailable(Outage::NotResident));

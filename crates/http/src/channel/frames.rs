@@ -34,7 +34,7 @@ pub enum ClientFrame {
         /// The handle of one of that checkpoint's members, which names the history that the position is in.
         cursor_handle: Option<String>,
         /// That checkpoint's `check`, if it had one.
-        cursor_check: Option<u16>,
+        cursor_check: Option<u64>,
         #[serde(default)]
         shapes: Vec<ShapeEntry>,
         /// Whether another `open` follows, with shapes that did not fit in this one.
@@ -188,14 +188,14 @@ impl NodeFrame {
     }
 
     /// It is written by hand, since there is one for nearly every delivery.
-    pub fn checkpoint(Checkpoint { position, check, joined, is_behind }: &Checkpoint) -> NodeFrame {
+    pub fn checkpoint(Checkpoint { position, witness, joined, is_behind }: &Checkpoint) -> NodeFrame {
         let mut text = Vec::with_capacity(80);
         text.extend_from_slice(br#"{"type":"checkpoint","position":""#);
         text.extend_from_slice(itoa::Buffer::new().format(position.0).as_bytes());
         text.push(b'"');
-        if let Some(check) = check {
+        if let Some(witness) = witness {
             text.extend_from_slice(br#","check":"#);
-            text.extend_from_slice(itoa::Buffer::new().format(*check).as_bytes());
+            text.extend_from_slice(itoa::Buffer::new().format(witness.number()).as_bytes());
         }
         if *is_behind {
             text.extend_from_slice(br#","behind":true"#);

@@ -4,16 +4,15 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use hyper::{StatusCode, Uri};
-use sv_model::{Position, SourceHistory};
+use sv_model::{Position, SourceHistory, Witness};
 use sv_query::Shape;
-use sv_serve::{Admitted, ChannelShape, Refusal, Resumption, Serve, admit};
+use sv_serve::{Admitted, ChannelShape, Refusal, Resumption, Serve, Subscription, admit};
 use tokio::time::Instant;
 
 use super::frames::NO_SUBSETS;
 use crate::access::gate::Authorized;
 use crate::access::rules::Grant;
 use crate::admission::Admission;
-use crate::stream::cursor::Check;
 use crate::stream::framer::Framer;
 use crate::stream::handle;
 use crate::stream::offset::Offset;
@@ -29,8 +28,8 @@ pub struct Member {
     named_url: Option<Box<str>>,
     /// A checkpoint of an earlier connection, before which it may not join.
     pub not_before: Option<Arc<LastCheckpoint>>,
-    /// The checkpoint that it resumes from, if the client has its check value.
-    pub check: Option<(Position, Check)>,
+    /// The checkpoint or the offset that it starts from, if the client has brought its witness.
+    pub witness: Option<(Position, Witness)>,
     /// It exists from the shape's first change until a checkpoint ends the last transaction.
     pub framer: Option<Box<Framer>>,
     pub has_joined: bool,
@@ -71,7 +70,7 @@ impl Member {
             grant,
             named_url,
             not_before: None,
-            check: None,
+            witness: None,
             framer: None,
             has_joined: false,
         })
@@ -107,14 +106,14 @@ impl ChannelShape for Member {
     fn admit(&self, client: Resumption) -> BoxFuture<'static, Result<Admitted, Problem>> {
         let (admission, shape, grant) = (self.admission.clone(), self.shape.clone(), self.grant.clone());
         // It may be admitted again when it has gone further.
-        let check = self.check.filter(|(position, _)| client.received.position() == Some(*position));
+        let witness = self.witness.filter(|(position, _)| client.received.position() == Some(*position));
         let not_before = self.not_before.clone().filter(|_| !self.has_joined);
         Box::pin(async move {
             let earliest = match not_before {
                 Some(checkpoint) => checkpoint.reach(&admission.serve).await?,
                 None => Position::default(),
             };
-            let attempt = || admit_once(&admission, &shape, client, check.map(|it| it.1), grant.as_deref());
+            let attempt = || admit_once(&admission, &shape, client, witness.map(|it| it.1), grant.as_deref());
             Ok(admission.serve.replanning(attempt).await?.joining_from(earliest))
         })
     }
@@ -125,16 +124,16 @@ async fn admit_once(
     admission: &Admission,
     shape: &Shape,
     client: Resumption,
-    check: Option<Check>,
+    witness: Option<Witness>,
     grant: Option<&Grant>,
 ) -> Result<Admitted, Problem> {
     let offset = client.received.position().unwrap_or_default();
     if let Some(grant) = grant {
         admission.meter(shape, Offset::Through(offset), grant).await?;
     }
-    let respond = |subscription, handle| async move {
-        admission.compare(handle, offset, check)?;
+    let respond = |subscription: Subscription, handle| async move {
         admission.check_offset(&subscription, offset, None, grant).await?;
+        subscription.confirm(offset, witness).await?;
         Ok(Admitted::new(subscription, shape, handle, offset).await?.joining_from(offset))
     };
     Ok(admit(&admission.serve, shape, &client, respond).await?)

@@ -11,6 +11,7 @@ use async_stream::stream;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
 use hyper::StatusCode;
+use sv_model::Witness;
 use sv_serve::{Changes, Channel, Checkpoint, ShapeId, Update};
 use tokio::time::{Instant, sleep_until};
 
@@ -18,8 +19,8 @@ use super::frames::{ClientFrame, Close, NodeFrame, ShapeEntry, into_writes};
 use super::member::{LastCheckpoint, Member};
 use crate::access::gate::NAMED_SHAPES;
 use crate::admission::Admission;
-use crate::stream::cursor::Check;
 use crate::stream::framer::{Format, Framer, PIECE_BYTES};
+use crate::stream::offset;
 use crate::transport::callers::Caller;
 use crate::transport::problem::Problem;
 
@@ -144,7 +145,7 @@ impl Session {
             (ClientFrame::Open { token, cursor, cursor_handle, cursor_check, shapes, more }, false) => {
                 self.last_checkpoint = LastCheckpoint::parse(cursor.as_deref(), cursor_handle.as_deref());
                 (self.token, self.is_open) = (token.map(Box::from), !more);
-                self.add(shapes, cursor.as_deref(), cursor_check.map(Check::of)).await?;
+                self.add(shapes, cursor.as_deref(), cursor_check.and_then(Witness::from_number)).await?;
                 // A caller who has shown no credentials may not send any more, so it is told why now.
                 let is_anonymous = self.caller.is_anonymous() || self.stranger.is_some();
                 self.is_open |= self.channel.shapes().len() == 0 && is_anonymous;
@@ -162,7 +163,7 @@ impl Session {
         &mut self,
         entries: Vec<ShapeEntry>,
         cursor: Option<&str>,
-        check: Option<Check>,
+        cursor_witness: Option<Witness>,
     ) -> Result<(), Close> {
         let (default_token, mut tokens) = (self.token.clone(), BadTokens::default());
         for entry in &entries {
@@ -180,10 +181,12 @@ impl Session {
             let member = tokens.unless_refused(token.filter(|_| needs_token), member).await;
             match member.and_then(|member| Ok((member, entry.resumption(cursor)?))) {
                 Ok((mut member, client)) if entry.offset.is_none() => {
-                    member.check = client.received.position().zip(check);
+                    member.witness = client.received.position().zip(cursor_witness);
                     self.channel.resume(entry.id, member, client);
                 }
                 Ok((mut member, client)) => {
+                    member.witness =
+                        client.received.position().zip(entry.offset.as_deref().and_then(offset::witness));
                     member.not_before = self.last_checkpoint.clone();
                     self.channel.add(entry.id, member, client);
                 }

@@ -83,8 +83,14 @@ fn fuzz_handles() {
 fn fuzz_offsets() {
     fuzz(|random| {
         let given = offset(random);
-        assert_eq!(Offset::parse(&given.to_string()).as_ref(), Some(&given));
-        let text = damaged(&given.to_string(), random);
+        let has_position = !matches!(given, Offset::Start | Offset::Now);
+        let witness = sv_model::Witness::from_number(number(random)).filter(|_| has_position);
+        let text = given.text(witness);
+        assert_eq!(
+            (Offset::parse(&text).as_ref(), crate::stream::offset::witness(&text)),
+            (Some(&given), witness)
+        );
+        let text = damaged(&text, random);
         if let Some(read @ Offset::Within(..)) = Offset::parse(&text) {
             assert_eq!(read, given, "{text} would skip rows");
         }

@@ -8,13 +8,14 @@ use std::sync::Arc;
 
 use hyper::StatusCode;
 use hyper::header::{self, HeaderMap, HeaderName, HeaderValue};
+use sv_model::Witness;
 use sv_query::Plan;
 use sv_serve::Handle;
 
 use crate::config::Config;
 use crate::electric::request::{Continuation, Mode};
 use crate::electric::schema::schema;
-use crate::stream::cursor::{self, Check};
+use crate::stream::cursor;
 use crate::stream::handle;
 use crate::stream::offset::{Offset, SubsetOffset};
 use crate::transport::body::Body;
@@ -65,8 +66,7 @@ pub struct Reply {
     /// It only says that changes are [due](crate::electric::request::Due).
     pub is_due: bool,
     pub offset: Offset,
-    /// It is set only for a long poll.
-    pub check: Option<Check>,
+    pub witness: Option<Witness>,
     pub up_to_date: bool,
     pub body: Body,
 }
@@ -114,7 +114,8 @@ impl Reply {
             (Mode::Events, &Offset::Through(through), Some(&ahead)) => {
                 value(SubsetOffset::new(through, Some(ahead), continuation.nonce))
             }
-            _ => value(shown(&self.offset, continuation)),
+            (Mode::Events, ..) => value(shown(&self.offset, continuation).text(continuation.witness)),
+            _ => value(shown(&self.offset, continuation).text(self.witness)),
         }
     }
 
@@ -147,7 +148,7 @@ impl Reply {
             "{} {} {} {}",
             handle::text(self.handle),
             continuation.offset,
-            self.offset,
+            self.offset.text(self.witness),
             self.up_to_date
         );
         format!("\"{}\"", &blake3::hash(stretch.as_bytes()).to_hex()[..32])
@@ -155,14 +156,12 @@ impl Reply {
 
     fn cursor(&self, continuation: &Continuation) -> u128 {
         let has_stayed = shown(&self.offset, continuation) == shown(&continuation.offset, continuation);
-        let checked = self.offset.received().position().zip(self.check);
-        let checked = checked.map(|(position, check)| (self.handle, position, check));
-        let number = cursor::next(checked, has_stayed.then_some(continuation.cursor.number));
-        match checked {
-            Some((_, position, _)) if continuation.mode == Mode::Events => {
-                cursor::of_events(number, position)
+        let next = cursor::next(has_stayed.then_some(continuation.cursor));
+        match (continuation.mode, &self.offset, self.witness) {
+            (Mode::Events, &Offset::Through(at), Some(witness)) => {
+                cursor::of_events(next, self.handle, at, witness)
             }
-            _ => number.into(),
+            _ => next.into(),
         }
     }
 }

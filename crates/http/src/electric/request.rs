@@ -1,7 +1,7 @@
 //! Reads from a request's parameters where its client is, and how it wants to go on.
 
 use hyper::header::HeaderValue;
-use sv_model::Position;
+use sv_model::{Position, Witness};
 use sv_query::HOW_TO_PAGE;
 use sv_serve::{Handle, Resumption};
 
@@ -12,7 +12,7 @@ use crate::stream::cursor;
 use crate::stream::framer::Dialect;
 use crate::stream::handle;
 use crate::stream::lift::Lift;
-use crate::stream::offset::{Offset, ReadAhead, SubsetOffset};
+use crate::stream::offset::{self, Offset, ReadAhead, SubsetOffset};
 use crate::transport::problem::Problem;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +39,8 @@ pub enum Due {
 #[derive(Debug, PartialEq)]
 pub struct Continuation {
     pub offset: Offset,
+    /// The one that came with the offset.
+    pub witness: Option<Witness>,
     /// Set if the offset is provisional.
     pub ahead: Option<Box<ReadAhead>>,
     pub due: Due,
@@ -148,6 +150,7 @@ impl Parameters<'_> {
         let has_no_start = given == NO_START || offset == Offset::Now && Start::is_being_chosen(given);
         Ok(Continuation {
             offset,
+            witness: self.offset.as_deref().and_then(offset::witness),
             ahead,
             due,
             nonce: of_subset.map_or(0, |it| it.nonce),

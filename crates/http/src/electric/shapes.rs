@@ -161,7 +161,10 @@ impl Shapes {
         let subscription = &subscription;
         let exact_from = match continuation.offset {
             Offset::Through(at) | Offset::Within(at, _) => {
-                self.exact_from(subscription, at, continuation.ahead.as_deref(), grant).await?
+                let exact_from =
+                    self.exact_from(subscription, at, continuation.ahead.as_deref(), grant).await?;
+                Box::pin(confirm(subscription, at, continuation)).await?;
+                exact_from
             }
             _ => {
                 self.admission.earliest_offset(subscription, grant);
@@ -173,11 +176,6 @@ impl Shapes {
         let mut is_due = false;
         let (offset, up_to_date, body) = match &continuation.offset {
             Offset::Through(after) => {
-                if let Some((at, check)) =
-                    continuation.handle.and_then(|it| continuation.cursor.check(it, *after))
-                {
-                    self.admission.compare(handle, at, Some(check))?;
-                }
                 let answer =
                     self.changes(subscription, handle, [*after, exact_from], continuation, grant).await?;
                 is_due = answer.is_none();
@@ -214,9 +212,11 @@ impl Shapes {
                 (Offset::Through(at), true, Body::Whole(framer.finish(Some(at))))
             }
         };
-        let live = offset.received().position().filter(|_| continuation.mode != Mode::CatchUp);
-        let check = live.and_then(|position| self.admission.check(handle, position));
-        Ok(Reply { plan: subscription.plan().clone(), handle, is_due, offset, check, up_to_date, body })
+        let witness = match offset {
+            Offset::Through(at) | Offset::Within(at, _) => subscription.witness(at).await?,
+            _ => None,
+        };
+        Ok(Reply { plan: subscription.plan().clone(), handle, is_due, offset, witness, up_to_date, body })
     }
 
     /// Answers with one page of a first sync. If that is the only page, it is current and says `up-to-date`. A
@@ -300,6 +300,24 @@ impl Shapes {
         let body = Box::pin(changes_through(end, up_to_date, chunk, feed, framer)).await?;
         Ok(Some((Offset::Through(end), up_to_date, body)))
     }
+}
+
+/// Orders a refetch if the client is from a future that a restore has undone. The client of an event stream brings only
+/// the witness of where its stream opened. That may be long ago, and is read from the store only for a client that is
+/// behind anyway. Otherwise a failover would make a read for every client.
+async fn confirm(
+    subscription: &Subscription,
+    offset: Position,
+    continuation: &Continuation,
+) -> Result<(), Refusal> {
+    let Continuation { witness, cursor, handle, .. } = *continuation;
+    let opened_at = handle.filter(|_| witness.is_none()).and_then(|handle| cursor.opened_at(handle));
+    let own = match opened_at.filter(|opened_at| *opened_at <= offset) {
+        None => return subscription.confirm(offset, witness).await,
+        Some(at) if subscription.witness_in_memory(offset).is_some() => subscription.witness_in_memory(at),
+        Some(at) => subscription.witness(at).await?,
+    };
+    if own.is_none_or(|own| cursor.has(own)) { Ok(()) } else { Err(Refusal::Refetch("restored")) }
 }
 
 /// The next offset, whether it is up to date, and the messages that lead there.

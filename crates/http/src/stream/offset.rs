@@ -1,5 +1,8 @@
 //! An offset says how much of a stream a client has received. Clients can forge offsets, so they are never
 //! trusted.
+//!
+//! The text of an offset also has the [`Witness`] of its position: in place of the zero of `<lsn>_0`, or with a dot
+//! before a page's token. [`Offset`] leaves it out, and [`witness`] reads it.
 
 use std::fmt;
 
@@ -7,7 +10,7 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use sv_model::{Position, SourceHistory};
+use sv_model::{Position, SourceHistory, Witness};
 use sv_serve::{Handle, Received};
 
 use crate::stream::handle;
@@ -118,7 +121,24 @@ fn number(text: &str) -> Option<u64> {
     text.parse().ok().filter(|_| !text.starts_with('+'))
 }
 
+/// The witness in the text of an offset.
+pub fn witness(text: &str) -> Option<Witness> {
+    let (_, rest) = text.split_once('_')?;
+    let of_page = rest.strip_prefix('p').and_then(|page| page.split_once('.'));
+    Witness::from_number(number(of_page.map_or(rest, |(witness, _)| witness))?)
+}
+
 impl Offset {
+    pub fn text(&self, witness: Option<Witness>) -> String {
+        match (self, witness) {
+            (Offset::Through(position), Some(witness)) => format!("{position}_{witness}"),
+            (Offset::Within(at, page), Some(witness)) => {
+                format!("{at}_p{witness}.{}", write_token(*at, page))
+            }
+            _ => self.to_string(),
+        }
+    }
+
     pub fn parse(text: &str) -> Option<Offset> {
         let Some((position, rest)) = text.split_once('_') else {
             return match text {
@@ -132,10 +152,13 @@ impl Offset {
             "0" => Some(Offset::Through(position)),
             "inf" => Some(Offset::Foreign),
             _ if let Some(page) = rest.strip_prefix('p') => {
+                let page = page.split_once('.').filter(|_| witness(text).is_some()).map_or(page, |it| it.1);
                 Some(Offset::Within(position, read_token(position, page)?))
             }
             _ if rest.starts_with('s') => SubsetOffset::parse(text).map(|_| Offset::Through(position)),
-            _ => number(rest).map(|_| Offset::Foreign),
+            // An offset of Electric's can have as large a number, but its handle is not one of ours.
+            _ => number(rest)
+                .map(|it| Witness::from_number(it).map_or(Offset::Foreign, |_| Offset::Through(position))),
         }
     }
 

@@ -19,10 +19,10 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use smallvec::SmallVec;
-use sv_engine::Input;
-use sv_model::{Position, SourceHistory, planted};
+use sv_engine::{Ending, Input};
+use sv_model::{Position, SourceHistory, Witness, planted};
 
 pub use self::slot::{Admitted, Changes, ChannelShape, ShapeId};
 use self::slot::{Slot, Standing};
@@ -44,8 +44,8 @@ pub enum Update<Error> {
 #[derive(Debug)]
 pub struct Checkpoint {
     pub position: Position,
-    /// [`Serve::check_value`] of the position.
-    pub check: Option<u16>,
+    /// See [`Subscription::witness`](crate::Subscription::witness).
+    pub witness: Option<Witness>,
     /// The shapes that are members from now on, and any member that has a new handle.
     pub joined: Vec<(ShapeId, Handle)>,
     /// Whether a member is still catching up with the node. If so, another checkpoint follows when all have.
@@ -56,6 +56,10 @@ pub struct Channel<S: ChannelShape> {
     serve: Serve,
     /// Positions can be compared only within one history of the source, so the channel ends with it.
     history: SourceHistory,
+    /// It also ends if the node starts afresh from the log, since its shapes' witnesses must then be confirmed again.
+    starts: u64,
+    /// The search for the witness of a checkpoint that is older than the node remembers. Nothing is sent meanwhile.
+    old_witness: Option<Box<(Position, MaybeDone<WitnessRead>)>>,
     /// In the order of their ids.
     slots: Vec<Slot<S>>,
     /// It is set whenever a shape may have advanced.
@@ -72,6 +76,8 @@ pub struct Channel<S: ChannelShape> {
     was_behind: bool,
 }
 
+type WitnessRead = BoxFuture<'static, Result<Option<Witness>, Refusal>>;
+
 fn history_of(state: &State) -> SourceHistory {
     SourceHistory { epoch: state.engine.epoch(), incarnation: state.engine.catalog().lineage.current() }
 }
@@ -83,6 +89,8 @@ impl<S: ChannelShape> Channel<S> {
         let history = history_of(&serve.node().state.read());
         let (cursor, reaching_cursor, was_behind) = Default::default();
         Ok(Channel {
+            starts: serve.node().witnesses.starts(),
+            old_witness: None,
             serve,
             history,
             slots,
@@ -178,7 +186,8 @@ impl<S: ChannelShape> Channel<S> {
 
     fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Result<Update<S::Error>, Refusal>> {
         loop {
-            let mut has_advanced = self.wakeup.take(context) | self.poll_cursor(context)?;
+            let mut has_advanced =
+                self.wakeup.take(context) | self.poll_cursor(context)? | self.poll_witness(context)?;
             for index in 0..self.slots.len() {
                 match self.slots[index].poll(&self.serve, context, &self.wakeup) {
                     Poll::Pending => {}
@@ -191,7 +200,10 @@ impl<S: ChannelShape> Channel<S> {
             }
             let frontier = self.read()?;
             self.doubt_cursor_beyond(frontier);
-            if let Some(update) = self.merge() {
+            let update = self.merge();
+            if self.serve.node().witnesses.starts() != self.starts {
+                return Poll::Ready(Err(Ending::Restarted.into()));
+            } else if let Some(update) = update {
                 if self.is_waiting() || self.slots.iter().any(Slot::may_have_more) {
                     self.wakeup.set();
                 }
@@ -225,6 +237,34 @@ impl<S: ChannelShape> Channel<S> {
             Err(_) => self.cursor = Position::default(),
         }
         Ok(true)
+    }
+
+    /// Returns whether the search for an old witness has just ended.
+    fn poll_witness(&mut self, context: &mut Context<'_>) -> Result<bool, Refusal> {
+        let Some((_, read @ MaybeDone::Future(_))) = self.old_witness.as_deref_mut() else {
+            return Ok(false);
+        };
+        let is_done = read.poll_unpin(context).is_ready();
+        if let MaybeDone::Done(Err(refusal)) = read { Err(refusal.clone()) } else { Ok(is_done) }
+    }
+
+    /// Is pending while the store is asked, and the channel is woken when it has answered.
+    fn witness(&mut self, position: Position) -> Poll<Option<Witness>> {
+        if let Some(witness) = self.serve.node().witnesses.in_memory(position) {
+            self.old_witness = None;
+            return Poll::Ready(Some(witness));
+        }
+        match self.old_witness.as_deref() {
+            Some((at, MaybeDone::Done(Ok(witness)))) if *at == position => return Poll::Ready(*witness),
+            Some((_, MaybeDone::Future(_))) => {}
+            _ => {
+                let (node, history) = (self.serve.node().clone(), self.history);
+                let read = async move { node.witnesses.find(history, position).await };
+                self.old_witness = Some(Box::new((position, maybe_done(read.boxed()))));
+                self.wakeup.set();
+            }
+        }
+        Poll::Pending
     }
 
     fn end(&mut self, index: usize, error: S::Error) -> Result<Update<S::Error>, Refusal> {
@@ -271,6 +311,11 @@ impl<S: ChannelShape> Channel<S> {
             self.slots.iter().filter(|slot| slot.standing == Standing::Unannounced && slot.is_admitted());
         self.floor = new.map(|member| member.earliest).fold(self.floor, Position::max);
         let position = self.next_checkpoint();
+        let witness = match position.map(|position| self.witness(position)) {
+            Some(Poll::Pending) => return None,
+            Some(Poll::Ready(witness)) => witness,
+            None => None,
+        };
         // Every member must finish a transaction that all have begun, so its parts can be sent as they come.
         let through = position.or(self.members().map(Slot::begun).min()).unwrap_or(Position(u64::MAX));
         let mut changes = SmallVec::<[Changes; 2]>::new();
@@ -284,8 +329,7 @@ impl<S: ChannelShape> Channel<S> {
             (self.floor, self.owes_checkpoint) = (position, false);
             let joined = self.slots.iter_mut().filter_map(|slot| slot.pass_checkpoint(position)).collect();
             self.was_behind = self.is_behind();
-            let check = self.serve.check_value(self.history.epoch, position);
-            Checkpoint { position, check, joined, is_behind: self.was_behind }
+            Checkpoint { position, witness, joined, is_behind: self.was_behind }
         });
         (checkpoint.is_some() || !changes.is_empty()).then_some(Update::Changes(changes, checkpoint))
     }

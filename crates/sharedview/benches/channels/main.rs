@@ -208,7 +208,7 @@ async fn client(
             "/v1/shape?table=tasks&where=owner=$1+AND+shape=$2&params[1]={owner}&params[2]={id}&replica=full"
         );
         let mut shape = entry(&mut socket, id, &url).await?;
-        cursor = shape["offset"].take().as_str().unwrap_or_default().trim_end_matches("_0").to_owned();
+        cursor = shape["offset"].take().as_str().unwrap_or_default().split('_').take(1).collect();
         shapes.push(shape);
     }
     let open =

@@ -161,7 +161,7 @@ async fn a_long_resume_says_that_it_is_behind_until_it_has_every_change() {
     let (mut shapes, mut cursor) = (Vec::new(), String::new());
     for (id, url) in (0..).zip([PROJECTS, TASKS]) {
         shapes.push(entry(id, url, &world.client.get(&format!("{url}&offset=-1")).await));
-        cursor = shapes[id as usize]["offset"].take().as_str().unwrap().replace("_0", "");
+        cursor = shapes[id as usize]["offset"].take().as_str().unwrap().split('_').take(1).collect();
     }
     let mut witness = Channel::of(&world.client, Transport::WebSocket, None, &[PROJECTS]).await;
     for id in 10..110 {

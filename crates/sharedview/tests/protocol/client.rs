@@ -102,6 +102,13 @@ impl Page {
         format!("handle={}&offset={}", self.header("electric-handle"), self.header("electric-offset"))
     }
 
+    /// The position in its offset, unless more pages of a first sync follow.
+    #[track_caller]
+    pub fn synced_through(&self) -> Option<u64> {
+        let (position, witness) = self.header("electric-offset").split_once('_')?;
+        witness.parse::<u64>().ok().and(position.parse().ok())
+    }
+
     #[track_caller]
     pub fn messages(&self) -> Vec<Value> {
         assert_eq!(self.status, 200, "{self:?}");

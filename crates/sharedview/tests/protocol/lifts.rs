@@ -34,7 +34,7 @@ async fn its_positions_do_not_go_back_and_become_the_true_ones_again() {
     let streamed = world.client.events(&format!("/v1/shape?{SHAPE}"), &first).await.changes().await;
     assert_eq!(streamed[0], changes[0]);
     // A client of server-sent events writes its own offset.
-    assert_eq!(page.header("electric-offset"), format!("{}_0", up_to_date(&changes).unwrap()));
+    assert_eq!(page.synced_through().unwrap(), up_to_date(&changes).unwrap());
 
     world
         .sql(&format!(

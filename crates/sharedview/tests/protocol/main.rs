@@ -3,7 +3,6 @@
 mod attacks;
 mod channel;
 mod channels;
-mod check_values;
 mod client;
 mod connections;
 mod data_directory;
@@ -23,6 +22,7 @@ mod scans;
 mod snapshots;
 mod streams;
 mod subsets;
+mod witnesses;
 
 use serde_json::Value;
 use sv_testbed::{Engine, EngineOptions, Postgres};

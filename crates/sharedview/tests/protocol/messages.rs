@@ -28,7 +28,7 @@ async fn rows_keys_and_schema() {
         "span": {"type": "interval", "precision": 3, "fields": "DAY TO SECOND"},
     });
     assert_eq!(serde_json::from_str::<Value>(page.header("electric-schema")).unwrap(), expected);
-    assert_eq!(page.header("electric-offset"), format!("{}_0", up_to_date(&page.messages()).unwrap()));
+    assert_eq!(page.synced_through().unwrap(), up_to_date(&page.messages()).unwrap());
     assert!(
         page.headers.contains_key("electric-up-to-date") && !page.headers.contains_key("electric-cursor")
     );

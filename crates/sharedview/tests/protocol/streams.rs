@@ -17,7 +17,7 @@ async fn a_paged_first_sync_stays_at_one_position_through_writes_and_a_restart()
     assert_eq!(world.client.with("if-none-match", tag).get(&second).await.status, 304);
 
     let mut rows = page.messages();
-    while !page.header("electric-offset").ends_with("_0") {
+    while page.synced_through().is_none() {
         page = world.shape(&format!("{SHAPE}&{}", page.place())).await;
         assert_eq!(page.header("cache-control"), "public, max-age=60");
         assert!(!page.headers.contains_key("electric-up-to-date") && up_to_date(&page.messages()).is_none());
@@ -66,7 +66,7 @@ async fn no_response_ends_inside_a_transaction() {
     }
     while polled <= 22_001 {
         page = world.poll(SHAPE, &page).await;
-        assert_eq!(page.header("electric-offset"), format!("{}_0", up_to_date(&page.messages()).unwrap()));
+        assert_eq!(page.synced_through().unwrap(), up_to_date(&page.messages()).unwrap());
         check(&page.messages(), &mut polled);
     }
 }

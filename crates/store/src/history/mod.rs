@@ -297,9 +297,9 @@ impl History {
         self.segments.read().extents().map(|extent| extent.bytes()).sum()
     }
 
-    /// Retires the segments that are too old, that exceed the bound on size, or that end at or before `needed_after`.
+    /// Retires the segments that are too old, that exceed `most_bytes`, or that end at or before `needed_after`.
     /// The floor rises only to a change that was removed, so an offset with no change after it never expires.
-    pub fn trim(&self, now: Duration, needed_after: Position) -> Result<(), DiskError> {
+    pub fn trim(&self, now: Duration, needed_after: Position, most_bytes: u64) -> Result<(), DiskError> {
         for slot in &self.appending {
             let mut slot = slot.lock();
             let spent = slot.as_mut().is_some_and(|appending| {
@@ -322,7 +322,7 @@ impl History {
             // than it seems.
             let keep = self.config.retention + self.config.save_interval * 2;
             let expired = extent.seal.as_ref().is_some_and(|seal| now > seal.at + keep);
-            if expired || *last <= needed_after.max(segments.floor) || bytes > self.config.max_history_bytes {
+            if expired || *last <= needed_after.max(segments.floor) || bytes > most_bytes {
                 segments.floor = segments.floor.max(*last);
                 bytes = bytes.saturating_sub(extent.bytes());
             }

@@ -19,7 +19,7 @@ use super::salvage::{ShardsWithoutCopy, salvage};
 use super::session::StoreSession;
 use crate::history::ExportCursor;
 use crate::replica::transfer::{ExportRequest, HistoryInventory, finish_import, import};
-use crate::replica::{Coverage, ShardRange};
+use crate::replica::{CommitRange, Coverage, Replica, ShardRange};
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
@@ -108,11 +108,13 @@ async fn plan(session: &StoreSession, coverage: &Coverage, log_start: Position) 
         let is_complete = |node| inventories[node].as_ref().is_ok_and(|it| it.complete.contains(shard));
         // History from before the first arrangement began is of no use.
         let lacks = coverage.first_start().is_some_and(|start| start.max(floor) < own);
+        // A client can be at that position, whose witness needs the time of the commit that began the arrangement.
+        let lacks_first_time = coverage.first_start() == Some(own) && floor < own;
         match nodes.iter().filter_map(since).min_by_key(|(since, _)| *since) {
             Some((since, node)) if since.max(floor) < own => {
                 plan.history.entry((node, own)).or_default().insert(shard)
             }
-            _ if lacks && log_start < own && !nodes.iter().any(is_complete) => {
+            _ if (lacks || lacks_first_time) && log_start < own && !nodes.iter().any(is_complete) => {
                 _ = plan.orphans.insert(shard, own)
             }
             _ if lacks && silent => {}
@@ -128,6 +130,25 @@ async fn plan(session: &StoreSession, coverage: &Coverage, log_start: Position) 
     plan
 }
 
+/// Extends the commits' times back as far as the peer's, so that they reach as far as any history that it gives.
+async fn copy_commit_times(session: &Arc<StoreSession>, node: NodeId) -> Result<(), PeerError> {
+    loop {
+        let through = session.replica.commits.after();
+        if through < session.replica.floor() {
+            return Ok(());
+        }
+        let CommitRange { after, commits } =
+            ask(session, node, Priority::Background, PeerRequest::CommitTimes(through)).await?;
+        if after >= through {
+            return Ok(());
+        }
+        let store = move |replica: &Replica| {
+            replica.commits.import(commits.0).map(|()| replica.commits.extend(after, through))
+        };
+        session.work(store).await?;
+    }
+}
+
 async fn copy_history(
     session: &Arc<StoreSession>,
     node: NodeId,
@@ -135,6 +156,7 @@ async fn copy_history(
     through: Position,
 ) -> Result<(), PeerError> {
     tracing::info!(node = node.0, shards = shards.len(), "copying history from a peer");
+    copy_commit_times(session, node).await?;
     let after = session.replica.floor();
     // The peer may trim its history during the copy. So the copy is complete only from the latest start that it
     // reported.

@@ -21,9 +21,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use session::StoreSession;
 use supervise::Supervisor;
-use sv_model::Epoch;
+use sv_model::{CommitTimes, Epoch};
 use sv_ports::{
-    CopyStatus, Health, Ingest, Log, Outage, Page, Peers, Read, ShardSet, Store, StoreCopy, StoreError, watch,
+    CommitsRead, CopyStatus, Health, Ingest, Log, Outage, Page, Peers, Read, ShardSet, Store, StoreCopy,
+    StoreError, watch,
 };
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
@@ -117,6 +118,10 @@ impl Store for StoreNode {
 
     async fn read_resident(&self, read: Read) -> Result<Page, StoreError> {
         self.session(read.history.epoch).await?.read(read, false).await
+    }
+
+    async fn commit_times(&self, read: CommitsRead) -> Result<CommitTimes, StoreError> {
+        self.session(read.history.epoch).await?.commit_times(read).await
     }
 
     async fn health(&self) -> Health {

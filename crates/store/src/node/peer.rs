@@ -8,13 +8,14 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sv_model::format::{self, packed};
-use sv_model::{DecodeError, Group, Mark, SourceHistory};
+use sv_model::{CommitTime, DecodeError, Group, Mark, Position, SourceHistory};
 use sv_ports::{NodeId, Outage, Priority, Read, ShardSet, StoreError};
 use tokio::time::timeout;
 
 use super::handover;
 use super::session::{SessionId, StoreSession};
 use crate::history::{ChangeRecord, ExportCursor};
+use crate::replica::Replica;
 use crate::replica::transfer::{self, ExportRequest, HistoryInventory, ResidentList};
 
 /// The first byte of every message. The types below grow by the rules in `docs/formats.md`, without a new one.
@@ -40,6 +41,8 @@ pub enum PeerRequest {
     Inventory,
     /// Asks for an [`ExportReply`].
     Export(ExportRequest),
+    /// Asks for a [`CommitRange`](crate::replica::CommitRange) that ends at the position.
+    CommitTimes(Position),
     /// Asks for a [`ListReply`].
     ListResident { shards: ShardSet, from: u64 },
     /// Shows the caller's inventory, and asks for the shards in which the receiver is complete and has all of that history.
@@ -160,6 +163,13 @@ async fn reply(
                 session.work_at(priority, move |replica| transfer::export(replica, request)).await?;
             ok(ExportReply { records, next, inventory: HistoryInventory::of(replica), session: session.id })
         }
+        PeerRequest::CommitTimes(through) => {
+            session.wait_for(Mark::whole(through), TIMEOUT / 2).await?;
+            let page = session.context.config.chunk_bytes / size_of::<CommitTime>();
+            let read =
+                move |replica: &Replica| replica.commits.read_back(through, |commits| commits.len() > page);
+            ok(session.work_at(priority, read).await?)
+        }
         PeerRequest::ListResident { shards, from } => {
             let list =
                 session.work_at(priority, move |replica| ResidentList::of(replica, shards, from)).await?;
@@ -171,11 +181,10 @@ async fn reply(
 #[cfg(test)]
 mod tests {
     use sv_fixtures::{golden, sample};
-    use sv_model::{Checkpoint, Position};
+    use sv_model::Checkpoint;
 
     use super::*;
     use crate::memory_disk::MemoryDisk;
-    use crate::replica::Replica;
     use crate::{Config, Disk};
 
     #[test]

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use sv_model::{Batch, Mark, Position, Transaction};
+use sv_model::{Batch, CommitTime, Mark, Position, Transaction};
 use sv_ports::{Outage, ResumePoint, Shard, StoreError};
 
 use super::session::StoreSession;
@@ -26,13 +26,17 @@ pub async fn salvage(
     orphans: ShardsWithoutCopy,
     through: Position,
 ) -> Result<bool, StoreError> {
-    let mut reached = Mark::whole(through);
+    let (mut reached, times_after) = (Mark::whole(through), session.replica.commits.after());
     // A range can start only at a whole transaction, so this reads back until it has passed the start of one.
     while reached.position == through {
         let Some(from) = import_stretch(session, &orphans, reached).await? else { return Ok(false) };
         reached = from;
     }
     tracing::info!(shards = orphans.len(), since = %reached.position, "took history from the saved log");
+    if times_after <= through {
+        let own = session.clone();
+        session.context.blocking(move || own.replica.commits.extend(reached.frontier(), times_after)).await;
+    }
     let shards = orphans.keys().copied().collect();
     let extend = move |shard, range: &mut ShardRange| {
         if range.since <= orphans[&shard] {
@@ -51,7 +55,7 @@ async fn import_stretch(
 ) -> Result<Option<Mark>, StoreError> {
     let mut batches =
         session.context.log.before(ResumePoint { mark: to, last: None, ..session.replica.place() });
-    let mut unbroken = None::<(Mark, Mark)>;
+    let (mut unbroken, mut commits) = (None::<(Mark, Mark)>, Vec::new());
     while let Some(batch) = batches.try_next().await.map_err(|error| Outage::Log(error.to_string()))? {
         let earlier = unbroken.filter(|(from, end)| (from..=end).contains(&&batch.from));
         unbroken = Some((earlier.map_or(batch.from, |(from, _)| from), batch.to));
@@ -61,10 +65,20 @@ async fn import_stretch(
         }
         let lacking = orphans.iter().filter(|(_, since)| batch.from < Mark::whole(**since));
         let shards = lacking.map(|(shard, _)| *shard).collect();
+        commits.extend(batch.transactions.iter().map(CommitTime::of));
         session.work(move |replica| import(replica, shards, records(batch, to.position))).await?;
+        // Each import rewrites a block's record, so the commits of many batches go together.
+        if size_of_val(&commits[..]) > session.context.config.chunk_bytes {
+            import_times(session, std::mem::take(&mut commits)).await?;
+        }
     }
+    import_times(session, commits).await?;
     session.work(finish_import).await?;
     Ok(unbroken.filter(|(_, end)| *end >= to).map(|(from, _)| from))
+}
+
+async fn import_times(session: &Arc<StoreSession>, commits: Vec<CommitTime>) -> Result<(), StoreError> {
+    session.work(move |replica| replica.commits.import(commits)).await
 }
 
 fn records(batch: Batch, through: Position) -> Vec<ChangeRecord> {

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use sv_model::{Mark, Position, Row};
+use sv_model::{CommitTimes, Mark, Position, Row};
 use sv_ports::{
-    CopyStatus, Outage, Page, Priority, Read, Shard, ShardSet, StoreError, Tab, Turn, Turns, Want, watch,
+    CommitsRead, CopyStatus, Outage, Page, Priority, Read, Shard, ShardSet, StoreError, Tab, Turn, Turns,
+    Want, watch,
 };
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -275,6 +276,17 @@ impl StoreSession {
         let result = self.while_open(answer).await;
         metrics::histogram!("sharedview_store_read_seconds", "want" => kind).record(began.elapsed());
         result
+    }
+
+    pub async fn commit_times(self: &Arc<Self>, read: CommitsRead) -> Result<CommitTimes, StoreError> {
+        let answer = async {
+            self.wait_for(Mark::whole(read.through), self.context.config.position_timeout).await?;
+            if !self.replica.coverage().catalog.lineage.includes(read.history.incarnation, read.through) {
+                return Err(Outage::Stale.into());
+            }
+            self.work_at(Priority::Resume, move |replica| replica.commit_times(read)).await
+        };
+        self.while_open(answer).await
     }
 
     async fn read_from_disk(self: &Arc<Self>, read: Arc<Read>, may_fill: bool) -> Result<Page, StoreError> {

@@ -14,10 +14,12 @@
 //! ordered   answers a read of the first rows      shared    large rows that many groups have
 //! chosen_rows  fetches the rows that it has chosen
 //! later_changes  undoes a few large transactions without sorting them
+//! commit_times  when each transaction committed
 //! old_rows  keeps the result of a slow roll-back, if it is small
 //! ```
 
 mod chosen_rows;
+mod commit_times;
 mod coverage;
 mod intake;
 mod later_changes;
@@ -36,18 +38,22 @@ mod writer;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use commit_times::CommitRange;
 pub use coverage::{Coverage, ShardRange};
 pub use intake::Intake;
 use parking_lot::Mutex;
 pub use read::{PageBuilder, ReadOutcome};
 pub use resident::long_key_bytes;
-use sv_model::{Batch, Checkpoint, Epoch, Group, KeySpec, Mark, Position, SourceHistory, planted};
-use sv_ports::{Outage, Read, ResumePoint, Shard, ShardSet, StoreError, Want};
+use sv_model::{
+    Batch, Checkpoint, CommitTime, CommitTimes, Epoch, Group, KeySpec, Mark, Position, SourceHistory, planted,
+};
+use sv_ports::{CommitsRead, Outage, Read, ResumePoint, Shard, ShardSet, StoreError, Want};
 pub use writer::RowsVersion;
 
 use crate::Config;
-use crate::disk::{DiskError, FailStop, Volume};
+use crate::disk::{DiskError, FailStop, Volume, WriteBatch};
 use crate::history::{History, Manifest};
+use commit_times::{CommitIndex, StoredCommits};
 use coverage::Footprint;
 use old_rows::OldRows;
 use ordered::OrderedRead;
@@ -64,6 +70,7 @@ pub struct Replica {
     pub epoch: Epoch,
     /// It changes only under the `writer` lock.
     pub resident: ResidentGroups,
+    pub commits: CommitIndex,
     /// After a crash the rows can be ahead of the history. They cannot be read until the log is applied up to here.
     rows_ready_at: Mutex<Mark>,
     /// No table's columns have changed since this position.
@@ -102,8 +109,8 @@ impl Replica {
         shards: ShardSet,
     ) -> Result<Replica, DiskError> {
         let (epoch, coverage) = (start.epoch, Arc::new(Coverage::new(start, shards)));
-        let saved =
-            SavedState { epoch, coverage, history: Manifest::default(), openings: 0, uptime: Duration::ZERO };
+        let (history, uptime) = (Manifest::default(), Duration::ZERO);
+        let saved = SavedState { epoch, coverage, history, commits: None, openings: 0, uptime };
         Replica::open(volume, config, saved)
     }
 
@@ -117,7 +124,7 @@ impl Replica {
         let history =
             History::open(volume.clone(), config, saved.history.clone(), &coverage.catalog, saved.uptime)?;
         saved.openings += 1;
-        saved.write(&*volume)?;
+        saved.write(&*volume, WriteBatch::new())?;
         let rows = RowsMark::read(&*volume)?;
         // Rows from a later incarnation than the history's may be from one that a restore has since undone.
         let is_doubtful = rows.is_some_and(|rows| !coverage.catalog.lineage.knows(rows.incarnation));
@@ -126,6 +133,7 @@ impl Replica {
         let replica = Replica {
             epoch: saved.epoch,
             resident: ResidentGroups::open(volume.clone(), config, saved.openings << NUMBER_BITS, newest)?,
+            commits: CommitIndex::open(volume.clone(), saved.commits, &coverage),
             rows_ready_at: Mutex::new(rows_mark),
             migrated_at: Mutex::new(newest),
             dropped_at: Mutex::new(newest),
@@ -223,6 +231,25 @@ impl Replica {
         }
     }
 
+    /// Answers a read whose position has arrived.
+    pub fn commit_times(
+        &self,
+        CommitsRead { at, through, .. }: CommitsRead,
+    ) -> Result<CommitTimes, ReplicaError> {
+        // This comes first, since a copy that completes during the read may bring the commit.
+        let complete = self.coverage().shards(|range| range.complete);
+        let start = CommitTimes::block_start(through);
+        let is_enough =
+            |newest_first: &[_]| newest_first.last().is_some_and(|it: &CommitTime| it.position <= start);
+        let CommitTimes(mut commits) = self.commits.read_back(through, is_enough)?.commits;
+        commits.drain(..commits.partition_point(|commit| commit.position <= start).saturating_sub(1));
+        if commits.first().is_some_and(|first| first.position <= at) {
+            return Ok(CommitTimes(commits));
+        }
+        let is_copying = complete.is_empty() || complete != self.coverage().kept();
+        Err(if is_copying && at >= self.floor() { StoreError::Awaited } else { StoreError::TooOld }.into())
+    }
+
     /// Whether the reader may have yet to hear that one of its arrangements has gone. It will then plan again, and only
     /// it can tell whether its clients must refetch.
     fn may_have_missed_a_drop(&self, read: &Read) -> bool {
@@ -259,18 +286,28 @@ impl Replica {
         metrics::gauge!("sharedview_store_sorted_key_bytes").set(self.sorted_keys.bytes() as f64);
         let coverage = self.coverage();
         let frontier = coverage.mark.frontier();
-        self.history.trim(uptime, coverage.first_start().map_or(frontier, |start| start.min(frontier)))?;
+        let needed_after = coverage.first_start().map_or(frontier, |start| start.min(frontier));
+        // The commits' times count towards the bound on the history, and may take up to half of it.
+        let (most_bytes, commit_bytes) =
+            (self.config.max_history_bytes, saved.commits.map_or(0, StoredCommits::bytes));
+        self.history.trim(uptime, needed_after, most_bytes - commit_bytes.min(most_bytes / 2))?;
         let writer = self.writer();
-        let next = SavedState { coverage: self.coverage(), history: self.history.cut()?, uptime, ..*saved };
+        let mut next =
+            SavedState { coverage: self.coverage(), history: self.history.cut()?, uptime, ..*saved };
+        let unsaved = self.commits.unsaved();
         drop(writer);
-        // An idle node writes only once a minute, to record its uptime.
-        let is_idle = (&next.coverage, &next.history) == (&saved.coverage, &saved.history);
-        if !is_idle || uptime.as_secs() / 60 != saved.uptime.as_secs() / 60 {
-            if !planted!("history-not-synced") {
-                self.history.sync(&saved.history, &next.history)?;
-            }
-            next.write(&*self.volume)?;
+        if !planted!("history-not-synced") {
+            self.history.sync(&saved.history, &next.history)?;
         }
+        self.commits.save(&unsaved, (self.floor(), most_bytes / 2), |commits, writes| {
+            next.commits = Some(commits);
+            // An idle node writes only once a minute, to record its uptime.
+            let is_idle = (&next.coverage, &next.history, next.commits)
+                == (&saved.coverage, &saved.history, saved.commits)
+                && writes.is_empty()
+                && uptime.as_secs() / 60 == saved.uptime.as_secs() / 60;
+            if is_idle { Ok(()) } else { next.write(&*self.volume, writes) }
+        })?;
         *saved = next;
         self.history.remove_retired()
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use sv_model::{DecodeError, Epoch, Incarnation, Mark, format};
 
+use super::commit_times::StoredCommits;
 use super::coverage::Coverage;
 use crate::disk::{DiskError, Volume, WriteBatch};
 use crate::history::Manifest;
@@ -19,6 +20,8 @@ pub struct SavedState {
     pub epoch: Epoch,
     pub coverage: Arc<Coverage>,
     pub history: Manifest,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub commits: Option<StoredCommits>,
     /// How often the disk has been opened.
     pub openings: u64,
     /// The clock by which history ages. It stands still while the node is down.
@@ -26,10 +29,12 @@ pub struct SavedState {
 }
 
 impl SavedState {
-    /// It is compressed, because the catalog in it repeats the names of its fields for every column.
-    pub fn write(&self, volume: &dyn Volume) -> Result<(), DiskError> {
+    /// It is compressed, because the catalog in it repeats the names of its fields for every column. The `writes`
+    /// become durable with it, or not at all.
+    pub fn write(&self, volume: &dyn Volume, mut writes: WriteBatch) -> Result<(), DiskError> {
         let record = lz4_flex::compress_prepend_size(&format::encode(self));
-        volume.write(WriteBatch::from([(SAVED_KEY.into(), Some(record.into()))]))?;
+        writes.insert(SAVED_KEY.into(), Some(record.into()));
+        volume.write(writes)?;
         volume.sync()
     }
 
@@ -99,7 +104,11 @@ mod tests {
         golden::check("store-manifest-clustered", &clustered.history.without_shards());
         let volume = volume(&[12, 11]);
         let saved = SavedState::read(&*volume).unwrap().unwrap();
-        golden::check("store-saved-state", &SavedState { history: saved.history.without_shards(), ..saved });
+        golden::check("store-stored-commits", &saved.commits);
+        let block = volume.get(b"c\xff\xff\xff\xff\xff\xff\xff\xff").unwrap().unwrap();
+        assert_eq!(golden::bytes("store-commit-times", &block), block);
+        let history = saved.history.without_shards();
+        golden::check("store-saved-state", &SavedState { history, commits: None, ..saved });
         golden::check("store-rows-mark", &RowsMark::read(&*volume).unwrap().unwrap());
         let record = volume.get(&[&b"h"[..], &(1u64 << 36).to_be_bytes()].concat()).unwrap().unwrap();
         golden::check(

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::MutexGuard;
 use smallvec::SmallVec;
 use sv_model::{
-    ArrangementId, Batch, Catalog, Change, Group, Mark, Position, Row, Slot, Transaction, planted,
+    ArrangementId, Batch, Catalog, Change, CommitTime, Group, Mark, Position, Row, Slot, Transaction, planted,
 };
 use sv_ports::{Anchor, Shard, group_hash};
 
@@ -104,6 +104,7 @@ impl<'a> Writer<'a> {
         let (transactions, mark) = self.gather(batch.after(self.received.mark).transactions, batch.to);
         let (mut pending, mut coverage) = (PendingWrites::default(), self.replica.coverage());
         let last = transactions.last().map(Anchor::of).or(coverage.last);
+        self.replica.commits.note(transactions.iter().map(CommitTime::of));
         for transaction in transactions {
             if let Some(catalog) = transaction.catalog.clone() {
                 self.write(std::mem::take(&mut pending), mark)?;

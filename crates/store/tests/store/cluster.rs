@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use sv_model::{Batch, Epoch, Group, Position, SourceHistory};
+use sv_model::{Batch, CommitTime, CommitTimes, Epoch, Group, Position, SourceHistory};
 use sv_ports::*;
 use sv_store::{Config, Disk, StoreNode};
 use tokio::sync::Notify;
@@ -217,6 +217,20 @@ impl Cluster {
         after: Position,
     ) -> Result<usize, StoreError> {
         self.check(index, groups, Want::Changes { after, through: self.database.head_now() }).await
+    }
+
+    /// Asks one node for the times of the commits around a position, and compares them with the reference's.
+    pub async fn check_commit_times(&self, index: usize, at: Position) -> Result<(), StoreError> {
+        let history = SourceHistory { epoch: self.database.state.lock().epoch, ..Default::default() };
+        let through = CommitTimes::block_end(at).min(self.database.head_now());
+        let read = CommitsRead { history, at, through };
+        let commits = self.call(index, async |node| node.commit_times(read).await).await;
+        let CommitTimes(commits) = commits.unwrap_or(Err(Outage::Peer("down".into()).into()))?;
+        let (state, span) = (self.database.state.lock(), commits[0].position..=through);
+        let all = state.commits.iter().map(|commit| CommitTime::of(&commit.transaction));
+        assert_eq!(commits, Vec::from_iter(all.filter(|commit| span.contains(&commit.position))));
+        assert!(span.contains(&at), "{span:?} lacks {at}");
+        Ok(())
     }
 
     pub fn source_reads(&self) -> usize {

@@ -116,6 +116,8 @@ pub struct State {
     pub salvage_from: Option<Position>,
     /// How many batches have been read back.
     pub salvaged: usize,
+    /// Commits are one to three times this far apart.
+    pub stride: u64,
     /// Whether fills see odd snapshots and fail, and transactions come in parts.
     pub hostile: bool,
     pub fill_delay: Duration,
@@ -260,6 +262,7 @@ impl Database {
             replay_from: START,
             salvage_from: Some(Position(u64::MAX)),
             salvaged: 0,
+            stride: 1,
             hostile: false,
             fill_delay: Duration::from_millis(5),
             fills: Vec::new(),
@@ -294,7 +297,7 @@ impl Database {
         migrate: impl FnOnce(&mut Catalog, &mut Rows, Position),
     ) -> Position {
         let mut state = self.state.lock();
-        let position = Position(state.head().0 + state.random.random_range(1..4));
+        let position = Position(state.head().0 + state.stride * state.random.random_range(1..4));
         let last = state.at(position);
         let (mut catalog, mut rows) = ((*last.catalog).clone(), (*last.rows).clone());
         migrate(&mut catalog, &mut rows, position);
@@ -309,7 +312,7 @@ impl Database {
         let transaction = Transaction {
             position,
             xid: position.0 as u32,
-            committed_at: 0,
+            committed_at: (position.0 ^ 0x55) as i64,
             catalog: changed,
             changes: changes.into(),
         };

@@ -3,6 +3,7 @@
 mod bystanders;
 mod cluster;
 mod clustering;
+mod commit_times;
 mod database;
 mod disks;
 mod dropped_arrangements;

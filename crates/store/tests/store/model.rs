@@ -177,6 +177,11 @@ impl Run {
             Err(StoreError::TooOld) => self.check_too_old(&groups, want),
             Err(error) => return Err(error),
         }
+        // No batch has the first commit.
+        let is_logged = self.cluster.database.state.lock().at(at).transaction.position > START;
+        if self.cluster.check_commit_times(nodes[0], at).await == Err(StoreError::TooOld) && is_logged {
+            self.check_too_old(&groups, want);
+        }
         Ok(())
     }
 

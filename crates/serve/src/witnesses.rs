@@ -1,0 +1,169 @@
+//! Finds the [`Witness`] of a position.
+//!
+//! The node remembers the times of the latest commits, which covers nearly every request. For an older position it asks
+//! the store for a whole block of the log, once for all the clients that are in it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use sv_model::{Batch, CommitTime, CommitTimes, Position, SourceHistory, Witness};
+use sv_ports::{CommitsRead, SingleFlight, Store, StoreError};
+use tokio::time::{sleep, timeout};
+
+use crate::node::PATIENCE;
+use crate::refusal::Refusal;
+
+const RETRY: Duration = Duration::from_millis(100);
+/// Besides its commits, a cached block takes about as much memory as this many more.
+const BLOCK_OVERHEAD: usize = 8;
+
+pub(crate) struct Witnesses {
+    store: Arc<dyn Store>,
+    known: Arc<RwLock<Known>>,
+    /// By [`Known::starts`] and [`CommitsRead::through`].
+    reads: SingleFlight<(u64, Position), Answer>,
+}
+
+/// The position that a read was made for, and what the store answered.
+type Answer = (Position, Result<Arc<CommitTimes>, StoreError>);
+
+#[derive(Default)]
+struct Known {
+    /// How often the node has started afresh from the log. What it knew before may be of another future.
+    starts: u64,
+    /// `recent` has every commit in `(after, reached]`, and at most `most_commits`.
+    after: Position,
+    reached: Position,
+    recent: VecDeque<CommitTime>,
+    most_commits: usize,
+    /// What the store has answered, by [`CommitsRead::through`]. The oldest answers go first.
+    blocks: BTreeMap<Position, Arc<CommitTimes>>,
+    block_order: VecDeque<(Position, usize)>,
+    block_commits: usize,
+}
+
+impl Known {
+    /// The position whose witness the store must give, and the end of its block, if `recent` has no commit by then.
+    fn to_read(&self, position: Position) -> (Position, Position) {
+        let at = position.min(self.after);
+        (at, CommitTimes::block_end(at).min(self.after))
+    }
+
+    fn last_through(&self, position: Position) -> Option<CommitTime> {
+        if position > self.reached {
+            return None;
+        }
+        // Most positions are after the newest commit.
+        let newest = self.recent.back().filter(|newest| newest.position <= position);
+        let recent = newest.or_else(|| {
+            self.recent.get(self.recent.partition_point(|commit| commit.position <= position).checked_sub(1)?)
+        });
+        recent.copied().or_else(|| {
+            let (at, through) = self.to_read(position);
+            self.blocks.get(&through)?.last_through(at)
+        })
+    }
+
+    fn keep(&mut self, through: Position, block: Arc<CommitTimes>) {
+        let weight = block.0.len() + BLOCK_OVERHEAD;
+        while self.block_commits + weight > self.most_commits / 2
+            && let Some((oldest, weight)) = self.block_order.pop_front()
+        {
+            self.blocks.remove(&oldest);
+            self.block_commits -= weight;
+        }
+        self.blocks.insert(through, block);
+        self.block_order.push_back((through, weight));
+        self.block_commits += weight;
+    }
+}
+
+impl Witnesses {
+    pub fn new(store: Arc<dyn Store>, most_commits: usize) -> Witnesses {
+        let known = Arc::new(RwLock::new(Known { most_commits, ..Known::default() }));
+        Witnesses { store, known, reads: SingleFlight::default() }
+    }
+
+    /// Forgets everything, since the batches that follow need not continue those before.
+    pub fn start(&self, after: Position) {
+        let known = &mut *self.known.write();
+        let (starts, most_commits) = (known.starts + 1, known.most_commits);
+        *known = Known { starts, most_commits, after, reached: after, ..Known::default() };
+    }
+
+    pub fn starts(&self) -> u64 {
+        self.known.read().starts
+    }
+
+    pub fn note(&self, batch: &Batch) {
+        let known = &mut *self.known.write();
+        for commit in batch.transactions.iter().map(CommitTime::of) {
+            // A large transaction comes in several parts.
+            if commit.position <= known.reached {
+                continue;
+            }
+            if known.recent.len() >= known.most_commits
+                && let Some(oldest) = known.recent.pop_front()
+            {
+                known.after = oldest.position;
+            }
+            known.recent.push_back(commit);
+        }
+        known.reached = batch.to.position;
+    }
+
+    /// The witness, if finding it needs no read.
+    pub fn in_memory(&self, position: Position) -> Option<Witness> {
+        self.known.read().last_through(position).map(CommitTime::witness)
+    }
+
+    /// It is `None` if the time of the commit is gone for good, or was never kept. The node must have reached the position.
+    pub async fn find(&self, history: SourceHistory, position: Position) -> Result<Option<Witness>, Refusal> {
+        let mut refusal = Refusal::unavailable("the store is unavailable");
+        let retries = async {
+            loop {
+                match self.attempt(history, position).await {
+                    Ok(witness) => return Some(witness),
+                    Err(StoreError::TooOld) => return None,
+                    Err(error) => refusal = error.into(),
+                }
+                sleep(RETRY).await;
+            }
+        };
+        timeout(PATIENCE, retries).await.map_err(|_| refusal)
+    }
+
+    async fn attempt(&self, history: SourceHistory, position: Position) -> Result<Witness, StoreError> {
+        loop {
+            let (starts, (at, through)) = {
+                let known = self.known.read();
+                match known.last_through(position) {
+                    Some(commit) => return Ok(commit.witness()),
+                    None if position > known.reached => return Err(sv_ports::Outage::Behind.into()),
+                    None => (known.starts, known.to_read(position)),
+                }
+            };
+            let (store, known) = (self.store.clone(), self.known.clone());
+            let read = async move {
+                metrics::counter!("sharedview_witness_reads_total").increment(1);
+                let block = store.commit_times(CommitsRead { history, at, through }).await.map(Arc::new);
+                if let Ok(block) = &block
+                    && let mut known = known.write()
+                    && known.starts == starts
+                {
+                    known.keep(through, block.clone());
+                }
+                (at, block)
+            };
+            // The store's times may begin inside the block, between this position and the one that the read was for.
+            match self.reads.share((starts, through), read).await? {
+                (_, Ok(block)) if let Some(commit) = block.last_through(at) => return Ok(commit.witness()),
+                (read_at, Ok(_)) if read_at == at => return Err(StoreError::TooOld),
+                (read_at, Err(error)) if read_at >= at || error != StoreError::TooOld => return Err(error),
+                _ => {}
+            }
+        }
+    }
+}

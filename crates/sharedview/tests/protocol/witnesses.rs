@@ -1,0 +1,193 @@
+//! After a restore with RAM, a client's handle and position can be those of a client of the restored history. Only its
+//! witness differs.
+
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::{Value, json};
+use sv_testbed::Scratch;
+
+use crate::channel::{Channel, Transport};
+use crate::client::Page;
+use crate::{TASKS, World, ids, many_tasks};
+
+const SHAPE: &str = "table=tasks";
+const FLAGS: [&str; 3] = ["--insecure", "--page-bytes", "2000"];
+
+/// All that clients can have saved of one position.
+struct Saved {
+    handle: String,
+    /// A long poll's.
+    offset: String,
+    /// That of the first page of a first sync.
+    page_offset: String,
+    checkpoint: Value,
+    /// That of an event stream which has opened there.
+    cursor: String,
+}
+
+impl Saved {
+    /// Commits enough rows for several pages, and follows them in every way.
+    async fn after_a_commit(world: &World, first_id: u32) -> Saved {
+        let start = world.shape(&format!("{SHAPE}&offset=now")).await;
+        world.sql(&many_tasks(first_id..=first_id + 29)).await;
+        let polled = world.poll(SHAPE, &start).await;
+        assert_eq!(ids(&polled.messages()).len(), 30);
+        let page_offset =
+            world.shape(&format!("{SHAPE}&offset=-1")).await.header("electric-offset").to_owned();
+        assert!(page_offset.contains("_p"), "{page_offset}");
+        let events = world.client.events(&format!("/v1/shape?{SHAPE}"), &polled).await;
+        assert_eq!(events.headers["electric-offset"], polled.header("electric-offset"));
+        let [handle, offset] = ["electric-handle", "electric-offset"].map(|it| polled.header(it).to_owned());
+        let cursor = events.headers["electric-cursor"].to_str().unwrap().to_owned();
+        let mut saved = Saved { handle, offset, page_offset, checkpoint: Value::Null, cursor };
+        saved.checkpoint = saved.join(world).await;
+        assert!(
+            saved.checkpoint["check"].as_u64().is_some_and(|check| check < 1 << 53),
+            "{}",
+            saved.checkpoint
+        );
+        saved
+    }
+
+    /// The offset that the client of an event stream makes up.
+    fn bare_offset(&self) -> String {
+        format!("{}_0", self.offset.split_once('_').unwrap().0)
+    }
+
+    async fn get(&self, world: &World, offset: &str, more: &str) -> Page {
+        world.shape(&format!("{SHAPE}&handle={}&offset={offset}{more}", self.handle)).await
+    }
+
+    async fn open(&self, world: &World, mut open: Value, offset: Option<&str>) -> Value {
+        let url = format!("/v1/shape?{SHAPE}");
+        open["shapes"] = json!([{ "id": 0, "url": url, "handle": self.handle, "offset": offset }]);
+        let mut channel = Channel::open(&world.client, Transport::WebSocket, &[open]).await;
+        loop {
+            let frame = channel.frame().await;
+            if frame["type"] == "checkpoint" || frame["type"] == "ended" {
+                return frame;
+            }
+        }
+    }
+
+    async fn join(&self, world: &World) -> Value {
+        self.open(world, json!({ "type": "open" }), Some(&self.offset)).await
+    }
+
+    async fn resume(&self, world: &World) -> Value {
+        let last = &self.checkpoint;
+        let open = json!({ "type": "open", "cursor": last["position"], "cursor_check": last["check"] });
+        self.open(world, open, None).await
+    }
+
+    /// Why each kind of client is told to refetch, or `served`.
+    async fn outcomes(&self, world: &World) -> [String; 6] {
+        let of_response = |status: u16, headers: &hyper::HeaderMap| match status {
+            200 => "served".to_owned(),
+            409 => headers["sharedview-refetch-reason"].to_str().unwrap().to_owned(),
+            status => panic!("{status} with {headers:?}"),
+        };
+        let of_page = |page: Page| of_response(page.status, &page.headers);
+        let of_frame = |frame: Value| match frame["headers"]["sharedview-refetch-reason"].as_str() {
+            None if frame["type"] == "checkpoint" => "served".to_owned(),
+            reason => reason.unwrap_or_else(|| panic!("{frame}")).to_owned(),
+        };
+        let (handle, bare, cursor) = (&self.handle, self.bare_offset(), &self.cursor);
+        let events = format!(
+            "/v1/shape?{SHAPE}&handle={handle}&offset={bare}&live=true&live_sse=true&cursor={cursor}"
+        );
+        let events = world.client.open("GET", &events, "").await;
+        [
+            of_page(self.get(world, &self.offset, "").await),
+            of_page(self.get(world, &self.offset, "&live=true").await),
+            of_page(self.get(world, &self.page_offset, "").await),
+            of_frame(self.join(world).await),
+            of_frame(self.resume(world).await),
+            of_response(events.status().as_u16(), events.headers()),
+        ]
+    }
+}
+
+fn witness_in(offset: &str) -> &str {
+    offset.split(['_', '.']).nth(1).unwrap().trim_start_matches('p')
+}
+
+fn copy(from: &Path, to: &Path) {
+    _ = std::fs::remove_dir_all(to);
+    assert!(Command::new("cp").arg("-pR").arg(from).arg(to).status().unwrap().success());
+}
+
+/// No test can restore a machine's RAM. This one restores the disks, and then gives Postgres's unlogged sequence the value
+/// by which a leader takes the restored history for one that had been broadcast all along.
+#[tokio::test]
+async fn a_restore_that_only_clients_remember_is_noticed_by_their_witnesses() {
+    let mut world = World::new(TASKS, &FLAGS).await;
+    let before = Saved::after_a_commit(&world, 100).await;
+    let (snapshot, folders) =
+        (Scratch::new("snapshot").unwrap(), [world.engine.data_dir(), world.postgres.data_dir().into()]);
+    let copies = [snapshot.join("engine"), snapshot.join("postgres")];
+    world.engine.stop().await.unwrap();
+    world.postgres.pause();
+    folders.iter().zip(&copies).for_each(|(folder, saved)| copy(folder, saved));
+    world.postgres.resume();
+    world.engine.restart().await.unwrap();
+    let undone = Saved::after_a_commit(&world, 200).await;
+    assert_eq!(undone.handle, before.handle);
+
+    world.engine.kill();
+    world.postgres.crash();
+    folders.iter().zip(&copies).for_each(|(folder, saved)| copy(saved, folder));
+    world.postgres.restart().await.unwrap();
+    world.sql(&many_tasks(1000..=3000)).await;
+    world.sql("SELECT setval('sharedview.vouched', sharedview.head())").await;
+    world.engine.restart().await.unwrap();
+    let bare = undone.get(&world, &undone.bare_offset(), "").await;
+    assert_eq!(bare.status, 200, "something else has shown the restore");
+    for _ in 0..2 {
+        assert_eq!(undone.outcomes(&world).await, ["restored"; 6]);
+        assert_eq!(before.outcomes(&world).await, ["served"; 6]);
+        // The node had the restored history's commits in memory, and must now ask the store.
+        world.engine.stop().await.unwrap();
+        world.engine.restart().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_false_witness_is_refused_after_a_restart_and_a_true_one_is_not() {
+    let mut world = World::new(TASKS, &FLAGS).await;
+    let mut saved = Saved::after_a_commit(&world, 100).await;
+    Saved::after_a_commit(&world, 200).await;
+    world.engine.stop().await.unwrap();
+    world.engine.restart().await.unwrap();
+    assert_eq!(saved.outcomes(&world).await, ["served"; 6]);
+    assert!(world.engine.metric("sharedview_witness_reads_total").await.unwrap() >= 1.0);
+
+    let falsify = |offset: &str| {
+        let witness = witness_in(offset);
+        offset.replace(witness, &(witness.parse::<u64>().unwrap() ^ 1).to_string())
+    };
+    (saved.offset, saved.page_offset) = (falsify(&saved.offset), falsify(&saved.page_offset));
+    saved.checkpoint["check"] = json!(saved.checkpoint["check"].as_u64().unwrap() ^ 1);
+    saved.cursor = (saved.cursor.parse::<u128>().unwrap() ^ 1 << 32).to_string();
+    assert_eq!(saved.outcomes(&world).await, ["restored"; 6]);
+
+    // A client that keeps its cursor is not refused again.
+    let cursor = format!("&cursor={}", saved.cursor);
+    let refused = saved.get(&world, &saved.bare_offset(), &cursor).await;
+    saved.handle = refused.header("electric-handle").to_owned();
+    assert_eq!((refused.status, saved.get(&world, &saved.bare_offset(), &cursor).await.status), (409, 200));
+}
+
+/// The last release gave bare offsets, a `check` of 16 bits, and cursors that had 15 of those.
+#[tokio::test]
+async fn what_a_client_has_saved_without_a_witness_is_served() {
+    let world = World::new(TASKS, &FLAGS).await;
+    let mut saved = Saved::after_a_commit(&world, 100).await;
+    world.sql(&many_tasks(200..=200)).await;
+    saved.offset = saved.bare_offset();
+    saved.page_offset = saved.page_offset.replace(&format!("{}.", witness_in(&saved.page_offset)), "");
+    saved.checkpoint["check"] = json!(u16::MAX);
+    saved.cursor = (saved.cursor.parse::<u128>().unwrap() ^ 0xffff << 48).to_string();
+    assert_eq!(saved.outcomes(&world).await, ["served"; 6]);
+}
