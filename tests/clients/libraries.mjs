@@ -5,7 +5,7 @@ import { Shape, ShapeStream } from "@electric-sql/client"
 import { PGlite } from "@electric-sql/pglite"
 import { electricSync } from "@electric-sql/pglite-sync"
 import { useShape } from "@electric-sql/react"
-import { createCollection } from "@tanstack/db"
+import { createCollection, createLiveQueryCollection } from "@tanstack/db"
 import { electricCollectionOptions } from "@tanstack/electric-db-collection"
 import React from "react"
 import renderer from "react-test-renderer"
@@ -30,7 +30,17 @@ export function tanstack(shapeOptions, show, handlers = {}) {
   return collection
 }
 
-// Its older client loses changes if `onError` has it retry, so it is set up as docs/compatibility.md says.
+/** A live query on a collection that asks for subsets. It shows its rows only while it claims to be ready. */
+export const subsets = (syncMode) => (shapeOptions, show) => {
+  const tasks = createCollection(electricCollectionOptions({ shapeOptions, syncMode, getKey: (row) => Number(row.id) }))
+  const query = createLiveQueryCollection((q) => q.from({ tasks }))
+  const look = () => query.status === "ready" && show(query.toArray)
+  query.on("status:change", look)
+  query.subscribeChanges(look)
+  return query
+}
+
+// It is not supported, but must do no worse than it did. Its older client loses changes if `onError` has it retry.
 export async function pglite({ url, params, fetchClient: fetch }, show) {
   const fetchClient = async (...request) => {
     const response = await fetch(...request)

@@ -1,0 +1,61 @@
+// A store that keeps the app's tables in PGlite equal to its queries. docs/adapters.md is the manual.
+//
+// The app's tables may lack columns, or give them other types, so the client cannot resume from them. The store keeps
+// the client's state in tables of its own, and writes both in one transaction.
+
+import type { PGliteInterface, Transaction } from "@electric-sql/pglite"
+import type { Delta, RowChange, Store, Table } from "./delta.js"
+import { Mirror, quote } from "./pglite/mirror.js"
+import { SavedState } from "./pglite/saved-state.js"
+
+export interface PGliteStoreOptions {
+  /**
+   * Gives the local table for one of Postgres's, as it is written in SQL, or `null` if there is none. By default it has
+   * the same schema and name.
+   */
+  table?: (table: Table) => string | null
+  /** The schema for the store's own tables, which it creates. It is `sharedview`. Two stores need two. */
+  schema?: string
+}
+
+/** PGlite has no autovacuum, so the store vacuums after this many changes, or as many as it has rows if that is more. */
+const CHANGES_PER_VACUUM = 10_000
+
+export function pgliteStore(
+  database: Pick<PGliteInterface, "exec" | "transaction">,
+  options: PGliteStoreOptions = {},
+): Store {
+  const schema = quote(options.schema ?? "sharedview")
+  const localName = options.table ?? ((table) => `${quote(table.schema)}.${quote(table.name)}`)
+  let isVacuumDue = false
+
+  /** Applies the changes to the app's tables, and fills any that the app has created anew or altered. */
+  async function mirror(transaction: Transaction, saved: SavedState, changes: Iterable<RowChange>): Promise<void> {
+    const tables = new Mirror(transaction, localName)
+    const everything = async () => (await saved.read())?.rows.values() ?? []
+    await saved.setLayouts(await tables.apply(changes, await saved.layouts(), everything))
+  }
+
+  return {
+    // SQL cannot tell a table that is loading from one that is empty.
+    patience: Number.POSITIVE_INFINITY,
+
+    load: () =>
+      database.transaction(async (transaction) => {
+        const saved = new SavedState(transaction, schema)
+        await saved.create()
+        await mirror(transaction, saved, [])
+        return saved.read()
+      }),
+
+    async write(delta: Delta) {
+      if (isVacuumDue) await database.exec("VACUUM (ANALYZE)")
+      isVacuumDue = await database.transaction(async (transaction) => {
+        const saved = new SavedState(transaction, schema)
+        await saved.add(delta)
+        await mirror(transaction, saved, delta.rows.values())
+        return saved.isVacuumDue(CHANGES_PER_VACUUM)
+      })
+    },
+  }
+}

@@ -1,0 +1,213 @@
+// The PGlite store, given deltas by hand. live/adapters.test.ts has it behind a client.
+
+import assert from "node:assert/strict"
+import { spawn } from "node:child_process"
+import { once } from "node:events"
+import { mkdtempSync, rmSync } from "node:fs"
+import { tmpdir } from "node:os"
+import { createInterface } from "node:readline"
+import { after, test } from "node:test"
+import { setTimeout as sleep } from "node:timers/promises"
+import { PGlite } from "@electric-sql/pglite"
+import { live } from "@electric-sql/pglite/live"
+import { DeltaSum, type TextRow } from "../src/index.js"
+import { type PGliteStoreOptions, pgliteStore } from "../src/pglite.js"
+import { History, intercepted, PAIR, pairAt } from "./pglite-support.js"
+
+const db = await PGlite.create({ extensions: { live } })
+after(() => db.close())
+
+async function open(schema: string, options?: PGliteStoreOptions) {
+  await db.exec(`DROP SCHEMA IF EXISTS public, sharedview CASCADE; CREATE SCHEMA public; ${schema}`)
+  const [store, history] = [pgliteStore(db, options), new History()]
+  assert.equal(await store.load(), undefined)
+  return { store, history, show: (tables: Record<string, TextRow[]>) => store.write(history.to(tables)) }
+}
+
+async function rows(table: string, database: Pick<PGlite, "query"> = db): Promise<string> {
+  const sql = `SELECT coalesce(string_agg(t::text, ' ' ORDER BY id), '') AS it FROM ${table} t`
+  return (await database.query<{ it: string }>(sql)).rows[0]!.it
+}
+
+const pairText = (seq: number) =>
+  pairAt(seq)
+    .a!.map(({ id, n }) => `(${id},${n})`)
+    .join(" ")
+
+test("it gives back the sum of what was written, even if the position has gone back", async () => {
+  const { store, history } = await open("CREATE TABLE a (id text PRIMARY KEY)", { table: () => null })
+  const long = Array.from({ length: 3000 }, (_, n) => Math.sin(n)).join()
+  const first = history.to({ a: [{ id: "\ufeff'\"\\{,}😀" }, { id: long, more: null }, { id: "NULL" }] }, "900")
+  const second = history.to({ a: [{ id: long, more: "" }, { id: "NULL" }, { id: "\ufeff" }] }, "7")
+  await store.write(first)
+  await store.write(second)
+  assert.deepEqual(await pgliteStore(db, { table: () => null }).load(), wholeOf(new DeltaSum(first).add(second)))
+  assert.equal(await rows("a"), "")
+})
+
+function wholeOf({ rows, ...rest }: DeltaSum) {
+  return { ...rest, rows: new Map([...rows].map(([key, { table, after }]) => [key, { table, after }])) }
+}
+
+test("a write that stops at any statement leaves the state before it", async () => {
+  const { store, history } = await open(PAIR)
+  await store.write(history.to(pairAt(1)))
+  const [before, delta] = [await store.load(), history.to(pairAt(2))]
+  let stops = 0
+  for (; ; stops++) {
+    let left = stops
+    const failing = pgliteStore(intercepted(db, () => assert(left-- > 0, "closed")))
+    if (
+      await failing.write(delta).then(
+        () => true,
+        (error) => assert.match(error.message, /closed/),
+      )
+    )
+      break
+    assert.deepEqual([await store.load(), await rows("a"), await rows("b")], [before, pairText(1), pairText(1)])
+  }
+  assert(stops > 8)
+  assert.deepEqual([(await store.load())?.seq, await rows("a"), await rows("b")], [2, pairText(2), pairText(2)])
+})
+
+test("a process that is killed leaves an exact state, no older than the last that it confirmed", async (t) => {
+  const folder = mkdtempSync(`${tmpdir()}/sharedview-pglite-`)
+  t.after(() => rmSync(folder, { recursive: true }))
+  for (const delay of [3, 11]) {
+    const program = new URL("pglite-support.ts", import.meta.url).pathname
+    const child = spawn(process.execPath, ["--import", "tsx", program, folder], {
+      stdio: ["ignore", "pipe", "inherit"],
+    })
+    const confirmed: number[] = []
+    createInterface(child.stdout).on("line", async (line) => {
+      if (confirmed.push(Number(line)) === 5) await sleep(delay).then(() => child.kill("SIGKILL"))
+    })
+    assert.deepEqual(await once(child, "close"), [null, "SIGKILL"])
+    const reopened = await PGlite.create(folder)
+    const saved = (await pgliteStore(reopened).load())!
+    assert(saved.seq >= confirmed.at(-1)!)
+    assert.deepEqual([await rows("a", reopened), await rows("b", reopened)], [pairText(saved.seq), pairText(saved.seq)])
+    assert.deepEqual(new Set([...saved.rows.values()].map(({ after }) => after?.n)), new Set([`${saved.seq}`]))
+    await reopened.close()
+  }
+})
+
+test("a second writer is shut out", async () => {
+  const { show } = await open(PAIR)
+  await show(pairAt(1))
+  await assert.rejects(pgliteStore(db).write(new History().to(pairAt(9))), /another client has written/)
+  assert.equal(await rows("a"), pairText(1))
+})
+
+test("foreign keys neither refuse a row nor cascade, and are still checked for the app", async () => {
+  const { show } = await open(`
+    CREATE TABLE parents (id int PRIMARY KEY, title text);
+    CREATE TABLE children (id int PRIMARY KEY, parent int NOT NULL REFERENCES parents ON DELETE CASCADE);
+    CREATE TABLE drafts (id int REFERENCES parents ON DELETE CASCADE)`)
+  const children = [
+    { id: "1", parent: "1" },
+    { id: "2", parent: "99" },
+  ]
+  await show({ children, parents: [{ id: "1", title: "a" }] })
+  await db.exec("INSERT INTO drafts VALUES (1)")
+  await show({ children, parents: [{ id: "1", title: "b" }] })
+  await show({ children, parents: [] })
+  assert.deepEqual([await rows("children"), await rows("parents"), await rows("drafts")], ["(1,1) (2,99)", "", "(1)"])
+  await assert.rejects(db.exec("INSERT INTO drafts VALUES (5)"), /foreign key/)
+})
+
+test("rows swap unique values, across statements too", async () => {
+  const { show } = await open("CREATE TABLE a (id int PRIMARY KEY, rank int NOT NULL UNIQUE)")
+  const ranked = (rank: (id: number) => number) =>
+    Array.from({ length: 4500 }, (_, id) => ({ id: `${id}`, rank: `${rank(id)}` }))
+  await show({ a: ranked((id) => id) })
+  await show({ a: ranked((id) => 4499 - id) })
+  assert.equal(
+    await rows("a"),
+    ranked((id) => 4499 - id)
+      .map(({ id, rank }) => `(${id},${rank})`)
+      .join(" "),
+  )
+})
+
+test("the app's own columns keep their values, and one that no query returns any longer loses its", async () => {
+  const { show } = await open(`CREATE TABLE a (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, title text, body text,
+    "is ""open""" bool NOT NULL DEFAULT false, loud text GENERATED ALWAYS AS (upper(title)) STORED)`)
+  await show({ a: [{ id: "7", title: "a", body: "b", loud: "x", unwanted: "y" }] })
+  await db.exec('UPDATE a SET "is ""open""" = true')
+  await show({
+    a: [
+      { id: "7", title: "c" },
+      { id: "8", title: "d", body: "e" },
+    ],
+  })
+  assert.equal(await rows("a"), "(7,c,,t,C) (8,d,e,f,D)")
+})
+
+test("a table that the app alters, recreates, truncates or adds is filled again", async () => {
+  let name: string | null = "a"
+  const { show, store } = await open("CREATE TABLE a (id int PRIMARY KEY)", { table: () => name })
+  const a = [
+    { id: "1", title: "x" },
+    { id: "2", title: "y" },
+  ]
+  await show({ a })
+  await db.exec("ALTER TABLE a ADD title text")
+  await show({ a: a.slice(1) })
+  assert.equal(await rows("a"), "(2,y)")
+  for (const sql of ["TRUNCATE a", "DROP TABLE a; CREATE TABLE a (id int8, title varchar)"]) {
+    await db.exec(sql)
+    await store.load()
+    assert.equal(await rows("a"), "(2,y)", sql)
+  }
+  name = null
+  await show({ a })
+  await db.exec('CREATE TABLE "Other" (LIKE a)')
+  name = '"Other"'
+  await store.load()
+  assert.equal(await rows('"Other"'), "(1,x) (2,y)")
+})
+
+test("a table that does not fit gets an error that says why, and loses nothing", async () => {
+  const { store, history } = await open("")
+  const delta = history.to({ a: [{ id: "1", title: "long" }] })
+  await assert.rejects(store.write(delta), /no table "public"."a": create it/)
+  await db.exec("CREATE TABLE a (title varchar(2))")
+  await assert.rejects(store.write(delta), /needs the column "id"/)
+  await db.exec("ALTER TABLE a ADD id int")
+  await assert.rejects(store.write(delta), /too long/)
+  await db.exec("ALTER TABLE a ALTER title TYPE text; INSERT INTO a VALUES ('mine', 1), ('also', 2)")
+  await assert.rejects(store.write(delta), /rows that were not synced/)
+  await db.exec("DELETE FROM a WHERE id = 2")
+  await assert.rejects(store.write(delta), /rows that were not synced/)
+  assert.deepEqual([await rows("a"), await store.load()], ["(mine,1)", undefined])
+  await db.exec("DELETE FROM a")
+  await store.write(delta)
+  assert.equal(await rows("a"), "(long,1)")
+})
+
+test("live queries hear of a write, and a trigger fires only if it asks to", async () => {
+  const { show } = await open(`${PAIR};
+    CREATE FUNCTION twice() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.n := 2 * NEW.n; RETURN NEW; END';
+    CREATE TRIGGER twice BEFORE INSERT ON a FOR EACH ROW EXECUTE FUNCTION twice();
+    CREATE TRIGGER twice BEFORE INSERT ON b FOR EACH ROW EXECUTE FUNCTION twice();
+    ALTER TABLE b ENABLE ALWAYS TRIGGER twice`)
+  await show(pairAt(1))
+  const query = await db.live.query("SELECT max(a.n) AS a, max(b.n) AS b FROM a, b")
+  const heard = new Promise((resolve) => query.subscribe(({ rows }) => resolve(rows)))
+  await show(pairAt(3))
+  assert.deepEqual(await Promise.race([heard, sleep(60_000, "nothing", { ref: false })]), [{ a: 3, b: 6 }])
+  await query.unsubscribe()
+})
+
+test("rows that come and go do not fill the disk", async () => {
+  const { show } = await open("CREATE TABLE a (id int PRIMARY KEY)")
+  const size = async () =>
+    (await db.query<{ it: number }>("SELECT pg_total_relation_size('sharedview.items')::int AS it")).rows[0]!.it
+  const sizes = []
+  for (let round = 0; round < 24; round++) {
+    await show({ a: Array.from({ length: 1000 }, (_, n) => ({ id: `${round * 1000 + n}` })) })
+    sizes.push(await size())
+  }
+  assert(sizes[23]! < sizes[7]! * 1.5, `${sizes}`)
+})
