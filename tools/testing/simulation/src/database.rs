@@ -1,5 +1,6 @@
 //! The source's tables and log. It remembers every state that it ever had, for the checks.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -102,6 +103,8 @@ pub struct Database {
     pub stream_delay: Duration,
     pub read_delay: Duration,
     pub serial: Xid,
+    /// Tables that a script writes, each with its rows. They take the place of the random ones.
+    pub scripted: BTreeMap<TableId, (Table, Vec<Row>)>,
     /// Every row's id is less than this.
     size: i64,
 }
@@ -155,6 +158,7 @@ impl Database {
             stream_delay,
             read_delay,
             serial,
+            scripted: BTreeMap::new(),
             size,
         };
         database.write(4 * size as usize);
@@ -192,6 +196,19 @@ impl Database {
         timeline.head = Position(position.0 + self.random.random_range(0..3));
         let commit =
             Arc::new(Commit { anchor: Anchor { position, xid, committed_at }, events, upheaval, state });
+        timeline.commits.push(commit.clone());
+        commit
+    }
+
+    /// A commit whose position and id are both the next multiple of `stride`.
+    pub fn commit_at_multiple(&mut self, stride: u64, events: Vec<SourceEvent>) -> Arc<Commit> {
+        let timeline = self.timelines.last_mut().expect("there is always one");
+        timeline.head = Position((timeline.head.0 / stride + 1) * stride);
+        self.serial = timeline.head.0 as Xid;
+        let anchor =
+            Anchor { position: timeline.head, xid: self.serial, committed_at: self.now.as_micros() as i64 };
+        let commit =
+            Arc::new(Commit { anchor, events, upheaval: None, state: timeline.last().state.clone() });
         timeline.commits.push(commit.clone());
         commit
     }
@@ -243,9 +260,14 @@ impl Database {
             }
         }
         let commit = self.commit(events, state.into(), None);
+        self.delay_visibility(&commit);
+    }
+
+    /// One commit in four is streamed before it is visible.
+    pub fn delay_visibility(&mut self, commit: &Arc<Commit>) {
         // A writer waits for the locks on its rows, which go only once their holder is visible.
         let keys = |commit| written(commit).flat_map(|it| it.rows().map(|row| (it.table, row.cell(0))));
-        let mine: Vec<_> = keys(&commit).collect();
+        let mine: Vec<_> = keys(commit).collect();
         let blocks = |other: &Commit| {
             written(other).any(|it| it.rows().any(|row| mine.contains(&(it.table, row.cell(0)))))
         };
@@ -295,10 +317,18 @@ impl Database {
         self.commit(vec![SourceEvent::CatalogEvent(catalog_event)], state.into(), upheaval).upheaval
     }
 
+    pub fn definition(&self, table: TableId) -> Table {
+        let scripted = self.scripted.get(&table).map(|(definition, _)| definition.clone());
+        scripted.unwrap_or_else(|| describe(table.0 as usize, &self.timeline().last().state))
+    }
+
     /// A table's rows as a query that starts now sees them, and the position through which it sees everything.
     pub fn snapshot(&mut self, table: TableId) -> (Vec<Row>, Position) {
         self.invisible.retain(|(_, until)| *until > self.now);
-        let mut rows: Vec<_> = self.timeline().last().state.rows[table.0 as usize].iter().map(row).collect();
+        let mut rows = match self.scripted.get(&table) {
+            Some((_, rows)) => rows.clone(),
+            None => self.timeline().last().state.rows[table.0 as usize].iter().map(row).collect(),
+        };
         // No later commit has written their rows, so they can simply be undone.
         for (commit, _) in &self.invisible {
             for change in

@@ -64,6 +64,17 @@ pub fn answer(
     start.boxed().try_flatten_stream().into_stream().boxed()
 }
 
+/// The first page of the first sync that gave the offset, for which a client has the handle and the position.
+pub fn first_page_again(serve: Serve, shape: Arc<Shape>, offset: Offset) -> Responses<Rejection> {
+    let Offset { handle, position: at, .. } = offset;
+    let received = Received::Pages { at, order: handle.order() };
+    let client = Resumption { received, handle: Some(handle), expired_handle: None };
+    let respond = move |subscription: Subscription, handle| async move {
+        Ok((handle, Response::Rows(at, subscription.first_sync(at, None).await?)))
+    };
+    async move { admit(&serve, &shape, &client, respond).await }.into_stream().boxed()
+}
+
 /// As over HTTP, the first response is ready before the request counts as answered.
 async fn respond(
     serve: &Serve,

@@ -16,6 +16,7 @@
 //! channel    a client with several shapes, and the checks of its checkpoints
 //! crowd      many windows over a few keys, with which some seeds end
 //! transcripts  what each handle and offset gave, which must never vary
+//! streams    other workloads, whose streams must be those that a release gave
 //! planted    the deliberate bugs that all of this must catch
 //! ```
 
@@ -38,6 +39,7 @@ mod round;
 mod run;
 mod short_log;
 mod source;
+pub mod streams;
 mod transcripts;
 mod world;
 

@@ -2,9 +2,9 @@ use std::ops::Range;
 use std::process::ExitCode;
 
 use clap::builder::PossibleValuesParser;
-use clap::{Parser, Subcommand};
+use clap::{Parser, Subcommand, ValueEnum};
 use sv_simulation::planted::bugs;
-use sv_simulation::{Round, round};
+use sv_simulation::{Round, round, run, streams};
 use tracing_subscriber::EnvFilter;
 
 /// Simulates a cluster under faults. RUST_LOG=sv_=debug tells the story of a seed.
@@ -20,8 +20,18 @@ struct Arguments {
     /// Stop once this many seeds have failed.
     #[arg(long, default_value_t = 10)]
     failures: usize,
+    #[arg(long, value_enum, default_value_t = Scenario::Faults)]
+    scenario: Scenario,
     #[command(subcommand)]
     command: Option<Command>,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Scenario {
+    /// Every state of every client is its query's result, whatever fails.
+    Faults,
+    /// Every stream is the one that was recorded.
+    Streams,
 }
 
 #[derive(Subcommand)]
@@ -31,22 +41,53 @@ enum Command {
         #[arg(hide_possible_values = true, value_parser = PossibleValuesParser::new(bugs().map(|it| it.name)))]
         names: Vec<String>,
     },
+    /// Prints the streams of the seed's workload.
+    Transcript,
+    /// Prints the lines of streams.txt, as this build would have them.
+    Record,
 }
 
 /// Fewer seeds than this cannot be expected to take every rare path.
 const WHOLE_ROUND: u64 = 100;
 
 fn main() -> ExitCode {
-    let Arguments { seed, seeds, threads, failures, command } = Arguments::parse();
+    let Arguments { seed, seeds, threads, failures, scenario, command } = Arguments::parse();
     if let Ok(filter) = EnvFilter::try_from_default_env() {
         tracing_subscriber::fmt().with_env_filter(filter).without_time().with_ansi(false).init();
     }
-    let (range, round) = (seed..seed + seeds, |seeds| round(seeds, threads, failures));
+    let run = match scenario {
+        Scenario::Faults => run,
+        Scenario::Streams => streams::check,
+    };
+    let (range, round) = (seed..seed + seeds, |seeds| round(run, seeds, threads, failures));
     let has_passed = match command {
-        None => report(&round(range), seeds >= WHOLE_ROUND),
+        None => report(&round(range), scenario == Scenario::Faults && seeds >= WHOLE_ROUND),
         Some(Command::Planted { names }) => hunt(&names, range, round),
+        Some(Command::Transcript) => print(streams::transcript(seed)),
+        Some(Command::Record) => print(record(threads)),
     };
     ExitCode::from(u8::from(!has_passed))
+}
+
+fn print(text: Result<String, String>) -> bool {
+    text.map(|text| print!("{text}")).map_err(|violation| eprintln!("{violation}")).is_ok()
+}
+
+fn record(threads: usize) -> Result<String, String> {
+    let line = |seed: &u64| match streams::transcript(*seed) {
+        Ok(transcript) => Ok(streams::digests(*seed, &transcript) + "\n"),
+        Err(violation) => Err(format!("seed {seed}: {violation}")),
+    };
+    let seeds = Vec::from_iter(0..streams::WORKLOADS);
+    std::thread::scope(|scope| {
+        let shares = seeds.chunks(seeds.len().div_ceil(threads));
+        let work =
+            shares.map(|share| scope.spawn(move || share.iter().map(line).collect::<Result<String, _>>()));
+        Vec::from_iter(work)
+            .into_iter()
+            .map(|thread| thread.join().expect("a seed catches its panics"))
+            .collect()
+    })
 }
 
 fn report(round: &Round, is_whole: bool) -> bool {

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use parking_lot::Mutex;
 
-use crate::run;
+use crate::run::Outcome;
 
 /// The rare paths that a round of seeds must take, each with the metric that counts it.
 const RARE_PATHS: [(&str, &str); 33] = [
@@ -59,7 +59,7 @@ impl Round {
 }
 
 /// Runs the seeds, and begins no more once `enough` of them have failed.
-pub fn round(seeds: Range<u64>, threads: usize, enough: usize) -> Round {
+pub fn round(run: fn(u64) -> Outcome, seeds: Range<u64>, threads: usize, enough: usize) -> Round {
     let (seeds, round) = (Mutex::new(seeds), Mutex::new(Round::default()));
     let next = || seeds.lock().next().filter(|_| round.lock().violations.len() < enough);
     let work = || {

@@ -38,9 +38,14 @@ pub struct Outcome {
 }
 
 pub fn run(seed: u64) -> Outcome {
+    observe(seed, |world| _ = Run::new(world.clone()).play())
+}
+
+/// Plays a scenario in the seed's world.
+pub fn observe(seed: u64, play: impl FnOnce(&Arc<World>)) -> Outcome {
     let (counters, world) = (Counters::start(), World::new(seed));
     metrics::with_local_recorder(&counters, || {
-        _ = catch_unwind(AssertUnwindSafe(|| Run::new(world.clone()).play()));
+        _ = catch_unwind(AssertUnwindSafe(|| play(&world)));
         world.tick();
     });
     let violation = take_panic().or(world.violation.lock().take());

@@ -16,7 +16,7 @@ use sv_ports::Outage;
 use sv_ports::*;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::database::{Database, describe};
+use crate::database::Database;
 use crate::network::Port;
 use crate::predicate::TABLES;
 use crate::world::{Place, TICK};
@@ -201,7 +201,7 @@ impl SourceSession for Session {
     async fn join(&self, name: TableName) -> Result<(), IngestError> {
         let table = TABLES.iter().position(|table| *table == name.name).expect("clients name real tables");
         let join = |database: &mut Database| {
-            database.emit(Some(CatalogEvent::Joined(describe(table, &database.timeline().last().state))));
+            database.emit(Some(CatalogEvent::Joined(database.definition(TableId(table as u32)))));
         };
         self.query(join).await
     }
@@ -217,7 +217,7 @@ impl SourceSession for Session {
             return Ok(Vec::new());
         }
         *world.revisions_left.lock() -= 1;
-        let read = |database: &mut Database| describe(table.0 as usize, &database.timeline().last().state);
+        let read = |database: &mut Database| database.definition(table);
         let (mut columns, mut random) = (self.query(read).await?.columns, world.dice());
         for column in &mut columns {
             (column.indexed, column.distinct) = (random.random(), Some(1 << random.random_range(0..20)));

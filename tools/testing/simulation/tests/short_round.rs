@@ -4,7 +4,7 @@ use sv_simulation::{round, run};
 
 #[test]
 fn no_promise_is_broken_and_every_rare_path_is_taken() {
-    let round = round(0..100, 4, 1);
+    let round = round(run, 0..100, 4, 1);
     assert_eq!(round.violations, [].into());
     assert_eq!(round.paths_never_taken(), [""; 0]);
 }
