@@ -44,7 +44,7 @@ pub enum Update<Error> {
 #[derive(Debug)]
 pub struct Checkpoint {
     pub position: Position,
-    /// See [`Subscription::witness`](crate::Subscription::witness).
+    /// See [`Subscription::witness`](crate::subscription::Subscription::witness).
     pub witness: Option<Witness>,
     /// The shapes that are members from now on, and any member that has a new handle.
     pub joined: Vec<(ShapeId, Handle)>,

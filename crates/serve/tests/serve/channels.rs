@@ -18,7 +18,7 @@ use crate::stories::{TASKS, kestrel, pass_time, put};
 use crate::world::{World, shape};
 
 /// A shape of tasks whose admission takes a second.
-struct Tasks(Serve, Shape);
+pub struct Tasks(Serve, Shape);
 
 impl ChannelShape for Tasks {
     type Error = Rejection;
@@ -34,12 +34,12 @@ impl ChannelShape for Tasks {
     }
 }
 
-fn tasks(serve: &Serve, filter: &str) -> Tasks {
+pub fn tasks(serve: &Serve, filter: &str) -> Tasks {
     Tasks(serve.clone(), shape("tasks", filter))
 }
 
 /// Where a client is after its first sync.
-async fn synced(serve: &Serve, filter: &str) -> Resumption {
+pub async fn synced(serve: &Serve, filter: &str) -> Resumption {
     let client = Resumption { received: Received::Nothing, handle: None, expired_handle: None };
     let respond = async |subscription: sv_serve::Subscription, handle| {
         Ok(Resumption { received: Received::Through(subscription.head()), handle: Some(handle), ..client })
@@ -51,7 +51,7 @@ async fn next(channel: &mut Channel<Tasks>) -> Update<Rejection> {
     timeout(Duration::from_secs(60), channel.next()).await.expect("the channel has stalled").unwrap()
 }
 
-async fn checkpoint(channel: &mut Channel<Tasks>) -> Checkpoint {
+pub async fn checkpoint(channel: &mut Channel<Tasks>) -> Checkpoint {
     let Update::Changes(_, Some(checkpoint)) = next(channel).await else { panic!("it is no checkpoint") };
     checkpoint
 }

@@ -17,4 +17,5 @@ mod snapshots;
 mod stalls;
 mod stories;
 mod unreadable;
+mod witnesses;
 mod world;

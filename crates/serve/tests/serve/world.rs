@@ -31,6 +31,9 @@ pub struct Inner {
     pub resume_delay: Duration,
     pub reads: usize,
     pub move_reads: usize,
+    pub commit_reads: usize,
+    /// Those that the store has.
+    pub commits: CommitTimes,
     pub store_is_away: bool,
     /// Only changes can be read. Any other read takes this long to fail.
     pub rows_are_away: Option<Duration>,
@@ -83,6 +86,11 @@ impl World {
 impl Inner {
     pub fn begin_epoch(&mut self) {
         self.database.epoch.number += 1;
+        self.start_afresh();
+    }
+
+    /// Has the nodes start afresh in the same epoch, as when they have missed more than the log keeps.
+    pub fn start_afresh(&mut self) {
         let start = LogEvent::Start(self.database.checkpoint());
         self.followers.iter().for_each(|follower| _ = follower.unbounded_send(start.clone()));
     }
@@ -141,6 +149,7 @@ impl Inner {
     /// Changes the database, and sends the batches to every node.
     fn publish(&mut self, change: impl FnOnce(&mut Database) -> Vec<Batch>) -> Position {
         let mut batches = change(&mut self.database);
+        self.commits.0.extend(batches.iter().flat_map(|batch| &batch.transactions).map(CommitTime::of));
         if let Some(held_back) = &mut self.held_back {
             held_back.append(&mut batches);
         }
@@ -193,6 +202,19 @@ impl Store for World {
         let Some(tab) = &read.tab else { return Ok(Page { filled_bytes: read.groups.len() as u64, ..page }) };
         tab.charge(read.groups.len() as u64);
         Ok(page)
+    }
+
+    async fn commit_times(&self, read: CommitsRead) -> Result<CommitTimes, StoreError> {
+        tokio::task::yield_now().await;
+        let mut inner = self.0.lock();
+        inner.commit_reads += 1;
+        if inner.store_is_away {
+            return Err(StoreError::Unavailable(Outage::Peer("away".into())));
+        }
+        inner.commits.last_through(read.at).ok_or(StoreError::TooOld)?;
+        let before = inner.commits.last_through(CommitTimes::block_start(read.through));
+        let span = before.unwrap_or_default().position..=read.through;
+        Ok(CommitTimes(inner.commits.0.iter().filter(|it| span.contains(&it.position)).copied().collect()))
     }
 
     async fn is_log_silent(&self) -> bool {
