@@ -99,6 +99,9 @@ interface QueryRecord {
 
 /** How often in a row the whole channel resumes for the sake of one member, before the others go on without it. */
 const MAX_RESUMES = 3
+const UNKNOWN_ORDER = "."
+const NO_SORT_KEYS =
+  'this collation has no exact sort keys, so the rows cannot be put in order: add COLLATE "C" or sharedview.unicode'
 
 export class Core {
   readonly state = new State()
@@ -278,9 +281,13 @@ export class Core {
   /** Refetches a window whose sort keys have changed their meaning, as when its enum has a new label. */
   #checkOrder(life: Life, messages: Message[]): boolean {
     for (const { headers } of messages) {
+      if (headers.sort_key === null) {
+        this.#fail(life.query, new QueryError(NO_SORT_KEYS, 400))
+        return false
+      }
       const order = orderOf(headers.sort_key)
       life.order ??= order
-      if (order === undefined || order === life.order) continue
+      if (order === undefined || (order === life.order && order !== UNKNOWN_ORDER)) continue
       this.#refetch(life.query)
       return false
     }

@@ -6,7 +6,7 @@ import type { TextRow } from "./delta.js"
 export interface Message {
   key?: string
   value?: TextRow
-  headers: { operation?: "insert" | "update" | "delete"; relation?: [string, string]; sort_key?: string }
+  headers: { operation?: "insert" | "update" | "delete"; relation?: [string, string]; sort_key?: string | null }
 }
 
 /** The `electric-schema` header. */

@@ -1,7 +1,8 @@
 //! The order of an `ORDER BY`, and the sort keys that put rows in it.
 //!
 //! A row's text is parsed once, into a [`SortKey`]. Keys are then compared as bytes, which is cheap enough to index a
-//! table by them. They exist only in memory: what crosses the network is the [`Order`] and a row.
+//! table by them. Nodes send each other only the [`Order`] and a row, but a window's clients are sent
+//! [each key's bytes](SortKey::to_bytes).
 
 use std::cmp::Ordering;
 use std::sync::Arc;
@@ -212,6 +213,9 @@ impl PartialOrd for CollatedText {
 const MIDDLE: u8 = 0x80;
 
 impl SortKey {
+    /// Of the encoding in [`SortKey::to_bytes`].
+    pub const VERSION: u8 = 1;
+
     /// A range that has the key of every row.
     pub fn all() -> std::ops::Range<SortKey> {
         SortKey::default()..SortKey::default().just_after()
@@ -271,6 +275,28 @@ impl SortKey {
             }
         }
         Ok(key)
+    }
+
+    /// Bytes that are in the same order as the keys, for a client that has no library. Returns `None` if a collation
+    /// has no keys that agree with its comparisons.
+    ///
+    /// Clients save these. A change to any value's encoding must raise [`SortKey::VERSION`].
+    pub fn to_bytes(&self) -> Option<Vec<u8>> {
+        let mut bytes = self.0.to_vec();
+        for collated in self.collated_texts() {
+            let start = bytes.len();
+            // A zero is followed by a one, so that two can end the library's key. The text itself breaks ties.
+            for byte in collated.order.collator()?.sort_key(&collated.text)? {
+                bytes.push(byte);
+                bytes.extend((byte == 0).then_some(1));
+            }
+            bytes.extend([0, 0].iter().chain(collated.text.as_bytes()).chain(&[0]));
+            if collated.descending {
+                bytes[start..].iter_mut().for_each(|byte| *byte = !*byte);
+            }
+            bytes.extend_from_slice(&collated.rest.0);
+        }
+        Some(bytes)
     }
 
     fn collated_texts(&self) -> impl Iterator<Item = &CollatedText> {

@@ -27,7 +27,8 @@ pub struct Plan {
     pub(crate) unlabelled_digest: Digest,
     /// Covers all that `unlabelled_digest` does except the access paths. For one query, equal versions mean equal rows.
     pub version: Digest,
-    /// Covers all that decides how a row is sent: the table, the columns with their names, and the replica mode.
+    /// Covers all that decides how a row is sent: the table, the columns with their names, the replica mode, and a
+    /// window's order with its enums' labels.
     pub format: Digest,
     /// The last position at which anything that the plan depends on changed. It cannot be evaluated at an
     /// earlier one.

@@ -75,7 +75,7 @@ pub fn plan(
     // Listing every column is not the same as listing none, since only the second shape gains a new column.
     let replica = query.replica();
     let returns = (schema, query.lists_columns(), replica == ReplicaMode::Full);
-    let format = digest(&returns);
+    let format = digest(&(&returns, window.as_ref().map(|order| (order, sv_model::SortKey::VERSION))));
     let mut digest = digest(&(&returns, &parts));
 
     // These are hashed only where they apply, so that the handles of all other plans stay as they were.

@@ -2,12 +2,17 @@
 //! remaining headers depend on its place in one client's stream, and everything before them is shared by all
 //! clients.
 
+use base64::engine::{GeneralPurpose, general_purpose::NO_PAD};
+use base64::{Engine, alphabet};
 use smallvec::SmallVec;
 use sv_model::{Cell, Row, Slot};
 use sv_query::{Plan, ReplicaMode};
 use sv_serve::{Event, Operation};
 
 const LSN: &[u8] = br#","lsn":""#;
+
+/// Its alphabet is in the order of ASCII, so texts compare as the bytes that they encode do.
+const ORDERED_BASE64: GeneralPurpose = GeneralPurpose::new(&alphabet::CRYPT, NO_PAD);
 
 struct Cells<'a>(SmallVec<[Cell<'a>; 32]>);
 
@@ -23,9 +28,9 @@ impl<'a> Cells<'a> {
 
 /// Writes a row of a first sync, as an insert.
 pub fn write_row(out: &mut Vec<u8>, plan: &Plan, row: &Row) {
-    let row = Cells::of(Some(row));
-    write_key_and_value(out, plan, &row, |_| true);
+    write_key_and_value(out, plan, &Cells::of(Some(row)), |_| true);
     write_headers(out, plan, "insert");
+    write_sort_key(out, plan, Some(row));
 }
 
 /// The message for a change. The first client that needs it encodes it, and the others reuse that.
@@ -54,6 +59,7 @@ fn encode_change(plan: &Plan, Event { operation, candidate }: &Event) -> Vec<u8>
         Operation::Insert => {
             write_key_and_value(out, plan, &after, |_| true);
             write_headers(out, plan, "insert");
+            write_sort_key(out, plan, candidate.after.as_ref());
         }
         Operation::Update => {
             write_key_and_value(out, plan, &after, |slot| always(slot) || changed(slot));
@@ -62,6 +68,9 @@ fn encode_change(plan: &Plan, Event { operation, candidate }: &Event) -> Vec<u8>
                 write_object(out, plan, &before, changed);
             }
             write_headers(out, plan, "update");
+            if plan.window.iter().flat_map(|order| &order.columns).any(|column| changed(column.slot)) {
+                write_sort_key(out, plan, candidate.after.as_ref());
+            }
         }
         Operation::Delete => {
             write_key_and_value(out, plan, &before, always);
@@ -132,6 +141,22 @@ fn write_headers(out: &mut Vec<u8>, plan: &Plan, operation: &str) {
     out.push(b',');
     write_string(out, plan.table.name.name.as_bytes());
     out.push(b']');
+}
+
+/// Gives a window's row a text by which a client can sort it, whatever the order's types and collations. The part before
+/// the first dot names the order, and changes with the meaning of the rest, as when an enum gains a label.
+fn write_sort_key(out: &mut Vec<u8>, plan: &Plan, row: Option<&Row>) {
+    let (Some(order), Some(row)) = (&plan.window, row) else { return };
+    out.extend_from_slice(br#","sort_key":"#);
+    match order.key(row).map(|key| key.to_bytes()) {
+        Ok(Some(bytes)) => {
+            let name = u32::from_be_bytes(*plan.format.first_chunk().expect("a digest is longer"));
+            write_string(out, format!("{name:x}.{}", ORDERED_BASE64.encode(bytes)).as_bytes());
+        }
+        Ok(None) => out.extend_from_slice(b"null"),
+        // The plan is older than one of the row's labels. No order has this name, so the client refetches.
+        Err(_) => out.extend_from_slice(br#"".""#),
+    }
 }
 
 pub fn write_number(out: &mut Vec<u8>, number: u64) {

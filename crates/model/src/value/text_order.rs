@@ -172,7 +172,7 @@ impl TextOrder {
         self.0.as_ref().is_none_or(|library| library.collator.as_ref().is_some_and(|it| it.is_linear()))
     }
 
-    pub(super) fn collator(&self) -> Option<&dyn Collator> {
+    pub(crate) fn collator(&self) -> Option<&dyn Collator> {
         self.0.as_ref()?.collator.as_deref()
     }
 
