@@ -244,7 +244,7 @@ test("through migrations", async () => {
   const migrations = [
     "ALTER TABLE cards ADD note text DEFAULT 'none'",
     "ALTER TABLE cards RENAME note TO remark",
-    "ALTER TABLE boards ADD rank int; ALTER TABLE cards ALTER remark TYPE int USING id % 3",
+    "ALTER TABLE boards ADD rank int; ALTER TABLE cards ALTER remark DROP DEFAULT, ALTER remark TYPE int USING id % 3",
     "ALTER TABLE cards DROP remark",
   ]
   for (const migration of migrations) {

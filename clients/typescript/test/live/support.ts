@@ -29,8 +29,12 @@ interface Setting {
 
 export const setting: Setting = JSON.parse(process.env.SETTING!)
 
-/** Its values are Postgres's text. */
-export const source = new pg.Pool({ connectionString: setting.databaseUrl, types: { getTypeParser: () => String } })
+/** Its values are Postgres's text, printed with the engine's settings. */
+export const source = new pg.Pool({
+  connectionString: setting.databaseUrl,
+  options: "-c IntervalStyle=iso_8601 -c TimeZone=UTC",
+  types: { getTypeParser: () => String },
+})
 after(() => source.end())
 
 export function token(user: string, seconds = 3600, claims = {}): string {

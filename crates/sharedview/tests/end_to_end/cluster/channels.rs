@@ -8,7 +8,8 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use sv_testbed::{
-    Balancer, Cluster, ClusterOptions, Node, Postgres, Process, Scratch, eventually, free_port, install,
+    Balancer, Cluster, ClusterOptions, EngineOptions, Node, Postgres, PostgresOptions, Process, Scratch,
+    eventually, free_port, install, libraries,
 };
 
 use super::small;
@@ -34,10 +35,13 @@ fn copy_package(folder: &Path) -> Result<PathBuf> {
 
 /// Runs `test/live/NAME.test.ts`. The variable `SETTING` describes the cluster to it.
 async fn run(name: &str, browser: Option<Command>) -> Result<()> {
-    let (postgres, folder) = (Postgres::start().await?, Scratch::new("client")?);
+    // The nodes have Postgres's own libraries, so that windows can be ordered by text.
+    let (initdb_arguments, environment) = (vec!["--locale=en_US.UTF-8".into()], libraries::environment()?);
+    let options =
+        PostgresOptions { initdb_arguments, environment: environment.clone(), ..Default::default() };
+    let (postgres, folder) = (Postgres::start_with(options).await?, Scratch::new("client")?);
     let package = copy_package(folder.path())?;
-    let engine = small()
-        .engine
+    let engine = EngineOptions { environment, ..small().engine }
         .flag("--secret", SECRET)
         .flag("--peer-secret", "the-secret-of-the-nodes")
         .flag("--jwt-secret", KEY)
@@ -70,4 +74,14 @@ async fn run(name: &str, browser: Option<Command>) -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_user_has_just_the_rows_that_their_token_or_ticket_allows() -> Result<()> {
     run("access", None).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn values_and_orders_are_those_of_postgres() -> Result<()> {
+    run("values", None).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_state_that_is_published_or_saved_is_exact_under_faults() -> Result<()> {
+    run("faults", None).await
 }
