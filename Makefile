@@ -124,9 +124,27 @@ bench-sweep:
 simulate:
 	cargo run --locked -p sv-simulation -- --seed $(or $(SEED),0) --seeds $(or $(SEEDS),10000)
 
+# Every stream must be the one that the release gave. `streams-diff` prints the first events that differ, and
+# `streams-record` asks the release again, which only a change to the workloads calls for.
+.PHONY: streams streams-diff streams-record
+SIMULATION = tools/testing/simulation
+TARGET = $(or $(CARGO_TARGET_DIR),target)
+streams:
+	cargo run --locked -p sv-simulation -- --scenario streams --seed $(or $(SEED),0) --seeds $(or $(SEEDS),5000)
+
+streams-diff:
+	$(SIMULATION)/released.sh --seed $(SEED) transcript > $(TARGET)/released.txt
+	cargo run --locked -p sv-simulation -- --seed $(SEED) $(if $(BUG),--bug $(BUG)) transcript > $(TARGET)/ours.txt
+	diff --unified=2 --show-function-line=': Query' $(TARGET)/released.txt $(TARGET)/ours.txt | head -20
+
+streams-record:
+	$(SIMULATION)/released.sh record > $(TARGET)/streams.txt
+	cp $(TARGET)/streams.txt $(SIMULATION)
+	$(SIMULATION)/released.sh --scenario streams --seed 1000 --seeds 1000
+
 # Each deliberate bug in tools/testing/simulation/planted.tsv must be caught: make planted BUGS=gap-accepted
 planted:
-	cargo run --locked -p sv-simulation -- --seeds $(or $(SEEDS),10000) --failures $(or $(CATCHES),1) planted $(BUGS)
+	cargo run --locked -p sv-simulation -- --seeds $(or $(SEEDS),10000) --failures $(or $(CATCHES),1) $(ARGS) planted $(BUGS)
 
 # So many inputs for each decoder and parser. Where clauses get a tenth, since Postgres checks the answers.
 INPUTS ?= 2000000

@@ -4,7 +4,7 @@ set -euo pipefail
 cd "$(dirname "$0")/../../.."
 RELEASE=2b732361
 # The release has no player of workloads, and today's may not compile with it. This commit has one that does.
-PLAYER=HEAD
+PLAYER=dc41260b
 
 simulation=tools/testing/simulation
 target=$(realpath -m "${CARGO_TARGET_DIR:-target}")

@@ -3,7 +3,7 @@ use std::process::ExitCode;
 
 use clap::builder::PossibleValuesParser;
 use clap::{Parser, Subcommand, ValueEnum};
-use sv_simulation::planted::bugs;
+use sv_simulation::planted::{bugs, switch_on};
 use sv_simulation::{Round, round, run, streams};
 use tracing_subscriber::EnvFilter;
 
@@ -22,6 +22,9 @@ struct Arguments {
     failures: usize,
     #[arg(long, value_enum, default_value_t = Scenario::Faults)]
     scenario: Scenario,
+    /// Switches a planted bug on.
+    #[arg(long, hide_possible_values = true, value_parser = bug_names())]
+    bug: Option<String>,
     #[command(subcommand)]
     command: Option<Command>,
 }
@@ -38,7 +41,7 @@ enum Scenario {
 enum Command {
     /// Runs the seeds with each planted bug, or each that is named, and fails unless some seed catches it.
     Planted {
-        #[arg(hide_possible_values = true, value_parser = PossibleValuesParser::new(bugs().map(|it| it.name)))]
+        #[arg(hide_possible_values = true, value_parser = bug_names())]
         names: Vec<String>,
     },
     /// Prints the streams of the seed's workload.
@@ -47,11 +50,18 @@ enum Command {
     Record,
 }
 
+fn bug_names() -> PossibleValuesParser {
+    PossibleValuesParser::new(bugs().map(|bug| bug.name))
+}
+
 /// Fewer seeds than this cannot be expected to take every rare path.
 const WHOLE_ROUND: u64 = 100;
 
 fn main() -> ExitCode {
-    let Arguments { seed, seeds, threads, failures, scenario, command } = Arguments::parse();
+    let Arguments { seed, seeds, threads, failures, scenario, bug, command } = Arguments::parse();
+    if bug.is_some() {
+        switch_on(bug.as_deref());
+    }
     if let Ok(filter) = EnvFilter::try_from_default_env() {
         tracing_subscriber::fmt().with_env_filter(filter).without_time().with_ansi(false).init();
     }

@@ -19,25 +19,20 @@ pub fn bugs() -> impl Iterator<Item = Bug> {
 }
 
 impl Bug {
-    /// Switches the bug on for the whole process, until the work is done.
-    pub fn during<T>(&self, work: impl FnOnce() -> T) -> T {
-        switch_on(Some(self.name));
-        let result = work();
-        switch_on(None);
-        result
-    }
-
-    /// The seeds that fail with the bug and pass without it, each with its violation.
+    /// The seeds that fail with the bug and pass without it, each with its violation. The bug is meanwhile on for the
+    /// whole process.
     pub fn hunt(&self, seeds: Range<u64>, round: impl Fn(Range<u64>) -> Round) -> Vec<(u64, String)> {
-        let failures = self.during(|| round(seeds)).violations.into_iter();
+        switch_on(Some(self.name));
+        let failures = round(seeds).violations.into_iter();
+        switch_on(None);
         failures.filter(|(seed, _)| round(*seed..seed + 1).violations.is_empty()).collect()
     }
 }
 
 #[cfg(debug_assertions)]
-use sv_model::planted::switch_on;
+pub use sv_model::planted::switch_on;
 
 #[cfg(not(debug_assertions))]
-fn switch_on(_: Option<&str>) {
+pub fn switch_on(_: Option<&str>) {
     panic!("a release build has no planted bugs");
 }

@@ -1,6 +1,6 @@
 //! `make simulate` is the long round.
 
-use sv_simulation::{round, run};
+use sv_simulation::{round, run, streams};
 
 #[test]
 fn no_promise_is_broken_and_every_rare_path_is_taken() {
@@ -16,4 +16,9 @@ fn a_seed_replays_exactly() {
     let (other, here) = (std::thread::spawn(seeds), seeds());
     assert_eq!(other.join().unwrap(), here);
     assert!(here.windows(2).all(|pair| pair[0].digest != pair[1].digest));
+}
+
+#[test]
+fn the_streams_are_those_of_the_release() {
+    assert_eq!(round(streams::check, 0..100, 4, 1).violations, [].into());
 }
