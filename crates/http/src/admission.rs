@@ -6,11 +6,12 @@ use std::time::Duration;
 use hyper::StatusCode;
 use sv_model::Position;
 use sv_query::Shape;
-use sv_serve::{Received, Refusal, Resumption, Serve, Subscription, admit};
+use sv_serve::{Handle, Received, Refusal, Resumption, Serve, Subscription, admit};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::access::gate::Gate;
+use crate::access::holder::Holder;
 use crate::access::offset_age::OffsetAges;
 use crate::access::quota::Meter;
 use crate::access::rules::Grant;
@@ -42,24 +43,29 @@ impl Admission {
         Some(ages.earliest(subscription.identity().epoch, subscription.head()))
     }
 
-    /// The checks of an offset that admission leaves out: its age, and the rows that a client has read ahead of it.
+    /// The checks of an offset that admission leaves out: its handle's seal, its age, and the rows that a client has read
+    /// ahead of it. Nothing may be read at a position that a client chose without them. Returns the handle to go on with.
     pub async fn check_offset(
         &self,
         subscription: &Subscription,
-        offset: Position,
+        (handle, offset): (Handle, Position),
         ahead: Option<&ReadAhead>,
-        grant: Option<&Grant>,
-    ) -> Result<(), Refusal> {
+        (holder, grant): (Option<&Holder>, Option<&Grant>),
+    ) -> Result<Handle, Refusal> {
+        let handle = match holder {
+            Some(holder) => holder.check(handle, offset, || self.serve.catalog().signed_from)?,
+            None => Handle { seal: None, ..handle },
+        };
         if self.earliest_offset(subscription, grant).is_some_and(|earliest| offset < earliest) {
             return Err(Refusal::Refetch("offset_age"));
         }
-        let Some(&ReadAhead { history, position }) = ahead else { return Ok(()) };
+        let Some(&ReadAhead { history, position }) = ahead else { return Ok(handle) };
         // A node that is behind those rows must not say that the client is up to date.
         Box::pin(self.serve.retrace(history.epoch, history.incarnation, position)).await?;
         if history != subscription.history() {
             return Err(Refusal::Refetch("restored"));
         }
-        Ok(())
+        Ok(handle)
     }
 
     /// Holds a request to its user's budget for reading the source. A page is read under the meter that this

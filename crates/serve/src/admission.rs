@@ -31,6 +31,16 @@ pub struct Handle {
     /// The client holds only subsets, and has not asked for whole rows. An update can bring a row that it lacks into
     /// one of them, so the protocol sends it every update as an insert.
     pub takes_upserts: bool,
+    /// The protocol makes and checks it. Here it is only passed on, for as long as the stream lasts.
+    pub seal: Option<Seal>,
+}
+
+/// Proof that a user's stream began at a position, and so may be read from there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Seal {
+    pub start: Position,
+    pub user: u64,
+    pub signature: u64,
 }
 
 impl Handle {
@@ -43,11 +53,17 @@ impl Handle {
             salt: 0,
             paths: subscription.paths(),
             takes_upserts: false,
+            seal: None,
         }
     }
 
     pub fn history(self) -> SourceHistory {
         SourceHistory { epoch: self.identity.epoch, incarnation: self.incarnation }
+    }
+
+    /// Seals do not count, since a handle that is chosen here may yet be given the other's.
+    fn is(self, other: Option<Handle>) -> bool {
+        other.is_some_and(|other| Handle { seal: self.seal, ..other } == self)
     }
 
     /// A hash of all that the order of a first sync depends on.
@@ -60,7 +76,7 @@ impl Handle {
     /// stream in the same program can cause.
     pub fn renewed(self, incarnation: Incarnation, paths: u64, expired: Option<Handle>) -> Handle {
         let renewed = Handle { incarnation, paths, ..self };
-        if renewed == self && expired != Some(self) { self } else { renewed.after([expired]) }
+        if renewed == self && !self.is(expired) { self } else { renewed.after([expired]) }
     }
 
     /// This handle, salted to follow any of the same identity that the client has given up. Salts count
@@ -70,7 +86,7 @@ impl Handle {
         let spent = spent.map(|it| it.map(|spent| Handle { takes_upserts: self.takes_upserts, ..spent }));
         let same = spent.iter().flatten().filter(|spent| spent.identity == self.identity);
         let mut next = Handle { salt: same.map(|spent| spent.salt).max().unwrap_or(self.salt), ..self };
-        while spent.contains(&Some(next)) {
+        while spent.iter().any(|spent| next.is(*spent)) {
             next.salt = next.salt.wrapping_add(1);
         }
         next
@@ -323,7 +339,7 @@ async fn start_afresh(
     };
     let (current, expired) = (Handle::of(&subscription), client.expired_handle);
     let handle = match client.handle {
-        Some(given) if given.identity == current.identity && Some(given) != expired => {
+        Some(given) if given.identity == current.identity && !given.is(expired) => {
             given.renewed(current.incarnation, current.paths, expired)
         }
         _ => current.after([expired]),

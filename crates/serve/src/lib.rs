@@ -51,7 +51,7 @@ mod timeline;
 mod upkeep;
 mod witnesses;
 
-pub use admission::{Handle, Received, Rejection, Resumption, admit};
+pub use admission::{Handle, Received, Rejection, Resumption, Seal, admit};
 pub use channel::{Admitted, Changes, Channel, ChannelShape, Checkpoint, ShapeId, Update};
 pub use collations::{TextOrderPolicy, unicode_collation};
 pub use config::Config;

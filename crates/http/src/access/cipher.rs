@@ -1,4 +1,4 @@
-//! Encrypts what a client must carry and may neither read nor change, under a key that the secret gives every node.
+//! Encrypts or signs what a client must carry and may not change, under a key that the secret gives every node.
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
@@ -37,6 +37,7 @@ impl Purpose {
 pub struct Cipher {
     cipher: Arc<LessSafeKey>,
     nonce_key: [u8; 32],
+    signing_key: [u8; 32],
 }
 
 impl Cipher {
@@ -45,7 +46,13 @@ impl Cipher {
         let (purpose, output) = (b"sharedview page offsets", keys.as_flattened_mut());
         pbkdf2::derive(PBKDF2_HMAC_SHA256, ROUNDS, purpose, secret.as_bytes(), output);
         let cipher = UnboundKey::new(&CHACHA20_POLY1305, &keys[0]).expect("32 bytes");
-        Cipher { cipher: Arc::new(LessSafeKey::new(cipher)), nonce_key: keys[1] }
+        let signing_key = blake3::derive_key("sharedview handles", &keys[1]);
+        Cipher { cipher: Arc::new(LessSafeKey::new(cipher)), nonce_key: keys[1], signing_key }
+    }
+
+    pub fn sign(&self, content: &impl Serialize) -> [u8; 32] {
+        blake3::keyed_hash(&self.signing_key, &postcard::to_stdvec(content).expect("plain data encodes"))
+            .into()
     }
 
     /// The nonce is derived from the content. Every node so gives a page the same offset, and caches can share

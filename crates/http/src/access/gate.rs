@@ -5,6 +5,7 @@ use std::time::Duration;
 use hyper::{StatusCode, Uri};
 use sv_query::Shape;
 
+use super::holder::Holder;
 use super::parameters::Parameters;
 use super::rules::{Access, Grant};
 use super::tickets::Ticket;
@@ -25,6 +26,8 @@ pub struct Authorized<'a> {
     pub shape: Shape,
     /// It is `None` if the caller has the secret.
     pub grant: Option<Grant>,
+    /// It is `None` if anybody may have the shape.
+    pub holder: Option<Holder>,
 }
 
 impl Gate {
@@ -69,7 +72,11 @@ impl Gate {
             }
         };
         self.access.check_tables(&shape)?;
-        Ok(Authorized { parameters, shape, grant })
+        let holder = match &grant {
+            Some(grant) => Some(grant.holder),
+            None => self.access.holder_behind_proxy(&shape, &parameters),
+        };
+        Ok(Authorized { parameters, shape, grant, holder })
     }
 
     /// A ticket stands for a request to `/v1/shape`, so it opens nothing that such a request could not.

@@ -3,6 +3,7 @@
 pub mod cipher;
 pub mod error;
 pub mod gate;
+pub mod holder;
 pub mod misspellings;
 mod named;
 pub mod offset_age;

@@ -12,7 +12,7 @@ use crate::transport::problem::Problem;
 pub type Text<'a> = Option<Cow<'a, str>>;
 
 /// The names that [`Parameters::parse`] reads, apart from two aliases.
-const NAMES: [&str; 22] = [
+const NAMES: [&str; 23] = [
     "table",
     "where",
     "params",
@@ -30,6 +30,7 @@ const NAMES: [&str; 22] = [
     "live_sse",
     "ticket_for",
     "secret",
+    "shared_cache_secret",
     "subset__where",
     "subset__params",
     "subset__order_by",
@@ -42,6 +43,9 @@ const NAMES: [&str; 22] = [
 pub struct Parameters<'a> {
     pub handle: Text<'a>,
     pub secret: Text<'a>,
+    /// The proxy says that anybody may have this shape, and so shared caches too. It does so by the name that it gives the
+    /// secret, since a client could add any other parameter to a request that the proxy passes on.
+    pub is_for_shared_caches: bool,
     /// The `subset__` parameters, without that prefix.
     pub subset: Vec<(String, String)>,
     /// The user for whom a proxy wants a ticket.
@@ -103,6 +107,10 @@ impl<'a> Parameters<'a> {
                 "experimental_live_sse" => ("experimental_live_sse", &mut this.experimental_live_sse),
                 "ticket_for" => ("ticket_for", &mut this.ticket_for),
                 "secret" | "api_secret" => ("secret", &mut this.secret),
+                "shared_cache_secret" => {
+                    this.is_for_shared_caches = true;
+                    ("secret", &mut this.secret)
+                }
                 name => {
                     this.has_cache_buster |= name == "cache-buster";
                     if let Some(number) = name.strip_prefix("params[") {

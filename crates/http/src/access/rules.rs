@@ -16,6 +16,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
 use super::error::AccessError;
+use super::holder::Holder;
 use super::named::{NamedShape, ShapesFile};
 use super::parameters::Parameters;
 use super::quota::{Quotas, ShapeId, User};
@@ -43,6 +44,7 @@ struct Named {
 /// What a valid token or ticket has given one request.
 pub struct Grant {
     pub expiry: Instant,
+    pub holder: Holder,
     pub user: Arc<User>,
     pub shape: ShapeId,
     /// The columns that a subset may name, if they are not just those that the shape returns.
@@ -104,7 +106,8 @@ impl Access {
     ) -> Result<(Shape, Grant), Problem> {
         let named = self.named.as_ref().and_then(|it| it.shapes.get(name)).ok_or_else(no_such_shape)?;
         let shape = named.shape(&token.claims, parameters)?;
-        let mut grant = self.grant(&token.user, &shape, token.expiry).await?;
+        let holder = Holder::of_token(&self.cipher, &shape, &token.user);
+        let mut grant = self.grant(&token.user, holder, &shape, token.expiry).await?;
         grant.permits.push(named.enter().await?);
         grant.queryable_columns = named.queryable_columns();
         Ok((shape, grant))
@@ -116,18 +119,32 @@ impl Access {
         Ok(Shape { permission, ..parameters.shape()? })
     }
 
+    /// Returns `None` if anybody may have the shape, so that its clients can share a cache.
+    pub(crate) fn holder_behind_proxy(&self, shape: &Shape, parameters: &Parameters<'_>) -> Option<Holder> {
+        let user = parameters.ticket_for.as_deref();
+        let is_private = user.is_some() || self.secret.is_set() && !parameters.is_for_shared_caches;
+        is_private.then(|| Holder::behind_proxy(&self.cipher, shape, user))
+    }
+
     /// A ticket's shape is parsed as its request was. It counts towards its user's limits, as if it were named.
     pub(crate) async fn open_ticket(&self, text: &str) -> Result<(Shape, Grant), Problem> {
         let (ticket, expiry) = Ticket::open(&self.cipher, text)?;
         let shape = self.shape_of_proxy(&mut Parameters::parse(&ticket.query)?)?;
-        self.grant(&ticket.user, &shape, expiry).await.map(|grant| (shape, grant))
+        let holder = Holder::behind_proxy(&self.cipher, &shape, Some(&ticket.user));
+        self.grant(&ticket.user, holder, &shape, expiry).await.map(|grant| (shape, grant))
     }
 
-    async fn grant(&self, user: &str, shape: &Shape, expiry: Instant) -> Result<Grant, Problem> {
+    async fn grant(
+        &self,
+        user: &str,
+        holder: Holder,
+        shape: &Shape,
+        expiry: Instant,
+    ) -> Result<Grant, Problem> {
         let (user, id) = (self.quotas.user(user)?, self.quotas.shape_id(shape));
         let permits = smallvec![user.begin_request(id).await?];
         let metered = shape.origins.values().any(|origin| *origin == Origin::Client).then_some(id);
-        Ok(Grant { expiry, user, shape: id, queryable_columns: None, metered, permits })
+        Ok(Grant { expiry, holder, user, shape: id, queryable_columns: None, metered, permits })
     }
 }
 

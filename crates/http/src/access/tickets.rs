@@ -16,8 +16,17 @@ use crate::access::cipher::{Cipher, Purpose};
 use crate::transport::problem::Problem;
 
 /// What a request has besides its shape. Anything else is kept, and is parsed again when the ticket is used.
-const NOT_OF_THE_SHAPE: [&str; 8] =
-    ["secret", "api_secret", "ticket_for", "offset", "handle", "expired_handle", "cursor", "cache-buster"];
+const NOT_OF_THE_SHAPE: [&str; 9] = [
+    "secret",
+    "api_secret",
+    "shared_cache_secret",
+    "ticket_for",
+    "offset",
+    "handle",
+    "expired_handle",
+    "cursor",
+    "cache-buster",
+];
 
 #[derive(Serialize, Deserialize)]
 pub struct Ticket {

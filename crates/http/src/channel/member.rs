@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use super::frames::NO_SUBSETS;
 use crate::access::gate::Authorized;
+use crate::access::holder::Holder;
 use crate::access::rules::Grant;
 use crate::admission::Admission;
 use crate::stream::framer::Framer;
@@ -24,6 +25,7 @@ pub struct Member {
     shape: Shape,
     /// It is `None` for a shape that the secret opened.
     grant: Option<Arc<Grant>>,
+    holder: Option<Holder>,
     /// The URL of a named shape, which is authorised anew with each token.
     named_url: Option<Box<str>>,
     /// A checkpoint of an earlier connection, before which it may not join.
@@ -45,20 +47,21 @@ impl Member {
     ) -> Result<Member, Problem> {
         // The session tells a named shape by how its URL begins, so no scheme or host may come first.
         let uri = url.map(|url| url.parse::<Uri>().ok().filter(|_| url.starts_with('/')));
-        let (shape, grant) = match (uri, token) {
+        let (shape, holder, grant) = match (uri, token) {
             (Some(Some(uri)), _) => {
-                let Authorized { parameters, shape, grant } =
+                let Authorized { parameters, shape, grant, holder } =
                     admission.gate.authorize(&uri, token, caller).await?;
                 if !parameters.subset.is_empty() {
                     return Err(Problem::invalid("subset", NO_SUBSETS));
                 }
-                (shape, grant)
+                (shape, holder, grant)
             }
             (Some(None), _) => {
                 return Err(Problem::invalid("url", "send a path and an encoded query string"));
             }
             (None, Some(ticket)) => {
-                admission.gate.redeem(ticket, caller).await.map(|(shape, grant)| (shape, Some(grant)))?
+                let (shape, grant) = admission.gate.redeem(ticket, caller).await?;
+                (shape, Some(grant.holder), Some(grant))
             }
             (None, None) => return Err(Problem::other(StatusCode::UNAUTHORIZED, "send a `url` or a ticket")),
         };
@@ -68,6 +71,7 @@ impl Member {
             admission: admission.clone(),
             shape,
             grant,
+            holder,
             named_url,
             not_before: None,
             witness: None,
@@ -84,7 +88,7 @@ impl Member {
         self.named_url.is_some()
     }
 
-    /// Authorises the shape with another token. If its claims make it another shape, that is returned instead.
+    /// Authorises the shape with another token. If that makes it another shape or another user's, that is returned instead.
     pub async fn renew(&mut self, caller: &Caller, token: &str) -> Result<Option<Member>, Problem> {
         // The old grant goes first, so that a user who is at the limit on requests can still renew.
         if self.grant.take().is_none() {
@@ -92,7 +96,7 @@ impl Member {
         }
         let renewed =
             Member::authorize(&self.admission, caller, self.named_url.as_deref(), Some(token)).await?;
-        if renewed.shape != self.shape {
+        if (&renewed.shape, renewed.holder) != (&self.shape, self.holder) {
             return Ok(Some(renewed));
         }
         self.grant = renewed.grant;
@@ -107,13 +111,22 @@ impl ChannelShape for Member {
         let (admission, shape, grant) = (self.admission.clone(), self.shape.clone(), self.grant.clone());
         // It may be admitted again when it has gone further.
         let witness = self.witness.filter(|(position, _)| client.received.position() == Some(*position));
+        let holder = self.holder;
         let not_before = self.not_before.clone().filter(|_| !self.has_joined);
         Box::pin(async move {
             let earliest = match not_before {
                 Some(checkpoint) => checkpoint.reach(&admission.serve).await?,
                 None => Position::default(),
             };
-            let attempt = || admit_once(&admission, &shape, client, witness.map(|it| it.1), grant.as_deref());
+            let attempt = || {
+                admit_once(
+                    &admission,
+                    &shape,
+                    client,
+                    witness.map(|it| it.1),
+                    (holder.as_ref(), grant.as_deref()),
+                )
+            };
             Ok(admission.serve.replanning(attempt).await?.joining_from(earliest))
         })
     }
@@ -125,14 +138,14 @@ async fn admit_once(
     shape: &Shape,
     client: Resumption,
     witness: Option<Witness>,
-    grant: Option<&Grant>,
+    (holder, grant): (Option<&Holder>, Option<&Grant>),
 ) -> Result<Admitted, Problem> {
     let offset = client.received.position().unwrap_or_default();
     if let Some(grant) = grant {
         admission.meter(shape, Offset::Through(offset), grant).await?;
     }
     let respond = |subscription: Subscription, handle| async move {
-        admission.check_offset(&subscription, offset, None, grant).await?;
+        let handle = admission.check_offset(&subscription, (handle, offset), None, (holder, grant)).await?;
         subscription.confirm(offset, witness).await?;
         Ok(Admitted::new(subscription, shape, handle, offset).await?.joining_from(offset))
     };

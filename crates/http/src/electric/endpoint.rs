@@ -47,7 +47,7 @@ pub struct ShapeRequest {
 impl ShapeRequest {
     pub async fn read(
         gate: &Gate,
-        Authorized { parameters, shape, mut grant }: Authorized<'_>,
+        Authorized { parameters, shape, mut grant, holder }: Authorized<'_>,
         (method, uri): (&Method, &Uri),
         mut preferences: Preferences,
         body: Incoming,
@@ -58,7 +58,7 @@ impl ShapeRequest {
             Method::POST => Box::pin(read_body(body, gate.config.request_timeout)).await?,
             _ => Bytes::new(),
         };
-        let mut continuation = parameters.continuation()?;
+        let mut continuation = Continuation { holder, ..parameters.continuation()? };
         let queryable_columns = match &mut grant {
             Some(grant) => grant.queryable_columns.take(),
             None => parameters.queryable_columns(),
@@ -71,8 +71,7 @@ impl ShapeRequest {
             continuation.mode = Mode::CatchUp;
         }
         // A browser's cache would give a response to any site's page, without asking the node about that site.
-        preferences.public =
-            grant.is_none() && ticket.is_none() && method != Method::POST && !gate.config.local_sites_only;
+        preferences.public = holder.is_none() && method != Method::POST && !gate.config.local_sites_only;
         Ok(Box::new(ShapeRequest { shape, continuation, subset, preferences, grant, ticket }))
     }
 

@@ -37,6 +37,7 @@ fn handle(random: &mut StdRng) -> Handle {
         table: TableId(random.random()),
         paths: random.random(),
         takes_upserts: false,
+        seal: None,
         salt: *[0, 1, u32::MAX].choose(random).unwrap(),
     }
 }

@@ -5,6 +5,7 @@ use sv_model::{Position, Witness};
 use sv_query::HOW_TO_PAGE;
 use sv_serve::{Handle, Resumption};
 
+use crate::access::holder::Holder;
 use crate::access::parameters::{Parameters, Text};
 use crate::electric::start::{NO_START, Start, Step};
 use crate::electric::subset_request::{SubsetParts, SubsetRequest};
@@ -48,6 +49,8 @@ pub struct Continuation {
     pub nonce: u32,
     /// `None` if the client sent no handle, or one that this engine did not issue.
     pub handle: Option<Handle>,
+    /// Whose seal the handle must have. It comes from authorising the request.
+    pub holder: Option<Holder>,
     /// The client may have rows of subsets, and none of their replies has given it a start.
     pub has_no_start: bool,
     pub expired_handle: Option<Handle>,
@@ -93,7 +96,8 @@ impl Parameters<'_> {
         let handle = self.handle.as_deref().map(|text| header("handle", text)).transpose()?;
         let offset = header("offset", self.offset.as_deref().unwrap_or_default())?;
         let step = Step::of(self.handle.as_deref(), self.expired_handle.as_deref());
-        Ok(Some(Box::new(SubsetRequest { subset, handle, offset, step })))
+        let expired = self.expired_handle.as_deref().and_then(handle::parse);
+        Ok(Some(Box::new(SubsetRequest { subset, handle, offset, step, expired })))
     }
 
     pub fn continuation(&self) -> Result<Continuation, Problem> {
@@ -155,6 +159,7 @@ impl Parameters<'_> {
             due,
             nonce: of_subset.map_or(0, |it| it.nonce),
             handle,
+            holder: None,
             has_no_start,
             // The client compares handles as text, and no 200 has one with a start.
             expired_handle: self

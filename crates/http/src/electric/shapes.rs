@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::access::cipher::Cipher;
 use crate::access::gate::Gate;
+use crate::access::holder::{Holder, sealed};
 use crate::access::quota::Meter;
 use crate::access::rules::Grant;
 use crate::admission::{Admission, check_expiry};
@@ -25,7 +26,7 @@ use crate::electric::start::Start;
 use crate::stream::framer::{Dialect, Format, Framer};
 use crate::stream::handle;
 use crate::stream::lift::Lift;
-use crate::stream::offset::{Offset, PageToken, ReadAhead};
+use crate::stream::offset::{Offset, PageToken};
 use crate::transport::body::Body;
 use crate::transport::jitter::jittered;
 use crate::transport::problem::Problem;
@@ -88,7 +89,7 @@ impl Shapes {
         match answer {
             Err(rejection) if continuation.wants_only_changes => {
                 let is_first = continuation.has_no_start;
-                Err(Box::pin(self.with_start(shape, rejection, is_first)).await)
+                Err(Box::pin(self.with_start(shape, rejection, continuation.holder.as_ref(), is_first)).await)
             }
             answer => {
                 answer.map_err(|rejection| self.with_lift(rejection, continuation.seen, continuation.lift))
@@ -109,34 +110,43 @@ impl Shapes {
 
     /// After a refetch, a client that wants only changes asks for its subsets again. The new handle names the one
     /// position at which they are all read. `is_first` means that it refetches only to be given that position.
-    async fn with_start(&self, shape: &Shape, rejection: Rejection, is_first: bool) -> Problem {
+    async fn with_start(
+        &self,
+        shape: &Shape,
+        rejection: Rejection,
+        holder: Option<&Holder>,
+        is_first: bool,
+    ) -> Problem {
         let Rejection { refusal: Refusal::Refetch(reason), next_handle: Some(handle) } = rejection else {
             return rejection.into();
         };
         match self.serve.subscribe(shape).await {
             Ok(it) if (it.identity(), it.incarnation()) == (handle.identity, handle.incarnation) => {
-                let handle = handle::text_with_note(handle, Start::OfStream(it.head()));
+                let start = it.head();
+                let handle = handle::text_with_note(sealed(holder, handle, start), Start::OfStream(start));
                 Problem::RefetchWith((!is_first).then_some(reason), handle)
             }
             _ => Refusal::overtaken().into(),
         }
     }
 
-    /// [`Admission::check_offset`] for a stream. Returns the earliest position at which the client's rows can be exact, and
+    /// [`Admission::check_offset`] for a stream. It also returns the earliest position at which the client's rows can be exact, and
     /// so at which a response may end. A client keeps the offset of only one subset, and any node may have read another
     /// as far as it had come.
     async fn exact_from(
         &self,
         subscription: &Subscription,
-        offset: Position,
-        ahead: Option<&ReadAhead>,
+        (handle, offset): (Handle, Position),
+        continuation: &Continuation,
         grant: Option<&Grant>,
-    ) -> Result<Position, Refusal> {
+    ) -> Result<(Handle, Position), Refusal> {
+        let (ahead, holder) = (continuation.ahead.as_deref(), continuation.holder.as_ref());
         if ahead.is_some() {
             Box::pin(self.serve.pass_source(subscription.identity().epoch)).await?;
         }
-        self.admission.check_offset(subscription, offset, ahead, grant).await?;
-        Ok(ahead.map_or(offset, |ahead| subscription.head().max(ahead.position).max(offset)))
+        let handle =
+            self.admission.check_offset(subscription, (handle, offset), ahead, (holder, grant)).await?;
+        Ok((handle, ahead.map_or(offset, |ahead| subscription.head().max(ahead.position).max(offset))))
     }
 
     pub fn page_reader(
@@ -159,16 +169,15 @@ impl Shapes {
         meter: &Option<Arc<Meter>>,
     ) -> Result<Reply, Refusal> {
         let subscription = &subscription;
-        let exact_from = match continuation.offset {
+        let (mut handle, exact_from) = match continuation.offset {
             Offset::Through(at) | Offset::Within(at, _) => {
-                let exact_from =
-                    self.exact_from(subscription, at, continuation.ahead.as_deref(), grant).await?;
+                let exact_from = self.exact_from(subscription, (handle, at), continuation, grant).await?;
                 Box::pin(confirm(subscription, at, continuation)).await?;
                 exact_from
             }
             _ => {
                 self.admission.earliest_offset(subscription, grant);
-                Position::default()
+                (handle, Position::default())
             }
         };
         let dialect = continuation.dialect();
@@ -192,6 +201,7 @@ impl Shapes {
                 // that are sent.
                 Box::pin(self.serve.between_transactions()).await?;
                 let (at, snapshot) = subscription.start_with_snapshot(earliest);
+                handle = sealed(continuation.holder.as_ref(), handle, at);
                 Box::pin(self.page(handle, reader(at), None, snapshot, dialect, meter.clone())).await?
             }
             Offset::Within(at, page) => {
@@ -204,6 +214,7 @@ impl Shapes {
                 let earliest = subscription.head();
                 Box::pin(self.serve.await_snapshot(subscription)).await;
                 let (at, snapshot) = subscription.start_with_snapshot(earliest);
+                handle = sealed(continuation.holder.as_ref(), handle, at);
                 let mut framer = Framer::new(subscription.plan(), Format::Array);
                 // No change will name the transactions before this point, and the client may be waiting for one.
                 if let Some(snapshot) = snapshot.filter(|_| continuation.wants_only_changes) {

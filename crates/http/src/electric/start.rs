@@ -145,6 +145,7 @@ mod tests {
             salt: 0,
             paths: 0,
             takes_upserts: false,
+            seal: None,
         };
         let random = &mut StdRng::seed_from_u64(seed);
         let is_remembered = random.random_bool(0.9);

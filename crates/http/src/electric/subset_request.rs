@@ -6,6 +6,7 @@ use hyper::header::HeaderValue;
 use serde_json::Value;
 use serde_json::value::RawValue;
 use sv_query::Subset;
+use sv_serve::Handle;
 
 use crate::access::misspellings;
 use crate::electric::start::Step;
@@ -23,6 +24,8 @@ pub struct SubsetRequest {
     pub offset: HeaderValue,
     /// What to do if the client wants only changes, and has no offset yet.
     pub step: Step,
+    /// The client's `expired_handle`, whatever its note.
+    pub expired: Option<Handle>,
 }
 
 /// The parts of a subset that a request has given.

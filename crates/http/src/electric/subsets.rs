@@ -23,6 +23,7 @@ use sv_query::{QueryError, ReplicaMode, Shape};
 use sv_serve::{Handle, Received, Refusal, Resumption, Subscription, SubsetReader, admit};
 use tokio::time::{Instant, timeout_at};
 
+use crate::access::holder::sealed;
 use crate::access::quota::Meter;
 use crate::access::rules::Grant;
 use crate::admission::check_expiry;
@@ -117,17 +118,22 @@ impl SubsetAnswer<'_> {
         let Resumption { received, handle: given, .. } = client;
         let admitted = |subscription, handle| ready(Ok((subscription, handle)));
         let (subscription, handle) = admit(&self.shapes.serve, self.shape, &client, admitted).await?;
-        self.shapes.admission.earliest_offset(&subscription, self.grant);
+        let (admission, holder) = (&self.shapes.admission, self.continuation.holder.as_ref());
+        admission.earliest_offset(&subscription, self.grant);
         let synced_at = self.synced_at();
         let reader = self.plan(&subscription, synced_at).await?;
         if step.is_some() {
             self.shapes.serve.await_snapshot(&subscription).await;
         }
         if !self.continuation.wants_only_changes {
-            if let Some(at) = synced_at {
-                self.shapes.admission.check_offset(&subscription, at, None, self.grant).await?;
-            }
-            let at = synced_at.unwrap_or_else(|| subscription.head()).max(reader.since());
+            let at = synced_at.unwrap_or_else(|| subscription.head());
+            let handle = match synced_at {
+                Some(_) => {
+                    admission.check_offset(&subscription, (handle, at), None, (holder, self.grant)).await?
+                }
+                None => sealed(holder, handle, at),
+            };
+            let at = at.max(reader.since());
             let (handle, offset) = (value(handle::text(handle)), value(Offset::Through(at)));
             return self.read(subscription, reader, at, [handle, offset]).await;
         }
@@ -135,10 +141,10 @@ impl SubsetAnswer<'_> {
             let head = subscription.head().max(reader.since());
             if let Some(Step::Offer { round, follows_another }) = step {
                 let at = match follows_another {
-                    true => subscription.await_position_ago(self.shapes.rewind).await?,
+                    true => self.rewound(&subscription).await?,
                     false => subscription.head(),
                 };
-                let start = Start::Offered(at, round, rand::random());
+                let (handle, start) = (sealed(holder, handle, at), Start::Offered(at, round, rand::random()));
                 return Err(Problem::RefetchWith(None, handle::text_with_note(handle, start)));
             }
             if step == Some(Step::ReadLate) {
@@ -147,7 +153,7 @@ impl SubsetAnswer<'_> {
             let offset = SubsetOffset::new(Position::default(), None, rand::random());
             return self.read(subscription, reader, head, [value(NO_START), value(offset)]).await;
         };
-        self.shapes.admission.check_offset(&subscription, after, ahead, self.grant).await?;
+        admission.check_offset(&subscription, (given, after), ahead, (holder, self.grant)).await?;
         let at = match step {
             Some(Step::ReadAhead(..)) => subscription.head(),
             // The client may yet adopt another start, but none that is later than its first rows.
@@ -165,6 +171,23 @@ impl SubsetAnswer<'_> {
         let ahead = Some(ReadAhead { history: given.history(), position: at });
         let offset = SubsetOffset::new(after, ahead, rand::random());
         self.read(subscription, reader, at, [self.handle_to_adopt(given), value(offset)]).await
+    }
+
+    /// A start that is some seconds back, but not before the expired handle shows that its client had this shape. That
+    /// handle was issued before any of this stream's subsets was read, so its start is early enough.
+    async fn rewound(&self, subscription: &Subscription) -> Result<Position, Refusal> {
+        let Some(holder) = &self.continuation.holder else {
+            return subscription.await_position_ago(self.shapes.rewind).await;
+        };
+        let (own, head) = (subscription.identity(), subscription.head());
+        let expired = self
+            .request
+            .expired
+            .filter(|it| (it.identity.epoch, it.identity.query) == (own.epoch, own.query));
+        Ok(match expired.and_then(|it| holder.start(it).ok()) {
+            Some(start) => subscription.await_position_ago(self.shapes.rewind).await?.max(start.min(head)),
+            None => head,
+        })
     }
 
     /// A client that will have every row from its stream does not adopt this reply's offset. During a first sync it

@@ -6,12 +6,14 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use bytes::{Buf, BufMut};
 use sv_model::{Epoch, Incarnation, Position, TableId};
-use sv_serve::{Handle, Identity};
+use sv_serve::{Handle, Identity, Seal};
 
 const FORMAT: u8 = 3;
 /// It has the same fields. A node that would take a [lifted](crate::stream::lift) offset for a true one does not know it.
 const LIFTED_FORMAT: u8 = 4;
 const BYTES: usize = 61;
+/// A [`Seal`] follows the other fields. It is a multiple of three bytes, so the last character still has only two bits.
+const SEALED_BYTES: usize = BYTES + 24;
 
 /// A handle can be followed by this character and a note, such as a [`Start`](crate::electric::start::Start).
 const NOTE_SEPARATOR: char = '.';
@@ -67,10 +69,10 @@ pub fn parse(text: &str) -> Option<Handle> {
     let text = text.split_once(NOTE_SEPARATOR).map_or(text, |(handle, _)| handle);
     // A plain handle's last character has only two bits, so it never ends like this.
     let (text, takes_upserts) = text.strip_suffix(UPSERTS).map_or((text, false), |text| (text, true));
-    let mut bytes = [0; BYTES];
+    let mut bytes = [0; SEALED_BYTES];
     let length = BASE64_URL_SAFE_NO_PAD.decode_slice(text, &mut bytes).ok()?;
     let mut bytes = &bytes[..];
-    if length != BYTES || bytes.get_u8() != format {
+    if ![BYTES, SEALED_BYTES].contains(&length) || bytes.get_u8() != format {
         return None;
     }
     let identity = Identity {
@@ -81,7 +83,9 @@ pub fn parse(text: &str) -> Option<Handle> {
     };
     let incarnation = Incarnation(bytes.get_u64());
     let (table, salt, paths) = (TableId(bytes.get_u32()), bytes.get_u32(), bytes.get_u64());
-    Some(Handle { identity, incarnation, table, salt, paths, takes_upserts })
+    let seal = Seal { start: Position(bytes.get_u64()), user: bytes.get_u64(), signature: bytes.get_u64() };
+    let seal = (length == SEALED_BYTES).then_some(seal);
+    Some(Handle { identity, incarnation, table, salt, paths, takes_upserts, seal })
 }
 
 pub fn text(handle: Handle) -> String {
@@ -90,7 +94,7 @@ pub fn text(handle: Handle) -> String {
 
 fn encode(format: u8, handle: Handle) -> String {
     let Identity { epoch, query, version, since } = handle.identity;
-    let mut bytes = Vec::with_capacity(BYTES);
+    let mut bytes = Vec::with_capacity(SEALED_BYTES);
     bytes.put_u8(format);
     bytes.put_u32(epoch.number);
     for number in [epoch.nonce, query, version, since.0, handle.incarnation.0] {
@@ -99,6 +103,9 @@ fn encode(format: u8, handle: Handle) -> String {
     bytes.put_u32(handle.table.0);
     bytes.put_u32(handle.salt);
     bytes.put_u64(handle.paths);
+    for number in handle.seal.iter().flat_map(|seal| [seal.start.0, seal.user, seal.signature]) {
+        bytes.put_u64(number);
+    }
     BASE64_URL_SAFE_NO_PAD.encode(bytes)
 }
 

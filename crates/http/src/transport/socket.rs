@@ -182,8 +182,16 @@ impl Tls {
             |error| TlsError { path: path.display().to_string(), reason: error.to_string() }
         }
         let chain = CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect);
-        let chain = chain.map_err(about(certificate))?;
-        let private_key = PrivateKeyDer::from_pem_file(key).map_err(about(key))?;
+        let chain: Vec<_> = chain.map_err(about(certificate))?;
+        if chain.is_empty() {
+            return Err(about(certificate)("it has no certificate in PEM: convert it with `openssl x509`"));
+        }
+        let advice = |error| {
+            format!(
+                "{error}. It must be a private key in PEM with no password: convert it with `openssl pkey`"
+            )
+        };
+        let private_key = PrivateKeyDer::from_pem_file(key).map_err(advice).map_err(about(key))?;
         let mut config = ServerConfig::builder_with_provider(crypto())
             .with_safe_default_protocol_versions()
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, private_key))

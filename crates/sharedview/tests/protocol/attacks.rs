@@ -5,6 +5,7 @@ mod channels;
 mod database;
 mod hoarding;
 mod large_frames;
+mod newcomers;
 mod secrets;
 mod slips;
 mod slow_readers;
@@ -248,6 +249,7 @@ async fn an_offset_does_not_show_the_key_of_a_row_that_was_passed_over() {
     unlocked.unwrap();
     let (position, page) =
         first.header("electric-offset").split_once("_p").expect("the page ran out of time");
+    let (witness, page) = page.split_once('.').unwrap();
     let page = BASE64_URL_SAFE_NO_PAD.decode(page).unwrap();
     assert!(!String::from_utf8_lossy(&page).contains("theirs"), "{}", page.escape_ascii());
     assert_eq!(me.get(&format!("{path}?{}", first.place())).await.messages()[0]["value"]["owner"], "1");
@@ -258,7 +260,10 @@ async fn an_offset_does_not_show_the_key_of_a_row_that_was_passed_over() {
     let summed = [&position.parse::<u64>().unwrap().to_le_bytes()[..], &other].concat();
     other.extend(&blake3::hash(&summed).as_bytes()[..4]);
     let (handle, other) = (first.header("electric-handle"), BASE64_URL_SAFE_NO_PAD.encode(other));
-    assert_eq!(me.get(&format!("{path}?handle={handle}&offset={position}_p{other}")).await.status, 409);
+    assert_eq!(
+        me.get(&format!("{path}?handle={handle}&offset={position}_p{witness}.{other}")).await.status,
+        409
+    );
 }
 
 #[tokio::test]

@@ -8,8 +8,8 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
-use crate::World;
 use crate::client::{Client, PATIENCE};
+use crate::{TASKS, World};
 
 #[tokio::test]
 async fn the_schema_of_the_widest_table_passes_both_proxies() {
@@ -78,4 +78,25 @@ async fn nginx_tries_another_node_after_a_503_and_shuns_none() {
             assert_eq!(client.request(method, path, "").await.status, 200, "{method} {path}");
         }
     }
+}
+
+#[tokio::test]
+async fn with_a_secret_a_cache_keeps_only_what_the_proxy_says_that_anybody_may_have() {
+    const SECRET: &str = "the-secret-of-the-engine";
+    let world = World::new(TASKS, &["--secret", SECRET, "--page-bytes", "1"]).await;
+    let port = free_port().unwrap();
+    let _nginx = Balancer::caching(port, [world.client.port]).await.unwrap();
+    let client = Client::new(port).with("host", "localhost");
+    // A request that bypasses the cache does not wait there for an equal one, whose answer it could not be given.
+    for (name, control, again) in [
+        ("secret", "private, no-store", "BYPASS"),
+        ("api_secret", "private, no-store", "BYPASS"),
+        ("shared_cache_secret", "public, max-age=60", "HIT"),
+    ] {
+        let path = format!("/v1/shape?table=tasks&offset=-1&{name}={SECRET}");
+        assert_eq!(client.get(&path).await.header("cache-control"), control);
+        assert_eq!(client.get(&path).await.header("x-cache"), again);
+    }
+    let added_by_client = format!("table=tasks&offset=-1&shared_cache_secret=&secret={SECRET}");
+    assert_eq!(world.shape(&added_by_client).await.status, 400);
 }

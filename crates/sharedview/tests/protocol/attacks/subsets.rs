@@ -153,18 +153,22 @@ async fn a_group_that_is_too_large_refuses_no_request_that_another_key_can_serve
         where = "id IN (SELECT id FROM notes WHERE label = $1 AND folder = 1)"
         params = [{ request = "label" }]
     "#;
-    let (world, _file) = world_with(shapes, SKEWED, &["--jwt-secret", KEY, "--group-bytes", "200KiB"]).await;
-    // A refused read uses up its user's budget, so each request has a user of its own.
-    let named = |name: &str| user(&world, json!({ "sub": name }));
+    let (mut world, _file) =
+        world_with(shapes, SKEWED, &["--jwt-secret", KEY, "--group-bytes", "200KiB"]).await;
+    // A refused read uses up its user's budget, so each first sync has a user of its own.
+    let [a, b] = ["a", "b"].map(|name| user(&world, json!({ "sub": name })));
     let subset = json!({ "where": "id < 700", "order_by": "id" });
-    let page = post(&named("a"), "/v1/shapes/notes?label=0&offset=-1", &subset).await;
+    let page = post(&a, "/v1/shapes/notes?label=0&offset=-1", &subset).await;
     assert_eq!(page.status, 200, "{}", page.text());
     assert_eq!(page.column("id"), ["7", "307", "607"]);
 
-    let first = named("b").get("/v1/shapes/noted?label=0&offset=-1").await;
+    let first = b.get("/v1/shapes/noted?label=0&offset=-1").await;
     assert_eq!(ids(&first.messages()), [1]);
     world.sql("UPDATE tasks SET title = 'changed' WHERE id = 1").await;
-    let live = named("c").get(&format!("/v1/shapes/noted?label=0&{}&live=true", first.place())).await;
+    // The node forgets that budget, and that it has loaded this user's views.
+    world.engine.stop().await.unwrap();
+    world.engine.restart().await.unwrap();
+    let live = b.get(&format!("/v1/shapes/noted?label=0&{}&live=true", first.place())).await;
     assert_eq!(live.status, 200, "{}", live.text());
 }
 

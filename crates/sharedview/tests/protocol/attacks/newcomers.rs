@@ -1,0 +1,165 @@
+//! Somebody who has just joined wants the rows that were deleted before that.
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use serde_json::json;
+
+use super::{KEY, SECRET, signed, user, world_with};
+use crate::channel::{Channel, Transport, entry};
+use crate::client::{Client, Page};
+use crate::{World, ids};
+
+const SHAPES: &str = "shapes.docs = { table = 'docs', where = 'org = $1', params = [{ claim = 'org' }] }";
+const DOCS: &str = "CREATE TABLE docs (id int PRIMARY KEY, org text, body text); CREATE INDEX ON docs (org);
+    INSERT INTO docs VALUES (1, 'acme', 'welcome'), (2, 'acme', 'salaries'), (3, 'acme', 'agenda')";
+const FLAGS: [&str; 7] =
+    ["--jwt-secret", KEY, "--ticket-lifetime", "5m", "--electric-subsets", "--page-bytes", "1"];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Way {
+    Token,
+    Proxy,
+    Ticket,
+}
+
+/// A member of the organisation.
+struct Member {
+    client: Client,
+    url: String,
+    token: Option<String>,
+}
+
+impl Member {
+    fn new(world: &World, way: Way, name: &str) -> Member {
+        let proxied =
+            format!("/v1/shape?table=docs&where=org=$1&params[1]=acme&replica=full&secret={SECRET}");
+        let claims = json!({ "sub": name, "org": "acme" });
+        let (client, url) = match way {
+            Way::Token => (user(world, claims.clone()), "/v1/shapes/docs?replica=full".into()),
+            Way::Proxy => (world.client.clone(), proxied),
+            Way::Ticket => (world.client.clone(), format!("{proxied}&ticket_for={name}")),
+        };
+        Member { client, url, token: (way == Way::Token).then(|| signed(KEY.as_bytes(), claims)) }
+    }
+
+    async fn get(&self, more: &str) -> Page {
+        self.client.get(&format!("{}&{more}", self.url)).await
+    }
+
+    /// The last response of a first sync, which has a page for each row.
+    async fn sync(&self) -> Page {
+        let mut page = self.get("offset=-1").await;
+        while !page.headers.contains_key("electric-up-to-date") {
+            page = self.get(&page.place()).await;
+        }
+        page
+    }
+
+    /// A channel that resumes from a cursor if one is given, and otherwise joins where the page ends.
+    async fn channel(&self, page: &Page, cursor: Option<&str>) -> Channel {
+        let mut shape = entry(0, &self.url, page);
+        let ticket = page.headers.get("sharedview-ticket").map(|it| it.to_str().unwrap().to_owned());
+        shape.as_object_mut().unwrap().retain(|key, _| match &**key {
+            "url" => ticket.is_none(),
+            "offset" => cursor.is_none(),
+            _ => true,
+        });
+        let open = json!({ "type": "open", "token": ticket.or(self.token.clone()), "cursor": cursor, "shapes": [shape] });
+        Channel::open(&self.client, Transport::WebSocket, &[open]).await
+    }
+}
+
+/// Returns the last response that an earlier member had before a row was deleted.
+async fn delete_the_salaries(world: &World, way: Way) -> Page {
+    let owner = Member::new(world, way, "owner");
+    let before = owner.sync().await;
+    world.sql("DELETE FROM docs WHERE id = 2").await;
+    assert!(owner.get(&format!("{}&live=true", before.place())).await.text().contains("salaries"));
+    before
+}
+
+fn edited(handle: &str, edit: impl FnOnce(&mut Vec<u8>)) -> String {
+    let mut bytes = BASE64_URL_SAFE_NO_PAD.decode(handle).unwrap();
+    edit(&mut bytes);
+    BASE64_URL_SAFE_NO_PAD.encode(bytes)
+}
+
+#[tokio::test]
+async fn no_feed_subset_or_channel_goes_back_before_its_stream_began() {
+    for way in [Way::Token, Way::Proxy, Way::Ticket] {
+        let (world, _file) = world_with(SHAPES, DOCS, &FLAGS).await;
+        let before = delete_the_salaries(&world, way).await;
+        let (earlier, newcomer) = (before.header("electric-offset"), Member::new(&world, way, "newcomer"));
+        let (position, mut page) = (earlier.split_once('_').unwrap().0, newcomer.sync().await);
+        let own = page.header("electric-handle").to_owned();
+        let mut handles = vec![
+            (own.clone(), "too_old"),
+            (edited(&own, |bytes| bytes.truncate(61)), "unknown_handle"),
+            (edited(&own, |bytes| bytes[61..69].fill(0)), "unknown_handle"),
+        ];
+        // A proxy that names no user cannot tell its clients apart.
+        handles.extend((way != Way::Proxy).then(|| (before.header("electric-handle").into(), "other_query")));
+        for (handle, reason) in handles {
+            let place = format!("handle={handle}&offset={earlier}");
+            for mode in ["", "&live=true", "&live=true&live_sse=true", "&log=changes_only"] {
+                let refused = newcomer.get(&format!("{place}{mode}")).await;
+                assert_eq!(refused.header("sharedview-refetch-reason"), reason, "{way:?} {mode}");
+            }
+            let from_note = format!("log=changes_only&offset=-1&handle={handle}.{position}");
+            for query in [format!("log=full&{place}"), format!("log=changes_only&{place}"), from_note] {
+                let subset = newcomer.get(&format!("{query}&subset__where=true")).await;
+                assert!(
+                    subset.text().contains("welcome") && !subset.text().contains("salaries"),
+                    "{subset:?}"
+                );
+                if let Some(next) =
+                    Some(subset.place()).filter(|_| !subset.header("electric-handle").is_empty())
+                {
+                    assert!(!newcomer.get(&next).await.text().contains("salaries"), "{way:?} {query}");
+                }
+            }
+            page.headers.insert("electric-handle", handle.parse().unwrap());
+            page.headers.insert("electric-offset", earlier.parse().unwrap());
+            for cursor in [None, Some(position)] {
+                let ended = newcomer.channel(&page, cursor).await.end_of(0).await;
+                assert_eq!(ended["headers"]["sharedview-refetch-reason"], reason, "{way:?} {cursor:?}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn nor_does_a_page_or_the_start_that_is_offered_for_subsets() {
+    let (world, _file) = world_with(SHAPES, DOCS, &FLAGS).await;
+    let earlier_page = Member::new(&world, Way::Token, "owner").get("offset=-1").await;
+    delete_the_salaries(&world, Way::Token).await;
+    let newcomer = Member::new(&world, Way::Token, "newcomer");
+    let now = newcomer.get("offset=now").await;
+    let place =
+        format!("handle={}&offset={}", now.header("electric-handle"), earlier_page.header("electric-offset"));
+    assert_eq!(newcomer.get(&place).await.header("sharedview-refetch-reason"), "too_old");
+
+    // A client that names an expired handle would otherwise be offered a start that is ten seconds back.
+    for expired in ["anything", now.header("electric-handle"), earlier_page.header("electric-handle")] {
+        let query = format!("log=changes_only&offset=-1&subset__where=true&expired_handle={expired}");
+        let offer = newcomer.get(&query).await;
+        let (handle, note) = offer.header("electric-handle").split_once('.').unwrap();
+        let start = note.split_once('-').unwrap().0;
+        assert_eq!(ids(&newcomer.get(&format!("handle={handle}&offset={start}_0")).await.messages()), [0; 0]);
+    }
+}
+
+#[tokio::test]
+async fn a_member_resumes_across_a_restart_and_with_a_new_token_or_ticket() {
+    for way in [Way::Token, Way::Proxy, Way::Ticket] {
+        let (mut world, _file) = world_with(SHAPES, DOCS, &FLAGS).await;
+        let before = delete_the_salaries(&world, way).await;
+        world.engine.stop().await.unwrap();
+        world.engine.restart().await.unwrap();
+        let mut owner = Member::new(&world, way, "owner");
+        owner.token =
+            owner.token.map(|_| signed(KEY.as_bytes(), json!({ "sub": "owner", "org": "acme", "jti": 2 })));
+        assert_eq!(ids(&owner.get(&before.place()).await.messages()), [2], "{way:?}");
+        assert_eq!(owner.channel(&before, None).await.changes().await.rows(), [(0, vec![2])], "{way:?}");
+    }
+}

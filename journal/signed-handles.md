@@ -1,0 +1,47 @@
+# Signed handles
+
+## The problem
+
+A user who joined an organisation today could send their own handle with yesterday's offset, and read the rows that it had deleted. A reproduction did so with default settings.
+A stream is a pure function of its query and the log, and nothing said where *this* client had begun. The same was true behind an application's proxy, which passes the client's offset on.
+
+## The options
+
+We built only the last.
+
+| option | why not, or why |
+|---|---|
+| Turn `max_offset_age` on by default. | It only shortens the leak, and makes every laptop that slept refetch. |
+| Start at the token's `iat`. | A renewed token would cut off its own stream. |
+| Put the user or the start in the query's key. | Users would no longer share subscriptions. |
+| Sign each offset. | Clients of event streams and channels write their own offsets. |
+| **Sign the handle.** | Every client treats it as opaque, and brings it back with every offset. |
+
+## What was built
+
+A handle gains 24 bytes: the start, a keyed hash of the user, and a signature of those with the epoch and the query. It is a field of `Handle`, and not a wrapper around its text, so it passes unchanged through a new incarnation, new access paths, a channel's `joined` and a subset's reply.
+It is made only where the node chooses a position, and checked in the one function through which every client's position passes.
+
+- **The query's hash has only 64 bits,** so a client that chooses a parameter could find two queries that share one. The signing key therefore depends on the whole filter and its values.
+- **Handles are compared without their seals.** Otherwise a new handle could differ from the expired one only by a seal that it has yet to be given, and turn out the same on an idle database. Electric's client would take that for a stale cache.
+- **A first subset's start was put ten seconds back** for any client that named an expired handle, which was a leak of its own. It now goes back no further than that handle's seal. That is far enough: the request that names the handle was sent after the handle was issued, and before any of its stream's subsets was read.
+
+## Proxies, and the upgrade
+
+The first plan signed only for tokens and tickets, and would have left the proxy's leak to a note. But a signature of the query alone closes it: a newcomer has no handle of that query with an earlier start.
+The difficulty is that a proxy's clients must not refetch at the upgrade, and anybody can take a seal off. So an unsigned handle is good only for an offset from before the upgrade, and its answer brings a signed one.
+
+Every node must agree on that position, even one with a new disk, so a file or the node's start time would not do. It is `Catalog::signed_from`. A new epoch sets it when its first table joins, and a leader that finds a catalog without it commits an event.
+A new installation thus never accepts an unsigned handle. An upgraded one has the old leak for offsets from before the upgrade, until its history has moved on.
+
+Signed handles differ between clients, so a cache can no longer merge their long polls. A shape that its proxy marks as public is therefore not signed.
+
+## What stays
+
+We expected to delete `max_offset_age`, and did not. A seal says where a stream began, and not that its user has had access ever since. One who has left can replay their own stream, and one whose claim is taken away and given back can read what happened in between.
+That setting still bounds both, and ignoring it would have weakened a restriction that an operator chose.
+
+## Tests
+
+`newcomers.rs` tries feeds, pages, subsets and channels, with a token, a proxy and a ticket. One older test, of a group that is too large, had a third user resume with the second one's handle, to get a fresh budget. That is now refused.
+It restarts the node instead, and the same user resumes. Its data and its assertions are unchanged.
