@@ -53,6 +53,9 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [Windows](windows.md): a fence and a cache of the rows near it, with an index so that a change beyond the fence visits nobody.
 - [Subsets](subsets.md): they are read at the client's own offset, and sought in the shape's rows once the store has those.
 - [Sleepers](sleepers.md): a resume from long ago has its own lane, turn and connection, so that a wave of them delays nobody who stayed.
+- [Signed handles](signed-handles.md): a handle is signed with where its stream began, for proxies too, and the catalog says where unsigned ones end.
+- [Slips that open too much](slips.md): stateless rules refuse a name that a migration could capture, a forgotten policy and a misspelt variable.
+- [A deposit for each read](deposits.md): it stands in for what a lost store node cannot report.
 - [The protocol](protocol.md): a handle and an offset say all that any node needs.
 - [Fan-out](fan-out.md): a live response is written on the bare socket, so that an idle client keeps none of hyper's buffers.
 - [CPU for a write and a node](cpu.md): a batch is routed an index at a time, and wakes one thread unless it has deliveries.
