@@ -1,0 +1,93 @@
+// Two small tables with their whole history, and each query's result worked out afresh at any position.
+
+import type { TextRow } from "../../src/index.js"
+import type { Message, Schema } from "../../src/protocol.js"
+
+export type TableName = "a" | "b"
+export type ModelRow = { id: string; owner: string; n: string; note: string | null }
+
+interface Definition {
+  table: TableName
+  columns: (keyof ModelRow)[]
+  admits(row: ModelRow, user: string): boolean
+  /** It is a window of the rows with the least `n`. */
+  limit?: number
+}
+
+const ALL: Definition["columns"] = ["id", "owner", "n", "note"]
+const SHAPES: Record<string, Definition> = {
+  mine: { table: "a", columns: ALL, admits: ({ owner }, user) => owner === user },
+  numbers: { table: "a", columns: ["id", "n"], admits: ({ id }) => Number(id) < 5 },
+  notes: { table: "a", columns: ["id", "note"], admits: ({ n }) => Number(n) % 2 === 0 },
+  least: { table: "a", columns: ALL, admits: () => true, limit: 3 },
+  others: { table: "b", columns: ALL, admits: ({ owner }, user) => owner !== user },
+}
+export const NAMES = Object.keys(SHAPES)
+
+/** A shape as one user has it. */
+export interface Shape {
+  name: string
+  user: string
+}
+
+/** A table's generation changes with a `TRUNCATE` or a migration. */
+type Tables = Record<TableName, { generation: number; rows: Map<string, ModelRow> }>
+
+export class Database {
+  /** By position. */
+  readonly #history: Tables[] = [{ a: { generation: 0, rows: new Map() }, b: { generation: 0, rows: new Map() } }]
+
+  get head(): number {
+    return this.#history.length - 1
+  }
+
+  commit(change: (tables: Tables) => void) {
+    const tables = structuredClone(this.#history.at(-1)!)
+    change(tables)
+    this.#history.push(tables)
+  }
+
+  generation({ name }: Shape, position = this.head): number {
+    return this.#history[position]![SHAPES[name]!.table].generation
+  }
+
+  schema({ name }: Shape): Schema {
+    return Object.fromEntries(
+      SHAPES[name]!.columns.map((it) => [it, { type: "text", pk_index: it === "id" ? 0 : undefined }]),
+    )
+  }
+
+  isOrdered(name: string): boolean {
+    return SHAPES[name]!.limit !== undefined
+  }
+
+  result({ name, user }: Shape, position = this.head): TextRow[] {
+    const { table, columns, admits, limit } = SHAPES[name]!
+    const rows = [...this.#history[position]![table].rows.values()].filter((row) => admits(row, user))
+    rows.sort((a, b) => (limit ? Number(a.n) - Number(b.n) : 0) || Number(a.id) - Number(b.id))
+    return rows.slice(0, limit).map((row) => Object.fromEntries(columns.map((column) => [column, row[column]])))
+  }
+
+  firstSync(shape: Shape, position: number): Message[] {
+    return this.#differences(shape, [], this.result(shape, position))
+  }
+
+  /** The messages of one commit. An update has only the columns that changed. */
+  changes(shape: Shape, position: number): Message[] {
+    return this.#differences(shape, this.result(shape, position - 1), this.result(shape, position))
+  }
+
+  #differences({ name }: Shape, before: TextRow[], after: TextRow[]): Message[] {
+    const { table, limit } = SHAPES[name]!
+    const ids = [...new Set([...before, ...after].map(({ id }) => id!))].sort()
+    return ids.flatMap((id): Message[] => {
+      const [old, row] = [before, after].map((rows) => rows.find((it) => it.id === id))
+      const changed = Object.entries(row ?? {}).filter(([column, text]) => old?.[column] !== text)
+      if (row && changed.length === 0) return []
+      const value = { id, ...Object.fromEntries(changed) }
+      const operation = !row ? "delete" : old ? "update" : "insert"
+      const sort_key = limit && "n" in value ? `order.${row!.n!.padStart(9, "0")}${id}` : undefined
+      return [{ key: `${table}/${id}`, value, headers: { operation, relation: ["public", table], sort_key } }]
+    })
+  }
+}

@@ -1,0 +1,256 @@
+// The engine and an app's proxy, as docs/protocol.md and docs/channels.md describe them. Nothing arrives until a test
+// says so. Its handles and offsets are unlike the real ones, so a client that looked inside them would fail.
+
+import assert from "node:assert/strict"
+import type { ClientFrame, Cursor, NodeFrame, ShapeEntry } from "../../src/protocol.js"
+import type { Database, Shape } from "./database.js"
+
+export const [ENGINE, PROXY] = ["http://engine.test", "http://proxy.test"]
+export const [HEARTBEAT, TICKET_LIFETIME] = [4000, 60_000]
+const PAGE_ROWS = 2
+
+export interface Request {
+  url: URL
+  /** What the engine answered when it was asked. */
+  response: Response
+  /** It works even after an abort, as some `fetch`es do. */
+  answer(response?: Response): void
+}
+
+interface Member extends Shape {
+  handle: string
+  at: number
+  expiry: number
+  isResuming: boolean
+  hasJoined: boolean
+}
+
+export class Engine {
+  readonly requests: Request[] = []
+  readonly links = new Set<Link>()
+  /** Every URL that was fetched, and every frame that was sent. */
+  readonly log: (string | ClientFrame)[] = []
+  /** What the next POSTs of a channel get. */
+  readonly refusals: number[] = []
+  readonly WebSocket: new (
+    url: string,
+  ) => unknown
+
+  constructor(readonly database: Database) {
+    const engine = this
+    this.WebSocket = class {
+      readonly OPEN = 1
+      readyState = 0
+      onopen?: () => void
+      onclose?: () => void
+      onmessage?: (event: { data: string }) => void
+      readonly #link = new Link(
+        engine,
+        (data) => this.onmessage?.({ data }),
+        () => this.onclose?.(),
+      )
+
+      constructor() {
+        queueMicrotask(() => {
+          this.readyState = this.OPEN
+          this.onopen?.()
+        })
+      }
+
+      send(text: string) {
+        this.#link.incoming.push(JSON.parse(text))
+      }
+
+      close() {
+        engine.links.delete(this.#link)
+      }
+    }
+  }
+
+  readonly fetch = async (address: string, init: RequestInit): Promise<Response> => {
+    this.log.push(address)
+    if (init.method === "POST") return this.#post(init)
+    const url = new URL(address)
+    const response = this.#answer(url, new Headers(init.headers).get("authorization")?.slice(7))
+    return new Promise((resolve) => {
+      const answer = (given = response) => {
+        this.requests.splice(this.requests.indexOf(request), 1)
+        resolve(given)
+      }
+      const request = { url, response, answer }
+      this.requests.push(request)
+    })
+  }
+
+  #post({ body, signal }: RequestInit): Response {
+    if (this.refusals.length > 0) return Response.json({ message: "refused" }, { status: this.refusals.shift() })
+    const start = (stream: ReadableStreamDefaultController) => {
+      const write = (text: string) => stream.enqueue(new TextEncoder().encode(text))
+      const link = new Link(
+        this,
+        (data) => write(`data: ${data}\n\n`),
+        () => stream.error(new Error("cut")),
+      )
+      link.trickle = () => write(" \n")
+      link.incoming.push(...`${body}`.split("\n").map((line) => JSON.parse(line)))
+      signal!.addEventListener("abort", () => this.links.delete(link))
+    }
+    return new Response(new ReadableStream({ start }))
+  }
+
+  /** A ticket is the lifetime, a dot, and what it allows. */
+  authorize(path: string | undefined, token: string | undefined): (Shape & { expiry: number }) | undefined {
+    if (!token) return
+    const text = path
+      ? atob(token.split(".")[1]!.replace(/-/g, "+").replace(/_/g, "/"))
+      : token.slice(token.indexOf(".") + 1)
+    const { sub, exp, name = path!.split(/[/?]/)[3], team = "" } = JSON.parse(text)
+    return exp * 1000 > Date.now() ? { name, user: sub + team, expiry: exp * 1000 } : undefined
+  }
+
+  handleOf(shape: Shape): string {
+    return `${shape.name} ${shape.user} ${this.database.generation(shape)}`
+  }
+
+  /** The headers of a 409, unless the handle is good. Whatever follows a `~` does not count. */
+  refetch(shape: Shape, handle: string): Record<string, string> | undefined {
+    if (handle.split("~")[0] === this.handleOf(shape)) return
+    const reason = handle.startsWith(`${shape.name} ${shape.user} `) ? "schema" : "other_query"
+    return { "electric-handle": this.handleOf(shape), "sharedview-refetch-reason": reason }
+  }
+
+  #answer({ origin, pathname, searchParams }: URL, token: string | undefined): Response {
+    const { database } = this
+    const shape = this.authorize(origin === PROXY ? `/v1/shapes${pathname}` : pathname, token)
+    if (!shape) return Response.json({ message: "the token will not do" }, { status: 401 })
+    const offset = searchParams.get("offset")!
+    const isFirst = offset === "-1" || offset === "now"
+    const refetch = isFirst ? undefined : this.refetch(shape, searchParams.get("handle")!)
+    if (refetch) return Response.json([{ headers: { control: "must-refetch" } }], { status: 409, headers: refetch })
+    const [kind, at, sent] = isFirst
+      ? ["page", database.head, 0]
+      : offset.split(":").map((it, index) => (index ? Number(it) : it))
+    const rows = offset === "now" ? [] : database.firstSync(shape, Number(at))
+    const end = Number(sent) + PAGE_ROWS
+    let [messages, next]: [unknown[], string] = [
+      rows.slice(Number(sent), end),
+      end < rows.length ? `page:${at}:${end}` : `through:${at}`,
+    ]
+    if (kind === "through") {
+      const later = Array.from({ length: database.head - Number(at) }, (_, index) => Number(at) + index + 1)
+      ;[messages, next] = [later.flatMap((position) => database.changes(shape, position)), `through:${database.head}`]
+    }
+    if (kind === "through" || (isFirst && end >= rows.length)) messages.push({ headers: { control: "up-to-date" } })
+    const headers = new Headers({ "electric-handle": this.handleOf(shape), "electric-offset": next })
+    headers.set("electric-schema", JSON.stringify(database.schema(shape)))
+    const ticket = { sub: shape.user, name: shape.name, exp: (Date.now() + TICKET_LIFETIME) / 1000 }
+    if (origin === PROXY) headers.set("sharedview-ticket", `${TICKET_LIFETIME}.${JSON.stringify(ticket)}`)
+    return Response.json(messages, { headers })
+  }
+}
+
+export class Link {
+  readonly incoming: ClientFrame[] = []
+  readonly outgoing: (NodeFrame | string)[] = [{ type: "opened", heartbeat: HEARTBEAT }]
+  readonly members = new Map<number, Member & { url?: string }>()
+  /** Sends a part of a frame. A WebSocket tells nothing of those. */
+  trickle = () => {}
+  #position = 0
+  #isOpen = false
+
+  constructor(
+    readonly engine: Engine,
+    readonly write: (text: string) => void,
+    readonly end: () => void,
+  ) {
+    engine.links.add(this)
+  }
+
+  cut() {
+    if (this.engine.links.delete(this)) this.end()
+  }
+
+  /** Lets so many frames reach the client. */
+  deliver(count = Infinity) {
+    for (const frame of this.outgoing.splice(0, count))
+      this.write(typeof frame === "string" ? frame : JSON.stringify(frame))
+  }
+
+  endShape(id: number, status: number, headers = {}) {
+    this.members.delete(id)
+    this.outgoing.push({ type: "ended", id, status, headers, body: { message: "ended" } })
+  }
+
+  /** Carries out the client's frames. */
+  listen() {
+    for (const frame of this.incoming.splice(0)) {
+      this.engine.log.push(frame)
+      assert.equal(frame.type === "open", !this.#isOpen, "a link begins with `open`")
+      assert(JSON.stringify(frame).length < 72 << 10)
+      if (frame.type === "open") {
+        if (frame.cursor) assert(frame.cursor_handle && frame.cursor_check === checkOf(Number(frame.cursor)))
+        ;[this.#position, this.#isOpen] = [Number(frame.cursor ?? 0), !frame.more]
+        for (const entry of frame.shapes) this.#add({ token: frame.token, ...entry }, frame)
+      } else if (frame.type === "add") {
+        this.#add(frame, {})
+      } else if (frame.type === "remove") {
+        this.members.delete(frame.id)
+      } else {
+        for (const [id, member] of this.members) {
+          if (frame.ids ? !frame.ids.includes(id) : !member.url) continue
+          const shape = this.engine.authorize(member.url, frame.token)
+          if (shape) Object.assign(member, shape)
+          else this.endShape(id, 401)
+        }
+      }
+    }
+  }
+
+  #add({ id, url, token, handle, offset }: ShapeEntry, { cursor }: Cursor) {
+    assert(!this.members.has(id) && this.members.size < 1000)
+    assert(offset === undefined ? cursor : offset.startsWith("through:"), "a shape goes on from a whole state")
+    const shape = this.engine.authorize(url, token)
+    if (!shape) return this.endShape(id, 401)
+    const at = Number(offset?.split(":")[1] ?? cursor)
+    this.members.set(id, { ...shape, url, handle, at, isResuming: offset === undefined, hasJoined: false })
+  }
+
+  /**
+   * Queues the changes up to some position, and its checkpoint. `choose` takes the least and the greatest that it may be,
+   * and `joins` says whether a shape that could join does.
+   */
+  advance(choose = (_: number, head: number) => head, joins = () => true) {
+    const { database } = this.engine
+    if (!this.#isOpen) return
+    const position = choose(this.#position, database.head)
+    const joined: { id: number; handle: string }[] = []
+    for (const [id, member] of this.members) {
+      const refetch = this.engine.refetch(member, member.handle)
+      if (member.expiry <= Date.now() || refetch) {
+        this.endShape(id, member.expiry <= Date.now() ? 401 : 409, refetch)
+        continue
+      }
+      while (member.at < position) {
+        const messages = database.changes(member, ++member.at)
+        for (const part of [messages.slice(0, 1), messages.slice(1)]) {
+          if (part.length > 0) this.outgoing.push({ type: "changes", id, messages: part })
+        }
+      }
+      if (member.hasJoined || member.at > position || !(member.isResuming || joins())) continue
+      member.hasJoined = true
+      joined.push({ id, handle: `${this.engine.handleOf(member)}~${position % 2}` })
+    }
+    if (![...this.members.values()].some(({ hasJoined }) => hasJoined))
+      return void this.outgoing.push({ type: "heartbeat" })
+    this.#position = position
+    this.outgoing.push({
+      type: "checkpoint",
+      position: `${position}`,
+      check: checkOf(position),
+      joined,
+      behind: position < database.head,
+    })
+  }
+}
+
+const checkOf = (position: number) => Number.MAX_SAFE_INTEGER - position

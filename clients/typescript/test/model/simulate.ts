@@ -1,0 +1,102 @@
+// One seeded run, in which anything that may be late, lost or refused sometimes is.
+
+import assert from "node:assert/strict"
+import type { Client, createClient } from "../../src/index.js"
+import { NAMES } from "./database.js"
+import { World } from "./world.js"
+
+const STEPS = 400
+
+/** Returns how many results it has judged. */
+export async function simulate(seed: number, create?: typeof createClient): Promise<number> {
+  const transport = seed % 2 ? "sse" : "websocket"
+  const world = new World(seed, { transport, patience: [0, 300, Infinity][seed % 3], keep: seed % 5 ? 0 : 500 }, create)
+  const { random, engine, clock } = world
+  const any = <Item>(items: Iterable<Item>): Item | undefined => [...items][random([...items].length || 1)]
+
+  function toggle() {
+    const query = any(world.queries)
+    if (query && random(6) < world.queries.size) world.close(query)
+    else world.open(any(NAMES)!, { isProxied: random(4) === 0 })
+  }
+
+  /** One listener never ends, and the other changes the queries while others have yet to hear of the delta. */
+  function misbehave(client: Client) {
+    client.onDelta(() => new Promise(() => {}))
+    client.onDelta(() => isWild && random(12) === 0 && toggle())
+  }
+
+  function reopen() {
+    const keys = Array.from(world.queries, ({ key }) => key)
+    world.start({}, misbehave)
+    for (const key of keys) if (random(4)) world.open(key.match(/\w+$/)![0], { isProxied: key.includes("proxy") })
+  }
+
+  async function changeUser() {
+    world.user = world.user === "ada" ? "ben" : "ada"
+    // The tickets that it asks for may never come.
+    void world.client.refresh()
+    await clock.pass(0)
+    const { resume, queries } = world.client.state()
+    assert(queries.size === 0 || world.userIn(resume.user!) === world.user, "the former user's rows are still there")
+  }
+
+  async function answer() {
+    const request = any(engine.requests)
+    if (!request || random(8)) return request?.answer()
+    const cutShort = async () => new Response((await request.response.text()).slice(0, -2), request.response)
+    request.answer(
+      random(2) && request.response.ok ? await cutShort() : new Response("", { status: random(2) ? 429 : 503 }),
+    )
+  }
+
+  function endShape() {
+    const link = any(engine.links)
+    const id = any(link?.members.keys() ?? [])
+    if (id !== undefined) link!.endShape(id, any([401, 429, 503])!)
+  }
+
+  const actions: [number, () => unknown][] = [
+    [24, () => world.write()],
+    [60, answer],
+    [30, () => any(engine.links)?.listen()],
+    [
+      30,
+      () =>
+        any(engine.links)?.advance(
+          (least, head) => (random(2) ? head : least + random(head - least + 1)),
+          () => random(3) > 0,
+        ),
+    ],
+    [50, () => any(engine.links)?.deliver(1 + random(8))],
+    [24, () => clock.pass(random(20) ? random(150) : random(8000))],
+    [8, toggle],
+    [5, () => any(engine.links)?.cut()],
+    [2, endShape],
+    [2, () => world.truncate(random(2) ? "a" : "b")],
+    [1, reopen],
+    [1, changeUser],
+  ]
+  const choices = actions.flatMap(([weight, action]) => Array<() => unknown>(weight).fill(action))
+
+  let isWild = true
+  try {
+    world.store.before = () => isWild && new Promise((resolve) => setTimeout(resolve, random(200)))
+    world.start({}, misbehave)
+    for (const name of NAMES.slice(random(3))) world.open(name)
+    await world.run()
+    for (let step = 0; step < STEPS; step++) {
+      await choices[random(choices.length)]!()
+      await clock.pass(0)
+      world.judge()
+    }
+    isWild = false
+    await world.agrees(20_000)
+    await world.client.saved()
+    assert.equal(world.store.saved?.seq, world.client.state().seq)
+    await world.end()
+    return world.judged
+  } finally {
+    clock.restore()
+  }
+}
