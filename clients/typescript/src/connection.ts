@@ -53,6 +53,8 @@ export class Connection {
   /** The attempts since the last checkpoint that have failed. */
   #failures = 0
   #transport = 0
+  /** Whether the first transport has ever worked, so that the second was only reached during an outage. */
+  #hasFirstWorked = false
   /** Whether the link has had a checkpoint or a heartbeat. */
   #isSettled = false
   /** Whether the link lacks a frame that it could not send. */
@@ -103,6 +105,7 @@ export class Connection {
   }
 
   async #open() {
+    if (this.#link && this.#hasFirstWorked) this.#transport = 0
     if (this.#link) this.stop(true)
     const attempt = ++this.#attempt
     // Each transport has two attempts before it is given longer, since one may have met the same dead node.
@@ -146,6 +149,7 @@ export class Connection {
       ;[this.#failures, this.#position] = [0, frame.position]
     }
     if (frame.type === "checkpoint" || frame.type === "heartbeat") this.#isSettled = true
+    this.#hasFirstWorked ||= this.#isSettled && this.#transport === 0
     this.#expectFrameWithin(this.#silence * (this.#isWebSocket ? 2 ** this.#silentSockets : 1))
     this.#reopenIfOutdated()
     this.#events.frame(frame)

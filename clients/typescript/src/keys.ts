@@ -26,11 +26,11 @@ export function keyOf(query: string | ProxiedQuery | TableQuery, options: NamedQ
     allowOnly(options, "a named shape", ["params"])
     return withParameters(NAMED + encodeURIComponent(query), printed(options.params))
   }
-  if (typeof query === "object" && "url" in query && typeof query.url === "string") {
+  if (typeof query === "object" && query && "url" in query && typeof query.url === "string") {
     allowOnly(query, "a query through a proxy", ["url", "params"])
     return PROXY + withParameters(query.url.replace(/#.*/, ""), printed(query.params))
   }
-  if (typeof query === "object" && "table" in query && typeof query.table === "string") {
+  if (typeof query === "object" && query && "table" in query && typeof query.table === "string") {
     allowOnly(query, "a query of a table", ["table", "where", "values", "columns", "orderBy", "limit"])
     const { table, where, values = [], columns, orderBy, limit } = query
     const quoted = (name: string) => `"${name.replaceAll('"', '""')}"`

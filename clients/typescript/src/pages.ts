@@ -48,6 +48,8 @@ export async function ask(fetch: Fetch, { id, query, url, init, patience, signal
     })
     return interpret(id, query, response, text)
   } catch (error) {
+    // The changes since the last page are more than a string can hold. A new first sync comes in pages.
+    if (error instanceof RangeError) return refusal(id, 409, undefined)
     return { ...refusal(id, 503, `no whole response: ${error}`), hasTimedOut: request.signal.aborted }
   } finally {
     clearTimeout(timer)

@@ -56,6 +56,23 @@ export async function simulate(seed: number, create?: typeof createClient): Prom
     if (id !== undefined) link!.endShape(id, any([401, 429, 503])!)
   }
 
+  /** A link is cut just before a checkpoint, and the next reaches a node that has not come as far. */
+  async function moveToSlowerNode() {
+    for (let commits = 0; commits < 3; commits++) world.write()
+    for (const link of [...engine.links]) {
+      link.advance()
+      link.deliver(link.outgoing.length - 1)
+      await clock.pass(0)
+      link.cut()
+    }
+    await clock.pass(400)
+    for (const link of [...engine.links]) {
+      link.listen()
+      link.advance((least, head) => Math.min(least + 1, head))
+      link.deliver()
+    }
+  }
+
   const actions: [number, () => unknown][] = [
     [24, () => world.write()],
     [60, answer],
@@ -72,6 +89,7 @@ export async function simulate(seed: number, create?: typeof createClient): Prom
     [24, () => clock.pass(random(20) ? random(150) : random(8000))],
     [8, toggle],
     [5, () => any(engine.links)?.cut()],
+    [2, moveToSlowerNode],
     [2, endShape],
     [2, () => world.truncate(random(2) ? "a" : "b")],
     [1, reopen],

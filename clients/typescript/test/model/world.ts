@@ -154,6 +154,7 @@ export class World {
 
   #compare(key: string, rows: readonly Row[], user: string, position: number) {
     const name = nameOf(key)
+    assert(user && position >= 0, `${name} is shown at no position`)
     const shown = this.database.isOrdered(name) ? rows : [...rows].sort((a, b) => Number(a.id) - Number(b.id))
     assert.deepEqual(shown, this.database.result({ name, user: this.userIn(user) }, position), `${name} at ${position}`)
     this.judged++

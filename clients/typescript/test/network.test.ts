@@ -1,0 +1,268 @@
+// Links, requests and credentials, against a model of the engine.
+
+import assert from "node:assert/strict"
+import { HEARTBEAT, type Link, TICKET_LIFETIME } from "./model/engine.js"
+import { story } from "./model/story.js"
+import { tokenOf, type World } from "./model/world.js"
+
+const linkOf = (world: World): Link => [...world.engine.links][0]!
+const opens = ({ engine }: World) => engine.log.filter((it) => typeof it !== "string" && it.type === "open")
+
+async function follow(world: World, ...names: string[]) {
+  const queries = names.map((name) => world.open(name))
+  await world.agrees()
+  return queries
+}
+
+story("a link that is silent for 6 s is replaced, with no refetch", async (world) => {
+  const [query] = await follow(world, "mine")
+  const silent = linkOf(world)
+  await world.clock.pass(1.5 * HEARTBEAT - 100)
+  assert.deepEqual([linkOf(world), query!.status], [silent, "live"])
+  await world.clock.pass(200)
+  assert.deepEqual([world.engine.links.has(silent), query!.status], [false, "behind"])
+  await world.agrees()
+  assert.equal(world.firstSyncs, 1)
+})
+
+story("a frame that takes longer than a heartbeat arrives", async (world) => {
+  await follow(world, "mine")
+  world.write()
+  for (let attempts = 0; world.client.position! < world.database.head; attempts++) {
+    assert(attempts < 4)
+    const link = linkOf(world)
+    link.listen()
+    link.advance()
+    link.deliver(attempts > 0 ? 1 : 0)
+    for (let seconds = 0; seconds < 20 && linkOf(world) === link; seconds++) {
+      link.trickle()
+      await world.clock.pass(1000)
+    }
+    if (linkOf(world) === link) link.deliver()
+    await world.clock.pass(1000)
+  }
+})
+
+story("a frame that cannot be read is asked for again", async (world) => {
+  await follow(world, "numbers")
+  world.database.commit(({ a }) => a.rows.set("1", { id: "1", owner: "ada", n: "77", note: null }))
+  const link = linkOf(world)
+  link.advance()
+  link.outgoing[0] = '{"type":"chan'
+  link.deliver()
+  await world.agrees()
+})
+
+story("a resume names the last checkpoint and its history, although no member is left", async (world) => {
+  const [query] = await follow(world, "mine")
+  const { cursor, cursorHandle, cursorCheck } = world.client.state().resume
+  world.close(query!)
+  await follow(world, "others")
+  const expected = { cursor, cursor_handle: cursorHandle, cursor_check: cursorCheck }
+  assert.deepEqual(opens(world).at(-1), { ...(opens(world).at(-1) as object), ...expected })
+  assert.match(cursorHandle!, /~/, "it is the handle in `joined`, and not that of a page")
+})
+
+story("one query too many is refused alone", async (world) => {
+  const open = (page: number) => world.client.query("least", { params: { page, padding: "x".repeat(100) } })
+  const queries = Array.from({ length: 1001 }, (_, page) => open(page))
+  await world.run(200)
+  linkOf(world).cut()
+  await world.run(400)
+  await assert.rejects(queries.pop()!.ready, /at most 1,000/)
+  assert(queries.every(({ status }) => status === "live"))
+})
+
+story("a query that is too long for a frame is refused alone", async (world) => {
+  await follow(world, "mine")
+  const long = world.client.query("least")
+  world.engine.refusals.push(413)
+  for (let turns = 0; turns < 10; turns++, await world.clock.pass(30)) {
+    for (const request of [...world.engine.requests]) request.answer()
+  }
+  if (world.options.transport === "websocket") {
+    linkOf(world).outgoing.push({ type: "closed", code: 1009, reason: "too long" })
+    linkOf(world).deliver()
+  }
+  assert.match(`${long.status} ${long.error}`, /^error.*(413|too long)/)
+  await world.agrees()
+})
+
+story("an outage is waited out with few attempts, and the rows stay", async (world) => {
+  const [query] = await follow(world, "mine", "others")
+  const earlier = opens(world).length
+  for (let tenths = 0; tenths < 600; tenths++, await world.clock.pass(100)) {
+    const link = linkOf(world)
+    link?.listen()
+    for (const id of link?.members.keys() ?? []) link.endShape(id, 503)
+    link?.deliver()
+  }
+  assert(opens(world).length - earlier < 60)
+  assert.equal(query!.status, "behind")
+  await world.agrees(10_000)
+  assert.equal(world.firstSyncs, 2)
+})
+
+story("one query that keeps ending does not stop the others for good", async (world) => {
+  const [stuck, other] = await follow(world, "mine", "others")
+  world.write()
+  for (let tenths = 0; tenths < 80; tenths++, await world.clock.pass(100)) {
+    const link = linkOf(world)
+    link?.listen()
+    for (const [id, { name }] of link?.members ?? []) if (name === "mine") link.endShape(id, 503)
+    link?.advance()
+    link?.deliver()
+  }
+  assert.deepEqual([stuck!.status, other!.status], ["loading", "live"])
+  await world.agrees(15_000)
+})
+
+story("a first sync waits as long as a 429 says, and tells why it is loading", async (world) => {
+  const query = world.open("mine")
+  await world.clock.pass(0)
+  world.engine.requests[0]!.answer(Response.json({ message: "busy" }, { status: 429, headers: { "retry-after": "5" } }))
+  await world.run(4900)
+  assert.deepEqual([query.status, query.error?.message, world.firstSyncs], ["loading", "429 busy", 1])
+  await world.agrees()
+  assert.equal(query.error, undefined)
+})
+
+story("a request that is never answered is made again", async (world) => {
+  let isFirst = true
+  const hang = ({ signal }: RequestInit) => new Promise<never>((_, reject) => signal!.addEventListener("abort", reject))
+  const fetch = (url: string, init: RequestInit) => {
+    const response = isFirst ? hang(init) : world.engine.fetch(url, init)
+    isFirst = false
+    return response
+  }
+  world.start({ fetch })
+  world.open("mine")
+  await world.agrees(15_000)
+})
+
+story(
+  "a response that no string can hold is a refetch",
+  async (world) => {
+    world.open("least")
+    await world.clock.pass(0)
+    world.engine.requests[0]!.answer()
+    await world.clock.pass(0)
+    const [second, chunk] = [world.engine.requests[0]!, new Uint8Array(2 ** 26).fill(32)]
+    second.answer(new Response(new ReadableStream({ pull: (body) => body.enqueue(chunk) }), second.response))
+    await world.agrees()
+    assert.equal(world.firstSyncs, 2)
+  },
+  { transport: "websocket" },
+)
+
+story(
+  "a POST that is refused for its many expired tokens is made again with a fresh one",
+  async (world) => {
+    await follow(world, "mine")
+    world.engine.refusals.push(429)
+    linkOf(world).cut()
+    await world.agrees()
+    assert.equal(world.firstSyncs, 1)
+  },
+  { transport: "sse" },
+)
+
+story(
+  "tokens and tickets are renewed for hours with no refetch, and no pause",
+  async (world) => {
+    const queries = [world.open("mine"), world.open("others", { isProxied: true })]
+    await world.agrees()
+    for (const query of queries) query.subscribe(({ status }) => assert.equal(status, "live"))
+    await world.run(4000_000)
+    assert.equal(world.firstSyncs, 2)
+    assert(world.engine.log.length < (6 * 4000_000) / (TICKET_LIFETIME / 2))
+  },
+  { store: undefined },
+)
+
+story("a device that has slept resumes with a new token and new tickets", async (world) => {
+  world.open("others", { isProxied: true })
+  await follow(world, "mine")
+  world.clock.now += 86_400_000
+  await world.agrees()
+  assert.equal(world.firstSyncs, 2)
+})
+
+const USERS = {
+  "another user": ["ada", "ben"],
+  "a user whose number is the same double": ["9007199254740992", "9007199254740993"],
+}
+for (const [name, users] of Object.entries(USERS)) {
+  story(`${name} is shown none of the former's changes, with no call of refresh`, async (world) => {
+    let [user] = users
+    const claims = () => `{"sub":${/^\d/.test(user!) ? user : `"${user}"`},"exp":4e9}`
+    const query = world.start({ token: () => `e30.${btoa(claims())}.`, store: undefined }).query("others")
+    await world.run()
+    const statuses: string[] = []
+    query.subscribe(({ status }) => statuses.push(status))
+    user = users[1]
+    world.write()
+    await world.run()
+    assert.deepEqual([statuses[0], query.status, world.firstSyncs], ["loading", "live", 2])
+  })
+}
+
+story(
+  "a token with other claims costs a refetch only if they change the query",
+  async (world) => {
+    let claims = {}
+    const query = world.start({ token: () => tokenOf("ada", claims), store: undefined }).query("others")
+    await world.run()
+    claims = { theme: "dark" }
+    await world.run(2000)
+    assert.equal(world.firstSyncs, 1)
+    claims = { team: "7" }
+    await world.run(500, () => true)
+    assert.deepEqual([query.status, query.rows], ["loading", []])
+  },
+  { patience: Infinity },
+)
+
+story("a slow answer with the former user's token does not replace the present one's", async (world) => {
+  const answers: ((token: string) => void)[] = []
+  world.start({ token: () => new Promise((answer) => answers.push(answer)) })
+  world.open("mine")
+  await world.clock.pass(0)
+  const refreshed = world.client.refresh()
+  for (const [index, user] of [
+    [1, "ben"],
+    [0, "ada"],
+  ] as const)
+    answers[index]!(tokenOf(user))
+  await refreshed
+  await world.clock.pass(0)
+  assert.match(world.engine.requests[0]!.response.headers.get("electric-handle")!, /ben/)
+})
+
+story("signing out withdraws the rows at once, and signing in brings them back", async (world) => {
+  let user: string | undefined = "ada"
+  world.start({ token: () => user && tokenOf(user) })
+  const [query] = await follow(world, "others")
+  user = undefined
+  await world.client.refresh()
+  await world.client.saved()
+  assert.deepEqual([query!.rows, world.store.saved?.rows.size], [[], 0])
+  await world.run()
+  await assert.rejects(query!.ready, { status: 401 })
+  user = "ada"
+  await world.agrees(15_000)
+})
+
+story("a token function that fails is reported, and only delays", async (world) => {
+  let [isOffline, reports] = [false, 0]
+  const token = async () => (isOffline ? assert.fail("offline") : tokenOf("ada"))
+  world.start({ token, onError: () => reports++ })
+  const [query] = await follow(world, "mine")
+  isOffline = true
+  linkOf(world).cut()
+  world.open("others")
+  await world.run(5000)
+  assert(query!.status === "behind" && reports > 0)
+  isOffline = false
+  await world.agrees(10_000)
+})

@@ -1,0 +1,121 @@
+// What a client does with its store.
+
+import assert from "node:assert/strict"
+import type { Delta } from "../src/index.js"
+import { story } from "./model/story.js"
+import type { World } from "./model/world.js"
+
+const ONCE = { transport: "websocket" } as const
+
+async function save(world: World) {
+  for (const name of ["mine", "least"]) world.open(name)
+  world.open("others", { isProxied: true })
+  await world.agrees()
+  await world.client.close()
+  world.queries.clear()
+}
+
+story("a reopened client shows its rows before the network answers, and fetches only what it missed", async (world) => {
+  await save(world)
+  const [{ position }, syncs] = [world.client, world.firstSyncs]
+  world.write()
+  world.start()
+  const queries = [world.open("least"), world.open("others", { isProxied: true })]
+  await Promise.all(queries.map(({ ready }) => ready))
+  assert.deepEqual([world.judge(), queries[0]!.status], [position, "behind"])
+  await world.agrees()
+  world.open("mine")
+  await world.agrees()
+  assert.equal(world.firstSyncs, syncs)
+})
+
+story(
+  "it shows them although the token never comes",
+  async (world) => {
+    await save(world)
+    world.start({ token: () => new Promise(() => {}) })
+    const query = world.open("mine")
+    await world.clock.pass(2500)
+    assert.equal(query.status, "behind")
+  },
+  ONCE,
+)
+
+story(
+  "a saved query that the app does not open again is dropped",
+  async (world) => {
+    await save(world)
+    world.start()
+    const { key } = world.open("mine")
+    await world.run(31_000)
+    assert.deepEqual([...world.store.saved!.queries.keys()], [key])
+  },
+  ONCE,
+)
+
+const UNUSABLE: Record<string, (world: World) => void> = {
+  "is another user's": (world) => Object.assign(world, { user: "ben" }),
+  "has a later version": ({ store }) => Object.assign(store.saved!, { resume: { version: 2, place: [] } }),
+  "has lost a row": ({ store }) => store.saved!.rows.delete([...store.saved!.rows.keys()][0]!),
+}
+for (const [name, spoil] of Object.entries(UNUSABLE)) {
+  story(
+    `a saved state that ${name} is erased unseen`,
+    async (world) => {
+      await save(world)
+      spoil(world)
+      const deltas: Delta[] = []
+      world.start().onDelta((delta) => deltas.push(delta))
+      const query = world.open("mine")
+      await world.client.saved()
+      assert.deepEqual([query.status, deltas[0]?.rows.size, world.store.saved!.rows.size], ["loading", 0, 0])
+      await world.agrees()
+    },
+    ONCE,
+  )
+}
+
+story(
+  "a busy store holds nothing up, and is then given one delta",
+  async (world) => {
+    let release = () => {}
+    world.store.before = () => new Promise<void>((resolve) => (release = resolve))
+    world.open("mine")
+    for (let commits = 0; commits < 5; commits++) await world.agrees()
+    world.store.before = () => {}
+    release()
+    await world.client.saved()
+    assert.deepEqual([world.store.writes, world.store.saved!.seq], [2, world.client.state().seq])
+  },
+  ONCE,
+)
+
+story(
+  "a store that fails is reported once, and catches up when it can",
+  async (world) => {
+    let reports = 0
+    world.start({ onError: () => reports++ })
+    world.open("mine")
+    await world.agrees()
+    world.store.before = () => assert.fail("the disk is full")
+    for (let commits = 0; commits < 5; commits++) await world.agrees()
+    await assert.rejects(world.client.saved(), /disk is full/)
+    world.store.before = () => {}
+    await world.run(4000)
+    assert.deepEqual([reports, world.store.saved!.seq], [1, world.client.state().seq])
+  },
+  ONCE,
+)
+
+story(
+  "a store that cannot be read costs only a download",
+  async (world) => {
+    const reported: unknown[] = []
+    const store = { load: () => Promise.reject("blocked"), write: () => assert.fail("it was written to") }
+    world.start({ store, onError: (error) => reported.push(error) })
+    world.open("mine")
+    await world.agrees()
+    assert.deepEqual(reported, ["blocked"])
+  },
+  ONCE,
+)
