@@ -8,6 +8,7 @@
 //! They stop while the stream is [late](Window::is_late).
 
 use std::io;
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -17,7 +18,7 @@ use std::time::Duration;
 use socket2::{SockRef, Socket};
 use sv_ports::Pace;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::window::Window;
@@ -64,9 +65,9 @@ pub struct Paced {
 
 impl Paced {
     /// `rest` is the longest rest. If that is zero, the result behaves as an ordinary socket.
-    pub async fn connect(host: &str, port: u16, rest: Duration) -> io::Result<(Paced, Option<Steering>)> {
+    pub async fn connect(addresses: &[SocketAddr], rest: Duration) -> io::Result<(Paced, Option<Steering>)> {
         let prepare = |socket: &SockRef<'_>| !rest.is_zero() && buffer::prepare(socket).is_ok();
-        let (socket, is_steered) = dial::any(lookup_host((host, port)).await?, prepare).await?;
+        let (socket, is_steered) = dial::any(addresses.iter().copied(), prepare).await?;
         let (origin, wanted) = (Instant::now(), Arc::<Wanted>::default());
         let copy = is_steered.then(|| SockRef::from(&socket).try_clone()).transpose()?;
         let steering =

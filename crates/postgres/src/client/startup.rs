@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use postgres_protocol::authentication::{md5_hash, sasl};
 use postgres_protocol::message::frontend;
-use tokio::net::UnixStream;
+use tokio::net::{UnixStream, lookup_host};
 
 use super::paced::Paced;
+use super::tls::Peer;
 use super::{Address, Connection, Reader, Socket, answered, settings};
 use crate::error::{Error, Result, code};
 
@@ -17,6 +18,9 @@ const STOP_WHEN_ABANDONED: &str = "SET client_connection_check_interval = '1s'";
 const POOLER: &str = "the database URL leads to PgBouncer, and the engine cannot work through a pooler, since it \
     needs replication and its own session settings. Fix: give it the host and port of Postgres itself, which \
     providers call the direct connection. Your application can go on using PgBouncer";
+const CLEAR_TEXT: &str = "the server asks for the password in clear text, and the engine has not sent it, since that \
+    server is neither on this machine nor verified. Fix: use scram-sha-256 for this role in pg_hba.conf, or add \
+    sslmode=verify-full to the database URL, with an sslrootcert if the system does not trust its authority";
 
 impl Connection {
     pub async fn open(address: &Address) -> Result<Connection> {
@@ -35,12 +39,12 @@ impl Connection {
 
     async fn open_with(address: &Address, extra: Option<(&str, &str)>, rest: Duration) -> Result<Connection> {
         let open = async {
-            let (mut connection, binding) = open_socket(address, rest).await?;
+            let (mut connection, peer) = open_socket(address, rest).await?;
             let login = [("user", &*address.user), ("database", &*address.database)];
             let options = address.options.as_deref().map(|options| ("options", options));
             let parameters = settings::AT_STARTUP.iter().copied().chain(login).chain(options).chain(extra);
             frontend::startup_message(parameters, &mut connection.output)?;
-            connection.authenticate(address, binding).await?;
+            connection.authenticate(address, peer).await?;
             connection.finish().await?;
             connection.script(&settings::statement()).await?;
             // Postgres on Windows refuses this, and the session is usable without it.
@@ -53,11 +57,11 @@ impl Connection {
         answered(open).await.map_err(with_fix)
     }
 
-    async fn authenticate(&mut self, address: &Address, binding: Option<Vec<u8>>) -> Result<()> {
+    async fn authenticate(&mut self, address: &Address, peer: Peer) -> Result<()> {
         let password = address.password.as_bytes();
         let (method, data) = self.challenge().await?;
         address.allowed_methods.check(method)?;
-        match (method, binding.filter(|_| address.bind_channel)) {
+        match (method, peer.binding.filter(|_| address.bind_channel)) {
             (10, Some(binding)) => {
                 let binding = sasl::ChannelBinding::tls_server_end_point(binding);
                 self.scram(sasl::SCRAM_SHA_256_PLUS, password, binding).await?;
@@ -66,6 +70,7 @@ impl Connection {
                 return Err(Error::Misconfigured("channel_binding=require needs TLS and SCRAM".into()));
             }
             (0, _) => return Ok(()),
+            (3, _) if !peer.is_trusted => return Err(Error::Misconfigured(CLEAR_TEXT.into())),
             (3, _) => frontend::password_message(password, &mut self.output)?,
             (5, _) => {
                 let hash = md5_hash(address.user.as_bytes(), password, Reader(&data).array()?);
@@ -98,17 +103,19 @@ impl Connection {
     }
 }
 
-async fn open_socket(address: &Address, rest: Duration) -> Result<(Connection, Option<Vec<u8>>)> {
+async fn open_socket(address: &Address, rest: Duration) -> Result<(Connection, Peer)> {
     if address.host.starts_with('/') {
         let socket = UnixStream::connect(format!("{}/.s.PGSQL.{}", address.host, address.port)).await?;
-        return Ok((Connection::new(Box::new(socket), None), None));
+        return Ok((Connection::new(Box::new(socket), None), Peer { is_trusted: true, binding: None }));
     }
-    let (socket, steering) = Paced::connect(&address.host, address.port, rest).await?;
-    let (socket, binding) = match &address.tls {
+    let resolved = Vec::from_iter(lookup_host((&*address.host, address.port)).await?);
+    let (socket, steering) = Paced::connect(&resolved, rest).await?;
+    let (socket, mut peer) = match &address.tls {
         Some(tls) => tls.negotiate(socket, &address.host).await?,
-        None => (Box::new(socket) as Box<dyn Socket>, None),
+        None => (Box::new(socket) as Box<dyn Socket>, Peer::default()),
     };
-    Ok((Connection::new(socket, steering), binding))
+    peer.is_trusted |= resolved.iter().all(|it| it.ip().to_canonical().is_loopback());
+    Ok((Connection::new(socket, steering), peer))
 }
 
 /// Marks the refusals that an operator must act on, and adds what to do.

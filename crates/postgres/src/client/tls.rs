@@ -22,6 +22,15 @@ use super::Socket;
 use super::paced::Paced;
 use crate::error::{Error, Result};
 
+/// What is known of the server before it asks for the password.
+#[derive(Default)]
+pub struct Peer {
+    /// Whether it is on this machine, or has shown a certificate that leads to a trusted root.
+    pub is_trusted: bool,
+    /// SCRAM's channel binding data, if the connection is encrypted.
+    pub binding: Option<Vec<u8>>,
+}
+
 pub struct Tls {
     /// Whether a server that offers no TLS is refused.
     required: bool,
@@ -72,19 +81,14 @@ impl Tls {
         Ok(Arc::new(config).into())
     }
 
-    /// Asks Postgres for TLS, and performs the handshake if it agrees. For an encrypted connection it also returns
-    /// SCRAM's channel binding data.
-    pub async fn negotiate(
-        &self,
-        mut socket: Paced,
-        host: &str,
-    ) -> Result<(Box<dyn Socket>, Option<Vec<u8>>)> {
+    /// Asks Postgres for TLS, and performs the handshake if it agrees.
+    pub async fn negotiate(&self, mut socket: Paced, host: &str) -> Result<(Box<dyn Socket>, Peer)> {
         let mut request = bytes::BytesMut::new();
         postgres_protocol::message::frontend::ssl_request(&mut request);
         socket.write_all(&request).await?;
         match socket.read_u8().await? {
             b'S' => {}
-            b'N' if !self.required => return Ok((Box::new(socket), None)),
+            b'N' if !self.required => return Ok((Box::new(socket), Peer::default())),
             b'N' => {
                 return Err(Error::Misconfigured(
                     "Postgres does not offer TLS: set ssl = on, or change sslmode".into(),
@@ -105,7 +109,7 @@ impl Tls {
             }
         })?;
         let binding = socket.get_ref().1.peer_certificates().and_then(<[_]>::first).and_then(channel_binding);
-        Ok((Box::new(socket), binding))
+        Ok((Box::new(socket), Peer { is_trusted: self.roots.is_some(), binding }))
     }
 }
 
