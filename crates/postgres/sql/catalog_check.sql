@@ -295,6 +295,7 @@ BEGIN
       PERFORM @name@.repeat_departures(ARRAY(SELECT member FROM @name@.followed WHERE premises IS NOT NULL
         AND NOT pg_visible_in_snapshot(@name@.full_xid(xmin, pg_snapshot_xmax(checking)), checked)));
     END IF;
+    PERFORM @name@.make_leave(root), @name@.put_in_doubt(root) FROM unnest(@name@.unstreamed_tables()) root;
     -- In one statement, the stable `changed_tables` would read an older snapshot than the digests that are remembered.
     buckets := @name@.changed_buckets();
     changed := @name@.changed_tables(buckets);
@@ -336,7 +337,7 @@ BEGIN
   IF raises_limit THEN PERFORM @name@.raise_broadcast_limit(slot, walsender); END IF;
   RETURN (SELECT json_build_object('snapshot', pg_current_snapshot()::text,
       'digest', md5(concat((SELECT secret FROM @name@.settings), array_agg(made), ARRAY(SELECT xmin FROM @name@.lapses),
-        ARRAY(SELECT xmin FROM @name@.trigger_failures),
+        ARRAY(SELECT xmin FROM @name@.trigger_failures), @name@.unstreamed_tables(),
         -- A table that has just joined is not among the objects yet.
         ARRAY(SELECT xmin FROM @name@.followed WHERE member = root),
         -- A link that was open at one poll may be dead at the next, and a new one may have taken the place of an old one.
@@ -350,12 +351,10 @@ BEGIN
       UNION ALL SELECT made, ended FROM @name@.released_rows(released) WHERE released IS NOT NULL) catalog_rows);
 END $$;
 
--- Whether a session can learn of writes to the catalog from notices, and whether it should. Their wording is known only
--- for the versions that are tested.
+-- Whether a session can learn of writes to the catalog from notices, and whether it should.
 CREATE OR REPLACE FUNCTION @name@.use_of_notices() RETURNS json LANGUAGE sql STABLE AS $$
   SELECT json_build_array(
-    current_setting('server_version_num')::int < 190000
-      AND has_function_privilege('lo_create(oid)', 'EXECUTE') AND has_function_privilege('lo_unlink(oid)', 'EXECUTE'),
+    has_function_privilege('lo_create(oid)', 'EXECUTE') AND has_function_privilege('lo_unlink(oid)', 'EXECUTE'),
     @name@.is_large_schema() OR @name@.event_trigger_versions() IS NULL)
 $$;
 

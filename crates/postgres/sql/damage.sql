@@ -37,8 +37,8 @@ UNION ALL SELECT format('the sequence %s is unreadable, as can happen after a pr
   FROM relations, concat('@name@.', quote_ident(relname)) name
   WHERE relname = 'vouched' AND NOT EXISTS (TABLE @name@.vouched)
     OR relname = 'vouched_run' AND NOT EXISTS (TABLE @name@.vouched_run)
-    -- Earlier versions lack these, so the query cannot name them.
-    OR CASE WHEN relname IN ('cleared', 'given_up') THEN query_to_xml('TABLE ' || name, false, true, '')::text = '' END
+    OR relname = 'cleared' AND NOT EXISTS (TABLE @name@.cleared)
+    OR relname = 'given_up' AND NOT EXISTS (TABLE @name@.given_up)
 
 -- Default privileges give these, and so do scripts that grant on every schema. A right to read is harmless.
 UNION ALL SELECT format('the role %s may change the schema @name@, and so what clients are sent', recipient),
@@ -47,7 +47,7 @@ UNION ALL SELECT format('the role %s may change the schema @name@, and so what c
     WHEN grantee = 0 THEN false
     WHEN (kind, privilege) IN (('SCHEMA', 'USAGE'), ('TABLE', 'SELECT'), ('SEQUENCE', 'SELECT')) THEN true
     ELSE grantee IN (SELECT oid FROM engines) AND privilege IN ('INSERT', 'UPDATE', 'DELETE', 'EXECUTE')
-      AND object <> '@name@.withdrawn' END
+      AND object NOT IN ('@name@.withdrawn', '@name@.admitted') END
   GROUP BY recipient
 
 UNION ALL SELECT 'pg_dump fails for the owner of the database, who may not read the schema @name@',

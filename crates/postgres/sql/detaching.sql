@@ -36,11 +36,11 @@ CREATE OR REPLACE FUNCTION @name@.is_detaching(root oid) RETURNS bool LANGUAGE s
     WHERE NOT EXISTS (SELECT FROM @name@.followed WHERE member = link.child AND detached_by = link.made))
 $$;
 
--- For a publication FOR ALL TABLES that publishes through roots, Postgres crashes if it looks for the root of a partition whose
--- link is pending. So the engine must not make anybody's walsender look again, as `refresh_walsenders` would.
-CREATE OR REPLACE FUNCTION @name@.must_await_detach(root oid) RETURNS bool LANGUAGE sql STABLE AS $$
-  SELECT EXISTS (SELECT FROM pg_publication WHERE puballtables AND (pubviaroot OR pubname = '@name@'))
-    AND EXISTS (SELECT FROM @name@.pending_links(root))
+-- A walsender that reads a `crashing_publication` crashes when it looks for the root of a partition whose link is pending. Any
+-- table's join can make it forget the root that it knew, and look again.
+CREATE OR REPLACE FUNCTION @name@.must_await_detach() RETURNS bool LANGUAGE sql STABLE AS $$
+  SELECT EXISTS (SELECT FROM pg_publication WHERE puballtables AND pubviaroot) AND @name@.crashing_publication() IS NOT NULL
+    AND EXISTS (SELECT FROM pg_inherits WHERE inhdetachpending)
 $$;
 
 -- A walsender remembers under which table it publishes each partition, and a link that becomes pending does not make it forget.

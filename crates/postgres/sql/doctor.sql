@@ -1,13 +1,8 @@
 -- Each problem with the application's tables, as a `doctor::TableProblem`. It must work before our schema exists.
 SELECT coalesce(json_agg(json_build_object('table', c.oid::regclass,
     'problem', format(problem, c.oid::regclass, partial),
-    'fix', format(fix, c.oid::regclass, current_user, relnamespace::regnamespace, partial,
-      -- Postgres refuses to update a published table or partition that has no replica identity. As `lacks_identity` in identity.sql.
-      CASE WHEN step = 6 THEN (SELECT string_agg(format('ALTER TABLE %s REPLICA IDENTITY FULL; ', leaf.oid::regclass), '' ORDER BY leaf.oid)
-        FROM (WITH RECURSIVE tree(member) AS (SELECT c.oid UNION SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = member) TABLE tree) members
-          JOIN pg_class leaf ON leaf.oid = member
-        WHERE leaf.relkind = 'r' AND leaf.relreplident <> 'f' AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = leaf.oid AND indimmediate
-          AND indisvalid AND CASE leaf.relreplident WHEN 'd' THEN indisprimary ELSE indisreplident END)) END),
+    'fix', format(fix, c.oid::regclass, current_user, relnamespace::regnamespace, partial),
+    'needs_admission', step = 6,
     'owner', CASE WHEN NOT owns THEN json_build_object('name', relowner::regrole, 'is_provider', is_provider,
       'is_grantable', NOT owner.rolsuper AND NOT is_provider AND (pg_has_role(relowner, 'MEMBER WITH ADMIN OPTION')
         OR current_setting('server_version_num')::int < 160000 AND (SELECT rolcreaterole FROM pg_roles WHERE rolname = current_user))) END
@@ -15,10 +10,10 @@ SELECT coalesce(json_agg(json_build_object('table', c.oid::regclass,
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_roles owner ON owner.oid = relowner,
   LATERAL (SELECT EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p') AS has_key,
     pg_has_role(relowner, 'USAGE') AS owns, owner.rolname ~ '^(supabase_|(rds|cloudsql|cloud_)admin$)' AS is_provider,
-    -- As `partial_publications` in schema.sql.
+    -- As `partial_publications` in publications.sql.
     (SELECT min(pubname::text) FROM pg_publication p, LATERAL (
-        SELECT prattrs FROM pg_publication_rel WHERE prpubid = p.oid AND c.oid IN (prrelid, pg_partition_root(prrelid))
-        UNION ALL SELECT NULL WHERE puballtables
+        SELECT prattrs FROM pg_publication_rel WHERE prpubid = p.oid AND NOT puballtables AND c.oid IN (prrelid, pg_partition_root(prrelid))
+        UNION ALL SELECT NULL WHERE puballtables AND NOT EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = c.oid)
         UNION ALL SELECT NULL FROM pg_publication_namespace WHERE pnpubid = p.oid AND (pnnspid = n.oid OR c.relkind = 'p'
           AND EXISTS (SELECT FROM pg_class part WHERE part.relnamespace = pnnspid AND pg_partition_root(part.oid) = c.oid))
       ) published
@@ -35,14 +30,14 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_roles owner 
     (5, partial IS NOT NULL, '%s cannot be synced while the publication %I leaves out one of its columns',
       '-- remove the column list from %4$I, or set its publish_generated_columns = stored'),
     (5, has_virtual, '%s has a virtual generated column, so it cannot be synced', '-- make the column of %s STORED'),
+    (5, EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid AND prrelid = c.oid WHERE pubname = '@name@' AND puballtables),
+      'the publication @name@ excepts %s, so it cannot be synced', '-- to sync %s, take it off that EXCEPT list'),
     (5, has_children, 'other tables inherit from %s, so it cannot be synced', '-- sync each child of %s instead'),
-    (5, has_key AND partial IS NULL AND NOT has_virtual AND NOT has_children AND NOT owns AND relreplident <> 'f',
-      'the engine may not set the replica identity of %s', 'ALTER TABLE %s REPLICA IDENTITY FULL;'),
     (6, has_key AND partial IS NULL AND NOT has_virtual AND NOT has_children AND relpersistence = 'p'
         AND NOT (owns AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@' AND NOT pg_has_role(pubowner, 'USAGE')))
         AND NOT EXISTS (SELECT FROM pg_publication p LEFT JOIN pg_publication_rel r ON r.prpubid = p.oid
-          WHERE pubname = '@name@' AND (puballtables OR prrelid = c.oid)),
-      'the engine may not publish %s', '%5$sALTER PUBLICATION @name@ ADD TABLE ONLY %1$s;')
+          WHERE pubname = '@name@' AND (puballtables OR prrelid = c.oid)) AND NOT @is_admitted@,
+      'the engine may not publish %s', '  PERFORM @name@.admit(NULL::%s);')
   ) finding(step, applies, problem, fix)
 WHERE applies AND relkind IN ('r', 'p') AND NOT relispartition AND c.oid >= 16384
   AND nspname NOT LIKE 'pg\_%' AND nspname NOT LIKE 'sharedview%'

@@ -1,5 +1,19 @@
 -- Under REPLICA IDENTITY FULL, Postgres refuses every update and delete of a table if any publication of it leaves
 -- out a column. The engine chose that identity, so it gives the table up before the application's writes can fail.
+-- A table that it no longer publishes gets back the identity that it had.
+
+CREATE OR REPLACE FUNCTION @name@.former_identities(relations oid[])
+RETURNS TABLE (relation oid, restoring text, forgetting text, is_ours bool, is_needed_by_others bool) LANGUAGE sql STABLE SET jit = off AS $$
+@former_identities@$$;
+
+-- The statement that records the relation's present identity for `former_identities`.
+CREATE OR REPLACE FUNCTION @name@.identity_record(relation oid) RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT format('CREATE OR REPLACE TRIGGER sharedview_replica_identity AFTER TRUNCATE ON %s WHEN (false) '
+      'EXECUTE FUNCTION pg_catalog.suppress_redundant_updates_trigger(%s)', relation::regclass,
+    CASE relreplident WHEN 'd' THEN quote_literal('DEFAULT') ELSE coalesce((SELECT format('%L, %L, %I', 'USING INDEX', indexrelid, i.relname)
+      FROM pg_index JOIN pg_class i ON i.oid = indexrelid WHERE indrelid = relation AND indisreplident), quote_literal('NOTHING')) END)
+  FROM pg_class WHERE oid = relation
+$$;
 
 -- The members whose updates `partial_publications` would make fail: those under a column list, unless a column is generated.
 CREATE OR REPLACE FUNCTION @name@.partly_published(root oid) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
@@ -12,7 +26,7 @@ BEGIN
 END $$;
 
 -- Makes a table leave if it has `partial_publications`.
--- If leaving our own publication is not enough, it gets the default identity again.
+-- If leaving our own publication is not enough, it gets its former identity, or the default if that is not on record.
 CREATE OR REPLACE FUNCTION @name@.keep_writable(root oid) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   members oid[];
@@ -26,15 +40,15 @@ BEGIN
       OR NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = root AND contype = 'p' AND NOT condeferrable) THEN
     members := @name@.members(root);
   END IF;
-  statements := ARRAY(SELECT format('ALTER TABLE %s REPLICA IDENTITY DEFAULT', oid::regclass)
-    FROM pg_class WHERE oid = ANY (members) AND oid IN (SELECT unnest(@name@.attached_members(root)))
+  statements := ARRAY(SELECT coalesce(restoring || '; ' || forgetting, format('ALTER TABLE %s REPLICA IDENTITY DEFAULT', oid::regclass))
+    FROM pg_class LEFT JOIN @name@.former_identities(members) ON relation = oid WHERE oid = ANY (members) AND oid IN (SELECT unnest(@name@.attached_members(root)))
       AND relreplident = 'f' ORDER BY oid <> root, oid);
   -- Without event triggers, leaving sooner would lose the evidence of a migration that the stream has not reached.
   IF @name@.event_trigger_versions() IS NULL THEN PERFORM @name@.require_inferred(ARRAY[root]); END IF;
   IF root = ANY (members) THEN PERFORM @name@.stop_following(root); ELSE PERFORM @name@.make_leave(root); END IF;
   IF statements = '{}' OR @name@.partial_publications(root) = '{}' THEN RETURN; END IF;
   PERFORM @name@.run_without_triggers(statements);
-  RAISE WARNING '@name@ has stopped syncing %, and has set its replica identity to DEFAULT', root::regclass
+  RAISE WARNING '@name@ has stopped syncing %, and has put back its replica identity', root::regclass
     USING DETAIL = 'A publication leaves out one of its columns, so with REPLICA IDENTITY FULL it could not be updated.';
 EXCEPTION WHEN insufficient_privilege THEN
   NULL;
@@ -60,8 +74,9 @@ BEGIN
   IF @name@.event_trigger_versions() IS NOT NULL AND NOT @name@.must_avoid_followed() THEN
     IF EXISTS (SELECT FROM @name@.followed WHERE member = withdraw_without_identity.root) THEN RETURN; END IF;
   END IF;
-  IF NOT @name@.lacks_identity(root) AND @name@.has_printable_names(root) THEN RETURN; END IF;
-  IF EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@' AND (puballtables OR NOT pg_has_role(pubowner, 'USAGE'))) THEN RETURN; END IF;
+  IF NOT @name@.lacks_identity(root) AND NOT @name@.will_lack_identity(root) AND @name@.has_printable_names(root) THEN RETURN; END IF;
+  IF NOT EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid AND prrelid = root
+    WHERE pubname = '@name@' AND NOT puballtables AND pg_has_role(pubowner, 'USAGE')) THEN RETURN; END IF;
   version := @name@.publication_version(root);
   IF NOT @name@.must_avoid_followed() THEN PERFORM @name@.require_inferred(ARRAY[root]); END IF;
   PERFORM @name@.stop_following(root);
@@ -70,7 +85,8 @@ END $$;
 
 -- Applies `keep_writable` and `withdraw_without_identity` to the tables of these relations, or with NULL to every
 -- table. Those in our publication count even if they are not followed, since a table stays there after a history has
--- ended, and an administrator may have put it there in advance. Returns false if one could not be locked.
+-- ended, and an administrator may have put it there in advance. So do those that still have the identity that we gave them.
+-- Returns false if one could not be locked.
 DROP FUNCTION IF EXISTS @name@.keep_all_writable;
 CREATE FUNCTION @name@.keep_all_writable(relations oid[]) RETURNS bool LANGUAGE plpgsql AS $$
 DECLARE
@@ -83,6 +99,10 @@ BEGIN
       UNION SELECT c.oid FROM pg_publication, pg_class c
         WHERE pubname = '@name@' AND puballtables AND relreplident = 'f' AND NOT relispartition
           AND (relations IS NULL OR c.oid = ANY (roots))
+      UNION SELECT coalesce(pg_partition_root(tgrelid)::oid, tgrelid) FROM pg_trigger
+        WHERE relations IS NULL AND tgname = 'sharedview_replica_identity'
+      UNION SELECT root FROM (SELECT DISTINCT unnest(roots)) it(root) WHERE EXISTS (SELECT FROM pg_trigger
+        WHERE tgrelid = ANY (@name@.members(root)) AND tgname = 'sharedview_replica_identity')
       ORDER BY 1 LOOP
     BEGIN
       PERFORM @name@.keep_writable(published);
@@ -111,3 +131,39 @@ EXCEPTION WHEN OTHERS THEN
   -- The monitor tries again.
   NULL;
 END $$;
+
+-- Puts back the identities that nobody needs any more, a few at a time, since the application queues behind each lock until the
+-- commit. A table that a migration has only made leave keeps ours. Returns false if the monitor should call again.
+CREATE OR REPLACE FUNCTION @name@.put_back_identities() RETURNS bool LANGUAGE plpgsql SET lock_timeout = '10ms' AS $$
+DECLARE
+  unused oid[] := ARRAY(SELECT tgrelid FROM pg_trigger WHERE tgname = 'sharedview_replica_identity'
+    EXCEPT SELECT f.member FROM @name@.followed f JOIN @name@.followed top ON top.member = f.root
+      WHERE top.premises IS NOT NULL OR top.row_versions IS NOT NULL);
+  due record;
+  attempts int := 0;
+  is_complete bool := true;
+BEGIN
+  IF unused = '{}' THEN RETURN true; END IF;
+  FOR due IN SELECT relation, root FROM @name@.former_identities(unused) JOIN pg_class c ON c.oid = relation,
+        coalesce(pg_partition_root(relation)::oid, relation) root
+      WHERE NOT is_ours AND NOT is_needed_by_others AND pg_has_role(relowner, 'USAGE') AND has_schema_privilege(relnamespace, 'USAGE')
+      ORDER BY random() LOOP
+    CONTINUE WHEN CASE WHEN due.root IN (SELECT root FROM @name@.withdrawn) THEN @name@.why_unsupported(due.root) IS NULL END;
+    attempts := attempts + 1;
+    IF attempts > 20 THEN RETURN false; END IF;
+    BEGIN
+      -- The first lock keeps a join from publishing the table meanwhile.
+      EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE; LOCK ONLY %s', due.root::regclass, due.relation::regclass);
+      PERFORM @name@.run_and_account(relation, array_remove(ARRAY[restoring, forgetting], NULL))
+        FROM @name@.former_identities(ARRAY[due.relation]) WHERE NOT is_ours AND NOT is_needed_by_others;
+    EXCEPTION WHEN OTHERS THEN
+      is_complete := false;
+    END;
+  END LOOP;
+  RETURN is_complete;
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.put_back_identities_as_installer() RETURNS bool LANGUAGE sql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
+  SELECT @name@.put_back_identities()
+$$;

@@ -3,8 +3,8 @@ SELECT json_build_object(
   'version', label[1]::int,
   'is_as_installed', label[2] IS NOT DISTINCT FROM (SELECT own FROM (
 @checksum@) sums),
-  'has_tables', (SELECT count(*) = 5 FROM pg_class
-    WHERE relnamespace = n.oid AND relname IN ('settings', 'judged', 'facts', 'vouched', 'vouched_run')),
+  'has_tables', (SELECT count(*) = 7 FROM pg_class
+    WHERE relnamespace = n.oid AND relname IN ('settings', 'judged', 'facts', 'vouched', 'vouched_run', 'cleared', 'given_up')),
   'has_foreign_objects', EXISTS (SELECT FROM (
 @contents@) contents
     LEFT JOIN pg_proc p ON classid = 'pg_proc'::regclass AND p.oid = objid

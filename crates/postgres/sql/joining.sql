@@ -41,6 +41,7 @@ BEGIN
   RETURN @name@.why_unsupported(joined) IS NULL AND NOT @name@.is_detaching(joined) AND @name@.preparations(joined) = '{}'
     AND EXISTS (SELECT FROM @name@.followed WHERE member = joined AND stamp = @name@.continuity_stamp(joined))
     AND (@name@.event_trigger_versions() IS NULL OR NOT @name@.was_rewritten(joined)) AND NOT @name@.has_reindexed_key(joined)
+    AND NOT @name@.was_excepted(joined)
     AND @name@.members(joined) = ARRAY(SELECT member FROM @name@.followed WHERE root = joined ORDER BY 1);
 END $$;
 
@@ -53,43 +54,14 @@ BEGIN
   EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', coalesce(relation, root)::regclass);
   -- Publishing a table that has become unfit meanwhile could make its updates fail.
   IF relation IS NULL THEN PERFORM @name@.refuse(@name@.why_unsupported(root)); END IF;
+  -- So could publishing one whose identity has just been put back. The join's next round prepares it again.
+  IF relation IS NULL AND @name@.lacks_identity(root) THEN RETURN; END IF;
   -- The application queues behind the next locks.
   PERFORM set_config('lock_timeout', patience, true);
   -- The join's next step flushes this commit too.
   PERFORM set_config('synchronous_commit', 'off', true);
   PERFORM @name@.run_and_account(coalesce(relation, root), CASE WHEN relation IS NULL THEN @name@.publication_preparations(root)
     ELSE ARRAY(SELECT statement FROM @name@.relation_preparations(ARRAY[relation])) END);
-END $$;
-
--- The same with the rights of whoever installed the schema, for a table that an administrator has admitted by
--- publishing it. So a role that owns nothing can bring a table back after any migration.
-CREATE OR REPLACE FUNCTION @name@.prepare_admitted(root oid, relation oid, patience text) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
-DECLARE
-  is_admitted bool := EXISTS (SELECT FROM @name@.withdrawn w WHERE w.root = prepare_admitted.root)
-    OR EXISTS (SELECT FROM pg_publication p LEFT JOIN pg_publication_rel ON prpubid = p.oid AND prrelid = root
-      WHERE pubname = '@name@' AND (puballtables OR prrelid IS NOT NULL AND prqual IS NULL AND prattrs IS NULL));
-BEGIN
-  IF NOT is_admitted OR coalesce(pg_partition_root(relation)::oid, relation, root) <> root THEN
-    RAISE insufficient_privilege;
-  END IF;
-  PERFORM @name@.prepare(root, relation, patience);
-  IF relation IS NULL THEN DELETE FROM @name@.withdrawn w WHERE w.root = prepare_admitted.root; END IF;
-END $$;
-
--- Prepares an admitted table as above, and any other with the engine's own rights. Without those it gives the fix.
-CREATE OR REPLACE FUNCTION @name@.prepare_or_refuse(root oid, relation oid, patience text) RETURNS void
-LANGUAGE plpgsql AS $$
-BEGIN
-  BEGIN
-    PERFORM @name@.prepare_admitted(root, relation, patience);
-  EXCEPTION WHEN insufficient_privilege THEN
-    PERFORM @name@.prepare(root, relation, patience);
-  END;
-EXCEPTION WHEN insufficient_privilege THEN
-  PERFORM @name@.refuse(format('the engine may not publish %s. Fix, as a superuser: %s', root::regclass,
-    array_to_string(ARRAY(SELECT statement FROM @name@.relation_preparations(ARRAY[root]))
-      || @name@.publication_preparations(root), '; ')));
 END $$;
 
 -- Whether Postgres can convert the table's definition to UTF-8.
@@ -129,8 +101,9 @@ BEGIN
   IF NOT @name@.is_describable(joining) THEN
     PERFORM @name@.refuse(format('%s has a column, a type or an enum label whose name cannot be converted to UTF-8', joining::regclass));
   END IF;
-  IF @name@.must_await_detach(joining) THEN
-    RAISE object_in_use USING MESSAGE = format('%s cannot join until DETACH PARTITION ends, or is finalized', joining::regclass);
+  IF @name@.must_await_detach() THEN
+    RAISE object_in_use USING MESSAGE = format('%s cannot join until DETACH PARTITION ends, or is finalized, since a walsender that reads '
+      'the publication %I could then crash Postgres', joining::regclass, @name@.crashing_publication());
   END IF;
   -- Joins of one table take turns. Any role can take an advisory lock, so the key is one that it cannot guess.
   PERFORM pg_advisory_xact_lock(hashtextextended(secret, joining::int8)) FROM @name@.settings;
@@ -160,6 +133,9 @@ BEGIN
       SELECT member, joining, CASE WHEN member = joining THEN @name@.continuity_stamp(joining) END, storage, columns, ARRAY[relfilenode], made
       FROM unnest(members) member JOIN @name@.rewrite_signs() ON relation = member JOIN pg_class c ON c.oid = member
         LEFT JOIN @name@.pending_links(joining) ON child = member;
+    IF @name@.has_dead_exception(joining) THEN
+      UPDATE @name@.followed SET last_exception = @name@.newest_dead_listing() WHERE member = joining;
+    END IF;
     -- The first read would do this too, but it may not wait for a lock.
     PERFORM @name@.isolate_reads(joining);
   END IF;
@@ -221,10 +197,13 @@ BEGIN
   PERFORM @name@.forget_departed();
   IF NOT @name@.is_intact(root) OR @name@.has_departed(root) THEN RETURN false; END IF;
   IF @name@.overtaking_versions(root) <> type_versions THEN RETURN false; END IF;
+  IF NOT @name@.is_published(root) THEN
+    PERFORM @name@.refuse(format('Postgres says that the publication @name@ does not publish %s', root::regclass));
+  END IF;
   UPDATE @name@.followed SET refreshed_by = pg_current_xact_id() WHERE member = announce_join.root AND refreshed_by IS NULL
     AND EXISTS (SELECT FROM @name@.followed f WHERE f.root = announce_join.root AND detached_by IS NOT NULL);
   IF FOUND THEN
-    IF @name@.must_await_detach(root) THEN RAISE lock_not_available; END IF;
+    IF @name@.must_await_detach() THEN RAISE lock_not_available; END IF;
     PERFORM @name@.refresh_walsenders();
     RETURN false;
   END IF;
@@ -263,7 +242,7 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.fingerprint(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN md5(concat_ws(' ', @name@.continuity_stamp(root), @name@.why_unreadable(root), @name@.type_versions(root),
-    @name@.partial_publications(root),
+    @name@.partial_publications(root), @name@.crashing_publication(),
     (SELECT concat_ws(' ', c.xmin, n.xmin) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = root),
     ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = root ORDER BY attnum),
     (SELECT pg_relation_filenode('pg_attribute') FROM @name@.followed WHERE member = fingerprint.root AND column_versions IS NOT NULL),

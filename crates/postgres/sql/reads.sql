@@ -215,7 +215,9 @@ END $$;
 -- database could not use a role that we had made. For the same reason, a reader with BYPASSRLS has a name of its own.
 CREATE OR REPLACE FUNCTION @name@.reader_name(root oid, bypasses bool) RETURNS name LANGUAGE sql STABLE AS $$
   SELECT concat_ws('_', 'sharedview_reader',
-      left(md5(concat_ws(' ', current_user, root::regclass, CASE WHEN bypasses THEN 'bypassing' END)), 16), relname)::name
+      left(md5(concat_ws(' ', current_user, root::regclass, CASE WHEN bypasses THEN 'bypassing' END)), 16),
+      -- From 19, Postgres refuses a line break in a role's name.
+      translate(relname, chr(10) || chr(13), '  '))::name
     FROM pg_class WHERE oid = root
 $$;
 

@@ -69,6 +69,12 @@ BEGIN
       OR EXISTS (SELECT FROM @name@.settings WHERE channel IS DISTINCT FROM @name@.events_publication_version()) THEN
     PERFORM @name@.begin_new_history();
   END IF;
+  -- If an administrator is upgrading the schema, no engine may connect for a while.
+  BEGIN
+    PERFORM @name@.repair_publication();
+  EXCEPTION WHEN SQLSTATE 'SV002' THEN
+    NULL;
+  END;
   PERFORM @name@.repair();
   -- inventory.sql reads this. It is not in a table, since rows can be restored apart from the functions.
   EXECUTE format('COMMENT ON SCHEMA @name@ IS %L', 'Installed by sharedview: version @version@, checksum ' || (SELECT whole FROM (

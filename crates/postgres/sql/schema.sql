@@ -338,29 +338,6 @@ BEGIN
   RETURN definition;
 END $$;
 
--- The publications that would make the table's writes fail under REPLICA IDENTITY FULL: by a column list, or
--- from Postgres 18 by not publishing a generated column. doctor.sql asks the same question.
-CREATE OR REPLACE FUNCTION @name@.partial_publications(root oid) RETURNS name[] LANGUAGE plpgsql STABLE AS $$
-DECLARE
-  members oid[] := @name@.members(root);
-BEGIN
-  -- The monitor asks this of every table each second, and the query below can scan every publication's tables.
-  IF NOT EXISTS (SELECT FROM unnest(members) member, LATERAL (
-      SELECT FROM pg_publication_rel WHERE prrelid = member AND prattrs IS NOT NULL LIMIT 1) listed)
-    AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = root AND attgenerated <> '') THEN
-    RETURN '{}';
-  END IF;
-  RETURN ARRAY(SELECT pubname FROM pg_publication p WHERE (pubupdate OR pubdelete) AND (
-    EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = ANY (members) AND prattrs IS NOT NULL)
-    OR EXISTS (SELECT FROM pg_attribute
-        WHERE attrelid = root AND attgenerated <> '' AND attgenerated::text <> to_jsonb(p) ->> 'pubgencols')
-      AND (puballtables
-        OR EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = ANY (members))
-        OR EXISTS (SELECT FROM pg_publication_namespace JOIN pg_class c ON relnamespace = pnnspid
-          WHERE pnpubid = p.oid AND c.oid = ANY (members)))
-  ) ORDER BY pubname);
-END $$;
-
 -- Whether Postgres can convert to UTF-8 the names that it sends with the table's changes. The stream fails if it cannot.
 CREATE OR REPLACE FUNCTION @name@.has_printable_names(root oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -400,11 +377,21 @@ BEGIN
   RETURN EXISTS (SELECT FROM pg_type t JOIN pg_attribute ON attrelid = typrelid WHERE t.oid = ANY (types) AND attisdropped);
 END $$;
 
+-- Whether a new partition of the table would have no replica identity, so that it could not be updated once published.
+CREATE OR REPLACE FUNCTION @name@.will_lack_identity(root oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_constraint JOIN pg_class c ON c.oid = conrelid WHERE conrelid = root AND contype = 'p' AND condeferrable AND relkind = 'p')
+    AND @name@.event_trigger_versions() IS NULL;
+END $$;
+
 -- Why the table cannot be followed however it is prepared, with the fix. It is NULL if the table can be.
 CREATE OR REPLACE FUNCTION @name@.why_unsupported(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
 DECLARE
   members oid[] := @name@.members(root);
   partial name := (array_remove(@name@.partial_publications(root), '@name@'))[1];
+  -- A hypertable's chunks are its children.
+  elsewhere text := (SELECT min(reason) FROM @name@.tables_kept_elsewhere(root || ARRAY(SELECT inhparent FROM pg_inherits WHERE inhrelid = root)));
+  crashing name := @name@.crashing_publication();
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_class WHERE oid = root) THEN RETURN 'the table was dropped'; END IF;
   IF NOT @name@.has_printable_names(root) THEN
@@ -413,11 +400,14 @@ BEGIN
   RETURN (SELECT problem FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, format(CASE
       WHEN c.oid < 16384 OR nspname = 'information_schema' OR nspname LIKE 'pg\_%'
           OR nspname LIKE 'sharedview%' AND relname IN ('settings', 'followed', 'facts', 'lapses', 'judged', 'watched', 'inferred',
-            'lives', 'detaching', 'withdrawn', 'harmless_writers', 'trigger_failures', 'unchecked_writes', 'key_joins')
+            'lives', 'detaching', 'withdrawn', 'harmless_writers', 'trigger_failures', 'unchecked_writes', 'key_joins', 'admitted')
         THEN '%s is a system table, which cannot be synced'
       WHEN relkind NOT IN ('r', 'p') THEN '%s is not an ordinary table: sync the tables that it reads instead'
+      WHEN elsewhere IS NOT NULL THEN '%s cannot be synced: %5$s'
+      WHEN c.oid = root AND @name@.is_excepted(root) THEN 'the publication @name@ excepts %s. Fix: take it off that EXCEPT list'
       WHEN relpersistence <> 'p' THEN '%1$s is unlogged, so its changes are never streamed. Fix: ALTER TABLE %1$s SET LOGGED'
-      WHEN relkind = 'r' AND relam <> (SELECT oid FROM pg_am WHERE amname = 'heap')
+      -- A partitioned table's access method is that of its future partitions.
+      WHEN relam NOT IN (0, (SELECT oid FROM pg_am WHERE amname = 'heap'))
         THEN '%1$s is not a heap, so its changes may never be streamed. Fix: ALTER TABLE %1$s SET ACCESS METHOD heap'
       WHEN c.oid = root AND relispartition THEN '%s is a partition: sync %s with a where clause instead'
       WHEN c.oid <> root AND NOT relispartition THEN '%s inherits from %3$s, so that table has no one primary key: sync each child instead'
@@ -442,10 +432,16 @@ BEGIN
       -- A read returns one column more than the table has, and a function's result can have no more than 1,600.
       WHEN c.oid = root AND relnatts = 1600 AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = root AND attisdropped)
         THEN '%s has 1,600 columns, and at most 1,599 can be synced'
+      WHEN relkind = 'p' AND crashing IS NOT NULL
+        THEN '%s is partitioned, and under the publication %6$I a concurrent detach could crash Postgres. '
+          'Fix: make that publication FOR TABLES IN SCHEMA in place of FOR ALL TABLES, or upgrade to Postgres 19'
+      WHEN c.oid = root AND @name@.will_lack_identity(root)
+        THEN '%s is partitioned and has a deferrable primary key, so without event triggers its new partitions could not be updated. '
+          'Fix: make the key NOT DEFERRABLE, or have a superuser run what `sharedview doctor --install-sql` prints'
       WHEN partial IS NOT NULL
         THEN 'the publication %4$I leaves out a column of %1$s, so logging whole rows would make its updates fail: '
           'remove the column list, or set publish_generated_columns = stored'
-      END, c.oid::regclass, pg_partition_root(c.oid), root::regclass, partial) AS problem
+      END, c.oid::regclass, pg_partition_root(c.oid), root::regclass, partial, elsewhere, crashing) AS problem
     WHERE c.oid = ANY (members) AND problem IS NOT NULL ORDER BY c.oid <> root LIMIT 1);
 END $$;
 
@@ -464,30 +460,18 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.relation_preparations(relations oid[]) RETURNS TABLE (relation oid, statement text)
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN QUERY SELECT c.oid, format(template, c.oid::regclass) FROM pg_class c,
+  RETURN QUERY SELECT c.oid, coalesce(format(template, c.oid::regclass), @name@.identity_record(c.oid)) FROM pg_class c,
     -- Truncating a partition streams nothing, and fires no event trigger.
     LATERAL (SELECT relispartition AND relkind = 'r' AND NOT EXISTS (SELECT FROM pg_trigger
       WHERE tgrelid = c.oid AND tgname = '@name@_truncated' AND tgenabled = 'A' AND tgqual IS NULL
         AND tgfoid = '@name@.truncated()'::regprocedure) AS lacks_trigger OFFSET 0) t,
     LATERAL (VALUES
       (1, 'ALTER TABLE %s REPLICA IDENTITY FULL', relreplident <> 'f'),
-      (2, 'CREATE OR REPLACE TRIGGER @name@_truncated AFTER TRUNCATE ON %s EXECUTE FUNCTION @name@.truncated()', lacks_trigger),
-      (3, 'ALTER TABLE %s ENABLE ALWAYS TRIGGER @name@_truncated', lacks_trigger)
+      (2, NULL, relreplident <> 'f'),
+      (3, 'CREATE OR REPLACE TRIGGER @name@_truncated AFTER TRUNCATE ON %s EXECUTE FUNCTION @name@.truncated()', lacks_trigger),
+      (4, 'ALTER TABLE %s ENABLE ALWAYS TRIGGER @name@_truncated', lacks_trigger)
     ) s(step, template, needed) WHERE c.oid = ANY (relations) AND needed ORDER BY relispartition, c.oid, step;
   RETURN QUERY SELECT * FROM @name@.key_preparations(relations);
-END $$;
-
--- The statements that would make the publication carry every change to the table.
-CREATE OR REPLACE FUNCTION @name@.publication_preparations(root oid) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  RETURN ARRAY(SELECT format(statement, root::regclass) FROM pg_publication p
-    LEFT JOIN pg_publication_rel r ON r.prpubid = p.oid AND r.prrelid = root,
-    LATERAL (SELECT prqual IS NOT NULL OR prattrs IS NOT NULL AS filtered) f, LATERAL (VALUES
-      (1, $s$ALTER PUBLICATION @name@ SET (@options@)$s$, NOT (pubinsert AND pubupdate AND pubdelete
-        AND pubtruncate AND pubviaroot AND coalesce(to_jsonb(p) ->> 'pubgencols', 's') = 's')),
-      (2, 'ALTER PUBLICATION @name@ DROP TABLE %s', filtered),
-      (3, 'ALTER PUBLICATION @name@ ADD TABLE %s', filtered OR r.oid IS NULL AND NOT puballtables)
-    ) s(step, statement, needed) WHERE pubname = '@name@' AND needed ORDER BY step);
 END $$;
 
 -- All the statements that would make every change to the table reach the log, with whole rows.

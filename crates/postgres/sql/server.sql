@@ -24,12 +24,13 @@ SELECT json_build_object(
   'owns_tables', EXISTS (SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'p')
     AND relpersistence = 'p' AND nspname <> '@name@' AND pg_has_role(relowner, 'USAGE')),
   -- As `use_of_notices` in catalog_check.sql.
-  'may_use_notices', current_setting('server_version_num')::int < 190000
-    AND has_function_privilege('lo_create(oid)', 'EXECUTE') AND has_function_privilege('lo_unlink(oid)', 'EXECUTE'),
+  'may_use_notices', has_function_privilege('lo_create(oid)', 'EXECUTE') AND has_function_privilege('lo_unlink(oid)', 'EXECUTE'),
   'synchronous_standbys', current_setting('synchronous_standby_names'),
   'slot_wal_is_limited', current_setting('max_slot_wal_keep_size') <> '-1',
   'max_slots', current_setting('max_replication_slots')::int,
   'free_slots', current_setting('max_replication_slots')::int - (SELECT count(*) FROM pg_replication_slots),
+  'max_walsenders', current_setting('max_wal_senders')::int,
+  'free_walsenders', current_setting('max_wal_senders')::int - (SELECT count(*) FROM pg_stat_replication),
   'has_publication', EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@'),
   -- Postgres discards its statistics when it recovers from a crash.
   'last_recovery', (SELECT pg_stat_get_bgwriter_stat_reset_time()::text FROM pg_publication WHERE pubname = '@name@' AND puballtables),

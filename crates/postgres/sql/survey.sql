@@ -4,6 +4,8 @@ SELECT json_build_object(
   'installation', (@installation@),
   'repairs', @name@.repair(),
   'recounted', @name@.lower_dead_links(),
+  'checking', (SELECT @name@.request_check() WHERE @name@.unstreamed_tables() <> '{}'),
+  'may_crash_postgres', @name@.may_crash_postgres(),
   'money', @money@,
   'synchronous_standbys', current_setting('synchronous_standby_names'),
   'retained_bytes', (SELECT pg_current_wal_lsn() - restart_lsn FROM pg_replication_slots WHERE slot_name = $1),

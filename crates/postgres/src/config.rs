@@ -35,6 +35,18 @@ pub struct Config {
     /// How long streaming stays off after a streamed transaction was in doubt. The reconnect that turns it on can put the
     /// next one in doubt, so it must be rare.
     pub linger_after_doubt: Duration,
+    pub slot: SlotPolicy,
+}
+
+/// What keeps the replication slot from filling the database's disk while no engine reads it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum SlotPolicy {
+    /// The engine makes a slot only if `max_slot_wal_keep_size` limits it. One that exists goes on.
+    Bounded,
+    /// The operator watches it.
+    Unbounded,
+    /// Postgres drops the slot when its connection ends, however that happens. Clients then refetch.
+    Temporary,
 }
 
 impl Config {
@@ -50,6 +62,7 @@ impl Config {
             spool_directory: std::env::temp_dir(),
             spool_bytes: 16 << 30,
             linger_after_doubt: Duration::from_secs(600),
+            slot: SlotPolicy::Bounded,
         }
     }
 
@@ -79,6 +92,7 @@ impl Config {
         Ok(Target {
             hosts,
             name,
+            slot: self.slot,
             batch_interval: self.batch_interval,
             patience: Patience::new(self.read_patience),
             searched: Searched::default(),
@@ -90,6 +104,7 @@ impl Config {
 pub struct Target {
     pub hosts: Hosts,
     pub name: String,
+    pub slot: SlotPolicy,
     pub batch_interval: Duration,
     pub patience: Patience,
     pub searched: Searched,

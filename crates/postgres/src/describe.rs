@@ -24,7 +24,11 @@ pub struct Describer(Connection);
 impl Describer {
     pub async fn open(config: &Config) -> Result<Describer, IngestError> {
         let target = config.validate()?;
-        let schema = concat!(include_str!("../sql/schema.sql"), include_str!("../sql/temporary.sql"));
+        let schema = concat!(
+            include_str!("../sql/schema.sql"),
+            include_str!("../sql/publications.sql"),
+            include_str!("../sql/temporary.sql")
+        );
         let functions = schema[schema.find(FUNCTION).unwrap_or_default()..].replace("@name@.", "pg_temp.");
         let mut connection = target.connect().await?;
         let begin = "BEGIN; SET LOCAL check_function_bodies = off";

@@ -3,7 +3,6 @@
 //! The SQL is for one of two readers. A role that owns tables and can install the schema is on its own, so it is given
 //! only what it can run, and the rest is in comments. Any other role depends on an administrator, who is given it all.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Deserializer};
@@ -12,11 +11,11 @@ use sv_ports::IngestError;
 use tokio::time::sleep;
 
 use crate::client::{Connection, array, settings};
-use crate::config::{Config, Target};
+use crate::config::{Config, SlotPolicy, Target};
 use crate::error::{Error, Result};
 use crate::installation::{Condition, SchemaState, administrator_script, publication_script, upgrade_script};
 use crate::setup::Server;
-use crate::{neighbours, promotion, wal_cost};
+use crate::{neighbours, promotion, unfit_tables, wal_cost};
 
 /// The fix for a role that works without the administrator's script, which is long and which it may have nobody to
 /// run.
@@ -41,7 +40,7 @@ pub struct Finding {
 }
 
 /// Reads text that Postgres has put names into. A line break in one would end a comment, and the rest would be run.
-fn line<'de, D: Deserializer<'de>>(text: D) -> Result<String, D::Error> {
+pub fn line<'de, D: Deserializer<'de>>(text: D) -> Result<String, D::Error> {
     Ok(one_line(&String::deserialize(text)?))
 }
 
@@ -57,15 +56,10 @@ pub async fn doctor(config: &Config) -> Result<Vec<Finding>, IngestError> {
     let mut findings = examine(&server, &installation, &target);
     let is_on_its_own =
         !server.is_superuser && server.may_install() && (server.owns_tables || server.provider.is_some());
-    let mut others_tables = BTreeMap::<_, Vec<_>>::new();
-    for TableProblem { table, problem, fix, owner } in
-        examine_tables(&mut connection, &target, &mut findings).await?
-    {
-        match owner.filter(|owner| is_on_its_own || owner.is_provider) {
-            Some(owner) => others_tables.entry(owner).or_default().push(table),
-            None => findings.push(Finding { severity: Severity::Warning, problem, fix }),
-        }
-    }
+    let tables =
+        unfit_tables::examine(&mut connection, &server, &installation, &target, is_on_its_own).await?;
+    findings.extend(tables.fixable);
+    findings.extend(examine_skipping(&mut connection, &server).await?);
     findings.extend(examine_sessions(&mut connection, &target, config).await?);
     findings.extend(examine_walsender(&mut connection, &server).await?);
     findings.extend(wal_cost::examine(&mut connection).await?);
@@ -87,11 +81,39 @@ pub async fn doctor(config: &Config) -> Result<Vec<Finding>, IngestError> {
             fix: "-- have an administrator run them".into(),
         });
     }
-    findings
-        .extend(others_tables.into_iter().map(|(owner, tables)| owner.summarise(tables, &server, &target)));
+    findings.extend(tables.of_other_owners);
     findings.iter_mut().for_each(|finding| finding.problem = one_line(&finding.problem));
     findings.sort_by_key(|finding| finding.severity);
     Ok(findings)
+}
+
+/// Finds what the engine lacks to get past a value that Postgres cannot stream. Any writer could then make every
+/// client refetch.
+async fn examine_skipping(connection: &mut Connection, server: &Server) -> Result<Vec<Finding>> {
+    let (mut findings, role) = (Findings::default(), &server.role);
+    let is_streaming = server.slot.as_ref().is_some_and(|slot| slot.holder.is_some());
+    for (setting, max, spare, needed) in [
+        ("max_replication_slots", server.max_slots, server.free_slots - i64::from(server.slot.is_none()), 1),
+        ("max_wal_senders", server.max_walsenders, server.free_walsenders - i64::from(!is_streaming), 2),
+    ] {
+        if spare < needed {
+            findings.warning(
+                format!("{setting} leaves no room to skip a value that Postgres cannot stream, so every client would refetch"),
+                format!("ALTER SYSTEM SET {setting} = {}; -- then restart Postgres", max + 4),
+            );
+        }
+    }
+    let may_deepen = "SELECT to_json(has_parameter_privilege('max_stack_depth', 'SET'))";
+    match &server.provider {
+        // Only a superuser can grant that.
+        Some(provider) => findings.0.iter_mut().for_each(|finding| fit_to_provider(finding, &provider.role)),
+        None if server.version < 150_000 || connection.json(may_deepen, &[]).await? => {}
+        None => findings.warning(
+            "a deeply nested value can overflow the walsender's stack, and every client would then refetch",
+            format!("GRANT SET ON PARAMETER max_stack_depth TO {role};"),
+        ),
+    }
+    Ok(findings.0)
 }
 
 /// The SQL with which a superuser installs the schema and the event triggers for the engine's role.
@@ -133,7 +155,7 @@ fn leave_to_administrator(finding: &mut Finding, server: &Server) {
     };
 }
 
-fn unchecked(severity: Severity, what: &str, error: &Error) -> Finding {
+pub fn unchecked(severity: Severity, what: &str, error: &Error) -> Finding {
     let fix = "-- correct that, and run the doctor again".into();
     Finding { severity, problem: format!("{what}: {error}"), fix }
 }
@@ -194,7 +216,7 @@ impl Findings {
 pub fn examine(server: &Server, installation: &Condition, target: &Target) -> Vec<Finding> {
     let mut findings = Findings::default();
     examine_settings(server, &mut findings);
-    examine_slot(server, &mut findings);
+    examine_slot(server, target.slot, &mut findings);
     let harms = neighbours::examine(server, installation, target);
     // An administrator must not be given a script that would do the harm.
     if harms.iter().all(|harm| harm.severity != Severity::Error) {
@@ -207,24 +229,37 @@ pub fn examine(server: &Server, installation: &Condition, target: &Target) -> Ve
     findings.0
 }
 
-/// Before these releases, a transaction that is open while a table is published can leave the walsender
-/// believing that it is not, and its changes are then never streamed.
-fn needed_release(version: u32) -> Option<&'static str> {
-    match version {
-        150_000..150_013 => Some("15.13"),
-        160_000..160_009 => Some("16.9"),
-        170_000..170_005 => Some("17.5"),
-        _ => None,
+/// Each major version that the engine is tested on, with the first minor release that it accepts. Earlier ones can leave
+/// a newly published table's changes out of the stream, or let any role make the walsender take gigabytes of memory.
+///
+/// A later major version is refused, since the engine reads catalogs and WAL records that any of them may change.
+const RELEASES: [(u32, u32); 5] = [(15, 14), (16, 10), (17, 6), (18, 0), (19, 0)];
+
+/// Why a server with this `server_version_num` is refused, and the fix.
+fn unfit_release(version: u32) -> Option<(String, String)> {
+    let (major, minor) = (version / 10_000, version % 10_000);
+    let [(oldest, _), .., (newest, _)] = RELEASES;
+    match RELEASES.iter().find(|(known, _)| *known == major) {
+        Some((_, first)) if minor >= *first => None,
+        Some((_, first)) => Some((
+            format!(
+                "Postgres {major}.{minor} can leave changes out of its stream, or run out of memory in decoding them"
+            ),
+            format!("-- upgrade to {major}.{first} or a later minor release"),
+        )),
+        None if major < oldest => {
+            Some((format!("Postgres {major} is older than {oldest}"), "-- upgrade it".into()))
+        }
+        None => Some((
+            format!("Postgres {major} is newer than this engine, which knows {oldest} to {newest}"),
+            format!("-- upgrade sharedview, or use Postgres {newest}"),
+        )),
     }
 }
 
 fn examine_settings(server: &Server, findings: &mut Findings) {
-    if server.version < 150_000 {
-        findings.error("Postgres is older than 15", "-- upgrade it");
-    }
-    if let Some(release) = needed_release(server.version) {
-        let problem = format!("Postgres before {release} can silently leave changes out of its stream");
-        findings.error(problem, format!("-- upgrade to {release} or a later minor release"));
+    if let Some((problem, fix)) = unfit_release(server.version) {
+        findings.error(problem, fix);
     }
     if server.is_standby {
         findings.error("this server is a standby", "-- point the database URL at the primary");
@@ -253,7 +288,7 @@ fn examine_settings(server: &Server, findings: &mut Findings) {
     }
 }
 
-fn examine_slot(server: &Server, findings: &mut Findings) {
+fn examine_slot(server: &Server, policy: SlotPolicy, findings: &mut Findings) {
     let name = &server.slot_name;
     match &server.slot {
         None if server.free_slots <= 0 => findings.error(
@@ -277,12 +312,15 @@ fn examine_slot(server: &Server, findings: &mut Findings) {
         ),
         _ => {}
     }
-    if !server.slot_wal_is_limited {
-        findings.warning(
-            "max_slot_wal_keep_size is unset, so the slot can fill the disk while the engine is down",
-            "ALTER SYSTEM SET max_slot_wal_keep_size = '50GB'; /* or what the disk can spare */\n\
-             SELECT pg_reload_conf();",
-        );
+    if server.slot_wal_is_limited || policy == SlotPolicy::Temporary {
+        return;
+    }
+    let problem = "max_slot_wal_keep_size is unset, so the slot can fill the disk while the engine is down";
+    let fix = "ALTER SYSTEM SET max_slot_wal_keep_size = '50GB'; /* or what the disk can spare */\n\
+        SELECT pg_reload_conf();";
+    match policy == SlotPolicy::Bounded && server.slot.is_none() {
+        true => findings.error(format!("{problem}, and the engine makes none without --unbounded-slot"), fix),
+        false => findings.warning(problem, fix),
     }
 }
 
@@ -304,8 +342,7 @@ fn examine_installation(server: &Server, found: &Condition, target: &Target, fin
             true => (Severity::Note, "a migration sometimes makes all the clients of its table refetch"),
             false => (
                 Severity::Warning,
-                "a migration makes every client refetch, since this role may not call lo_create \
-                and lo_unlink, or this Postgres is newer than the engine",
+                "a migration makes every client refetch, since this role may not call lo_create and lo_unlink",
             ),
         };
         let problem = format!("unless the role {role} can make event triggers, {cost}");
@@ -336,73 +373,24 @@ fn examine_installation(server: &Server, found: &Condition, target: &Target, fin
     }
 }
 
-/// A row of `sql/doctor.sql`.
-#[derive(Deserialize)]
-struct TableProblem {
-    table: String,
-    problem: String,
-    #[serde(deserialize_with = "line")]
-    fix: String,
-    /// It is `None` if the engine's role has the owner's rights.
-    owner: Option<OtherOwner>,
-}
-
-#[derive(Deserialize, PartialEq, Eq, PartialOrd, Ord)]
-struct OtherOwner {
-    #[serde(deserialize_with = "line")]
-    name: String,
-    /// Whether it is one of the roles with which a provider keeps tables of its own.
-    is_provider: bool,
-    /// Whether the engine's role can make itself a member of it.
-    is_grantable: bool,
-}
-
-impl OtherOwner {
-    /// One finding for all of this owner's tables that cannot be synced.
-    fn summarise(&self, mut tables: Vec<String>, server: &Server, target: &Target) -> Finding {
-        let (owner, role, publication) = (&self.name, &server.role, &target.name);
-        tables.dedup();
-        let (count, examples) = (tables.len(), tables[..tables.len().min(3)].join(", "));
-        let fix = match self.is_grantable {
-            true => format!("GRANT {owner} TO {role};"),
-            false => format!(
-                "-- to sync one, have an administrator run: GRANT SELECT ON <table> TO {role}; \
-                ALTER TABLE <table> REPLICA IDENTITY FULL; ALTER PUBLICATION {publication} ADD TABLE <table>;"
-            ),
-        };
-        Finding {
-            severity: if self.is_provider { Severity::Note } else { Severity::Warning },
-            problem: format!(
-                "{role} cannot sync {count} of the tables that {owner} owns, such as {examples}"
-            ),
-            fix,
-        }
-    }
-}
-
-/// Finds the tables for which a query would be refused.
-async fn examine_tables(
-    connection: &mut Connection,
-    target: &Target,
-    findings: &mut Vec<Finding>,
-) -> Result<Vec<TableProblem>> {
-    match connection.json(&target.sql(include_str!("../sql/doctor.sql")), &[]).await {
-        // The check of sessions says who has the lock.
-        Err(error) if error.is_contention() => {
-            findings.push(unchecked(Severity::Warning, "the tables cannot be checked", &error));
-            Ok(Vec::new())
-        }
-        found => found,
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn releases_that_lose_changes_are_refused() {
-        assert!([150_000, 150_012, 160_008, 170_004].map(needed_release).iter().all(Option::is_some));
-        assert_eq!([150_013, 160_009, 170_005, 180_000].map(needed_release), [None; 4]);
+    fn a_release_is_refused_unless_it_is_known_to_be_sound() {
+        for version in [150_014, 160_010, 170_006, 180_000, 190_000, 190_012] {
+            assert_eq!(unfit_release(version), None);
+        }
+        for (version, fix) in [
+            (140_020, "upgrade it"),
+            (150_013, "upgrade to 15.14"),
+            (160_009, "upgrade to 16.10"),
+            (170_000, "upgrade to 17.6"),
+            (170_005, "upgrade to 17.6"),
+            (200_000, "upgrade sharedview"),
+        ] {
+            assert!(unfit_release(version).unwrap().1.contains(fix), "{version}");
+        }
     }
 }

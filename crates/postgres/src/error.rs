@@ -73,6 +73,10 @@ pub enum Error {
     ParametersTooLarge,
     #[error("{0} changed while it was being read")]
     TableChanged(TableName),
+    #[error(
+        "the statements that publish the table have no lasting effect: look for an event trigger that undoes them"
+    )]
+    CannotPrepare,
     #[error("the rows were not read in time")]
     Abandoned,
     /// The work was given up because another part of the session failed.

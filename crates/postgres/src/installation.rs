@@ -15,6 +15,7 @@ use crate::setup::{Server, drop_slot};
 const VERSION: u32 = 32;
 const SCRIPTS: &[&str] = &[
     include_str!("../sql/schema.sql"),
+    include_str!("../sql/publications.sql"),
     include_str!("../sql/catalog_events.sql"),
     include_str!("../sql/incarnations.sql"),
     include_str!("../sql/stuck.sql"),
@@ -22,7 +23,9 @@ const SCRIPTS: &[&str] = &[
     include_str!("../sql/detaching.sql"),
     include_str!("../sql/keys.sql"),
     include_str!("../sql/joining.sql"),
+    include_str!("../sql/admission.sql"),
     include_str!("../sql/unannounced.sql"),
+    include_str!("../sql/unstreamed.sql"),
     include_str!("../sql/identity.sql"),
     include_str!("../sql/serializable.sql"),
     include_str!("../sql/triggers.sql"),
@@ -37,6 +40,7 @@ const SCRIPTS: &[&str] = &[
 ];
 const EVENT_TRIGGERS: &str = include_str!("../sql/event_triggers.sql");
 const DAMAGE: &str = include_str!("../sql/damage.sql");
+pub const FORMER_IDENTITIES: &str = include_str!("../sql/former_identities.sql");
 const OTHERS_OBJECTS: &str = include_str!("../sql/others_objects.sql");
 /// Every script that installs, upgrades or drops the schema begins with this.
 const LEAVE_OTHERS_ALONE: &str = include_str!("../sql/leave_others_alone.sql");
@@ -115,13 +119,13 @@ impl Condition {
             schema: SchemaState::Missing,
             has_event_triggers: false,
             damage: Vec::new(),
-            others_objects: connection.json(&render(server, target, &others), &[]).await?,
+            others_objects: connection.json(&render(target, &others), &[]).await?,
             publishes_events: false,
         };
         if !server.schema.as_ref().is_some_and(|schema| schema.is_trusted && schema.is_usable) {
             return Ok(condition);
         }
-        let inventory = render(server, target, include_str!("../sql/inventory.sql"));
+        let inventory = render(target, include_str!("../sql/inventory.sql"));
         let Some(found): Option<Inventory> = connection.json(&inventory, &[]).await? else {
             return Ok(condition);
         };
@@ -138,7 +142,7 @@ impl Condition {
             condition.publishes_events = found.publishes_events;
             let damage =
                 format!("SELECT coalesce(json_agg(ARRAY[problem, remedy]), '[]') FROM (\n{DAMAGE}) d");
-            condition.damage = connection.json(&render(server, target, &damage), &[]).await?;
+            condition.damage = connection.json(&render(target, &damage), &[]).await?;
         }
         if condition.schema == SchemaState::Current {
             let watched = target.sql("SELECT to_json(@name@.event_trigger_versions() IS NOT NULL)");
@@ -152,22 +156,21 @@ impl Condition {
     }
 }
 
-fn render(server: &Server, target: &Target, script: &str) -> String {
-    // Without `publish_generated_columns`, Postgres 18 fails updates to a table that has a generated column.
-    let options = format!(
-        "publish = 'insert, update, delete, truncate', publish_via_partition_root = true{}",
-        if server.version >= 180_000 { ", publish_generated_columns = stored" } else { "" }
-    );
+/// The result does not depend on the server's version, since `pg_upgrade` and a dump take what is installed to another.
+fn render(target: &Target, script: &str) -> String {
     let script = script
         .replace("@damage@", DAMAGE)
+        .replace("@former_identities@", FORMER_IDENTITIES)
         .replace("@others_objects@", OTHERS_OBJECTS)
         .replace("@checksum@", include_str!("../sql/checksum.sql"))
         .replace("@contents@", &own_objects::fill_in(include_str!("../sql/contents.sql"), SCRIPTS));
-    target.sql(&script).replace("@options@", &options).replace("@version@", &VERSION.to_string())
+    target.sql(&script).replace("@version@", &VERSION.to_string())
 }
 
+/// If the database moves to a later version, [`repair_publication`] gives it the options of that one.
 pub fn publication_script(server: &Server, target: &Target) -> String {
-    render(server, target, "CREATE PUBLICATION @name@ WITH (@options@);")
+    let generated = if server.version >= 180_000 { ", publish_generated_columns = stored" } else { "" };
+    format!("CREATE PUBLICATION {} WITH (publish_via_partition_root = true{generated});", target.name)
 }
 
 /// The script that a superuser runs on the engine's behalf. The triggers run with their owner's rights, so nothing
@@ -184,19 +187,31 @@ pub fn upgrade_script(server: &Server, target: &Target) -> String {
     with_grants(server, target, &[&[REQUIRE_OWN_SCHEMA], SCRIPTS].concat())
 }
 
+/// The script with which an administrator runs these calls of `admit`. It refuses a lesser role's schema, whose function
+/// that would be.
+pub fn admission_script(target: &Target, calls: &str) -> String {
+    as_one_statement(target, &["SET LOCAL search_path = pg_catalog, pg_temp;\n", REQUIRE_OWN_SCHEMA], calls)
+}
+
 /// The script that removes all that the engine has made, apart from the slot.
-pub fn uninstall_script(server: &Server, target: &Target) -> String {
-    let first = as_one_statement(server, target, &[DROP_EVENT_TRIGGERS], "");
-    first + "\n" + &as_one_statement(server, target, &[DROP_SCHEMA, include_str!("../sql/uninstall.sql")], "")
+pub fn uninstall_script(target: &Target) -> String {
+    let first = as_one_statement(target, &[LEAVE_OTHERS_ALONE, DROP_EVENT_TRIGGERS], "");
+    first
+        + "\n"
+        + &as_one_statement(
+            target,
+            &[LEAVE_OTHERS_ALONE, DROP_SCHEMA, include_str!("../sql/uninstall.sql")],
+            "",
+        )
 }
 
 /// psql can be set to go on after an error. A script is therefore one statement, so that nothing runs after a refusal.
 /// `last` is run as it is, since it may have a role's name.
-fn as_one_statement(server: &Server, target: &Target, scripts: &[&str], last: &str) -> String {
+fn as_one_statement(target: &Target, scripts: &[&str], last: &str) -> String {
     let unused = |tag: &String| !last.contains(tag);
     let tag = (1..).map(|number| format!("$script{number}$")).find(unused).expect("they never run out");
-    let execute = |script: &&str| format!("EXECUTE $part$\n{}$part$;\n", render(server, target, script));
-    let parts = String::from_iter([LEAVE_OTHERS_ALONE].iter().chain(scripts).map(execute));
+    let execute = |script: &&str| format!("EXECUTE $part$\n{}$part$;\n", render(target, script));
+    let parts = String::from_iter(scripts.iter().map(execute));
     format!(
         "BEGIN;\nDO {tag} BEGIN\nSET LOCAL standard_conforming_strings = on;\n{parts}{last}END {tag};\nCOMMIT;"
     )
@@ -206,12 +221,12 @@ fn with_grants(server: &Server, target: &Target, scripts: &[&str]) -> String {
     let grants = format!(
         "GRANT USAGE ON SCHEMA {0} TO {1};\n\
          GRANT SELECT, INSERT, UPDATE, DELETE ON ALL TABLES IN SCHEMA {0} TO {1};\n\
-         REVOKE INSERT, UPDATE, DELETE ON {0}.withdrawn FROM {1};\n\
+         REVOKE INSERT, UPDATE, DELETE ON {0}.withdrawn, {0}.admitted FROM {1};\n\
          GRANT SELECT, UPDATE ON ALL SEQUENCES IN SCHEMA {0} TO {1};\n\
          GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA {0} TO {1};\n",
         target.name, server.role
     );
-    as_one_statement(server, target, scripts, &grants)
+    as_one_statement(target, &[&[LEAVE_OTHERS_ALONE], scripts].concat(), &grants)
 }
 
 /// Makes or repairs whatever needs it, apart from the slot.
@@ -225,8 +240,13 @@ pub async fn install(
         complete(connection, target).await?;
     }
     log_repairs(&connection.json::<Vec<String>>(&target.sql("SELECT to_json(@name@.repair())"), &[]).await?);
+    repair_publication(connection, target).await?;
     let installation: Option<Installation> = connection.json(&target.sql(INSTALLATION), &[]).await?;
     installation.ok_or(Error::SetupChanged)
+}
+
+pub async fn repair_publication(connection: &mut Connection, target: &Target) -> Result<()> {
+    connection.execute(&target.sql("SELECT @name@.repair_publication()"), &[]).await
 }
 
 pub fn log_repairs(problems: &[String]) {
@@ -242,17 +262,17 @@ async fn complete(connection: &mut Connection, target: &Target) -> Result<()> {
     let found = Condition::inspect(connection, &server, target).await?;
     // These can refuse, so they come before the one step that no rollback undoes.
     if found.schema != SchemaState::Current {
-        connection.script(&render(&server, target, LEAVE_OTHERS_ALONE)).await?;
+        connection.script(&render(target, LEAVE_OTHERS_ALONE)).await?;
     }
     if found.schema == SchemaState::Broken {
-        connection.script(&render(&server, target, DROP_SCHEMA)).await?;
+        connection.script(&render(target, DROP_SCHEMA)).await?;
     }
     if !server.has_publication || !found.publishes_events {
         // A slot cannot decode anything from a time when one of its publications did not exist.
         drop_slot(connection, &server.slot_name).await?;
     }
     if found.schema != SchemaState::Current {
-        connection.script(&render(&server, target, &SCRIPTS.concat())).await?;
+        connection.script(&render(target, &SCRIPTS.concat())).await?;
     }
     // The event triggers are made only if they are missing, since making them again costs every table a refetch.
     if connection.json(&target.sql("SELECT to_json(@name@.event_trigger_versions() IS NULL)"), &[]).await? {

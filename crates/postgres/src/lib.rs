@@ -3,7 +3,7 @@
 //!
 //! **Starting.** `source` takes the slot, after `setup` has inspected the server and `installation` has made or
 //! repaired the engine's schema, whose contents `own_objects` lists. `doctor` reports what would stop that,
-//! `neighbours` whom it would harm, and `wal_cost` what it will cost. Holding the slot is a `session`.
+//! `unfit_tables` what would be refused, `neighbours` whom it would harm, and `wal_cost` what it will cost. Holding the slot is a `session`.
 //!
 //! **Streaming.** `stream` reads the slot, `pgoutput` parses it, and `decoder` turns it into changes and catalog
 //! events. `spool` sorts a large transaction while it is in progress, and `replay` and `savepoints` finish it at its
@@ -68,11 +68,12 @@ mod spool;
 mod stream;
 mod stuck;
 mod symptoms;
+mod unfit_tables;
 mod unsent;
 mod visibility;
 mod wal_cost;
 
-pub use config::Config;
+pub use config::{Config, SlotPolicy};
 pub use describe::Describer;
 pub use doctor::{Finding, Severity, doctor, install_sql};
 pub use setup::uninstall;

@@ -16,7 +16,7 @@ use crate::catalog_check::Detection;
 use crate::client::{Connection, answered, array};
 use crate::doctor::counts_us_as_standby;
 use crate::error::{Error, Result};
-use crate::installation::{INSTALLATION, Installation, log_repairs};
+use crate::installation::{INSTALLATION, Installation, log_repairs, repair_publication};
 use crate::money::{self, MoneyLocale};
 use crate::promotion::{self, REPLICATION, Replication};
 use crate::restart_points::RestartPoints;
@@ -34,6 +34,8 @@ struct Survey {
     installation: Installation,
     /// The damage to the schema that has just been undone.
     repairs: Vec<String>,
+    /// See `sql/publications.sql`.
+    may_crash_postgres: bool,
     money: MoneyLocale,
     synchronous_standbys: String,
     retained_bytes: Option<i64>,
@@ -165,6 +167,7 @@ impl Monitor<'_> {
                 Err(error) => return Err(error),
             }
         }
+        is_complete &= is_settled || self.put_back_identities().await?;
         self.settled = is_complete.then_some(catalog);
         Ok(())
     }
@@ -176,6 +179,16 @@ impl Monitor<'_> {
         }
         let sql = self.session.target.sql("SELECT to_json(@name@.keep_all_writable(NULL))");
         answered(self.connection.json(&sql, &[])).await
+    }
+
+    /// Returns false if some are left. A join gives a table its identity before it publishes it, so this waits for those.
+    async fn put_back_identities(&mut self) -> Result<bool> {
+        if self.session.is_preparing() {
+            return Ok(false);
+        }
+        let sql =
+            "SELECT to_json(@name@.put_back_identities_as_installer() AND @name@.put_back_identities())";
+        answered(self.connection.json(&self.session.target.sql(sql), &[])).await
     }
 
     /// Returns those of the tables that may have changed since they were checked.
@@ -199,6 +212,9 @@ impl Monitor<'_> {
         }
         if survey.money != acquired.money {
             return Err(Error::MoneyLocaleChanged);
+        }
+        if survey.may_crash_postgres {
+            repair_publication(&mut self.connection, target).await?;
         }
         self.session.pending_commits.lock().remove_visible(&survey.snapshot);
         let unsent_bytes = survey.head.0.saturating_sub(self.session.decoded.borrow().0);

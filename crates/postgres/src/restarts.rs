@@ -18,10 +18,12 @@ pub const RECORD_HEADER_BYTES: usize = 24;
 const ALIGNMENT: usize = 8;
 /// The flags in a WAL page's header: `XLP_FIRST_IS_CONTRECORD`, `XLP_LONG_HEADER` and
 /// `XLP_FIRST_IS_OVERWRITE_CONTRECORD`. The last marks a page that should have continued a record which a crash cut
-/// short.
+/// short. Postgres 19 gave it another value, so it goes by the page's magic number, which rises with each format.
 const CONTINUES: u16 = 1;
 const LONG_HEADER: u16 = 2;
-const TORN: u16 = 8;
+const TORN_UNTIL_18: u16 = 8;
+const TORN: u16 = 4;
+const MAGIC_OF_18: u16 = 0xD118;
 /// The WAL's own kinds of record that may be the first to be written after a stop or a crash: a shutdown
 /// checkpoint, which also ends crash recovery; a change of `full_page_writes`; and the end of archive recovery.
 const RESTART_KINDS: [u8; 3] = [0x00, 0x80, 0x90];
@@ -196,13 +198,14 @@ impl Walk {
         let start = self.at;
         self.at += page.len() as u64;
         // The rest of a file that was switched away from is all zeros.
-        if field(page, 0)? == [0; 2] {
+        let magic = u16::from_le_bytes(field(page, 0)?);
+        if magic == 0 {
             return Some(());
         }
         (u64::from_le_bytes(field(page, 8)?) == start).then_some(())?;
         let flags = u16::from_le_bytes(field(page, 2)?);
         let mut offset = if flags & LONG_HEADER == 0 { 24 } else { 40 };
-        if flags & TORN != 0 {
+        if flags & if magic > MAGIC_OF_18 { TORN } else { TORN_UNTIL_18 } != 0 {
             self.restarts.push(self.record);
         }
         if flags & CONTINUES != 0 {

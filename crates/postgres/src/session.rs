@@ -46,6 +46,9 @@ const LOCK_TIMEOUT: &str = "2s";
 /// How often Postgres is asked whether it is still working on a call that the stream waits for.
 const WORK_INTERVAL: Duration = Duration::from_secs(3);
 
+/// A join fails once this many rounds in a row have left the same things to prepare.
+const FRUITLESS_ROUNDS: usize = 5;
+
 /// What was true when the slot was taken, and must stay so for as long as the session lasts.
 pub struct AcquiredSlot {
     pub primary: Primary,
@@ -208,6 +211,11 @@ impl SessionState {
 
     pub fn health(&self) -> SourceHealth {
         let (symptoms, mut reads) = (self.symptoms.lock(), self.pool.health());
+        if self.catalog.borrow().as_ref().is_none_or(|catalog| catalog.tables.is_empty()) {
+            // Clients are asking, and nothing syncs. A lock or one table's own defect is no fault of the node's.
+            let mut failures = symptoms.failed_tables();
+            reads.outage = reads.outage.or(failures.find(|outage| matches!(outage, Outage::Source(_))));
+        }
         reads.warnings.extend(symptoms.failed_tables());
         reads.warnings.extend(symptoms.awaited_standby());
         SourceHealth {
@@ -218,8 +226,13 @@ impl SessionState {
         }
     }
 
+    /// Whether a join is between giving a table its replica identity and publishing it.
+    pub fn is_preparing(&self) -> bool {
+        self.patient_joins.available_permits() < PATIENT_JOINS
+    }
+
     /// Makes every later change to the table reach the log, and returns its oid.
-    async fn publish(&self, table: &TableName, patience: u64) -> Result<u32> {
+    async fn publish(&self, table: &TableName, patience: u64, is_locked: &mut bool) -> Result<u32> {
         let (turn, patience) = (self.patient_joins.try_acquire(), format!("{patience}ms"));
         let (lock_timeout, patience) = match turn {
             Ok(_) => (LOCK_TIMEOUT, &*patience),
@@ -230,6 +243,7 @@ impl SessionState {
         let prepare = self
             .target
             .sql("SELECT @name@.prepare_or_refuse($1, nullif($2::oid, 0), $3) FROM @name@.skip_check()");
+        let (mut previous, mut repeats) = (Vec::new(), 0);
         loop {
             connection.set_next_lock_timeout(lock_timeout)?;
             let (oid, unprepared): (u32, Vec<Option<u32>>) =
@@ -237,17 +251,28 @@ impl SessionState {
             if unprepared.is_empty() {
                 return Ok(oid);
             }
-            for relation in unprepared {
+            repeats = if unprepared == previous { repeats + 1 } else { 0 };
+            if repeats == FRUITLESS_ROUNDS {
+                return Err(Error::CannotPrepare);
+            }
+            previous = unprepared;
+            for relation in &previous {
                 let [root, relation] = [oid, relation.unwrap_or(0)].map(|oid| oid.to_string());
                 connection.set_next_lock_timeout(lock_timeout)?;
                 connection.execute(&prepare, &[&root, &relation, patience]).await?;
+                *is_locked = false;
             }
         }
     }
 
     /// Makes one attempt to join the table. Returns false if a migration changed the table meanwhile.
-    async fn try_join(self: &Arc<Self>, table: &TableName, patience: u64) -> Result<bool> {
-        let id = TableId(self.during(self.publish(table, patience)).await?);
+    async fn try_join(
+        self: &Arc<Self>,
+        table: &TableName,
+        patience: u64,
+        is_locked: &mut bool,
+    ) -> Result<bool> {
+        let id = TableId(self.during(self.publish(table, patience, is_locked)).await?);
         let oid = [&*id.0.to_string()];
         let versions = "SELECT json_build_array(@name@.overtaking_versions($1), @name@.key_version($1))";
         let (versions, key_version): (String, Option<String>) =
@@ -258,11 +283,13 @@ impl SessionState {
         let mut earlier = writers().await?;
         let mut pause = Duration::from_millis(2);
         while !earlier.is_empty() {
+            *is_locked = true;
             sleep(pause).await;
             pause = (pause * 2).min(Duration::from_millis(200));
             let now = writers().await?;
             earlier.retain(|writer| now.contains(writer));
         }
+        *is_locked = false;
         if let Some(version) = key_version
             && !duplicates::is_unique(self, id, version).await?
         {
@@ -272,13 +299,15 @@ impl SessionState {
         self.call(Priority::FirstSync, announce, &[oid[0], &versions]).await
     }
 
-    async fn join(self: &Arc<Self>, table: &TableName) -> Result<()> {
+    /// It keeps `is_locked` saying whether another transaction is in its way, for a caller that gives it up.
+    async fn join(self: &Arc<Self>, table: &TableName, is_locked: &mut bool) -> Result<()> {
         for patience in PATIENCE.into_iter().chain(std::iter::repeat(PATIENCE[PATIENCE.len() - 1])) {
-            match self.try_join(table, patience).await {
+            match self.try_join(table, patience, is_locked).await {
                 Ok(true) => break,
                 Err(error) if !error.is_contention() => return Err(error),
-                _ => sleep(Duration::from_millis(2 * patience)).await,
+                outcome => *is_locked = outcome.is_err(),
             }
+            sleep(Duration::from_millis(2 * patience)).await;
         }
         Ok(())
     }
@@ -300,13 +329,18 @@ impl SourceSession for Session {
     }
 
     async fn join(&self, table: TableName) -> Result<(), IngestError> {
-        let outcome = match timeout(JOIN_TIMEOUT, self.0.join(&table)).await {
+        let mut is_locked = false;
+        let outcome = match timeout(JOIN_TIMEOUT, self.0.join(&table, &mut is_locked)).await {
             // The name has a character that Postgres cannot store, such as a zero byte.
             Ok(Err(error)) if error.is(code::INVALID_BYTES) || error.is(code::UNTRANSLATABLE) => {
                 Err(IngestError::Invalid(format!("the table {table} does not exist")))
             }
             Ok(outcome) => outcome.map_err(IngestError::from),
-            Err(_) => Err(Outage::TableLocked(table.clone()).into()),
+            Err(_) if is_locked => Err(Outage::TableLocked(table.clone()).into()),
+            Err(_) => {
+                Err(Outage::Delayed(format!("{table} is not ready to be synced after {JOIN_TIMEOUT:?}"))
+                    .into())
+            }
         };
         self.0.symptoms.lock().note_request(&table, outcome.as_ref().err());
         outcome

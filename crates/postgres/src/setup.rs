@@ -9,7 +9,7 @@ use sv_ports::{IngestError, Outage};
 use crate::client::Connection;
 use crate::config::{Config, Target};
 use crate::error::{Error, Result, code};
-use crate::installation::uninstall_script;
+use crate::installation::{FORMER_IDENTITIES, uninstall_script};
 use crate::promotion::FAILOVER_SLOTS_VERSION;
 
 const HAS_TRACES: &str = "SELECT to_json(EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@_facts') \
@@ -40,6 +40,8 @@ pub struct Server {
     pub slot_wal_is_limited: bool,
     pub max_slots: i64,
     pub free_slots: i64,
+    pub max_walsenders: i64,
+    pub free_walsenders: i64,
     pub has_publication: bool,
     /// A value that changes when Postgres recovers from a crash. It is set only if the engine's publication is
     /// `FOR ALL TABLES`, since its own walsender can then be the cause. See `sql/detaching.sql`.
@@ -144,7 +146,7 @@ pub async fn evict(connection: &mut Connection, slot: &str, holder: u32) -> Resu
     Err(Error::SlotTaken)
 }
 
-/// Removes the slot, publications, triggers, schema and readers. Tables keep their replica identity.
+/// Removes the slot, publications, triggers, schema and readers, and puts back the tables' replica identities.
 pub async fn uninstall(config: &Config) -> Result<(), IngestError> {
     let target = config.validate()?;
     let mut connection = target.connect().await?;
@@ -157,15 +159,50 @@ pub async fn uninstall(config: &Config) -> Result<(), IngestError> {
             false => error,
         }
     })?;
+    let identities = identity_scripts(&mut connection, &target).await?;
     // If the engine has never been here, a schema or a publication of its name is somebody else's.
-    if !connection.json::<bool>(&target.sql(HAS_TRACES), &[]).await? && server.slot.is_none() {
-        return Ok(());
+    let has_traces = connection.json::<bool>(&target.sql(HAS_TRACES), &[]).await? || server.slot.is_some();
+    let scripts = Vec::from_iter(has_traces.then(|| uninstall_script(&target)).into_iter().chain(identities));
+    for (done, script) in scripts.iter().enumerate() {
+        let problem = match run_between_locks(&mut connection, script).await {
+            Ok(()) => continue,
+            Err(error) if error.is(code::INSUFFICIENT_PRIVILEGE) => {
+                format!("run as a superuser:\n{}", scripts[done..].join("\n"))
+            }
+            Err(error) if error.is_contention() => {
+                "run this again once the long transactions in pg_stat_activity have ended".into()
+            }
+            Err(Error::Server { code, message, .. }) if code == code::RIGHT_REVOKED => message,
+            Err(error) => return Err(error.into()),
+        };
+        return Err(Outage::Misconfigured(format!("the slot is gone. For the rest, {problem}")).into());
     }
-    let script = uninstall_script(&server, &target);
-    let problem = match connection.script(&script).await {
-        Err(error) if error.is(code::INSUFFICIENT_PRIVILEGE) => format!("run as a superuser:\n{script}"),
-        Err(Error::Server { code, message, .. }) if code == code::RIGHT_REVOKED => message,
-        other => return Ok(other?),
-    };
-    Err(Outage::Misconfigured(format!("the slot is gone. For the rest, {problem}")).into())
+    Ok(())
+}
+
+/// A transaction for each relation, so that the application waits for one lock at a time. One that another engine or
+/// publication needs to log whole rows is left as it is.
+async fn identity_scripts(connection: &mut Connection, target: &Target) -> Result<Vec<String>> {
+    let marked = "ARRAY(SELECT tgrelid FROM pg_trigger WHERE tgname = 'sharedview_replica_identity')";
+    let sql = format!(
+        "SELECT to_json(ARRAY(SELECT concat_ws('; ', restoring, forgetting) FROM (\n{}) former \
+        WHERE NOT is_needed_by_others ORDER BY relation))",
+        FORMER_IDENTITIES.replace("$1", marked)
+    );
+    let statements: Vec<String> = connection.json(&target.sql(&sql), &[]).await?;
+    let script =
+        |statements| format!("BEGIN; SET LOCAL lock_timeout = '500ms'; {}; COMMIT;", one_line(statements));
+    Ok(statements.iter().map(|statements| script(statements)).collect())
+}
+
+/// Runs a script that gives way at a lock, a few times if need be. The pauses let the application's queue drain.
+async fn run_between_locks(connection: &mut Connection, script: &str) -> Result<()> {
+    for _ in 0..5 {
+        match connection.script(script).await {
+            Err(error) if error.is_contention() => connection.script("ROLLBACK").await?,
+            outcome => return outcome,
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    connection.script(script).await
 }

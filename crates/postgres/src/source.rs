@@ -13,12 +13,12 @@ use tokio::time::timeout;
 
 use crate::catalog_check::Detection;
 use crate::client::{Address, Connection, answered};
-use crate::config::{Config, Target};
+use crate::config::{Config, SlotPolicy, Target};
 use crate::detours::{self, Options};
 use crate::doctor::{Finding, Severity, examine};
 use crate::error::{Error, Result, code};
 use crate::hosts::{Primary, START_TIME};
-use crate::installation::{Condition, Installation, SchemaState, install};
+use crate::installation::{Condition, Installation, SchemaState, install, repair_publication};
 use crate::money::MoneyLocale;
 use crate::pool::Pool;
 use crate::session::{AcquiredSlot, Session, SessionState};
@@ -156,7 +156,9 @@ impl PostgresSource {
         };
         if answered(Server::inspect(&mut control, &self.target)).await?.slot.is_none() {
             *self.stage.lock() = Stage::CreatingSlot;
-            setup::create_slot(&mut control, &server).await?;
+            if self.target.slot != SlotPolicy::Temporary {
+                setup::create_slot(&mut control, &server).await?;
+            }
         }
         let (replication, holder, acquired) =
             answered(self.start(address, &mut control, &server, installation)).await?;
@@ -215,10 +217,18 @@ impl PostgresSource {
             return Err(Error::Restoring);
         }
         let findings = examine(server, found, &self.target);
-        refuse_errors(&findings)?;
+        if let Err(refusal) = refuse_errors(&findings) {
+            // A server that has just been upgraded often lacks a setting, and the application's writes must not wait for that.
+            if found.schema == SchemaState::Current && !server.is_standby {
+                _ = repair_publication(control, &self.target).await;
+            }
+            return Err(refusal);
+        }
         findings.iter().for_each(|warning| tracing::warn!("{}", summary(warning)));
         self.stuck.note_recovery(server.last_recovery.as_deref());
-        if found.schema == SchemaState::Current
+        if self.target.slot == SlotPolicy::Temporary {
+            setup::drop_slot(control, &server.slot_name).await?;
+        } else if found.schema == SchemaState::Current
             && stuck::drop_given_up_slot(control, &server.slot_name, &self.target).await?
         {
             tracing::warn!(slot = server.slot_name, "replacing a slot that a leader has given up");
@@ -269,8 +279,15 @@ impl PostgresSource {
             "proto_version '2', streaming '{streaming}', publication_names '@name@,@name@_facts', messages '{messages}'"
         ));
         let slot = inspected.slot_name.clone();
-        // A slot that an earlier release made, or that came through `pg_upgrade`, is not yet copied to standbys.
-        if inspected.has_failover_slots() && inspected.slot.as_ref().is_some_and(|slot| !slot.is_failover) {
+        if self.target.slot == SlotPolicy::Temporary {
+            // This comes last, since Postgres drops such a slot at any error of its connection.
+            let create =
+                format!("CREATE_REPLICATION_SLOT \"{slot}\" TEMPORARY LOGICAL pgoutput (SNAPSHOT 'nothing')");
+            replication.script(&create).await?;
+        } else if inspected.has_failover_slots()
+            && inspected.slot.as_ref().is_some_and(|slot| !slot.is_failover)
+        {
+            // A slot that came through `pg_upgrade` is not yet copied to standbys.
             replication.script(&format!("ALTER_REPLICATION_SLOT \"{slot}\" (FAILOVER true)")).await?;
         }
         if skipping {

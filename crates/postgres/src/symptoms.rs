@@ -83,9 +83,9 @@ impl Symptoms {
             Some(IngestError::Unavailable(Outage::Source(error))) => {
                 Outage::Source(format!("{table}: {error}"))
             }
-            Some(IngestError::Unavailable(it @ (Outage::Misconfigured(_) | Outage::TableLocked(_)))) => {
-                it.clone()
-            }
+            Some(IngestError::Unavailable(
+                it @ (Outage::Misconfigured(_) | Outage::TableLocked(_) | Outage::Delayed(_)),
+            )) => it.clone(),
             Some(_) => return,
         };
         let is_known = self.failed_tables.contains_key(table);

@@ -146,6 +146,12 @@ pub struct SourceArguments {
     #[arg(long, env = "SHAREDVIEW_READ_CONNECTIONS", value_name = "N", default_value = "8")]
     #[arg(value_parser = clap::value_parser!(u16).range(3..))]
     pub read_connections: u16,
+    /// Make the replication slot even if max_slot_wal_keep_size is unset, so that it can fill the database's disk.
+    #[arg(long, env = "SHAREDVIEW_UNBOUNDED_SLOT", value_parser = BoolishValueParser::new())]
+    pub unbounded_slot: bool,
+    /// Set by `dev`.
+    #[arg(skip)]
+    pub temporary_slot: bool,
 }
 
 #[derive(Args)]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use sv_model::{Catalog, one_line};
 use sv_ports::{LogEnd, LogWriter};
-use sv_postgres::{Config, Describer, Finding, Severity};
+use sv_postgres::{Config, Describer, Finding, Severity, SlotPolicy};
 use sv_query::{CollationChoice, Collations, Query, Shape};
 
 use crate::arguments::{DoctorArguments, ExplainArguments, SourceArguments};
@@ -21,6 +21,11 @@ impl SourceArguments {
             read_connections,
             move_connections: read_connections * 3 / 8,
             scan_connections: (read_connections / 4).max(1),
+            slot: match (self.temporary_slot, self.unbounded_slot) {
+                (true, _) => SlotPolicy::Temporary,
+                (false, true) => SlotPolicy::Unbounded,
+                (false, false) => SlotPolicy::Bounded,
+            },
             ..Config::new(url)
         })
     }

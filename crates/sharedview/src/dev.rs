@@ -16,6 +16,7 @@ use crate::{database, serve};
 
 pub fn run(mut arguments: ServeArguments) -> Result<()> {
     arguments.is_dev = true;
+    arguments.source.temporary_slot = true;
     arguments.access.insecure |= arguments.access.secret.is_none();
     let url = arguments.source.database_url.take().or_else(|| std::env::var("DATABASE_URL").ok());
     let url = url.context("set DATABASE_URL, such as postgres://postgres:password@localhost:5432/app")?;
@@ -42,7 +43,7 @@ pub fn run(mut arguments: ServeArguments) -> Result<()> {
     }
     serve::run(&arguments)?;
     eprintln!(
-        "The replication slot stays, so that clients can resume, and Postgres keeps WAL for it. To remove it:\n  \
+        "The replication slot has been dropped. The engine's schema and triggers stay. To remove them:\n  \
          sharedview uninstall --name {} --database-url \"$DATABASE_URL\"",
         source.name
     );

@@ -10,9 +10,12 @@ use crate::follower::{Follower, admit, name, refusal, url_as};
 on_each_version!(no_name_leaves_its_line);
 
 async fn no_name_leaves_its_line(options: PostgresOptions) -> Result<()> {
+    let has_plain_roles = options.version >= 19;
     let postgres = Postgres::start_with(options).await?;
     let evil = |name: &str| format!("\"{name}\\\"\"\r\nCREATE ROLE escaped; --\u{1b}\"");
     let [keyless, busy, publication, owner] = ["keyless", "busy", "publication", "owner"].map(evil);
+    // From 19, Postgres refuses a line break in a role's name.
+    let owner = if has_plain_roles { owner.replace(['\r', '\n'], "") } else { owner };
     let schema = format!(
         "CREATE TABLE {keyless} (n int); CREATE TABLE {busy} (id int PRIMARY KEY); INSERT INTO {busy} VALUES (1);
         CREATE TABLE listed (id int PRIMARY KEY, n int); CREATE PUBLICATION {publication} FOR TABLE listed (id);

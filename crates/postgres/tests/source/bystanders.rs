@@ -5,7 +5,7 @@ use sv_model::Catalog;
 use sv_postgres::{Config, uninstall};
 use sv_testbed::{Postgres, PostgresOptions, connect};
 
-use crate::follower::{Follower, name, start, until};
+use crate::follower::{Follower, dumpable, name, start, until};
 
 on_each_version!(
     serializable_commands_do_not_conflict_in_the_triggers,
@@ -58,6 +58,7 @@ async fn serializable_commands_do_not_conflict_in_the_triggers(options: Postgres
 async fn commands_that_must_write_nothing_first_work_in_a_restored_copy(
     options: PostgresOptions,
 ) -> Result<()> {
+    let options = dumpable(options);
     let schema =
         "CREATE TABLE t (id int PRIMARY KEY, a int); CREATE INDEX i ON t (a); CREATE INDEX j ON t (a)";
     let (postgres, mut follower) = start(options, schema).await?;

@@ -6,7 +6,7 @@ use sv_model::Catalog;
 use sv_testbed::PostgresOptions;
 use tokio::time::timeout;
 
-use crate::follower::{Follower, LIMIT, name, until};
+use crate::follower::{Follower, LIMIT, name, publish_all_tables, until};
 use crate::switched_off::{WITNESS, World};
 
 on_each_version!(
@@ -352,9 +352,7 @@ fn unlogged(table: &str) -> String {
 
 /// No publication names a partition, so it needs none `FOR ALL TABLES`.
 async fn a_table_or_a_partition_that_was_unlogged_for_a_while_leaves(options: PostgresOptions) -> Result<()> {
-    let generated = if options.version >= 18 { ", publish_generated_columns = stored" } else { "" };
-    let all =
-        format!("CREATE PUBLICATION sharedview FOR ALL TABLES WITH (publish_via_partition_root{generated})");
+    let all = publish_all_tables(options.version);
     for (publish, relation, table) in [(&*all, "narrow", "s.narrow"), ("", "leaf", "s.parted")] {
         let world = World::start(options.clone()).await?;
         world.postgres.execute(publish).await?;

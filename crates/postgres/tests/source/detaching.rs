@@ -6,7 +6,7 @@ use sv_postgres::{Config, PostgresSource};
 use sv_testbed::{Postgres, PostgresOptions, eventually};
 use tokio_postgres::Client;
 
-use crate::follower::{Follower, LIMIT, admit, name, until, url_as};
+use crate::follower::{Follower, LIMIT, ROLES, Role, name, refusal, set_up, until};
 
 on_each_version!(
     a_table_is_followed_while_a_concurrent_detach_waits,
@@ -18,6 +18,8 @@ on_each_version!(
     a_table_joins_for_the_first_time_with_a_pending_partition,
     a_detach_behind_a_pending_link_costs_only_its_table,
     a_slot_whose_walsender_keeps_crashing_postgres_is_replaced,
+    the_engines_walsender_does_not_crash_postgres_if_all_tables_are_published,
+    no_join_makes_anothers_walsender_crash_at_a_pending_partition,
     listing_a_tables_writers_does_no_work_for_each_lock,
 );
 
@@ -31,27 +33,9 @@ const TABLES: &str = "CREATE TABLE t (id int PRIMARY KEY, n int) PARTITION BY RA
     INSERT INTO t VALUES (1, 0), (11, 0), (21, 0)";
 const IS_PENDING: &str = "SELECT bool_or(inhdetachpending) FROM pg_inherits";
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Role {
-    Superuser,
-    /// It cannot make event triggers.
-    Owner,
-    /// It owns nothing.
-    Admitted,
-}
-
-const ROLES: [Role; 3] = [Role::Superuser, Role::Owner, Role::Admitted];
-
 async fn start(options: &PostgresOptions, role: Role) -> Result<(Postgres, String)> {
-    println!("as {role:?}");
     let postgres = Postgres::start_with(options.clone().set("autovacuum", "off")).await?;
-    let owner = "CREATE ROLE app LOGIN REPLICATION PASSWORD 'password'; ALTER DATABASE postgres OWNER TO app";
-    postgres.execute(&format!("{owner}; SET ROLE app; {TABLES}")).await?;
-    let url = match role {
-        Role::Superuser => postgres.url(),
-        Role::Owner => url_as(&postgres, "app"),
-        Role::Admitted => admit(&postgres).await?,
-    };
+    let url = set_up(&postgres, role, TABLES).await?;
     Ok((postgres, url))
 }
 
@@ -295,12 +279,21 @@ async fn a_detach_behind_a_pending_link_costs_only_its_table(options: PostgresOp
     Ok(())
 }
 
-/// Has the engine decode a write to a pending partition, which crashes Postgres by a bug of its own. Returns whether a
-/// session of the application has outlived that.
-async fn stream_past_a_crash(options: PostgresOptions) -> Result<bool> {
+const THROUGH_ROOTS: &str = "ALTER PUBLICATION sharedview SET (publish_via_partition_root)";
+
+/// Has the engine decode a write to a pending partition, which under that option crashes Postgres before 19, by a bug of its
+/// own. `meanwhile` runs once the engine has stopped. Returns whether a session of the application has outlived the write.
+async fn stream_past_a_pending_partition(options: PostgresOptions, meanwhile: &str) -> Result<bool> {
     let (postgres, url) = start(&options, Role::Superuser).await?;
-    postgres.execute("CREATE PUBLICATION sharedview FOR ALL TABLES").await?;
-    follow(&postgres, &url).await?.stop(&postgres).await?;
+    postgres.execute(&format!("CREATE PUBLICATION sharedview FOR ALL TABLES; {THROUGH_ROOTS}")).await?;
+    let mut follower = Follower::open(&url, Catalog::default()).await?;
+    match options.version {
+        19.. => follower.join("t").await?,
+        _ => assert!(refusal(follower.opened.session.join(name("t")).await).contains("could crash Postgres")),
+    }
+    follower.news().await?;
+    follower.stop(&postgres).await?;
+    postgres.execute(meanwhile).await?;
     interrupt_detach(&postgres, "t", "old").await?;
     let application = postgres.connect().await?;
     // The first command makes the walsender forget the partition.
@@ -311,22 +304,26 @@ async fn stream_past_a_crash(options: PostgresOptions) -> Result<bool> {
     Ok(application.batch_execute("SELECT").await.is_ok())
 }
 
+/// The walsender decodes each write with the options that the publication had then.
 async fn a_slot_whose_walsender_keeps_crashing_postgres_is_replaced(options: PostgresOptions) -> Result<()> {
-    stream_past_a_crash(options).await.map(drop)
+    stream_past_a_pending_partition(options, THROUGH_ROOTS).await.map(drop)
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "Postgres has crashed")]
-async fn known_issue_a_write_to_a_pending_partition_crashes_postgres_if_all_tables_are_published() {
-    assert!(stream_past_a_crash(PostgresOptions::default()).await.unwrap(), "Postgres has crashed");
+async fn the_engines_walsender_does_not_crash_postgres_if_all_tables_are_published(
+    options: PostgresOptions,
+) -> Result<()> {
+    assert!(stream_past_a_pending_partition(options, "").await?, "Postgres has crashed");
+    Ok(())
 }
 
-/// Has somebody else's walsender decode a write to a pending partition, before and after another table's first join.
-/// Returns whether a session of the application has outlived the second.
-async fn join_beside_anothers_walsender() -> Result<bool> {
-    let (postgres, url) = start(&PostgresOptions::default(), Role::Superuser).await?;
+/// Has somebody else's walsender decode a write to a pending partition, before and after another table's first use.
+async fn no_join_makes_anothers_walsender_crash_at_a_pending_partition(
+    options: PostgresOptions,
+) -> Result<()> {
+    let (postgres, url) = start(&options, Role::Superuser).await?;
     let mut follower = Follower::open(&url, Catalog::default()).await?;
     follower.news().await?;
+    let is_fixed = options.version >= 19;
     // Postgres looks for a partition's root even if it publishes no action, so the database can subscribe to itself.
     let options = "connect = false, slot_name = theirs";
     for command in [
@@ -355,18 +352,15 @@ async fn join_beside_anothers_walsender() -> Result<bool> {
     ensure!(outlives_write().await?);
     interrupt_detach(&postgres, "t", "old").await?;
     ensure!(outlives_write().await?, "their walsender had forgotten the partition by itself");
-    follower.join("other").await?;
-    // The crash can end the session before it has heard of its own commit.
-    match outlives_write().await {
-        Err(_) if application.batch_execute("SELECT").await.is_err() => Ok(false),
-        outcome => outcome,
-    }
-}
+    let joined = follower.opened.session.join(name("other")).await;
+    assert!(is_fixed && joined.is_ok() || format!("{joined:?}").contains("could then crash"), "{joined:?}");
+    ensure!(outlives_write().await?, "Postgres has crashed");
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "Postgres has crashed")]
-async fn known_issue_a_first_join_makes_anothers_walsender_crash_at_a_pending_partition() {
-    assert!(join_beside_anothers_walsender().await.unwrap(), "Postgres has crashed");
+    postgres.execute("ALTER TABLE t DETACH PARTITION old FINALIZE").await?;
+    follower.join("other").await?;
+    let joined = follower.opened.session.join(name("t")).await;
+    assert!(is_fixed && joined.is_ok() || refusal(joined).contains("the publication theirs"));
+    Ok(())
 }
 
 /// A join waits for every open writer of its table, and so does the detach.
@@ -379,17 +373,6 @@ async fn known_issue_a_table_is_refused_while_a_concurrent_detach_waits_for_a_wr
     interrupt_detach(&postgres, "t", "old").await.unwrap();
     follower.news().await.unwrap();
     follower.opened.session.join(name("t")).await.expect("the table is refused");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "cannot join until DETACH PARTITION ends")]
-async fn known_issue_a_table_is_refused_during_a_concurrent_detach_if_all_tables_are_published() {
-    let (postgres, url) = start(&PostgresOptions::default(), Role::Superuser).await.unwrap();
-    postgres.execute("CREATE PUBLICATION sharedview FOR ALL TABLES").await.unwrap();
-    let mut follower = follow(&postgres, &url).await.unwrap();
-    interrupt_detach(&postgres, "t", "old").await.unwrap();
-    follower.news().await.unwrap();
-    follower.join("t").await.unwrap();
 }
 
 /// Each savepoint that has written holds a lock. Postgres counts the calls that the list makes.

@@ -18,8 +18,13 @@ use sv_testbed::{Postgres, PostgresOptions, eventually};
 pub const LIMIT: Duration = Duration::from_secs(60);
 
 pub fn versions() -> Vec<u32> {
-    let versions = std::env::var("SV_POSTGRES_VERSIONS").unwrap_or("15,18".into());
+    let versions = std::env::var("SV_POSTGRES_VERSIONS").unwrap_or("15,19".into());
     versions.split(',').map(|version| version.parse().unwrap()).collect()
+}
+
+/// For a test that needs `pg_dump`, of which the testbed has none that is newer than 18.
+pub fn dumpable(options: PostgresOptions) -> PostgresOptions {
+    PostgresOptions { version: options.version.min(18), ..options }
 }
 
 pub fn name(table: &str) -> TableName {
@@ -41,6 +46,39 @@ pub async fn admit(postgres: &Postgres) -> Result<String> {
         }
     }
     Ok(url)
+}
+
+/// What the engine connects as.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Role {
+    Superuser,
+    /// It cannot make event triggers.
+    Owner,
+    /// It owns nothing.
+    Admitted,
+}
+
+pub const ROLES: [Role; 3] = [Role::Superuser, Role::Owner, Role::Admitted];
+
+/// Has the role `app` make the tables, and returns the engine's URL.
+pub async fn set_up(postgres: &Postgres, role: Role, tables: &str) -> Result<String> {
+    println!("as {role:?}");
+    let owner = "CREATE ROLE app LOGIN REPLICATION PASSWORD 'password'; ALTER DATABASE postgres OWNER TO app";
+    postgres.execute(&format!("{owner}; SET ROLE app; {tables}")).await?;
+    match role {
+        Role::Superuser => Ok(postgres.url()),
+        Role::Owner => Ok(url_as(postgres, "app")),
+        Role::Admitted => admit(postgres).await,
+    }
+}
+
+/// Makes the engine's publication `FOR ALL TABLES`, with the options that the engine would give it.
+pub fn publish_all_tables(version: u32) -> String {
+    let generated = if version >= 18 { ", publish_generated_columns = stored" } else { "" };
+    format!(
+        "CREATE PUBLICATION sharedview FOR ALL TABLES WITH (publish_via_partition_root = {}{generated})",
+        version >= 19
+    )
 }
 
 /// Cells joined by `|`, with `~` for NULL.
@@ -154,6 +192,18 @@ impl Follower {
         self.opened.session.join(name(table)).await?;
         let news = self.news().await?;
         ensure!(news.last().is_some_and(|last| last.starts_with("joined")), "{news:?}");
+        Ok(())
+    }
+
+    /// Joins the tables, apart from a partitioned one under a publication that rules those out.
+    pub async fn join_all(&mut self, postgres: &Postgres, tables: &[&str]) -> Result<()> {
+        let is_ruled_out = "SELECT FROM pg_class WHERE oid = to_regclass($1) AND relkind = 'p' AND sharedview.crashing_publication() IS NOT NULL";
+        let client = postgres.connect().await?;
+        for table in tables {
+            if client.query(is_ruled_out, &[table]).await?.is_empty() {
+                self.join(table).await?;
+            }
+        }
         Ok(())
     }
 

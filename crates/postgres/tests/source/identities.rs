@@ -3,13 +3,13 @@
 
 use anyhow::Result;
 use sv_model::Catalog;
-use sv_testbed::{Postgres, PostgresOptions, eventually};
+use sv_testbed::{Postgres, PostgresOptions};
 
-use crate::follower::{Follower, LIMIT, admit, url_as};
+use crate::follower::{Follower, Role, admit, name, refusal, set_up, until};
 
 on_each_version!(
     the_doctors_sql_publishes_nothing_that_has_no_identity,
-    without_event_triggers_a_table_whose_new_partition_has_no_identity_is_withdrawn,
+    without_event_triggers_a_table_whose_new_partitions_would_have_no_identity_is_not_published,
 );
 
 const PLACES: &str = "CREATE TABLE places (id int PRIMARY KEY DEFERRABLE, n int) PARTITION BY LIST (id);
@@ -36,29 +36,18 @@ async fn the_doctors_sql_publishes_nothing_that_has_no_identity(options: Postgre
     assert_streams(&postgres, &mut Follower::open(&url, Catalog::default()).await?).await
 }
 
-async fn follow_without_event_triggers(options: PostgresOptions) -> Result<(Postgres, Follower)> {
-    let postgres = Postgres::start_with(options).await?;
-    let owner = "CREATE ROLE app LOGIN REPLICATION PASSWORD 'password'; ALTER DATABASE postgres OWNER TO app";
-    postgres.execute(&format!("{owner}; SET ROLE app; {PLACES}")).await?;
-    let mut follower = Follower::open(&url_as(&postgres, "app"), Catalog::default()).await?;
-    follower.join("places").await?;
-    Ok((postgres, follower))
-}
-
-async fn without_event_triggers_a_table_whose_new_partition_has_no_identity_is_withdrawn(
+async fn without_event_triggers_a_table_whose_new_partitions_would_have_no_identity_is_not_published(
     options: PostgresOptions,
 ) -> Result<()> {
-    let (postgres, mut follower) = follow_without_event_triggers(options).await?;
-    postgres.execute(&format!("SET ROLE app; {NEW_PARTITION}")).await?;
-    assert_eq!(follower.next_news().await?, ["left"]);
-    eventually("an update", LIMIT, || postgres.execute("UPDATE places SET n = 1")).await?;
-    assert_streams(&postgres, &mut follower).await
-}
-
-/// Nothing of the engine's runs in the application's transaction, so the table is withdrawn only after that has ended.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "does not have a replica identity")]
-async fn known_issue_without_event_triggers_a_new_partition_cannot_be_updated_at_once() {
-    let (postgres, _follower) = follow_without_event_triggers(PostgresOptions::default()).await.unwrap();
-    postgres.execute(&format!("SET ROLE app; {NEW_PARTITION}; UPDATE places SET n = 1")).await.unwrap();
+    let postgres = Postgres::start_with(options).await?;
+    let url = set_up(&postgres, Role::Owner, PLACES).await?;
+    // As an earlier release left it.
+    let published =
+        "SET ROLE app; ALTER TABLE places REPLICA IDENTITY FULL; ALTER TABLE places_1 REPLICA IDENTITY FULL;
+        CREATE PUBLICATION sharedview FOR TABLE places WITH (publish_via_partition_root)";
+    postgres.execute(published).await?;
+    let follower = Follower::open(&url, Catalog::default()).await?;
+    until(&postgres, "SELECT count(*) = 0 FROM pg_publication_tables WHERE tablename ~ 'places'").await?;
+    assert!(refusal(follower.opened.session.join(name("places")).await).contains("NOT DEFERRABLE"));
+    postgres.execute(&format!("SET ROLE app; {NEW_PARTITION}; UPDATE places SET n = 1")).await
 }

@@ -62,9 +62,7 @@ impl Owner {
     /// Makes the tables anew, and follows them.
     pub async fn renew(&self, follower: &mut Follower) -> Result<()> {
         self.postgres.execute(TABLES).await?;
-        for table in ["s.t", "s.parted", "s.witness"] {
-            follower.join(table).await?;
-        }
+        follower.join_all(&self.postgres, &["s.t", "s.parted", "s.witness"]).await?;
         follower.acknowledge(&self.postgres, follower.position).await
     }
 

@@ -1,5 +1,5 @@
-//! The source against real servers. Every test runs on Postgres 15 and 18, or on the versions in
-//! `SV_POSTGRES_VERSIONS`, such as `15,16,17,18`.
+//! The source against real servers. Every test runs on Postgres 15 and 19, or on the versions in
+//! `SV_POSTGRES_VERSIONS`, such as `15,16,17,18,19`.
 
 /// Makes a test for each function, which is given each version in turn.
 macro_rules! on_each_version {
@@ -17,6 +17,7 @@ macro_rules! on_each_version {
     };
 }
 
+mod admissions;
 mod advice;
 mod bystanders;
 mod column_versions;
@@ -26,6 +27,7 @@ mod cut_blocks;
 mod deadlocks;
 mod detaching;
 mod follower;
+mod former_identities;
 mod handovers;
 mod identities;
 mod impostors;
@@ -42,6 +44,7 @@ mod others_objects;
 mod overtaken;
 mod partitioned_reads;
 mod passing;
+mod passwords;
 mod planted_code;
 mod preparing;
 mod primary_keys;
@@ -69,4 +72,6 @@ mod truncations;
 mod unchecked;
 mod unprintable;
 mod unseen;
+mod unstreamed;
+mod upgrades;
 mod vacuums;

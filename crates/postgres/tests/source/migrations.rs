@@ -263,8 +263,10 @@ async fn the_triggers_never_fail_a_command(options: PostgresOptions) -> Result<(
 
 /// With the application's setting, their pattern for system schemas would take in this one.
 async fn the_triggers_read_their_own_strings_as_written(options: PostgresOptions) -> Result<()> {
+    // From 19, the setting cannot be turned off.
+    let setting = if options.version < 19 { "off" } else { "on" };
     let schema = "CREATE SCHEMA pgjobs; CREATE TABLE pgjobs.t (id int PRIMARY KEY)";
-    let (postgres, mut follower) = start(options.set("standard_conforming_strings", "off"), schema).await?;
+    let (postgres, mut follower) = start(options.set("standard_conforming_strings", setting), schema).await?;
     follower.join("pgjobs.t").await?;
     postgres.execute("ALTER TABLE pgjobs.t ADD a int").await?;
     assert_eq!(follower.news().await?, ["Columns([])"]);

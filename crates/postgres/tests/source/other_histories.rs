@@ -8,7 +8,7 @@ use sv_ports::Source;
 use sv_postgres::{Config, PostgresSource};
 use sv_testbed::{PostgresOptions, eventually};
 
-use crate::follower::{Follower, LIMIT, start};
+use crate::follower::{Follower, LIMIT, dumpable, start};
 use crate::inferred::{Owner, REWRITE, WITNESS};
 
 on_each_version!(
@@ -18,6 +18,7 @@ on_each_version!(
 );
 
 async fn migrations_are_noticed_in_a_copy_on_a_younger_server(options: PostgresOptions) -> Result<()> {
+    let options = dumpable(options);
     let (old, young) = tokio::try_join!(Owner::start(options.clone()), Owner::start(options))?;
     let age = "DO $$ BEGIN SET synchronous_commit = off;
         FOR n IN 1..5000 LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; END $$";

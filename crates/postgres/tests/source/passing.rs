@@ -5,7 +5,7 @@ use sv_postgres::{Config, PostgresSource};
 use sv_testbed::{Postgres, PostgresOptions};
 use tokio::time::timeout;
 
-use crate::follower::{Follower, LIMIT, start, until};
+use crate::follower::{Follower, LIMIT, publish_all_tables, start, until};
 use crate::inferred::{Owner, WITNESS};
 use crate::switched_off::{self, World};
 
@@ -94,10 +94,8 @@ async fn a_partition_that_went_earlier_does_not_hide_one_that_comes_and_goes(
 
 /// Postgres refuses this for a table that a publication names, but not for one that is published with all others.
 async fn a_table_that_was_unlogged_for_a_while_leaves(options: PostgresOptions) -> Result<()> {
-    let generated = if options.version >= 18 { ", publish_generated_columns = stored" } else { "" };
     let owner = Owner::start(options.clone()).await?;
-    let publish =
-        format!("CREATE PUBLICATION sharedview FOR ALL TABLES WITH (publish_via_partition_root{generated})");
+    let publish = publish_all_tables(options.version);
     owner.postgres.execute(&publish).await?;
     let mut follower = owner.follow().await?;
     let unlogged = "ALTER TABLE t SET UNLOGGED; UPDATE t SET a = 2; ALTER TABLE t SET LOGGED";

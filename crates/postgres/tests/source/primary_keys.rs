@@ -58,6 +58,7 @@ const TABLES: &str = "CREATE TABLE t (id int PRIMARY KEY DEFERRABLE, n int); INS
     CREATE TABLE mixed (id int PRIMARY KEY, n int) PARTITION BY LIST (id);
     CREATE TABLE leaf (id int PRIMARY KEY DEFERRABLE, n int); INSERT INTO leaf VALUES (1, 1);
     ALTER TABLE mixed ATTACH PARTITION leaf DEFAULT";
+const NEW_PARTITION: &str = "CREATE TABLE part PARTITION OF parts FOR VALUES IN (1)";
 
 async fn follow_without_event_triggers(
     options: PostgresOptions,
@@ -94,14 +95,14 @@ async fn assert_leaves_for(
 }
 
 /// Postgres checks a deferrable key in a trigger, and there are several ways to keep that from firing.
-async fn assert_keys_hold(postgres: Postgres, mut follower: Follower) -> Result<()> {
+async fn assert_keys_hold(postgres: Postgres, mut follower: Follower, new_partition: &str) -> Result<()> {
     let follower = &mut follower;
     for table in ["t", "parts", "mixed"] {
         follower.join(table).await?;
     }
     // Neither a new partition nor a checked write costs a refetch.
     let owner = "SELECT set_config('role', relowner::regrole::text, true) FROM pg_class WHERE relname = 't'";
-    postgres.execute(&format!("{owner}; CREATE TABLE part PARTITION OF parts FOR VALUES IN (1)")).await?;
+    postgres.execute(&format!("{owner}; {new_partition}")).await?;
     assert!(!follower.news().await?.contains(&"left".into()));
     postgres.execute("INSERT INTO parts VALUES (1, 1); UPDATE t SET n = 2").await?;
     assert_eq!(follower.news().await?, ["> 1|1", "1|1 > 1|2"]);
@@ -160,7 +161,7 @@ async fn assert_keys_hold(postgres: Postgres, mut follower: Follower) -> Result<
 
 async fn a_deferrable_key_never_gets_a_second_row(options: PostgresOptions) -> Result<()> {
     let (postgres, follower) = start(options, TABLES).await?;
-    assert_keys_hold(postgres, follower).await
+    assert_keys_hold(postgres, follower, NEW_PARTITION).await
 }
 
 async fn a_deferrable_key_never_gets_a_second_row_for_a_role_that_owns_nothing(
@@ -169,14 +170,18 @@ async fn a_deferrable_key_never_gets_a_second_row_for_a_role_that_owns_nothing(
     let postgres = Postgres::start_with(options).await?;
     postgres.execute(TABLES).await?;
     let follower = Follower::open(&admit(&postgres).await?, Catalog::default()).await?;
-    assert_keys_hold(postgres, follower).await
+    assert_keys_hold(postgres, follower, NEW_PARTITION).await
 }
 
 async fn a_deferrable_key_never_gets_a_second_row_without_event_triggers(
     options: PostgresOptions,
 ) -> Result<()> {
-    let (postgres, follower) = follow_without_event_triggers(options, TABLES).await?;
-    assert_keys_hold(postgres, follower).await
+    // Without them a partitioned table's own key must not be deferrable, but its partitions' can be.
+    let tables = TABLES.replace("parts (id int PRIMARY KEY DEFERRABLE", "parts (id int PRIMARY KEY");
+    let attach = "CREATE TABLE part (id int PRIMARY KEY DEFERRABLE, n int);
+        ALTER TABLE parts ATTACH PARTITION part FOR VALUES IN (1)";
+    let (postgres, follower) = follow_without_event_triggers(options, &tables).await?;
+    assert_keys_hold(postgres, follower, attach).await
 }
 
 /// The last step of a join is taken by hand, with the versions that it would have read before its scan.

@@ -5,7 +5,7 @@ use sv_model::Catalog;
 use sv_postgres::{Config, doctor};
 use sv_testbed::{Postgres, PostgresOptions, Scratch, eventually};
 
-use crate::follower::{Follower, LIMIT, admit, start, until, url_as};
+use crate::follower::{Follower, LIMIT, admit, dumpable, start, until, url_as};
 
 on_each_version!(
     restoring_data_fails_nothing_and_costs_no_refetch,
@@ -47,6 +47,7 @@ async fn diagnosis(url: &str) -> Result<String> {
 }
 
 async fn restoring_data_fails_nothing_and_costs_no_refetch(options: PostgresOptions) -> Result<()> {
+    let options = dumpable(options);
     let (postgres, mut follower) = start(options, SCHEMA).await?;
     follower.join("t").await?;
     follower.opened.session.begin_incarnation(Default::default(), follower.position).await?;
@@ -64,6 +65,7 @@ async fn restoring_data_fails_nothing_and_costs_no_refetch(options: PostgresOpti
 }
 
 async fn rows_that_do_get_into_the_schema_are_diagnosed_and_removed(options: PostgresOptions) -> Result<()> {
+    let options = dumpable(options);
     for (postgres, url) in with_each_role(options).await? {
         for script in [
             "pg_dump --data-only --disable-triggers -n sharedview | psql",
@@ -85,6 +87,7 @@ async fn rows_that_do_get_into_the_schema_are_diagnosed_and_removed(options: Pos
 }
 
 async fn a_clean_restore_under_a_running_engine_succeeds(options: PostgresOptions) -> Result<()> {
+    let options = dumpable(options);
     for (postgres, url) in with_each_role(options).await? {
         // Its constraint makes the restore last long enough for the engine to notice it.
         let slow =
@@ -163,6 +166,7 @@ async fn an_administrator_upgrades_the_schema_in_place_unless_a_lesser_role_owns
 }
 
 async fn the_owner_of_the_database_can_dump_it(options: PostgresOptions) -> Result<()> {
+    let options = dumpable(options);
     let owner =
         "CREATE ROLE app LOGIN PASSWORD 'password'; ALTER DATABASE postgres OWNER TO app; SET ROLE app";
     let (postgres, follower) = start(options, &format!("{owner}; {SCHEMA}")).await?;

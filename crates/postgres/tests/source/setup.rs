@@ -139,11 +139,8 @@ async fn a_role_that_owns_nothing_works_after_the_doctors_sql(options: PostgresO
     let findings = doctor(&config).await?;
     assert_eq!(findings.iter().filter(|finding| finding.severity == Severity::Error).count(), 3);
     for finding in &findings {
-        // ALTER SYSTEM must be sent alone.
-        postgres.execute(finding.fix.trim_end_matches("SELECT pg_reload_conf();")).await?;
+        postgres.execute(&finding.fix).await?;
     }
-    postgres.execute("SELECT pg_reload_conf()").await?;
-    until(&postgres, "SELECT current_setting('max_slot_wal_keep_size') <> '-1'").await?;
     assert_eq!(format!("{:?}", doctor(&config).await?), "[]");
 
     let mut follower = Follower::open(&config.url, Catalog::default()).await?;
@@ -219,7 +216,7 @@ async fn a_table_that_was_admitted_comes_back_after_any_migration(options: Postg
 }
 
 async fn an_owner_on_a_hosted_server_is_told_only_what_it_can_run(options: PostgresOptions) -> Result<()> {
-    let postgres = Postgres::start_with(options).await?;
+    let mut postgres = Postgres::start_with(options.set("max_slot_wal_keep_size", -1)).await?;
     let roles = "CREATE ROLE rds_superuser; CREATE ROLE app LOGIN REPLICATION PASSWORD 'password';
         CREATE ROLE other LOGIN REPLICATION PASSWORD 'password'; ALTER DATABASE postgres OWNER TO app;
         SET ROLE app; CREATE TABLE t (id int PRIMARY KEY)";
@@ -228,6 +225,8 @@ async fn an_owner_on_a_hosted_server_is_told_only_what_it_can_run(options: Postg
     let fixes: Vec<_> = doctor(&config).await?.into_iter().map(|finding| finding.fix).collect();
     assert!(fixes.join("\n").lines().count() < 10 && fixes.concat().contains("console"), "{fixes:?}");
     connect(&config.url).await?.batch_execute(&fixes.join("\n")).await?;
+    postgres.set("max_slot_wal_keep_size", "1GB");
+    postgres.restart().await?;
     Follower::open(&config.url, Catalog::default()).await?.stop(&postgres).await?;
 
     // The owner of a database is often its application, which must not choose the code that another engine runs.

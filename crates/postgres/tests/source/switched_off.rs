@@ -66,9 +66,7 @@ impl World {
             follower.join("many").await?;
         }
         self.postgres.execute(TABLES).await?;
-        for table in ["s.t", "s.narrow", "s.parted", "s.witness"] {
-            follower.join(table).await?;
-        }
+        follower.join_all(&self.postgres, &["s.t", "s.narrow", "s.parted", "s.witness"]).await?;
         if self.is_large {
             // The next check prepares the statements for the new relations.
             self.postgres.execute("ANALYZE s.witness").await?;

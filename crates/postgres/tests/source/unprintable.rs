@@ -384,11 +384,11 @@ async fn the_deepest_paths_that_can_be_written_are_streamed(options: PostgresOpt
 }
 
 /// Whether a deep value makes a role that is no superuser replace the slot.
-async fn does_a_deep_value_replace_the_slot(grant: &str) -> Result<bool> {
+async fn does_a_deep_value_replace_the_slot(after_the_doctor: &str) -> Result<bool> {
     let postgres = Postgres::start().await?;
     postgres.execute("CREATE EXTENSION ltree; CREATE TABLE b (id int PRIMARY KEY, query ltxtquery)").await?;
     let source = PostgresSource::new(Config::new(admit(&postgres).await?))?;
-    postgres.execute(grant).await?;
+    postgres.execute(after_the_doctor).await?;
     let mut follower = Follower::take(&source, Catalog::default()).await?;
     follower.join("b").await?;
     let (catalog, start) = (follower.catalog.clone(), follower.position);
@@ -399,15 +399,18 @@ async fn does_a_deep_value_replace_the_slot(grant: &str) -> Result<bool> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_role_that_may_take_more_stack_streams_a_deep_value() -> Result<()> {
-    assert!(!does_a_deep_value_replace_the_slot("GRANT SET ON PARAMETER max_stack_depth TO engine").await?);
+async fn a_role_that_the_doctor_has_set_up_streams_a_deep_value() -> Result<()> {
+    assert!(!does_a_deep_value_replace_the_slot("").await?);
     Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "one table's deep value cost every client a refetch")]
 async fn known_issue_a_deep_value_replaces_the_slot_of_a_role_that_may_not_take_more_stack() {
-    let is_replaced = does_a_deep_value_replace_the_slot("").await.unwrap();
+    let is_replaced =
+        does_a_deep_value_replace_the_slot("REVOKE SET ON PARAMETER max_stack_depth FROM engine")
+            .await
+            .unwrap();
     assert!(!is_replaced, "one table's deep value cost every client a refetch");
 }
 

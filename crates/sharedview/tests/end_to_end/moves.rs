@@ -126,10 +126,6 @@ async fn idle_clients_and_the_slot_keep_up_with_a_log_that_does_not_concern_them
         Ok(())
     };
     eventually("the frontier", Duration::from_secs(50), kept_up).await?;
-    assert!(
-        scene.engine.log().contains("max_slot_wal_keep_size"),
-        "no warning that the slot can fill the disk"
-    );
     scene.judge().await.map(drop)
 }
 

@@ -67,6 +67,52 @@ async fn dev_serves_with_no_flag_but_not_to_pages_of_other_sites() -> Result<()>
 }
 
 #[tokio::test]
+async fn dev_leaves_no_slot_even_if_it_is_killed() -> Result<()> {
+    let postgres = Postgres::start_with(PostgresOptions::default().set("max_slot_wal_keep_size", -1)).await?;
+    let (folder, database) = (Scratch::new("dev")?, postgres.connect().await?);
+    postgres.execute(TASKS).await?;
+    let left_over = "SELECT pg_create_logical_replication_slot('sharedview_' || oid, 'pgoutput')
+        FROM pg_database WHERE datname = current_database()";
+    for (before, rows) in [("", &[1, 2][..]), ("DELETE FROM tasks WHERE id = 2", &[1]), (left_over, &[1])] {
+        postgres.execute(before).await?;
+        let (dev, client) =
+            start(Command::new(env!("CARGO_BIN_EXE_sharedview")).arg("dev"), &postgres, &folder).await?;
+        assert_eq!(ids(&client.get("/v1/shape?table=tasks&offset=-1").await.messages()), rows);
+        drop(dev);
+        eventually("the slot to go", PATIENCE, async || {
+            ensure!(database.query("SELECT FROM pg_replication_slots", &[]).await?.is_empty());
+            Ok(())
+        })
+        .await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn serve_makes_an_unbounded_slot_only_if_told_to_and_goes_on_with_one() -> Result<()> {
+    let postgres = Postgres::start_with(PostgresOptions::default().set("max_slot_wal_keep_size", -1)).await?;
+    let (folder, database) = (Scratch::new("serve")?, postgres.connect().await?);
+    for (flags, status, slots) in [(&[][..], 503, 0), (&["--unbounded-slot"], 200, 1), (&[], 200, 1)] {
+        let (port, log) = (free_port()?, folder.join("serve.log"));
+        fs::write(&log, "")?;
+        let mut serve = Command::new(env!("CARGO_BIN_EXE_sharedview"));
+        serve.args(["serve", "--insecure", "--database-url", &postgres.url()]).args(flags);
+        serve.args(["--listen", &format!("127.0.0.1:{port}")]).current_dir(folder.path());
+        let _serve = Process::spawn(&mut serve, &log)?;
+        eventually("its verdict", PATIENCE, async || {
+            let said = fs::read_to_string(&log)?;
+            ensure!(said.contains("listening") && said.contains("SET max_slot_wal_keep_size"), "{said}");
+            ensure!(said.contains("--unbounded-slot") == (slots == 0), "{said}");
+            ensure!(Client::new(port).get("/v1/health").await.status == status);
+            Ok(())
+        })
+        .await?;
+        assert_eq!(database.query("SELECT FROM pg_replication_slots", &[]).await?.len(), slots);
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn dev_checks_the_tokens_of_named_shapes_with_no_secret() -> Result<()> {
     let (postgres, folder) = (Postgres::start().await?, Scratch::new("dev")?);
     postgres.execute(TASKS).await?;

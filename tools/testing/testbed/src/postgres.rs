@@ -1,6 +1,7 @@
 //! A throwaway Postgres.
 
 mod standby;
+mod upgrade;
 
 use std::fs;
 use std::os::unix::fs::{PermissionsExt, chown};
@@ -22,7 +23,7 @@ const PASSWORD: &str = "password";
 
 #[derive(Clone, Debug)]
 pub struct PostgresOptions {
-    /// 15 to 18. The default is `$SV_POSTGRES_VERSION`, or 18.
+    /// 15 to 19. The default is `$SV_POSTGRES_VERSION`, or 18.
     pub version: u32,
     /// Also accept TLS, with a certificate for `localhost` and `127.0.0.1` signed by
     /// [`Postgres::root_certificate`]. Needs `openssl`.
@@ -81,10 +82,13 @@ impl Postgres {
     }
 
     fn prepare(options: PostgresOptions) -> Result<Self> {
+        Self::prepare_from(install::postgres(options.version)?, options)
+    }
+
+    fn prepare_from(programs: PathBuf, options: PostgresOptions) -> Result<Self> {
         let scratch = Scratch::new("postgres")?;
         let data_dir = options.data_dir.clone().unwrap_or_else(|| scratch.join("data"));
         let port = options.port.map_or_else(free_port, Ok)?;
-        let programs = install::postgres(options.version)?;
         let postgres = Self { process: None, options, programs, data_dir, port, scratch };
         give_to_postgres(postgres.scratch.path())?;
         if !postgres.data_dir.join("PG_VERSION").exists() {
@@ -287,7 +291,7 @@ impl Postgres {
     fn server_command(&self) -> Command {
         let mut command = self.command("postgres");
         let defaults = "listen_addresses=127.0.0.1 unix_socket_directories= wal_level=logical fsync=off \
-            max_connections=200 max_wal_senders=32 max_replication_slots=32 timezone=UTC";
+            max_connections=200 max_wal_senders=32 max_replication_slots=32 max_slot_wal_keep_size=1TB timezone=UTC";
         command.args(defaults.split_whitespace().map(|setting| format!("--{setting}")));
         command.arg(format!("--port={}", self.port));
         if self.options.tls {

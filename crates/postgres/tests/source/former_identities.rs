@@ -1,0 +1,129 @@
+//! A table that the engine gives up gets back the replica identity that it had.
+
+use anyhow::Result;
+use sv_model::Catalog;
+use sv_postgres::{Config, install_sql, uninstall};
+use sv_testbed::{Postgres, PostgresOptions};
+
+use crate::follower::{Follower, ROLES, Role, refusal, set_up, start, until};
+
+on_each_version!(
+    a_migration_that_is_harmless_without_the_engine_is_harmless_with_it,
+    an_identity_that_nobody_needs_any_more_is_put_back,
+    uninstalling_puts_each_identity_back,
+    an_identity_stays_while_another_engine_or_publication_needs_it,
+);
+
+const TABLE: &str =
+    "CREATE TABLE t (id int PRIMARY KEY, tenant int NOT NULL, note text); INSERT INTO t VALUES (1, 1)";
+const BY_INDEX: &str = r#"CREATE UNIQUE INDEX "by %s é" ON t (tenant, id); ALTER TABLE t REPLICA IDENTITY USING INDEX "by %s é""#;
+
+/// Waits until the tables have these identities, in the order of their names, and nothing is left of our records.
+async fn until_identities(postgres: &Postgres, identities: &str) -> Result<()> {
+    let query = format!(
+        "SELECT string_agg(relreplident::text, '' ORDER BY relname) = '{identities}'
+            AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgname = 'sharedview_replica_identity')
+        FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relkind IN ('r', 'p')"
+    );
+    until(postgres, &query).await
+}
+
+async fn a_migration_that_is_harmless_without_the_engine_is_harmless_with_it(
+    options: PostgresOptions,
+) -> Result<()> {
+    let filtered = &*format!("{BY_INDEX}; CREATE PUBLICATION theirs FOR TABLE t WHERE (tenant = 1)");
+    let listed = "ALTER PUBLICATION theirs SET TABLE t (id, tenant) WHERE (tenant = 1)";
+    let parent = "CREATE TABLE parent (LIKE t INCLUDING ALL) PARTITION BY RANGE (id);
+        CREATE PUBLICATION theirs FOR TABLE parent (id, tenant) WITH (publish_via_partition_root)";
+    let cases = [
+        (15, filtered, listed),
+        (15, filtered, &format!(r#"ALTER INDEX "by %s é" RENAME TO renamed; {listed}"#)),
+        (15, parent, "ALTER TABLE parent ATTACH PARTITION t DEFAULT"),
+        (15, "", "ALTER PUBLICATION sharedview DROP TABLE t; CREATE PUBLICATION theirs FOR TABLE t (id)"),
+        (18, filtered, "ALTER TABLE t ADD twice int GENERATED ALWAYS AS (tenant * 2) STORED"),
+        (
+            18,
+            "",
+            "ALTER TABLE t ADD twice int GENERATED ALWAYS AS (tenant * 2); CREATE PUBLICATION theirs FOR TABLE t",
+        ),
+    ];
+    let (postgres, mut follower) = start(options.clone(), "").await?;
+    for (_, before, migration) in cases.iter().filter(|(since, ..)| options.version >= *since) {
+        postgres.execute(&format!("{TABLE}; {before}")).await?;
+        follower.join("t").await?;
+        postgres.execute(&format!("{migration}; UPDATE t SET tenant = 1")).await?;
+        assert_eq!(follower.news().await?, ["left"], "{migration}");
+        postgres.execute("DROP PUBLICATION theirs; DROP TABLE IF EXISTS t, parent").await?;
+    }
+    Ok(())
+}
+
+async fn an_identity_that_nobody_needs_any_more_is_put_back(options: PostgresOptions) -> Result<()> {
+    let parted = "CREATE TABLE p (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1)";
+    for role in [Role::Superuser, Role::Admitted] {
+        let postgres = Postgres::start_with(options.clone()).await?;
+        let url = set_up(&postgres, role, &format!("{TABLE}; {BY_INDEX}; {parted}")).await?;
+        let mut follower = Follower::open(&url, Catalog::default()).await?;
+        follower.join("t").await?;
+        follower.join("p").await?;
+        postgres
+            .execute("CREATE TABLE p2 PARTITION OF p FOR VALUES IN (2); ALTER TABLE p DETACH PARTITION p2")
+            .await?;
+        until(&postgres, "SELECT relreplident = 'd' FROM pg_class WHERE relname = 'p2'").await?;
+        follower.news().await?;
+        postgres.execute("INSERT INTO p VALUES (1); DELETE FROM p").await?;
+        assert_eq!(follower.news().await?, ["> 1", "1 >"]);
+        postgres.execute("ALTER PUBLICATION sharedview DROP TABLE t, p").await?;
+        until_identities(&postgres, "dddi").await?;
+    }
+    Ok(())
+}
+
+async fn uninstalling_puts_each_identity_back(options: PostgresOptions) -> Result<()> {
+    let tables = format!(
+        "CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (LIKE a INCLUDING ALL); CREATE TABLE c (LIKE a INCLUDING ALL);
+        ALTER TABLE b REPLICA IDENTITY FULL; ALTER TABLE c REPLICA IDENTITY NOTHING; {TABLE}; {BY_INDEX}"
+    );
+    for role in ROLES {
+        let postgres = Postgres::start_with(options.clone()).await?;
+        let config = Config::new(set_up(&postgres, role, &tables).await?);
+        let mut follower = Follower::open(&config.url, Catalog::default()).await?;
+        for table in ["a", "b", "c", "t"] {
+            follower.join(table).await?;
+        }
+        follower.stop(&postgres).await?;
+        // The records outlast the schema.
+        postgres.execute(&install_sql(&config).await?).await?;
+        match uninstall(&config).await {
+            outcome if role == Role::Superuser => outcome?,
+            outcome => postgres.execute(refusal(outcome).split_once("as a superuser:").unwrap().1).await?,
+        }
+        until_identities(&postgres, "dfni").await?;
+    }
+    Ok(())
+}
+
+async fn an_identity_stays_while_another_engine_or_publication_needs_it(
+    options: PostgresOptions,
+) -> Result<()> {
+    let (postgres, mut first) = start(options, TABLE).await?;
+    let configs =
+        [Config::new(postgres.url()), Config { name: "second".into(), ..Config::new(postgres.url()) }];
+    let source = sv_postgres::PostgresSource::new(configs[1].clone())?;
+    let mut second = Follower::take(&source, Catalog::default()).await?;
+    first.join("t").await?;
+    second.join("t").await?;
+    drop(first);
+    until(&postgres, "SELECT count(*) = 1 FROM pg_replication_slots WHERE active").await?;
+    uninstall(&configs[0]).await?;
+    postgres.execute("UPDATE t SET tenant = 2").await?;
+    assert_eq!(second.news().await?, ["1|1|~ > 1|2|~"]);
+    second.stop(&postgres).await?;
+
+    // This filter works only because whole rows are logged.
+    postgres.execute("CREATE PUBLICATION theirs FOR TABLE t WHERE (tenant = 1)").await?;
+    uninstall(&configs[1]).await?;
+    postgres.execute("UPDATE t SET tenant = 1; DROP PUBLICATION theirs").await?;
+    uninstall(&configs[1]).await?;
+    until_identities(&postgres, "d").await
+}
