@@ -12,9 +12,10 @@ use sv_model::{Batch, CommitTime, CommitTimes, Position, SourceHistory, Witness}
 use sv_ports::{CommitsRead, SingleFlight, Store, StoreError};
 use tokio::time::{sleep, timeout};
 
-use crate::node::PATIENCE;
 use crate::refusal::Refusal;
 
+/// How long a client waits for a store that is away, before it is told to try again.
+const PATIENCE: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(100);
 /// Besides its commits, a cached block takes about as much memory as this many more.
 const BLOCK_OVERHEAD: usize = 8;

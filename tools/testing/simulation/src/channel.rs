@@ -157,7 +157,7 @@ impl ChannelClient {
         }
     }
 
-    fn judge(&mut self, Checkpoint { position, joined, .. }: Checkpoint) -> Result<(), String> {
+    fn judge(&mut self, Checkpoint { position, witness, joined, .. }: Checkpoint) -> Result<(), String> {
         let had_members = self.shapes.values().any(|shape| shape.member.is_some());
         for (id, handle) in joined {
             let Some(shape) = self.shapes.get_mut(&id) else { continue };
@@ -166,7 +166,8 @@ impl ChannelClient {
         }
         let mut members: Vec<_> = self.shapes.values_mut().filter(|shape| shape.member.is_some()).collect();
         for Shape { client, member, held } in &mut members {
-            let response = (member.expect("it is one"), Response::Changes(std::mem::take(held), position));
+            let response =
+                (member.expect("it is one"), Response::Changes(std::mem::take(held), position, witness));
             let context = format!("client {} of {:?} at {:?}", client.number, client.shape, client.offset);
             client
                 .take(response)

@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use metrics::counter;
 use parking_lot::Mutex;
 use rand::prelude::*;
-use sv_model::{Epoch, Incarnation, Position};
+use sv_model::{CommitTime, Epoch, Incarnation, Position, Witness};
 use sv_query::Shape;
 use sv_serve::{Event, Handle, Operation, Refusal, Rejection};
 use tokio::time::sleep;
@@ -146,7 +146,7 @@ impl Client {
             return Err(format!("Protocol: the expired handle {handle:?} was issued again"));
         }
         match response {
-            Response::Rows(position, page) => {
+            Response::Rows(position, witness, page) => {
                 self.world.trace(format_args!(
                     "client {} gets {} rows at {position}",
                     self.number,
@@ -159,23 +159,24 @@ impl Client {
                 }
                 let ids = page.rows.iter().map(|row| self.query.read(row).0).collect();
                 let after = self.offset.as_ref().and_then(|offset| offset.after.clone());
-                self.audience.lock().transcripts.page(handle, position, after, ids)?;
+                self.audience.lock().transcripts.page(handle, (position, witness), after, ids)?;
                 let whole = page.more.is_none();
-                let offset = self.offset.insert(Offset { handle, position, after: page.more }).clone();
+                let offset = Offset { handle, position, witness: self.keeps(witness), after: page.more };
+                self.offset = Some(offset.clone());
                 if !whole {
                     return Ok(());
                 }
                 self.audience.lock().origins.insert(self.number, vec![(offset, self.rows.clone())]);
-                self.advance(&[], position)
+                self.advance(&[], position, witness)
             }
-            Response::Changes(events, through) => {
+            Response::Changes(events, through, witness) => {
                 self.world.trace(format_args!(
                     "client {} gets {} events through {through}",
                     self.number,
                     events.len()
                 ));
                 self.offset.as_mut().expect("changes follow an offset").handle = handle;
-                self.advance(&events, through)?;
+                self.advance(&events, through, witness)?;
                 if let Some(origins) = self.audience.lock().origins.get_mut(&self.number)
                     && origins.len() < ORIGINS
                     && !events.is_empty()
@@ -193,23 +194,34 @@ impl Client {
             (*operation, self.query.read(row).0)
         };
         for transaction in events.chunk_by(|a, b| a.candidate.position == b.candidate.position) {
-            let (at, messages) = (transaction[0].candidate.position, transaction.iter().map(message));
+            let (first, messages) = (&transaction[0].candidate, transaction.iter().map(message));
+            let at = (first.position, first.xid);
             self.audience.lock().transcripts.transaction(handle, at, messages.collect())?;
         }
         Ok(())
     }
 
+    fn keeps(&self, witness: Option<Witness>) -> Option<Witness> {
+        witness.filter(|_| self.world.clients_keep_witnesses)
+    }
+
     /// A client cannot know which timeline it is on, but all of a response must be true of one of them.
-    fn advance(&mut self, events: &[Event], through: Position) -> Result<(), String> {
+    fn advance(
+        &mut self,
+        events: &[Event],
+        through: Position,
+        witness: Option<Witness>,
+    ) -> Result<(), String> {
         let from = self.offset.as_ref().expect("changes follow an offset").position;
         if through < from {
             return Err(format!("OutOfOrder: a response ends at {through}"));
         }
         let database = self.world.database.lock();
-        let mut verdicts = database.histories().map(|it| self.replay(it, from, events, through));
+        let mut verdicts = database.histories().map(|it| self.replay(it, from, events, (through, witness)));
         let newest = verdicts.next().expect("there is always one");
         self.rows = newest.or_else(|violation| verdicts.find_map(Result::ok).ok_or(violation))?;
-        self.offset.as_mut().expect("just seen").position = through;
+        let (witness, offset) = (self.keeps(witness), self.offset.as_mut().expect("just seen"));
+        (offset.position, offset.witness) = (through, witness);
         counter!("simulation_events_checked").increment(events.len() as u64);
         Ok(())
     }
@@ -220,10 +232,19 @@ impl Client {
         timeline: &Timeline,
         from: Position,
         events: &[Event],
-        through: Position,
+        (through, witness): (Position, Option<Witness>),
     ) -> Result<Rows, String> {
         if through > timeline.head {
             return Err(format!("Invented: the log does not reach {through}"));
+        }
+        let last = timeline.commits[timeline.count_through(through) - 1].anchor;
+        let own = CommitTime { position: last.position, micros: last.committed_at }.witness();
+        match witness {
+            Some(witness) if witness != own => return Err(format!("WrongWitness: {witness} at {through}")),
+            None if through > self.audience.lock().forgotten => {
+                return Err(format!("NoWitness: at {through}"));
+            }
+            _ => {}
         }
         let (mut rows, mut events) = (self.rows.clone(), events.iter().peekable());
         let commits = &timeline.commits[timeline.count_through(from) - 1..timeline.count_through(through)];

@@ -123,6 +123,11 @@ impl Run {
                 self.kill_everything()
             }
             Fault::RestoreWithLog => self.restore_with_log(false),
+            Fault::RestoreMemory
+                if self.world.clients_keep_witnesses && self.suffering.is_empty() && self.random.random() =>
+            {
+                self.restore_unseen()
+            }
             // An ingester that is paused across this restore cannot detect it, which is a documented limit.
             Fault::RestoreMemory if self.suffering.iter().any(|node| self.machines[*node].ingests) => None,
             Fault::RestoreMemory => self.restore_with_log(true),
@@ -231,6 +236,22 @@ impl Run {
                 }
             }
         }
+        self.kill_everything()
+    }
+
+    /// Everything but the clients goes back to the snapshot, and no server can tell. Only a witness shows it.
+    fn restore_unseen(&mut self) -> Option<Heal> {
+        let Snapshot { database, records, disks } = self.snapshot.as_ref()?;
+        metrics::counter!("simulation_unseen_restores").increment(1);
+        self.world.database.lock().restore_unseen(database.clone());
+        self.world.records.medium().records = records.clone();
+        for (number, machine) in self.machines.iter_mut().enumerate().filter(|(_, it)| it.disk.is_some()) {
+            let disk = disks.get(number).and_then(Option::as_ref).map(MemoryDisk::copy).unwrap_or_default();
+            machine.disk.insert(disk).set_full(false);
+        }
+        let mut audience = self.audience.lock();
+        (audience.breaks, audience.forgotten) = (audience.breaks + 1, Position(u64::MAX));
+        drop(audience);
         self.kill_everything()
     }
 

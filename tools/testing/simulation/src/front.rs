@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
-use sv_model::Position;
+use sv_model::{Position, Witness};
 use sv_ports::Cursor;
 use sv_query::Shape;
 use sv_serve::{
@@ -21,6 +21,7 @@ const HEARTBEAT: Duration = Duration::from_millis(1500);
 pub struct Offset {
     pub handle: Handle,
     pub position: Position,
+    pub witness: Option<Witness>,
     /// Where the next page begins, while a first sync is unfinished.
     pub after: Option<Cursor>,
 }
@@ -33,9 +34,9 @@ pub struct Refetched {
 }
 
 pub enum Response {
-    Rows(Position, SyncPage),
+    Rows(Position, Option<Witness>, SyncPage),
     /// The events of whole transactions, and the position that they reach.
-    Changes(Vec<Event>, Position),
+    Changes(Vec<Event>, Position, Option<Witness>),
 }
 
 type Responses<E> = BoxStream<'static, Result<(Handle, Response), E>>;
@@ -70,7 +71,7 @@ pub fn first_page_again(serve: Serve, shape: Arc<Shape>, offset: Offset) -> Resp
     let received = Received::Pages { at, order: handle.order() };
     let client = Resumption { received, handle: Some(handle), expired_handle: None };
     let respond = move |subscription: Subscription, handle| async move {
-        Ok((handle, Response::Rows(at, subscription.first_sync(at, None).await?)))
+        Ok((handle, page(&subscription, at, None).await?))
     };
     async move { admit(&serve, &shape, &client, respond).await }.into_stream().boxed()
 }
@@ -83,14 +84,20 @@ async fn respond(
     (handle, expired): (Handle, Option<Handle>),
     offset: Option<Offset>,
 ) -> Result<Responses<Refusal>, Refusal> {
+    if let Some(offset) = &offset {
+        subscription.confirm(offset.position, offset.witness).await?;
+    }
     let (at, after) = match offset {
         Some(Offset { position, after: None, .. }) => {
             subscription.keep_shape(shape);
             let mut feed = subscription.follow(position);
-            let first = (handle, news(&mut feed).await?);
-            let next = move |(serve, mut feed, mut handle, mut change): (Serve, Feed, Handle, PathChange)| async move {
-                change.advance(&serve, &mut feed, &mut handle, expired);
-                Ok(Some(((handle, news(&mut feed).await?), (serve, feed, handle, change))))
+            let first = (handle, news(&subscription, &mut feed).await?);
+            let next = move |(serve, mut feed, mut handle, mut change): (Serve, Feed, Handle, PathChange)| {
+                let subscription = subscription.clone();
+                async move {
+                    change.advance(&serve, &mut feed, &mut handle, expired);
+                    Ok(Some(((handle, news(&subscription, &mut feed).await?), (serve, feed, handle, change))))
+                }
             };
             let rest = stream::try_unfold((serve.clone(), feed, handle, PathChange::default()), next);
             return Ok(stream::iter([Ok(first)]).chain(rest).boxed());
@@ -101,11 +108,15 @@ async fn respond(
             (subscription.head(), None)
         }
     };
-    let page = subscription.first_sync(at, after).await?;
-    Ok(stream::iter([Ok((handle, Response::Rows(at, page)))]).boxed())
+    Ok(stream::iter([Ok((handle, page(&subscription, at, after).await?))]).boxed())
 }
 
-async fn news(feed: &mut Feed) -> Result<Response, Refusal> {
+async fn page(subscription: &Subscription, at: Position, after: Option<Cursor>) -> Result<Response, Refusal> {
+    let page = subscription.first_sync(at, after).await?;
+    Ok(Response::Rows(at, subscription.witness(at).await?, page))
+}
+
+async fn news(subscription: &Subscription, feed: &mut Feed) -> Result<Response, Refusal> {
     let (deadline, mut events) = (Instant::now() + HEARTBEAT, Vec::new());
     loop {
         // This cancels `next` at arbitrary moments on purpose, since that must lose nothing.
@@ -115,7 +126,7 @@ async fn news(feed: &mut Feed) -> Result<Response, Refusal> {
         };
         events.extend_from_slice(&chunk.events);
         if let Some(through) = chunk.through.filter(|_| !events.is_empty() || Instant::now() >= deadline) {
-            return Ok(Response::Changes(events, through));
+            return Ok(Response::Changes(events, through, subscription.witness(through).await?));
         }
     }
 }
@@ -133,7 +144,8 @@ pub enum Edit {
     Remove(ShapeId),
 }
 
-struct Member(Serve, Arc<Shape>);
+/// A shape, and the offset that it was added with.
+struct Member(Serve, Arc<Shape>, Box<Offset>);
 
 impl ChannelShape for Member {
     type Error = Rejection;
@@ -141,9 +153,14 @@ impl ChannelShape for Member {
     fn admit(&self, client: Resumption) -> BoxFuture<'static, Result<Admitted, Rejection>> {
         let (serve, shape) = (self.0.clone(), self.1.clone());
         let offset = client.received.position().unwrap_or_default();
+        let witness = self.2.witness.filter(|_| self.2.position == offset);
         Box::pin(async move {
-            let respond = |subscription, handle| Admitted::new(subscription, &shape, handle, offset);
-            admit(&serve, &shape, &client, respond).await
+            let shape = &*shape;
+            let respond = |subscription: Subscription, handle| async move {
+                subscription.confirm(offset, witness).await?;
+                Admitted::new(subscription, shape, handle, offset).await
+            };
+            admit(&serve, shape, &client, respond).await
         })
     }
 }
@@ -170,7 +187,7 @@ pub fn channel(
                                     let (received, handle) = (Received::Through(offset.position), Some(offset.handle));
                                     let insert = if is_member { Channel::resume } else { Channel::add };
                                     let client = Resumption { received, handle, expired_handle };
-                                    insert(&mut channel, id, Member(serve.clone(), shape), client);
+                                    insert(&mut channel, id, Member(serve.clone(), shape, offset), client);
                                 }
                             },
                             update = channel.next() => return Ok(Some((update?, (channel, serve, edits)))),

@@ -143,6 +143,17 @@ impl Database {
         (self.holder, self.exposed_through) = (None, Some(Position(u64::MAX)));
     }
 
+    /// The same, after which the database uses every undone position again, and crashes before any leader has seen it.
+    pub fn restore_unseen(&mut self, backup: Backup) {
+        let undone = self.timeline().head;
+        self.restore_memory(backup);
+        while self.timeline().head <= undone {
+            self.write(2);
+        }
+        self.exposed_through = None;
+        self.restart(false);
+    }
+
     fn put_back(&mut self, Backup { timeline, identity, slot, broadcast_limit }: Backup) {
         self.stop_old_primary();
         (self.streamed, self.streamed_by_replaced) = (timeline.head, Position::default());

@@ -123,6 +123,7 @@ fn serve_config(random: &mut StdRng, retention: Duration) -> sv_serve::Config {
         linger: Duration::from_secs(random.random_range(0..3)),
         lease: Duration::from_secs(sized(random, 0, 3) as u64),
         retention,
+        recent_commits: sized(random, 2, 12),
         ..Default::default()
     }
 }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use crate::run::Outcome;
 
 /// The rare paths that a round of seeds must take, each with the metric that counts it.
-const RARE_PATHS: [(&str, &str); 33] = [
+const RARE_PATHS: [(&str, &str); 35] = [
     ("a transaction of several messages delivered twice", "simulation_transactions_compared"),
     ("a lease cut", "sharedview_evictions_total lease"),
     ("a group evicted from the store", "sharedview_store_evictions_total"),
@@ -19,6 +19,8 @@ const RARE_PATHS: [(&str, &str); 33] = [
     ("a gap repaired by replay", "sharedview_log_repairs_total replay"),
     ("a change of epoch", "simulation_refetches epoch"),
     ("a refetch that only a handle could bring about", "simulation_refetches restored"),
+    ("a restore that only a witness could show", "simulation_unseen_restores"),
+    ("a witness read from the store", "sharedview_witness_reads_total"),
     ("a refetch past the history", "simulation_refetches retention"),
     ("a refetch for a migration", "simulation_refetches shape_changed"),
     ("a first sync that kept its paths through a revision", "sharedview_revised_path_requests_total paging"),

@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 
 use metrics::counter;
-use sv_model::{Epoch, Incarnation, Position};
+use sv_model::{Epoch, Incarnation, Position, Witness, Xid};
 use sv_ports::Cursor;
 use sv_serve::{Handle, Operation};
 
@@ -16,11 +16,14 @@ pub type Message = (Operation, i64);
 /// A handle, less its salt.
 type Stream = (Epoch, u64, u64, Incarnation, u64);
 
-/// The first delivery of each transaction, and of each page of a first sync, to any client.
+type Page = (Stream, Position, Option<Witness>, Option<Cursor>);
+
+/// The first delivery of each transaction, and of each page of a first sync, to any client. The transaction's id or the
+/// page's witness says which future of a snapshot it is from.
 #[derive(Default)]
 pub struct Transcripts {
-    transactions: HashMap<(Stream, Position), Vec<Message>>,
-    pages: HashMap<(Stream, Position, Option<Cursor>), Vec<i64>>,
+    transactions: HashMap<(Stream, Position, Xid), Vec<Message>>,
+    pages: HashMap<Page, Vec<i64>>,
 }
 
 fn stream(Handle { identity, incarnation, paths, .. }: Handle) -> Stream {
@@ -28,8 +31,13 @@ fn stream(Handle { identity, incarnation, paths, .. }: Handle) -> Stream {
 }
 
 impl Transcripts {
-    pub fn transaction(&mut self, handle: Handle, at: Position, sent: Vec<Message>) -> Result<(), String> {
-        match self.transactions.entry((stream(handle), at)) {
+    pub fn transaction(
+        &mut self,
+        handle: Handle,
+        (at, xid): (Position, Xid),
+        sent: Vec<Message>,
+    ) -> Result<(), String> {
+        match self.transactions.entry((stream(handle), at, xid)) {
             Entry::Vacant(first) => _ = first.insert(sent),
             Entry::Occupied(first) if *first.get() == sent => {
                 counter!("simulation_transactions_compared").increment((sent.len() > 1).into());
@@ -45,11 +53,11 @@ impl Transcripts {
     pub fn page(
         &mut self,
         handle: Handle,
-        at: Position,
+        (at, witness): (Position, Option<Witness>),
         after: Option<Cursor>,
         ids: Vec<i64>,
     ) -> Result<(), String> {
-        let first = self.pages.entry((stream(handle), at, after)).or_insert_with(|| ids.clone());
+        let first = self.pages.entry((stream(handle), at, witness, after)).or_insert_with(|| ids.clone());
         if first.starts_with(&ids) || ids.starts_with(first) {
             return Ok(());
         }

@@ -54,6 +54,8 @@ pub struct World {
     pub salvage: Mutex<Salvage>,
     /// How many more times a table's statistics may change. In half of the seeds they never do.
     pub revisions_left: Mutex<usize>,
+    /// In half of the seeds they do not, so that a restore must be noticed in some other way.
+    pub clients_keep_witnesses: bool,
 }
 
 impl World {
@@ -73,6 +75,7 @@ impl World {
             bus: Mutex::default(),
             salvage: Mutex::default(),
             revisions_left: Mutex::new(if seed % 2 == 1 { 14 } else { 0 }),
+            clients_keep_witnesses: seed % 4 >= 2,
         })
     }
 

@@ -155,7 +155,7 @@ impl Reader {
         let mut responses = call(&self.world, (Place::Clients, process), PATIENCE, work.flatten());
         while let Some(response) = responses.next().await {
             match response.map_err(|_| Refusal::Unavailable("the connection was lost").into()).flatten() {
-                Ok((handle, Response::Rows(position, page))) => {
+                Ok((handle, Response::Rows(position, witness, page))) => {
                     self.lines.extend(
                         page.rows
                             .iter()
@@ -163,12 +163,12 @@ impl Reader {
                             .collect::<Vec<_>>(),
                     );
                     (self.offset, self.lacks_first_page) =
-                        (Some(Offset { handle, position, after: page.more }), false);
+                        (Some(Offset { handle, position, witness, after: page.more }), false);
                 }
-                Ok((handle, Response::Changes(events, position))) => {
+                Ok((handle, Response::Changes(events, position, witness))) => {
                     counter!("simulation_events_checked").increment(events.len() as u64);
                     self.lines.extend(Vec::from_iter(events.iter().map(|event| self.describe(event))));
-                    self.offset = Some(Offset { handle, position, after: None });
+                    self.offset = Some(Offset { handle, position, witness, after: None });
                 }
                 Err(Rejection { refusal: Refusal::Unavailable(_), .. }) => {
                     sleep(Duration::from_millis(50 << self.roll(3))).await;
