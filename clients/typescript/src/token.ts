@@ -13,6 +13,7 @@ const NOTICE_INTERVAL = 1000
 export interface TokenEvents {
   /** Comes with each answer of the app's, before anything else is done with it. */
   user(user: string): void
+  /** The channel's shapes need this token. */
   changed(token: string): void
   /** A token that came by itself, and not for a request, differs from the one before it. */
   renewed(): void
@@ -23,6 +24,9 @@ export class Token {
   text?: string
   readonly #source: ClientOptions["token"]
   readonly #events: TokenEvents
+  /** The channel is sent a token only when it needs one, since over POST each costs a new request. */
+  #sent?: string
+  #isDue = false
   #call?: Promise<void>
   #calledAt = 0
   #noticedAt = 0
@@ -77,7 +81,7 @@ export class Token {
     clearTimeout(this.#timer)
   }
 
-  /** A function that signs a token for each call may put anything in it, and over POST each costs a new request. */
+  /** A function that signs a token for each call may put other claims in each. */
   #isNews(text: string | null | undefined): boolean {
     if (userOf(text) !== userOf(this.text)) return true
     if (rightsOf(text) === rightsOf(this.text) || Math.abs(Date.now() - this.#noticedAt) < NOTICE_INTERVAL) return false
@@ -92,20 +96,23 @@ export class Token {
   }
 
   #take(given: string | null | undefined) {
-    const [former, text] = [this.text, given || undefined]
+    const text = given || undefined
     this.text = text
     this.#events.user(userOf(text))
-    if (text && text !== former) this.#events.changed(text)
-    if (text !== former || !this.#timer) this.#schedule()
+    const isWanted = text !== this.#sent && (this.#isDue || rightsOf(text) !== rightsOf(this.#sent))
+    if (isWanted) [this.#sent, this.#isDue] = [text, false]
+    if (isWanted && text) this.#events.changed(text)
+    if (isWanted || !this.#timer) this.#schedule()
   }
 
   #schedule() {
     clearTimeout(this.#timer)
     if (this.#isClosed || typeof this.#source !== "function") return
-    const left = (claimsOf(this.text)?.exp ?? 0) * 1000 - Date.now()
+    const left = (claimsOf(this.#sent)?.exp ?? 0) * 1000 - Date.now()
     const time = left > 0 ? Math.min(Math.max(left / 2, MIN_RENEWAL_TIME), MAX_RENEWAL_TIME) : POLL_TIME
     this.#timer = setTimeout(async () => {
       const former = this.text
+      this.#isDue = true
       this.#schedule()
       await this.update().catch(() => {})
       if (this.text !== former) this.#events.renewed()

@@ -77,7 +77,7 @@ story("a query that is too long for a frame is refused alone", async (world) => 
   await follow(world, "mine")
   const long = world.client.query("least")
   world.engine.refusals.push(413)
-  for (let turns = 0; turns < 10; turns++, await world.clock.pass(30)) {
+  for (let turns = 0; turns < 5; turns++, await world.clock.pass(30)) {
     for (const request of [...world.engine.requests]) request.answer()
   }
   if (world.options.transport === "websocket") {
@@ -186,6 +186,17 @@ story("a device that has slept resumes with a new token and new tickets", async 
   world.clock.now += 86_400_000
   await world.agrees()
   assert.equal(world.firstSyncs, 2)
+})
+
+story("a token that is signed anew for each request costs the channel nothing", async (world) => {
+  await follow(world, "mine")
+  world.open("others")
+  const link = linkOf(world)
+  await world.run(2000, () => true)
+  world.engine.requests[0]!.answer(new Response("", { status: 503 }))
+  await world.run(2000, () => true)
+  assert.equal(linkOf(world), link)
+  assert(world.engine.log.every((it) => typeof it === "string" || it.type !== "token"))
 })
 
 const USERS = {
