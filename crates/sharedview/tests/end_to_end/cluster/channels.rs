@@ -19,7 +19,7 @@ const SECRET: &str = "the-secret-of-the-engine";
 const KEY: &str = "the-key-that-signs-tokens-0123456789";
 
 /// Copies the package into the folder, beside its dependencies. Those are installed once for each lock file.
-fn copy_package(folder: &Path) -> Result<PathBuf> {
+pub fn copy_package(folder: &Path) -> Result<PathBuf> {
     let (root, copy) =
         (Path::new(env!("CARGO_MANIFEST_DIR")).join("../../clients/typescript"), folder.join("package"));
     let [manifest, lock] =
@@ -84,4 +84,14 @@ async fn values_and_orders_are_those_of_postgres() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_state_that_is_published_or_saved_is_exact_under_faults() -> Result<()> {
     run("faults", None).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn react_tanstack_db_and_pglite_each_do_what_their_users_expect() -> Result<()> {
+    run("adapters", None).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_adapter_shows_only_what_postgres_had_under_faults() -> Result<()> {
+    run("adapters-under-faults", None).await
 }
