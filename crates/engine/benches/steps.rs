@@ -1,0 +1,104 @@
+//! The engine's own work for each event, in each way of delivering it. The log and the store are the tests' stand-ins.
+//!
+//! The workload is fixed, so instructions can be counted in place of time, which a busy machine disturbs:
+//! `valgrind --tool=callgrind --toggle-collect='*Engine*::step' --zero-before='*begin_phase' --dump-before='*end_phase'`.
+
+#[path = "../tests/engine/database.rs"]
+#[expect(dead_code, reason = "the tests use the rest")]
+mod database;
+#[path = "../tests/engine/node.rs"]
+mod node;
+
+use std::hint::black_box;
+
+use database::{Database, Write};
+use node::{LIMITS, Node};
+use sv_engine::{Effect, Input, Progress, SubscriptionId};
+
+const USERS: i64 = 2000;
+const TEAMS: i64 = 100;
+const PROJECTS: i64 = 5 * TEAMS;
+const TASKS: i64 = 20 * PROJECTS;
+
+fn put(table: u32, id: i64, a: i64, b: i64) -> Write {
+    (table, id, Some(vec![Some(a), Some(b)]))
+}
+
+fn commit(node: &mut Node, writes: impl IntoIterator<Item = Write>) {
+    node.log.extend(node.database.commit(writes, usize::MAX));
+}
+
+#[inline(never)]
+fn begin_phase(node: &mut Node) {
+    black_box(node).effects.clear();
+}
+
+#[inline(never)]
+fn end_phase(name: &str, node: &Node) {
+    let count = |effect: &Effect| match effect {
+        Effect::Deliver { events, .. } | Effect::CaughtUp { events, .. } => events.len(),
+        Effect::Synced { rows, .. } => rows.len(),
+        _ => 0,
+    };
+    println!("{name}: {} rows or events", node.effects.iter().map(count).sum::<usize>());
+}
+
+fn phase(name: &str, node: &mut Node, run: impl FnOnce(&mut Node)) {
+    begin_phase(node);
+    run(node);
+    node.settle();
+    end_phase(name, node);
+}
+
+/// Twenty users share a team of five projects. `order` makes their shapes windows.
+fn measure(kind: &str, order: &str) {
+    let tables: [(&str, &[&str]); 3] = [
+        ("tasks", &["id", "project", "rank"]),
+        ("team_projects", &["id", "team", "project"]),
+        ("members", &["id", "team", "person"]),
+    ];
+    let node = &mut Node::new(Database::new(&tables), LIMITS);
+    commit(node, (0..TASKS).map(|id| put(0, id, id % PROJECTS, id)));
+    commit(node, (0..PROJECTS).map(|id| put(1, id, id % TEAMS, id)));
+    commit(node, (0..USERS).map(|id| put(2, id, id % TEAMS, id)));
+    let filter = |user| {
+        let teams = format!("SELECT team FROM members WHERE person = {user}");
+        format!("project IN (SELECT project FROM team_projects WHERE team IN ({teams})){order}")
+    };
+    let ids: Vec<SubscriptionId> = (0..USERS).map(|user| node.subscribe("tasks", &filter(user))).collect();
+    let at = node.engine.mark().frontier();
+    phase(&format!("{kind}, first syncs"), node, |node| {
+        for &subscription in &ids {
+            let request = node.new_request();
+            node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+            node.settle();
+        }
+    });
+    phase(&format!("{kind}, changes"), node, |node| {
+        for write in 0..2000 {
+            let id = write * 7919 % TASKS;
+            commit(node, [put(0, id, id % PROJECTS, TASKS + write)]);
+            node.follow_all();
+            node.settle();
+        }
+    });
+    phase(&format!("{kind}, moves"), node, |node| {
+        for id in 0..200 {
+            commit(node, [put(1, id, (id + 1) % TEAMS, id)]);
+            commit(node, [put(2, id, (id + 2) % TEAMS, id)]);
+            node.follow_all();
+            node.settle();
+        }
+    });
+    phase(&format!("{kind}, catch-ups"), node, |node| {
+        for &subscription in &ids {
+            let request = node.new_request();
+            node.step(Input::CatchUp { request, subscription, from: Progress::Through(at) });
+        }
+    });
+}
+
+fn main() {
+    measure("rows", "");
+    measure("windows", " ORDER BY rank DESC LIMIT 20");
+}
