@@ -17,15 +17,17 @@ use sv_model::Priority;
 
 use crate::budget::Budget;
 use crate::cohort::Cohort;
-use crate::context::Context;
-use crate::ids::{CohortId, PlanId, SubscriptionId};
+use crate::ids::{CohortId, LoadId, PlanId, SubscriptionId};
 use crate::interface::Reason;
 use crate::loads::PARTS;
 use crate::member::Member;
 use crate::page_size::pages_for;
 use crate::pipelines::Pipelines;
 use crate::progress::Progress;
+use crate::requests::Leaving;
 use crate::scheduler::{Job, Task};
+use crate::shared::Shared;
+use crate::worker::Worker;
 
 const MOST_MEMBERS: usize = 1024;
 /// The pages that cohorts of one priority may be reading at once.
@@ -147,60 +149,61 @@ impl CatchUps {
         class.gave_way || pages + classes.len() > BUSY_PAGES
     }
 
-    pub fn request(&mut self, context: &mut Context, mut member: Member, only: Option<SubscriptionId>) {
-        assert!(
-            member.from.begun() <= context.frontier(),
-            "the engine has not reached the client's position"
-        );
-        let Some(plan) = context.worker.subscriptions.get(member.subscription).map(|it| it.plan) else {
-            return context.refuse(member.request, Reason::Ended);
+    pub fn request(
+        &mut self,
+        shared: &Shared,
+        worker: &mut Worker,
+        mut member: Member,
+        only: Option<SubscriptionId>,
+    ) {
+        assert!(member.from.begun() <= shared.frontier(), "the engine has not reached the client's position");
+        let Some(plan) = worker.subscriptions.get(member.subscription).map(|it| it.plan) else {
+            return worker.refuse(member.request, Reason::Ended);
         };
-        if self.waiting_count >= 4 * context.shared.limits.max_subscriptions {
-            return context.refuse(member.request, Reason::TooManyRequests);
+        if self.waiting_count >= 4 * shared.limits.max_subscriptions {
+            return worker.refuse(member.request, Reason::TooManyRequests);
         }
         let from = member.from.complete();
-        member.margin = context.worker.windows.take_between_pages(member.subscription, from);
-        let lag = ((context.frontier().0 - from.0) / SHORT_LAG + 1).ilog2();
-        let priority = context.priority_of(member.subscription, from);
-        let was_live = context.was_live(member.subscription);
-        context.worker.counters.catch_ups += 1;
+        member.margin = worker.windows.take_between_pages(member.subscription, from);
+        let lag = ((shared.frontier().0 - from.0) / SHORT_LAG + 1).ilog2();
+        let priority = worker.priority_of(shared, member.subscription, from);
+        let was_live = worker.was_live(shared, member.subscription);
+        worker.counters.catch_ups += 1;
         let class = Class { priority, plan, lag, only, needs_lock: false, was_live, gave_way: false };
-        self.gather(context, class, member);
+        self.gather(worker, class, member);
     }
 
-    fn gather(&mut self, context: &mut Context, class: Class, member: Member) {
+    fn gather(&mut self, worker: &mut Worker, class: Class, member: Member) {
         let waiting = self.waiting.entry(class).or_default();
         if let Some((count, ..)) = waiting.expected.as_mut().filter(|(_, end, _)| *end == member.from) {
             *count = count.saturating_sub(1);
         }
         waiting.gathered.push_back(member);
         self.waiting_count += 1;
-        self.queue_if_due(context, class);
+        self.queue_if_due(worker, class);
     }
 
-    pub fn tick(&mut self, context: &mut Context) {
-        self.look_for_stalls(context);
+    pub fn tick(&mut self, shared: &Shared, worker: &mut Worker) {
+        self.look_for_stalls(shared, worker);
         for class in Vec::from_iter(self.waiting.keys().copied()) {
-            self.queue_if_due(context, class);
+            self.queue_if_due(worker, class);
         }
     }
 
-    fn queue_if_due(&mut self, context: &mut Context, class: Class) {
+    fn queue_if_due(&mut self, worker: &mut Worker, class: Class) {
         let Some(waiting) = self.waiting.get_mut(&class).filter(|it| !it.is_queued) else { return };
-        if waiting.is_due(class, context.worker.now) {
+        if waiting.is_due(class, worker.now) {
             waiting.is_queued = true;
             self.queues.entry(class.queue()).or_default().classes.push_back(class);
-            context.worker.scheduler.wake(Task { plan: class.plan, job: Job::FormCohorts });
-        } else if waiting.gathered.is_empty()
-            && waiting.newest.is_none()
-            && !waiting.expects_more(context.worker.now)
+            worker.scheduler.wake(Task { plan: class.plan, job: Job::FormCohorts });
+        } else if waiting.gathered.is_empty() && waiting.newest.is_none() && !waiting.expects_more(worker.now)
         {
             self.waiting.remove(&class);
         }
     }
 
     /// Starts cohorts for as long as there is memory for their pages. Requests keep gathering until then.
-    pub fn form_cohorts(&mut self, context: &mut Context) {
+    pub fn form_cohorts(&mut self, shared: &Shared, worker: &mut Worker) {
         let most_pages = |class: &Class| if class.gave_way { OUTAGE_PAGES } else { CONCURRENT_PAGES };
         let has_room = |it: &&mut Queue| it.classes.front().is_some_and(|class| it.pages < most_pages(class));
         while let Some(queue) = self.queues.values_mut().find(has_room) {
@@ -214,105 +217,87 @@ impl CatchUps {
             self.waiting_count -= members.len();
             let id = self.running.insert_with_key(|id| {
                 let task = Task { plan: class.plan, job: Job::CatchUp(id) };
-                context.worker.scheduler.wake(task);
-                (class, Cohort::new(context, task, class.read_priority(), members))
+                worker.scheduler.wake(task);
+                (class, Cohort::new(shared, task, class.read_priority(), members))
             });
-            context.worker.counters.cohorts += 1;
-            waiting.newest = is_waited_for.then_some((id, context.worker.now)).or(waiting.newest);
+            worker.counters.cohorts += 1;
+            waiting.newest = is_waited_for.then_some((id, worker.now)).or(waiting.newest);
             waiting.is_queued = false;
-            self.queue_if_due(context, class);
+            self.queue_if_due(worker, class);
         }
     }
 
     pub fn run(
         &mut self,
-        context: &mut Context,
+        shared: &Shared,
+        worker: &mut Worker,
         pipelines: &mut Pipelines,
         id: CohortId,
         budget: &mut Budget,
     ) {
-        match self.running.get_mut(id).map(|(_, cohort)| cohort.run(context, pipelines, budget)) {
+        match self.running.get_mut(id).map(|(_, cohort)| cohort.run(shared, worker, pipelines, budget)) {
             None | Some(Ok(false)) => {}
-            Some(Ok(true)) => self.end(context, id, |_, passed_over| vec![passed_over]),
-            Some(Err(reason)) => self.fail(context, id, reason, false),
+            Some(Ok(true)) => self.end(worker, id, |_, passed_over| vec![passed_over]),
+            Some(Err(reason)) => self.fail(worker, id, reason, false),
         }
     }
 
     /// Ends a cohort that cannot go on. If the cause may be particular to one member, as when only the oldest offset
     /// is too old, its halves try again separately. A client is thus refused only for a fault in its own request.
-    pub fn fail(&mut self, context: &mut Context, id: CohortId, reason: Reason, is_particular: bool) {
-        self.end(context, id, |context, mut members| {
+    pub fn fail(&mut self, worker: &mut Worker, id: CohortId, reason: Reason, is_particular: bool) {
+        self.end(worker, id, |worker, mut members| {
             let is_same =
                 |it: &Member| (it.subscription, &it.from) == (members[0].subscription, &members[0].from);
             if is_particular && !members.iter().all(is_same) {
                 let newer = members.split_off(members.len() / 2);
                 return vec![members, newer];
             }
-            members.into_iter().for_each(|member| context.refuse(member.request, reason));
+            members.into_iter().for_each(|member| worker.refuse(member.request, reason));
             Vec::new()
         });
     }
 
     /// Sends a cohort's members to the back of the queue of those who gave way. It refuses those who fell behind longer
     /// ago than `patience`.
-    pub fn give_way(&mut self, context: &mut Context, id: CohortId, patience: Duration) {
+    pub fn give_way(&mut self, worker: &mut Worker, id: CohortId, patience: Duration) {
         let Some(&(class, _)) = self.running.get(id) else { return };
         let mut unanswered = Vec::new();
-        self.end(context, id, |_, members| {
+        self.end(worker, id, |_, members| {
             unanswered = members;
             Vec::new()
         });
         for member in unanswered {
-            if context.fell_behind_within(member.subscription, patience) {
-                self.gather(context, Class { gave_way: true, ..class }, member);
+            if worker.fell_behind_within(member.subscription, patience) {
+                self.gather(worker, Class { gave_way: true, ..class }, member);
             } else {
-                context.refuse(member.request, Reason::ReadFailed);
+                worker.refuse(member.request, Reason::ReadFailed);
             }
         }
     }
 
-    /// Keeps a read that has met a locked table from holding up those who need nothing from it. Returns false if the
-    /// read is to be tried again as it is.
-    pub fn meet_lock(&mut self, context: &mut Context, pipelines: &mut Pipelines, task: Task) -> bool {
-        let waiters = match task.job {
-            Job::CatchUp(id) => return self.divide(context, id),
-            Job::Load(id) if let Some(load) = context.shared.loads.get_mut(id) => load.waiters.clone(),
-            Job::Page(id) if let Some(read) = context.worker.windows.pages.get_mut(id) => {
-                read.waiters.iter().copied().collect()
-            }
-            _ => Default::default(),
-        };
-        let is_divided = pipelines.meet_lock(context, task);
-        for waiter in waiters {
-            let may_be_bystander = matches!(task.job, Job::Load(id)
-                if context.shared.loads.get_mut(id).is_some_and(|load| load.may_hold_up(waiter)));
-            match waiter.job {
+    /// Keeps a load that has met a locked table from holding up the cohorts that need nothing from that table.
+    pub fn load_met_lock(&mut self, shared: &Shared, worker: &mut Worker, id: LoadId, is_divided: bool) {
+        let load = shared.loads.get(id).expect("the load is under way");
+        for &waiter in &load.waiters {
+            let Job::CatchUp(id) = waiter.job else { continue };
+            if is_divided {
                 // It finds out which of the parts it needs.
-                Job::CatchUp(_) if is_divided => {
-                    context.shared.loads.leave(waiter);
-                    context.worker.scheduler.wake(waiter);
-                }
+                worker.leave_loads(waiter, Leaving::ToAskAgain);
+            } else if load.may_hold_up(waiter) && self.running.get(id).is_some_and(|(it, _)| !it.needs_lock) {
                 // There is no room for more parts, so it finds out by reading its own views.
-                Job::CatchUp(id)
-                    if may_be_bystander && self.running.get(id).is_some_and(|(it, _)| !it.needs_lock) =>
-                {
-                    context.leave_loads(waiter);
-                    context.shared.loads.set_apart(waiter);
-                    context.worker.scheduler.wake(waiter);
-                }
-                Job::CatchUp(id) => _ = self.divide(context, id),
-                _ => {}
+                worker.leave_loads(waiter, Leaving::ToReadApart);
+            } else {
+                self.divide(worker, id);
             }
         }
-        is_divided || !context.worker.reads.is_reading(task)
     }
 
     /// Divides a cohort that has met a locked table, since some of its members may not need it. One of a single
-    /// subscription does, and joins the others that do. Returns false if the cohort is to go on waiting.
-    fn divide(&mut self, context: &mut Context, id: CohortId) -> bool {
-        let Some(&(class, _)) = self.running.get(id).filter(|(it, _)| !it.needs_lock) else { return false };
+    /// subscription does, and joins the others that do. A cohort of those goes on waiting.
+    pub fn divide(&mut self, worker: &mut Worker, id: CohortId) {
+        let Some(&(class, _)) = self.running.get(id).filter(|(it, _)| !it.needs_lock) else { return };
         let mut alone = Vec::new();
-        self.end(context, id, |_, members| {
+        self.end(worker, id, |_, members| {
             let mut by_subscription = BTreeMap::<_, Vec<_>>::new();
             members.into_iter().for_each(|it| by_subscription.entry(it.subscription).or_default().push(it));
             if by_subscription.len() == 1 {
@@ -325,45 +310,42 @@ impl CatchUps {
             }
             parts
         });
-        alone
-            .into_iter()
-            .for_each(|member| self.gather(context, Class { needs_lock: true, ..class }, member));
-        true
+        alone.into_iter().for_each(|member| self.gather(worker, Class { needs_lock: true, ..class }, member));
     }
 
     /// `regroup` is given the members that have had no answer, and returns the cohorts in which they try again.
     fn end(
         &mut self,
-        context: &mut Context,
+        worker: &mut Worker,
         id: CohortId,
-        regroup: impl FnOnce(&mut Context, Vec<Member>) -> Vec<Vec<Member>>,
+        regroup: impl FnOnce(&mut Worker, Vec<Member>) -> Vec<Vec<Member>>,
     ) {
         let Some((class, cohort)) = self.running.remove(id) else { return };
-        context.cancel_read(cohort.task());
-        context.leave_loads(cohort.task());
+        worker.cancel_read(cohort.task());
+        worker.leave_loads(cohort.task(), Leaving::ForGood);
         self.queues.get_mut(&class.queue()).expect("the cohort came from it").pages -= cohort.pages();
         let waiting = self.waiting.entry(class).or_default();
         if waiting.newest.take_if(|(newest, _)| *newest == id).is_some() && class.lag > 0 {
-            waiting.expected = cohort.continuing().map(|(count, end)| (count, end, context.worker.now));
+            waiting.expected = cohort.continuing().map(|(count, end)| (count, end, worker.now));
         }
-        for members in regroup(context, cohort.into_unanswered()).into_iter().filter(|it| !it.is_empty()) {
+        for members in regroup(worker, cohort.into_unanswered()).into_iter().filter(|it| !it.is_empty()) {
             self.waiting_count += members.len();
             waiting.separated.push(members);
         }
-        self.queue_if_due(context, class);
-        context.worker.scheduler.wake(Task { plan: class.plan, job: Job::FormCohorts });
+        self.queue_if_due(worker, class);
+        worker.scheduler.wake(Task { plan: class.plan, job: Job::FormCohorts });
     }
 
     /// Refuses all the requests of a plan whose last subscription has ended.
-    pub fn close(&mut self, context: &mut Context, plan: PlanId) {
+    pub fn close(&mut self, worker: &mut Worker, plan: PlanId) {
         let running =
             Vec::from_iter(self.running.iter().filter(|(_, (it, _))| it.plan == plan).map(|(id, _)| id));
-        running.into_iter().for_each(|id| self.fail(context, id, Reason::Ended, false));
+        running.into_iter().for_each(|id| self.fail(worker, id, Reason::Ended, false));
         self.queues.values_mut().for_each(|queue| queue.classes.retain(|class| class.plan != plan));
         for (_, waiting) in self.waiting.extract_if(.., |class, _| class.plan == plan) {
             for member in waiting.gathered.into_iter().chain(waiting.separated.into_iter().flatten()) {
                 self.waiting_count -= 1;
-                context.refuse(member.request, Reason::Ended);
+                worker.refuse(member.request, Reason::Ended);
             }
         }
     }

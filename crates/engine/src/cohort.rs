@@ -19,7 +19,6 @@ use sv_query::{CommonConditions, EvalError};
 use crate::budget::Budget;
 use crate::bundle::{Bundle, Cut};
 use crate::changed_rows::ChangedRows;
-use crate::context::{ATTEMPTS, Context};
 use crate::evaluation::Evaluation;
 use crate::event::{Candidate, Event};
 use crate::ids::SubscriptionId;
@@ -37,9 +36,11 @@ use crate::reach::Reach;
 use crate::reads::Answer;
 use crate::routing::{Router, Subscribers};
 use crate::scheduler::Task;
+use crate::shared::Shared;
 use crate::sifting::Sifting;
 use crate::window::first_rows::Turn;
 use crate::window::stage::Stages;
+use crate::worker::{ATTEMPTS, Worker};
 
 /// Windows that reach fewer values than this are each opened at their own position.
 const MANY_VALUES: usize = 1024;
@@ -97,14 +98,14 @@ enum Stage {
 
 impl Cohort {
     /// The members must be in the order of `from`.
-    pub fn new(context: &Context, task: Task, priority: Priority, all: Vec<Member>) -> Cohort {
+    pub fn new(shared: &Shared, task: Task, priority: Priority, all: Vec<Member>) -> Cohort {
         let (mut start, pages) = (all[0].from.clone(), pages_for(all.len()));
         // A window's events can be worked out only for a whole transaction, and they are few.
-        if context.shared.plans.get(task.plan).plan.window.is_some() {
+        if shared.plans.get(task.plan).plan.window.is_some() {
             start = Progress::Through(start.complete());
         }
         // Inside a transaction that is larger than a page, the cohort reads nothing else.
-        let target = start.cursor().map_or(context.frontier(), |cursor| cursor.position);
+        let target = start.cursor().map_or(shared.frontier(), |cursor| cursor.position);
         let mut members = BTreeMap::<_, Vec<_>>::new();
         all.into_iter().for_each(|member| members.entry(member.subscription).or_default().push(member));
         Cohort {
@@ -162,34 +163,40 @@ impl Cohort {
     /// Returns true once the page has been given to every member that it reaches.
     pub fn run(
         &mut self,
-        context: &mut Context,
+        shared: &Shared,
+        worker: &mut Worker,
         pipelines: &mut Pipelines,
         budget: &mut Budget,
     ) -> Result<bool, Reason> {
-        if context.worker.reads.is_reading(self.task) {
+        if worker.reads.is_reading(self.task) {
             return Ok(false);
         }
-        let mut answer = context.worker.reads.take(self.task);
-        if self.reading.take_if(|reading| !context.renew(&reading.reach, &mut reading.held_at)).is_some() {
+        let mut answer = worker.reads.take(self.task);
+        if self
+            .reading
+            .take_if(|reading| !worker.renew(shared, &reading.reach, &mut reading.held_at))
+            .is_some()
+        {
             (self.attempts, answer) = (self.attempts + 1, None);
         }
         let mut reading = match self.reading.take() {
             Some(reading) => reading,
             None if self.attempts == ATTEMPTS => return Err(Reason::TooSlow),
-            None => match self.hydrate(context, pipelines, budget) {
+            None => match self.hydrate(shared, worker, pipelines, budget) {
                 Some(reading) => reading,
                 None => return Ok(false),
             },
         };
-        let is_done = self.read_changes(context, &mut reading, budget).map_err(Reason::of_filter)?
-            && self.advance(context, &mut reading, answer, budget);
+        let is_done = self.read_changes(shared, worker, &mut reading, budget).map_err(Reason::of_filter)?
+            && self.advance(shared, worker, &mut reading, answer, budget);
         self.reading = Some(reading);
         Ok(is_done)
     }
 
     fn hydrate(
         &mut self,
-        context: &mut Context,
+        shared: &Shared,
+        worker: &mut Worker,
         pipelines: &mut Pipelines,
         budget: &mut Budget,
     ) -> Option<Reading> {
@@ -197,34 +204,34 @@ impl Cohort {
             Vec::from_iter(self.members.keys().copied()),
             Span { after: self.start.complete(), through: self.target },
         );
-        let mut reach = pipelines.hydrate(context, (self.asker(), span), &ids, budget)?;
+        let mut reach = pipelines.hydrate(shared, worker, (self.asker(), span), &ids, budget)?;
         if self.start.cursor().is_some() {
             reach.span = span;
         }
-        let values = reach.values(&context.shared.views);
+        let values = reach.values(&shared.views);
         let members = self.members.values().flatten();
-        let page_bytes = page_size::widened(self.pages * context.shared.limits.page_bytes, values, members);
-        reach.span = reach.with_deltas(&context.shared.views, page_size::most_deltas(page_bytes));
-        let plan = context.shared.plans.get(self.task.plan);
+        let page_bytes = page_size::widened(self.pages * shared.limits.page_bytes, values, members);
+        reach.span = reach.with_deltas(&shared.views, page_size::most_deltas(page_bytes));
+        let plan = shared.plans.get(self.task.plan);
         self.opens_together = plan.plan.window.is_some() && values >= MANY_VALUES;
         let mut subscribers = Subscribers::new(plan);
         for id in ids {
-            context.worker.subscriptions.get(id).iter().for_each(|it| subscribers.add(plan, id, &it.params));
+            worker.subscriptions.get(id).iter().for_each(|it| subscribers.add(plan, id, &it.params));
         }
         let end = Progress::Through(reach.span.through);
-        let params =
-            self.members.keys().filter_map(|id| Some(&context.worker.subscriptions.get(*id)?.params));
+        let params = self.members.keys().filter_map(|id| Some(&worker.subscriptions.get(*id)?.params));
         let stage = match reach.span.after == reach.span.through {
             true => Stage::ChangedRows(ChangedRows::default()),
-            false => Stage::Listing(reach.listing(&context.shared.views, plan, params).into()),
+            false => Stage::Listing(reach.listing(&shared.views, plan, params).into()),
         };
-        let (began, held_at) = (context.worker.now, context.shared.tick);
+        let (began, held_at) = (worker.now, shared.tick);
         Some(Reading { began, held_at, reach, page_bytes, subscribers, end, in_order: None, stage })
     }
 
     fn advance(
         &mut self,
-        context: &mut Context,
+        shared: &Shared,
+        worker: &mut Worker,
         reading: &mut Reading,
         mut answer: Option<Answer>,
         budget: &mut Budget,
@@ -232,17 +239,17 @@ impl Cohort {
         if let Stage::ChangedRows(changed) = &mut reading.stage {
             let mut changed = std::mem::take(changed);
             if let Some(mut answer) = answer.take() {
-                let router = router(context, self.task, &reading.subscribers, &reading.reach);
+                let router = router(shared, self.task, &reading.subscribers, &reading.reach);
                 changed.take_page(router, &mut answer, budget);
                 if answer.page.more.is_some() && changed.has_copies_to_read(reading.page_bytes) {
                     reading.stage = Stage::ChangedRows(changed);
-                    self.ask(context, reading, answer.asked, answer.page.more);
+                    self.ask(worker, reading, answer.asked, answer.page.more);
                     return false;
                 } else if let Some(cursor) = answer.page.more {
                     // Nothing is gained by ending before the transaction, unless the page has something earlier.
                     let earlier = Span { after: self.start.complete(), through: cursor.position.before() };
                     let has_earlier = changed.candidates.iter().any(|it| it.position < cursor.position)
-                        || reading.reach.changed_in(&context.shared.views, earlier).next().is_some()
+                        || reading.reach.changed_in(&shared.views, earlier).next().is_some()
                         || router.plan.plan.window.is_some();
                     reading.end =
                         if has_earlier { self.start.cut_at(cursor) } else { Progress::Within(cursor.into()) };
@@ -250,33 +257,35 @@ impl Cohort {
             }
             let mut changes = changed.candidates;
             changes.retain(|change| reading.end.includes(change.order()));
-            reading.stage = self.locate(context, reading, changes, budget);
+            reading.stage = self.locate(shared, worker, reading, changes, budget);
         }
         if let Stage::MovedRows { changes, moved, sifting, .. } = &mut reading.stage {
             if let Some(Answer { asked, page }) = answer {
                 moved.take_page(
-                    router(context, self.task, &reading.subscribers, &reading.reach),
+                    router(shared, self.task, &reading.subscribers, &reading.reach),
                     &asked,
                     page,
                     budget,
                 );
             }
-            if context.read_next(self.asker(), moved.scan()) {
+            if worker.read_next(shared, self.asker(), moved.scan()) {
                 return false;
             }
-            if !sifting.run(context.shared.plans.get(self.task.plan), changes, budget) {
-                context.worker.scheduler.resume(self.task);
+            if !sifting.run(shared.plans.get(self.task.plan), changes, budget) {
+                worker.scheduler.resume(self.task);
                 return false;
             }
-            self.route(context, reading, budget);
+            self.route(shared, worker, reading, budget);
         }
-        let Stage::Windows(stages) = &mut reading.stage else { return self.decide(context, reading, budget) };
-        let turn = stages.run(context, budget, |context, id, outcome| match outcome {
-            Ok(events) => self.answer(context, id, &events, &reading.end),
-            Err(reason) => self.refuse(context, id, reason),
+        let Stage::Windows(stages) = &mut reading.stage else {
+            return self.decide(shared, worker, reading, budget);
+        };
+        let turn = stages.run(shared, worker, budget, |worker, id, outcome| match outcome {
+            Ok(events) => self.answer(worker, id, &events, &reading.end),
+            Err(reason) => self.refuse(worker, id, reason),
         });
         if turn == Turn::Paused {
-            context.worker.scheduler.resume(self.task);
+            worker.scheduler.resume(self.task);
         }
         turn == Turn::Finished
     }
@@ -284,26 +293,23 @@ impl Cohort {
     /// Lists the members' groups, and asks for their changes. Returns true if there is nothing more to do about that.
     fn read_changes(
         &self,
-        context: &mut Context,
+        shared: &Shared,
+        worker: &mut Worker,
         reading: &mut Reading,
         budget: &mut Budget,
     ) -> Result<bool, EvalError> {
         let (Stage::Listing(listing), span) = (&mut reading.stage, reading.reach.span) else {
             return Ok(true);
         };
-        let is_wanted = |group: &Group| !context.shared.empty.is_empty_from(group, span.after);
-        let Some(mut groups) = listing.run(
-            &context.shared.views,
-            |_, rows| Ok(rows.total().present_during(span)),
-            is_wanted,
-            budget,
-        )?
+        let is_wanted = |group: &Group| !shared.empty.is_empty_from(group, span.after);
+        let Some(mut groups) =
+            listing.run(&shared.views, |_, rows| Ok(rows.total().present_during(span)), is_wanted, budget)?
         else {
-            context.worker.scheduler.wake(self.task);
+            worker.scheduler.wake(self.task);
             return Ok(false);
         };
         reading.stage = Stage::ChangedRows(ChangedRows::default());
-        let has_moves = reading.reach.changed_in(&context.shared.views, span).next().is_some();
+        let has_moves = reading.reach.changed_in(&shared.views, span).next().is_some();
         if let Some(cursor) = self.start.cursor().filter(|_| has_moves) {
             reading.end = page_size::keep_groups_from(cursor, &mut groups).unwrap_or(reading.end.clone());
             reading.in_order = Some(groups[..].into());
@@ -311,40 +317,35 @@ impl Cohort {
         if groups.is_empty() {
             return Ok(true);
         }
-        self.ask(context, reading, groups.into(), self.start.cursor().cloned());
+        self.ask(worker, reading, groups.into(), self.start.cursor().cloned());
         Ok(false)
     }
 
-    fn ask(&self, context: &mut Context, reading: &Reading, groups: Arc<[Group]>, after: Option<Cursor>) {
+    fn ask(&self, worker: &mut Worker, reading: &Reading, groups: Arc<[Group]>, after: Option<Cursor>) {
         let want = Want::Changes { after: reading.reach.span.after, through: reading.reach.span.through };
         let (limit_bytes, priority) = (reading.page_bytes, self.priority);
-        context.read(self.task, ReadRequest { groups, want, after, limit_bytes, priority, asker: None });
+        worker.read(self.task, ReadRequest { groups, want, after, limit_bytes, priority, asker: None });
     }
 
     fn locate(
         &mut self,
-        context: &mut Context,
+        shared: &Shared,
+        worker: &mut Worker,
         reading: &mut Reading,
         mut changes: Vec<Arc<Candidate>>,
         budget: &mut Budget,
     ) -> Stage {
-        let router = router(context, self.task, &reading.subscribers, &reading.reach);
+        let router = router(shared, self.task, &reading.subscribers, &reading.reach);
         let span = Span { after: self.start.complete(), through: reading.end.begun() };
         let params = |id, position| {
             let is_needed = self.members.get(&id).is_some_and(|it| self.start_of(&it[0]) < position);
-            Some(&context.worker.subscriptions.get(id).filter(|_| is_needed)?.params)
+            Some(&worker.subscriptions.get(id).filter(|_| is_needed)?.params)
         };
         let in_order = reading.in_order.as_deref();
-        let locator = Locator {
-            router,
-            empty: &context.shared.empty,
-            sizes: &context.shared.sizes,
-            span,
-            params: &params,
-            in_order,
-        };
+        let locator =
+            Locator { router, empty: &shared.empty, sizes: &shared.sizes, span, params: &params, in_order };
         let (located, Failures { of_filters, mut unlisted }) =
-            locator.locate(reading.reach.changed_in(&context.shared.views, span), budget);
+            locator.locate(reading.reach.changed_in(&shared.views, span), budget);
         // The pages that go on inside that transaction each take some of the groups.
         if let Some((_, position)) =
             unlisted.take_for_pages(&router.plan.plan).into_iter().min_by_key(|it| it.1)
@@ -363,16 +364,14 @@ impl Cohort {
             (&changes, writes),
             (limit, may_skim),
         );
-        of_filters.into_iter().for_each(|(id, error)| self.refuse(context, id, Reason::of_filter(error)));
-        let params = Vec::from_iter(
-            self.members.keys().filter_map(|id| Some(&context.worker.subscriptions.get(*id)?.params)),
-        );
-        let sifting =
-            Sifting::new(CommonConditions::of(context.shared.plans.get(self.task.plan).outer(), &params));
+        of_filters.into_iter().for_each(|(id, error)| self.refuse(worker, id, Reason::of_filter(error)));
+        let params =
+            Vec::from_iter(self.members.keys().filter_map(|id| Some(&worker.subscriptions.get(*id)?.params)));
+        let sifting = Sifting::new(CommonConditions::of(shared.plans.get(self.task.plan).outer(), &params));
         Stage::MovedRows { changes, moved: Box::new(moved), sifting, unlisted }
     }
 
-    fn route(&mut self, context: &mut Context, reading: &mut Reading, budget: &mut Budget) {
+    fn route(&mut self, shared: &Shared, worker: &mut Worker, reading: &mut Reading, budget: &mut Budget) {
         let Stage::MovedRows { changes, moved, sifting, unlisted } =
             std::mem::replace(&mut reading.stage, Stage::ChangedRows(ChangedRows::default()))
         else {
@@ -381,10 +380,8 @@ impl Cohort {
         (reading.end, self.has_skimmed) = (moved.end().clone(), moved.has_skimmed());
         let unfinished = reading.end.cursor().and_then(|cursor| {
             let (position, span) = (cursor.position, Span::of(cursor.position));
-            let mut deltas = reading
-                .reach
-                .views()
-                .filter_map(|(_, id)| context.shared.views.get(id)?.deltas_in(span).next());
+            let mut deltas =
+                reading.reach.views().filter_map(|(_, id)| shared.views.get(id)?.deltas_in(span).next());
             let xid = changes
                 .iter()
                 .find(|it| it.position == position)
@@ -395,18 +392,18 @@ impl Cohort {
         let mut changes = sifting.kept;
         changes.retain(|change| reading.end.includes(change.order()));
         let (router, meter) =
-            (router(context, self.task, &reading.subscribers, &reading.reach), Meter::default());
+            (router(shared, self.task, &reading.subscribers, &reading.reach), Meter::default());
         let mut routed = BTreeMap::<_, Vec<_>>::new();
         let posts = router.route(&changes, None, &meter).into_iter().chain(moved.route(router, &meter));
         for (id, bundle) in posts.chain(unlisted.into_cuts(reading.end.begun())) {
             budget.charge(2);
             routed.entry(id).or_default().push(bundle);
         }
-        reading.stage = match context.shared.plans.get(self.task.plan).plan.window {
+        reading.stage = match shared.plans.get(self.task.plan).plan.window {
             None => Stage::Deciding { routed, running: None, previous: Arc::default() },
             Some(_) => {
                 reading.end = Progress::Through(reading.end.begun());
-                Stage::Windows(self.open_windows(context, routed, unfinished, reading.end.begun()))
+                Stage::Windows(self.open_windows(shared, worker, routed, unfinished, reading.end.begun()))
             }
         };
     }
@@ -414,7 +411,8 @@ impl Cohort {
     /// If the page ended inside a transaction, `unfinished` stands for it, and each window is read afresh there.
     fn open_windows(
         &mut self,
-        context: &mut Context,
+        shared: &Shared,
+        worker: &mut Worker,
         mut routed: BTreeMap<SubscriptionId, Vec<Arc<Bundle>>>,
         unfinished: Option<Cut>,
         through: Position,
@@ -427,15 +425,17 @@ impl Cohort {
         for id in Vec::from_iter(self.members.keys().copied()) {
             let first = &mut self.members.get_mut(&id).expect("it has not been answered")[0];
             let own = first.from.complete();
-            let margin = first.margin.take().or_else(|| context.worker.windows.take_between_pages(id, own));
+            let margin = first.margin.take().or_else(|| worker.windows.take_between_pages(id, own));
             let after = if margin.is_some() { own } else { self.start_of(&self.members[&id][0]) };
             if self.has_skimmed {
                 self.members.get_mut(&id).expect("it was just seen")[0].margin = margin.clone();
             }
             let bundles = routed.remove(&id).into_iter().flatten().chain(unfinished.clone()).collect();
             let start = (Span { after, through }, margin);
-            if let Err(reason) = stages.add(context, (self.asker(), id), start, bundles, self.has_skimmed) {
-                self.refuse(context, id, reason);
+            if let Err(reason) =
+                stages.add(shared, worker, (self.asker(), id), start, bundles, self.has_skimmed)
+            {
+                self.refuse(worker, id, reason);
             }
         }
         stages
@@ -444,7 +444,8 @@ impl Cohort {
     /// Decides once for each subscription, and gives each of its members the events that it lacks.
     fn decide(
         &mut self,
-        context: &mut Context,
+        shared: &Shared,
+        worker: &mut Worker,
         Reading { end, stage, .. }: &mut Reading,
         budget: &mut Budget,
     ) -> bool {
@@ -454,14 +455,14 @@ impl Cohort {
         while let Some((&id, members)) = self.members.first_key_value() {
             let new = || Evaluation::new(members[0].from.clone(), routed.remove(&id).into_iter().flatten());
             let mut evaluation = running.take().unwrap_or_else(new);
-            let outcome = context.reader(id).map(|reader| evaluation.run(reader, budget));
+            let outcome = worker.reader(shared, id).map(|reader| evaluation.run(reader, budget));
             match outcome {
-                None => self.refuse(context, id, Reason::Ended),
-                Some(Err(error)) => self.refuse(context, id, Reason::of_filter(error)),
-                Some(Ok(true)) => self.answer(context, id, &evaluation.finish(previous), end),
+                None => self.refuse(worker, id, Reason::Ended),
+                Some(Err(error)) => self.refuse(worker, id, Reason::of_filter(error)),
+                Some(Ok(true)) => self.answer(worker, id, &evaluation.finish(previous), end),
                 Some(Ok(false)) => {
                     *running = Some(evaluation);
-                    context.worker.scheduler.resume(self.task);
+                    worker.scheduler.resume(self.task);
                     return false;
                 }
             }
@@ -469,7 +470,7 @@ impl Cohort {
         true
     }
 
-    fn answer(&mut self, context: &mut Context, id: SubscriptionId, events: &Arc<[Event]>, end: &Progress) {
+    fn answer(&mut self, worker: &mut Worker, id: SubscriptionId, events: &Arc<[Event]>, end: &Progress) {
         for member in self.members.remove(&id).into_iter().flatten() {
             if member.from > *end {
                 self.passed_over.push(member);
@@ -481,15 +482,11 @@ impl Cohort {
                 known => events[known..].into(),
             };
             self.continuing += usize::from(end.complete() < self.target);
-            context.worker.effects.push(Effect::CaughtUp {
-                request: member.request,
-                events,
-                reached: end.clone(),
-            });
+            worker.effects.push(Effect::CaughtUp { request: member.request, events, reached: end.clone() });
         }
     }
 
-    fn refuse(&mut self, context: &mut Context, id: SubscriptionId, reason: Reason) {
+    fn refuse(&mut self, worker: &mut Worker, id: SubscriptionId, reason: Reason) {
         for member in self.members.remove(&id).into_iter().flatten() {
             let opened_early = self.start_of(&member) < member.from.complete();
             if self.has_skimmed {
@@ -498,22 +495,12 @@ impl Cohort {
                 // The row that failed may have gone by the member's own position.
                 self.passed_over.push(Member { opens_alone: true, ..member });
             } else {
-                context.refuse(member.request, reason);
+                worker.refuse(member.request, reason);
             }
         }
     }
 }
 
-fn router<'a>(
-    context: &'a Context,
-    task: Task,
-    subscribers: &'a Subscribers,
-    reach: &'a Reach,
-) -> Router<'a> {
-    Router {
-        views: &context.shared.views,
-        plan: context.shared.plans.get(task.plan),
-        subscribers,
-        within: Some(reach),
-    }
+fn router<'a>(shared: &'a Shared, task: Task, subscribers: &'a Subscribers, reach: &'a Reach) -> Router<'a> {
+    Router { views: &shared.views, plan: shared.plans.get(task.plan), subscribers, within: Some(reach) }
 }

@@ -4,10 +4,11 @@
 //! that knowledge current for everybody else: any change to a group removes it from here. This is only a cache.
 //! Forgetting a group costs a read, and changes no answer.
 
-use sv_model::{Arrangement, ArrangementId, Batch, Catalog, Group, Key, Page, Position, planted};
+use sv_model::{Arrangement, ArrangementId, Batch, Catalog, Group, Key, Position, planted};
 
 use crate::ids::Map;
 use crate::key_map::KeyMap;
+use crate::reads::PageSummary;
 
 const ENTRY_BYTES: usize = 72;
 
@@ -60,14 +61,12 @@ impl EmptyGroups {
 
     /// Learns from a page of the groups' rows at a position. `resumed_in` is the group in which the page began,
     /// whose earlier rows it does not show.
-    pub fn learn(&mut self, groups: &[Group], at: Position, resumed_in: Option<&Group>, page: &Page) {
-        let mut has_rows = vec![false; groups.len()];
-        page.items.iter().for_each(|item| has_rows[item.group as usize] = true);
-        for (group, has_rows) in groups.iter().zip(has_rows) {
+    pub fn learn(&mut self, groups: &[Group], at: Position, resumed_in: Option<&Group>, page: &PageSummary) {
+        for (group, rows) in groups.iter().zip(&page.items) {
             let is_whole = resumed_in.is_none_or(|first| first < group)
                 && page.more.as_ref().is_none_or(|last| *group < last.group);
             let Some((_, keys)) = self.arrangements.get_mut(&group.arrangement) else { continue };
-            if has_rows {
+            if *rows > 0 {
                 self.bytes -= forget(keys, group.key.encoded());
             } else if let Some(known) = keys.get_mut(&group.key).filter(|known| is_whole && known.since <= at)
             {
@@ -81,11 +80,14 @@ impl EmptyGroups {
     ///
     /// The page would not show a truncation, or a rewrite of the key's columns. But every plan that reads the group
     /// [begins](sv_query::Plan::since) at the last of those or later, and no client is caught up from before that.
-    pub fn learn_unchanged(&mut self, groups: &[Group], (after, through): (Position, Position), page: &Page) {
+    pub fn learn_unchanged(
+        &mut self,
+        groups: &[Group],
+        (after, through): (Position, Position),
+        page: &PageSummary,
+    ) {
         let complete = page.more.as_ref().map_or(through, |last| last.position.before());
-        let mut has_changed = vec![false; groups.len()];
-        page.items.iter().for_each(|item| has_changed[item.group as usize] = true);
-        for (group, _) in groups.iter().zip(has_changed).filter(|(_, has_changed)| !has_changed) {
+        for (group, _) in groups.iter().zip(&page.items).filter(|(_, changes)| **changes == 0) {
             let Some((_, keys)) = self.arrangements.get_mut(&group.arrangement) else { continue };
             if let Some(known) = keys.get_mut(&group.key).filter(|known| known.since <= complete) {
                 known.since = known.since.min(after);
@@ -154,10 +156,14 @@ mod tests {
         let [first, watched] = [1, 2].map(|key| Group { arrangement, key: Key::from_encoded(&[key]) });
         let (groups, mut empty) = ([first.clone(), watched.clone()], EmptyGroups::default());
         empty.watch(&catalog, &groups, Position(20));
-        empty.learn(&groups, Position(20), None, &Page::default());
+        empty.learn(&groups, Position(20), None, &PageSummary { items: vec![0; 2], more: None });
         let more =
             ends_in.map(|at| Cursor { position: Position(at), group: first, primary_key: Key::default() });
-        empty.learn_unchanged(&groups, (Position(10), Position(through)), &Page { more, ..Page::default() });
+        empty.learn_unchanged(
+            &groups,
+            (Position(10), Position(through)),
+            &PageSummary { items: vec![0; 2], more },
+        );
         empty.is_empty_from(&watched, Position(10))
     }
 

@@ -9,7 +9,6 @@ use sv_model::{Cursor, Group, Item, Position, Priority, Row, Want};
 use sv_query::EvalError;
 
 use crate::budget::Budget;
-use crate::context::{ATTEMPTS, Context};
 use crate::ids::{RequestId, SubscriptionId};
 use crate::interface::{Effect, Reason};
 use crate::listing::Listing;
@@ -22,9 +21,11 @@ use crate::reach::Reach;
 use crate::reads::Answer;
 use crate::scan::Scan;
 use crate::scheduler::Task;
+use crate::shared::Shared;
 use crate::subset::{SubsetRead, cursor_after};
 use crate::window::first_rows::{FirstRows, Turn};
 use crate::window_sync;
+use crate::worker::{ATTEMPTS, Worker};
 
 /// The first read asks for this many groups, so that a page does not wait for fills that it will not use.
 const FIRST_WINDOW: usize = 512;
@@ -104,23 +105,23 @@ impl FirstSync {
     /// Returns true once the page has been given.
     pub fn run(
         &mut self,
-        context: &mut Context,
+        shared: &Shared,
+        worker: &mut Worker,
         pipelines: &mut Pipelines,
         budget: &mut Budget,
     ) -> Result<bool, Reason> {
         let (task, at) = (self.asker.task, self.span.after);
-        if context.reader(self.subscription).ok_or(Reason::Ended)?.plan.plan.window.is_some() {
-            let Some(window) = self.read_window(context, pipelines, budget)? else { return Ok(false) };
-            let (rows, more) =
-                window_sync::page(&window, at, self.after.as_ref(), context.shared.limits.page_bytes);
-            context.worker.effects.push(Effect::Synced { request: self.request, rows, more });
+        if worker.reader(shared, self.subscription).ok_or(Reason::Ended)?.plan.plan.window.is_some() {
+            let Some(window) = self.read_window(shared, worker, pipelines, budget)? else { return Ok(false) };
+            let (rows, more) = window_sync::page(&window, at, self.after.as_ref(), shared.limits.page_bytes);
+            worker.effects.push(Effect::Synced { request: self.request, rows, more });
             return Ok(true);
         }
-        if context.worker.reads.is_reading(task) {
+        if worker.reads.is_reading(task) {
             return Ok(false);
         }
-        let answer = context.worker.reads.take(task);
-        if !self.hold_views(context, pipelines, budget)? {
+        let answer = worker.reads.take(task);
+        if !self.hold_views(shared, worker, pipelines, budget)? {
             return Ok(false);
         }
         let reading = match &mut self.reading {
@@ -129,12 +130,12 @@ impl FirstSync {
                 reading
             }
             None => {
-                let Some(scan) = self.scan(context, budget).map_err(Reason::of_filter)? else {
-                    context.worker.scheduler.postpone(task);
+                let Some(scan) = self.scan(shared, worker, budget).map_err(Reason::of_filter)? else {
+                    worker.scheduler.postpone(task);
                     return Ok(false);
                 };
                 self.reading.insert(Reading {
-                    began: context.worker.now,
+                    began: worker.now,
                     scan,
                     memo: Memo::default(),
                     answer: None,
@@ -145,32 +146,32 @@ impl FirstSync {
                 })
             }
         };
-        let reader = context.reader(self.subscription).expect("it was just seen");
-        let is_late = context.worker.now - reading.began > context.shared.limits.lease / PAGE_SHARE;
+        let reader = worker.reader(shared, self.subscription).expect("it was just seen");
+        let is_late = worker.now - reading.began > shared.limits.lease / PAGE_SHARE;
         let more = match reading
-            .filter(reader, self.subset.as_ref(), at, context.shared.limits.page_bytes, budget)
+            .filter(reader, self.subset.as_ref(), at, shared.limits.page_bytes, budget)
             .map_err(Reason::of_filter)?
         {
             // Otherwise it could take minutes over one of the store's pages, perhaps for a client that has gone.
             Filtered::Part(Some(cursor)) if reading.work > COSTLY_PAGE && is_late => Some(cursor),
             Filtered::Part(_) if reading.work > COSTLY_PAGE => {
-                context.worker.scheduler.postpone(task);
+                worker.scheduler.postpone(task);
                 return Ok(false);
             }
             Filtered::Part(_) => {
-                context.worker.scheduler.resume(task);
+                worker.scheduler.resume(task);
                 return Ok(false);
             }
             Filtered::Enough(cursor) => Some(cursor),
             Filtered::All if reading.scan.is_finished() => None,
             Filtered::All if is_late && let Some(cursor) = reading.resume_point() => Some(cursor),
             Filtered::All => {
-                context.read_next(self.asker, &reading.scan);
+                worker.read_next(shared, self.asker, &reading.scan);
                 return Ok(false);
             }
         };
         let rows = std::mem::take(&mut reading.rows);
-        context.worker.effects.push(Effect::Synced { request: self.request, rows, more });
+        worker.effects.push(Effect::Synced { request: self.request, rows, more });
         Ok(true)
     }
 
@@ -178,19 +179,21 @@ impl FirstSync {
     /// lost history that it needs.
     fn hold_views(
         &mut self,
-        context: &mut Context,
+        shared: &Shared,
+        worker: &mut Worker,
         pipelines: &mut Pipelines,
         budget: &mut Budget,
     ) -> Result<bool, Reason> {
-        if self.held.take_if(|(reach, held_at)| !context.renew(reach, held_at)).is_some() {
+        if self.held.take_if(|(reach, held_at)| !worker.renew(shared, reach, held_at)).is_some() {
             self.attempts += 1;
             (self.listing, self.reading, self.first_rows) = (None, None, None);
         }
         if self.attempts == ATTEMPTS {
             return Err(Reason::TooSlow);
         } else if self.held.is_none() {
-            let reach = pipelines.hydrate(context, (self.asker, self.span), &[self.subscription], budget);
-            self.held = reach.map(|reach| (reach, context.shared.tick));
+            let reach =
+                pipelines.hydrate(shared, worker, (self.asker, self.span), &[self.subscription], budget);
+            self.held = reach.map(|reach| (reach, shared.tick));
         }
         Ok(self.held.is_some())
     }
@@ -198,28 +201,36 @@ impl FirstSync {
     /// Returns all of a window's rows, once it has them.
     fn read_window(
         &mut self,
-        context: &mut Context,
+        shared: &Shared,
+        worker: &mut Worker,
         pipelines: &mut Pipelines,
         budget: &mut Budget,
     ) -> Result<Option<Vec<Arc<SortedRow>>>, Reason> {
         let (id, at) = (self.subscription, self.span.after);
-        let limit = context.reader(id).expect("it was just seen").limit();
-        if let Some(rows) = window_sync::cached_rows(context, pipelines, id, at) {
+        let limit = worker.reader(shared, id).expect("it was just seen").limit();
+        if let Some(rows) = window_sync::cached_rows(shared, worker, pipelines, id, at) {
             return Ok(Some(rows));
         }
-        if !self.hold_views(context, pipelines, budget)? {
+        if !self.hold_views(shared, worker, pipelines, budget)? {
             return Ok(None);
         }
         let first_rows = match &mut self.first_rows {
             Some(first_rows) => first_rows,
             None => {
                 // It asks for the margin too, so that a subscription which is going live can share the read.
-                let counts = [limit, limit + context.worker.windows.depth_outside(limit)];
-                self.first_rows.insert(FirstRows::start(context, (self.asker, id), at, counts, budget)?)
+                let counts = [limit, limit + worker.windows.depth_outside(limit)];
+                self.first_rows.insert(FirstRows::start(
+                    shared,
+                    worker,
+                    (self.asker, id),
+                    at,
+                    counts,
+                    budget,
+                )?)
             }
         };
-        match first_rows.run(context, budget)? {
-            Turn::Paused => context.worker.scheduler.resume(self.asker.task),
+        match first_rows.run(shared, worker, budget)? {
+            Turn::Paused => worker.scheduler.resume(self.asker.task),
             Turn::Waiting => {}
             Turn::Finished => {
                 let (mut rows, _) = self.first_rows.take().expect("it has just finished").finish();
@@ -232,9 +243,14 @@ impl FirstSync {
 
     /// The scan of the subscription's groups, less those that are known to be empty. It is `None` if listing them has
     /// paused.
-    fn scan(&mut self, context: &Context, budget: &mut Budget) -> Result<Option<Scan>, EvalError> {
+    fn scan(
+        &mut self,
+        shared: &Shared,
+        worker: &Worker,
+        budget: &mut Budget,
+    ) -> Result<Option<Scan>, EvalError> {
         let (at, subset, memo) = (self.span.after, self.subset.as_ref(), &mut Memo::default());
-        let reader = context.reader(self.subscription).expect("the subscription exists");
+        let reader = worker.reader(shared, self.subscription).expect("the subscription exists");
         let mut listing = match (self.listing.take(), subset.filter(|it| it.plan.uses_own_paths())) {
             (Some(listing), _) => listing,
             (None, None) => Listing::of(reader, at, memo)?,
@@ -245,8 +261,7 @@ impl FirstSync {
             }
         };
         let is_wanted = |group: &Group| {
-            !context.shared.empty.is_empty_from(group, at)
-                && subset.is_none_or(|it| it.may_match(reader, group))
+            !shared.empty.is_empty_from(group, at) && subset.is_none_or(|it| it.may_match(reader, group))
         };
         let Some(groups) = listing.run_for(reader, memo, is_wanted, budget)? else {
             self.listing = Some(listing);

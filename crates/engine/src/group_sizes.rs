@@ -3,9 +3,10 @@
 //! A move's rows can often be found through either of two arrangements, and this says what each way would cost.
 //! It affects no answer.
 
-use sv_model::{ArrangementId, Catalog, Group, Page};
+use sv_model::{ArrangementId, Catalog, Group};
 
 use crate::ids::Map;
+use crate::reads::PageSummary;
 
 /// Asking for a group costs about as much as reading this many rows.
 const ASKING_COST: usize = 3;
@@ -28,19 +29,18 @@ impl GroupSizes {
     }
 
     /// Learns from a page of the groups' rows. A group that takes several pages is counted at its last.
-    pub fn learn(&mut self, groups: &[Group], page: &Page) {
+    pub fn learn(&mut self, groups: &[Group], page: &PageSummary) {
         let finished =
             page.more.as_ref().map_or(groups.len(), |more| groups.partition_point(|it| *it < more.group));
-        let (mut first, mut items) = (0, &page.items[..]);
+        let mut first = 0;
         for same in groups.chunk_by(|a, b| a.arrangement == b.arrangement) {
             let (totals, end) = (self.0.entry(same[0].arrangement).or_default(), first + same.len());
-            let rows = items.partition_point(|item| (item.group as usize) < end);
-            totals.rows += rows;
+            totals.rows += page.items[first..end].iter().sum::<u32>() as usize;
             totals.groups += finished.clamp(first, end) - first;
             if totals.groups > REMEMBERED_GROUPS {
                 (totals.groups, totals.rows) = (totals.groups / 2, totals.rows / 2);
             }
-            (first, items) = (end, &items[rows..]);
+            first = end;
         }
     }
 

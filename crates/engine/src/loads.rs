@@ -82,7 +82,7 @@ impl Load {
         }
     }
 
-    fn task(&self, id: LoadId) -> Task {
+    pub fn task(&self, id: LoadId) -> Task {
         Task { plan: self.asker.task.plan, job: Job::Load(id) }
     }
 
@@ -167,6 +167,10 @@ pub struct Loads {
 }
 
 impl Loads {
+    pub fn get(&self, id: LoadId) -> Option<&Load> {
+        self.loads.get(id)
+    }
+
     pub fn get_mut(&mut self, id: LoadId) -> Option<&mut Load> {
         self.loads.get_mut(id)
     }
@@ -175,8 +179,8 @@ impl Loads {
         self.awaited.keys().copied().collect()
     }
 
-    pub fn tasks(&self) -> Vec<Task> {
-        self.loads.iter().map(|(id, load)| load.task(id)).collect()
+    pub fn ids(&self) -> Vec<LoadId> {
+        self.loads.keys().collect()
     }
 
     /// Makes the asker wait until the missing views are hydrated from a position. Returns the first read of each
@@ -256,7 +260,7 @@ impl Loads {
     /// The same for one that may only be slow.
     pub fn divide(&mut self, id: LoadId) -> Option<Vec<(Task, ReadRequest)>> {
         let has_room = self.loads.values().filter(|load| load.is_part).count() < MOST_PARTS;
-        let load = &mut self.loads[id];
+        let load = self.loads.get_mut(id)?;
         let is_shared = load.waiters.iter().any(|task| matches!(task.job, Job::Locate | Job::CatchUp(_)));
         if !has_room || !is_shared || !load.can_be_divided() {
             return None;
@@ -279,14 +283,13 @@ impl Loads {
     }
 
     /// Makes a task wait for no load. Returns the loads that are then trying a locked table for nobody.
-    pub fn leave(&mut self, task: Task) -> Vec<(Task, LoadId)> {
+    pub fn leave(&mut self, task: Task) -> Vec<LoadId> {
         self.apart.remove(&task);
         if self.awaited.remove(&task).is_none() {
             return Vec::new();
         }
         let orphan = |(id, load): (LoadId, &mut Load)| {
-            (load.waiters.remove(&task) && load.waiters.is_empty() && load.has_met_lock)
-                .then(|| (load.task(id), id))
+            (load.waiters.remove(&task) && load.waiters.is_empty() && load.has_met_lock).then_some(id)
         };
         self.loads.iter_mut().filter_map(orphan).collect()
     }

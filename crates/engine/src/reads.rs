@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use slotmap::SlotMap;
-use sv_model::{Group, Page};
+use sv_model::{Cursor, Group, Page};
 
 use crate::ids::{Map, ReadId};
 use crate::interface::{Effect, ReadRequest};
@@ -25,6 +25,21 @@ pub struct Read {
 pub struct Answer {
     pub asked: Arc<[Group]>,
     pub page: Page,
+}
+
+/// What a page shows about the groups that were asked for, without its rows.
+pub struct PageSummary {
+    /// How many items each group has.
+    pub items: Vec<u32>,
+    pub more: Option<Cursor>,
+}
+
+impl PageSummary {
+    pub fn of(groups: &[Group], page: &Page) -> PageSummary {
+        let mut items = vec![0; groups.len()];
+        page.items.iter().for_each(|item| items[item.group as usize] += 1);
+        PageSummary { items, more: page.more.clone() }
+    }
 }
 
 enum Outstanding {

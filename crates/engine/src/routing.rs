@@ -69,7 +69,7 @@ pub type Posts = Vec<(SubscriptionId, Arc<Bundle>)>;
 pub struct Routed {
     pub posts: Posts,
     /// Each of these is for all the readers of its key.
-    pub shared: Vec<(ViewKey, Arc<Bundle>)>,
+    pub by_key: Vec<(ViewKey, Arc<Bundle>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -307,7 +307,7 @@ impl<'a> Router<'a> {
                     budget,
                 )?;
                 let posts = readers.into_iter().map(|id| (id, all.clone())).collect();
-                return Some(Routed { posts, shared: Vec::new() });
+                return Some(Routed { posts, by_key: Vec::new() });
             };
             let mut routed = Routed::default();
             for (path, bundles) in route.iter().zip(bundles_of(way)) {
@@ -373,7 +373,7 @@ impl<'a> Router<'a> {
         if let Some(many) = many {
             for (key, bundle) in keyed.extract_if(.., |(key, _)| self.direct_readers(path, key) >= many) {
                 budget.spend(self.direct_readers(path, key) * bundle.rows())?;
-                routed.shared.push(((path, key.clone()), bundle));
+                routed.by_key.push(((path, key.clone()), bundle));
             }
         }
         let Keys::Values(child) = self.plan.path(path).keys else {

@@ -1,4 +1,4 @@
-//! The part of the engine's state that does not depend on who subscribes.
+//! The part of the engine's state that does not depend on who subscribes. Only the writer changes it.
 
 use std::sync::Arc;
 
@@ -6,9 +6,11 @@ use sv_model::{Catalog, Epoch, Mark, Position};
 
 use crate::empty_groups::EmptyGroups;
 use crate::group_sizes::GroupSizes;
+use crate::ids::PlanId;
 use crate::interface::Limits;
 use crate::loads::Loads;
 use crate::plans::Plans;
+use crate::routing::Router;
 use crate::views::{Horizon, Views};
 
 pub struct Shared {
@@ -32,5 +34,18 @@ impl Shared {
         let (tick, horizon, epoch, catalog, views, empty, sizes, plans, loads) = Default::default();
         let mark = Mark::whole(Position::default());
         Shared { limits, tick, horizon, epoch, catalog, mark, views, empty, sizes, plans, loads }
+    }
+
+    pub fn frontier(&self) -> Position {
+        self.mark.frontier()
+    }
+
+    pub fn router(&self, plan: PlanId) -> Router<'_> {
+        self.plans.router(&self.views, plan)
+    }
+
+    /// Whether the views' history is over its bound in bytes.
+    pub fn is_history_full(&self) -> bool {
+        self.views.history_bytes() > self.limits.view_bytes / 4
     }
 }

@@ -4,22 +4,24 @@ use std::sync::Arc;
 
 use sv_model::{Cursor, Position, Row, planted};
 
-use crate::context::Context;
 use crate::ids::SubscriptionId;
 use crate::margins::cursor;
 use crate::margins::margin::SortedRow;
 use crate::pipelines::Pipelines;
+use crate::shared::Shared;
+use crate::worker::Worker;
 
 /// The window's rows, if the subscription is live and its margin has them all as they were at the position.
 pub fn cached_rows(
-    context: &Context,
+    shared: &Shared,
+    worker: &Worker,
     pipelines: &Pipelines,
     id: SubscriptionId,
     at: Position,
 ) -> Option<Vec<Arc<SortedRow>>> {
-    let margin = context.worker.windows.margin(id)?;
+    let margin = worker.windows.margin(id)?;
     let is_exact = (margin.since <= at || planted!("window-synced-from-later-rows"))
-        && at <= pipelines.position_of(context, id)?;
+        && at <= pipelines.position_of(shared, worker, id)?;
     Some(margin.window().filter(|_| is_exact)?.cloned().collect())
 }
 

@@ -9,11 +9,13 @@ use std::time::Duration;
 use sv_model::Want;
 
 use super::CatchUps;
-use crate::context::Context;
 use crate::ids::{CohortId, LoadId, Map};
 use crate::page_size::pages_for;
 use crate::reads::Read;
+use crate::requests::{Leaving, Request};
 use crate::scheduler::{Job, Task};
+use crate::shared::Shared;
+use crate::worker::Worker;
 
 /// Those who share a read are looked at whenever it has taken this much longer.
 const PATIENCE: Duration = Duration::from_millis(400);
@@ -21,23 +23,20 @@ const PATIENCE: Duration = Duration::from_millis(400);
 const MOST_PARTS: usize = 16;
 /// Parts may bring the pages of their priority up to this many, which leaves some for other clients.
 const MOST_PAGES: usize = 96;
-/// No load is divided for being slow while the node has this many reads under way.
-const MOST_READS: usize = 64;
 
 impl CatchUps {
     /// It is called at each tick.
-    pub(super) fn look_for_stalls(&mut self, context: &mut Context) {
-        let (now, before) = (context.worker.now, std::mem::replace(&mut self.last_tick, context.worker.now));
+    pub(super) fn look_for_stalls(&mut self, shared: &Shared, worker: &mut Worker) {
+        let (now, before) = (worker.now, std::mem::replace(&mut self.last_tick, worker.now));
         if self.running.is_empty() {
             return;
         }
         let spells = |until: Duration, began| until.saturating_sub(began).as_micros() / PATIENCE.as_micros();
         let is_of_changes = |read: &Read| matches!(read.request.want, Want::Changes { .. });
-        if context.worker.reads.iter().any(|read| is_of_changes(read) && now - read.began >= PATIENCE / 2) {
+        if worker.reads.iter().any(|read| is_of_changes(read) && now - read.began >= PATIENCE / 2) {
             self.store_is_slow_until = now + PATIENCE;
         }
-        let slow = context
-            .worker
+        let slow = worker
             .reads
             .iter()
             .filter(|read| !is_of_changes(read) && spells(now, read.began) > spells(before, read.began));
@@ -47,7 +46,7 @@ impl CatchUps {
             match task.job {
                 // By the next tick the store may have answered some of its parts, unless it is slow with everything.
                 Job::Load(id) if now >= self.store_is_slow_until => {
-                    let waiting = self.divide_slow_load(context, task, id);
+                    let waiting = self.divide_slow_load(shared, worker, id);
                     self.awaiting_slow_loads.extend(waiting);
                 }
                 // If its changes were slow to come too, then nobody would gain by reading them again.
@@ -62,33 +61,32 @@ impl CatchUps {
         }
         // Each finds out which of the loads' parts it needs.
         for waiter in self.awaiting_slow_loads.iter().map(|id| self.running[*id].1.task()) {
-            context.shared.loads.leave(waiter);
-            context.worker.scheduler.wake(waiter);
+            worker.leave_loads(waiter, Leaving::ToAskAgain);
         }
         let mut added_pages = 0;
-        cohorts.into_iter().for_each(|id| self.divide_by_need(context, id, &mut added_pages));
+        cohorts.into_iter().for_each(|id| self.divide_by_need(shared, worker, id, &mut added_pages));
     }
 
     /// Divides the load if several wait for it. Returns the cohorts that do.
-    fn divide_slow_load(&self, context: &mut Context, task: Task, id: LoadId) -> Vec<CohortId> {
-        let Some(load) = context.shared.loads.get_mut(id) else { return Vec::new() };
+    fn divide_slow_load(&self, shared: &Shared, worker: &mut Worker, id: LoadId) -> Vec<CohortId> {
+        let Some(load) = shared.loads.get(id) else { return Vec::new() };
         let cohort = |waiter: &Task| if let Job::CatchUp(id) = waiter.job { Some(id) } else { None };
         let cohorts = load.waiters.iter().filter_map(cohort).filter(|id| self.running.contains_key(*id));
         let cohorts = Vec::from_iter(cohorts);
         let is_shared =
             cohorts.iter().any(|id| load.waiters.len() > 1 || self.running[*id].1.subscriptions() > 1);
-        if is_shared
-            && context.worker.reads.count() < MOST_READS
-            && let Some(parts) = context.shared.loads.divide(id)
-        {
-            context.cancel_read(task);
-            parts.into_iter().for_each(|(task, request)| context.read(task, request));
-        }
+        worker.requests.extend(is_shared.then_some(Request::Divide(id)));
         cohorts
     }
 
     /// `added_pages` counts those of the parts that have yet to start.
-    fn divide_by_need(&mut self, context: &mut Context, id: CohortId, added_pages: &mut usize) {
+    fn divide_by_need(
+        &mut self,
+        shared: &Shared,
+        worker: &mut Worker,
+        id: CohortId,
+        added_pages: &mut usize,
+    ) {
         let (class, cohort) = &self.running[id];
         if class.needs_lock || cohort.subscriptions() == 1 {
             return;
@@ -96,13 +94,13 @@ impl CatchUps {
         let room =
             MOST_PAGES.saturating_sub(self.queues[&class.queue()].pages - cohort.pages() + *added_pages);
         let most = if cohort.count() <= room { MOST_PARTS } else { room / pages_for(cohort.count()) };
-        let parts = cohort.parts_by_need(context, most.clamp(1, MOST_PARTS));
+        let parts = cohort.parts_by_need(shared, worker, most.clamp(1, MOST_PARTS));
         if parts.len() < 2 {
             return;
         }
         let part_of =
             Map::from_iter((0..).zip(&parts).flat_map(|(at, ids)| ids.iter().map(move |id| (*id, at))));
-        self.end(context, id, |_, members| {
+        self.end(worker, id, |_, members| {
             let mut cohorts = Vec::from_iter(parts.iter().map(|_| Vec::new()));
             for member in members {
                 cohorts[part_of.get(&member.subscription).copied().unwrap_or(0_usize)].push(member);

@@ -6,11 +6,12 @@ use std::time::Duration;
 use sv_model::Group;
 
 use super::{Cohort, Stage, router};
-use crate::context::Context;
 use crate::ids::SubscriptionId;
 use crate::progress::Span;
 use crate::reach::{Reach, ViewKey, roots};
 use crate::routing::Subscribers;
+use crate::shared::Shared;
+use crate::worker::Worker;
 
 /// Parts may read twice as many groups as the whole did, and this many more.
 const SPARE_GROUPS: usize = 1024;
@@ -30,11 +31,11 @@ impl Cohort {
 
     /// Divides the members by what they need of the rows that it is waiting for. Those who need none are one part.
     /// The others are up to `most` more, and those who need the same are in the same.
-    pub fn parts_by_need(&self, context: &Context, most: usize) -> Vec<Part> {
-        let needy = match (&self.reading, context.worker.reads.of(self.task)) {
-            (None, _) => vec![self.readers_of_loading_views(context)],
+    pub fn parts_by_need(&self, shared: &Shared, worker: &Worker, most: usize) -> Vec<Part> {
+        let needy = match (&self.reading, worker.reads.of(self.task)) {
+            (None, _) => vec![self.readers_of_loading_views(shared, worker)],
             (Some(reading), Some(read)) if let Stage::MovedRows { moved, .. } = &reading.stage => {
-                let router = router(context, self.task, &reading.subscribers, &reading.reach);
+                let router = router(shared, self.task, &reading.subscribers, &reading.reach);
                 let mut by_groups = BTreeMap::<_, Vec<ViewKey>>::new();
                 for (groups, views) in moved.moves_that_need(&read.request.groups) {
                     by_groups.entry(groups).or_default().extend(views);
@@ -53,22 +54,20 @@ impl Cohort {
         parts
     }
 
-    fn readers_of_loading_views(&self, context: &Context) -> Part {
-        let plan = context.shared.plans.get(self.task.plan);
+    fn readers_of_loading_views(&self, shared: &Shared, worker: &Worker) -> Part {
+        let plan = shared.plans.get(self.task.plan);
         let (mut subscribers, mut all_roots) = (Subscribers::new(plan), Vec::new());
-        for (id, it) in
-            self.members.keys().filter_map(|id| Some((*id, context.worker.subscriptions.get(*id)?)))
-        {
+        for (id, it) in self.members.keys().filter_map(|id| Some((*id, worker.subscriptions.get(*id)?))) {
             subscribers.add(plan, id, &it.params);
             all_roots.extend(roots(plan, &it.params));
         }
-        let span = Span { after: self.start.complete(), through: context.frontier() };
-        let mut reach = Reach::walk(&context.shared.views, plan, all_roots, span);
+        let span = Span { after: self.start.complete(), through: shared.frontier() };
+        let mut reach = Reach::walk(&shared.views, plan, all_roots, span);
         let is_loading = |(path, key): &ViewKey| {
-            context.shared.views.find(plan.family(*path), key).is_some_and(|it| !it.is_loaded)
+            shared.views.find(plan.family(*path), key).is_some_and(|it| !it.is_loaded)
         };
         reach.missing.retain(is_loading);
-        router(context, self.task, &subscribers, &reach).all_readers(&reach.missing)
+        router(shared, self.task, &subscribers, &reach).all_readers(&reach.missing)
     }
 }
 

@@ -14,7 +14,6 @@ use super::fence_index::{FenceIndex, Skipped};
 use super::twins::{Likeness, Outcome, Search, Twin, Twins};
 use crate::budget::Budget;
 use crate::bundle::Bundle;
-use crate::context::Context;
 use crate::evaluation::Evaluation;
 use crate::event::Event;
 use crate::ids::{Map, PlanId, Set, SubscriptionId};
@@ -24,8 +23,10 @@ use crate::progress::{Progress, Span};
 use crate::reach::ViewKey;
 use crate::routing::{Posts, Routed};
 use crate::scheduler::{Job, Scale, Task};
+use crate::shared::Shared;
 use crate::window::first_rows::Turn;
 use crate::window::stage::WindowStage;
+use crate::worker::Worker;
 
 /// A delivery that takes more work than this queues with the storms.
 const SMALL_DELIVERY: usize = 64;
@@ -58,25 +59,26 @@ enum Work {
 impl Work {
     fn run(
         &mut self,
-        context: &mut Context,
+        shared: &Shared,
+        worker: &mut Worker,
         id: SubscriptionId,
         budget: &mut Budget,
     ) -> Result<Turn, Reason> {
         match self {
-            Work::Window(stage) => stage.run(context, budget),
+            Work::Window(stage) => stage.run(shared, worker, budget),
             Work::Evaluation(evaluation) => {
-                let is_done = evaluation.run(context.reader(id).ok_or(Reason::Ended)?, budget);
+                let is_done = evaluation.run(worker.reader(shared, id).ok_or(Reason::Ended)?, budget);
                 Ok(if is_done.map_err(Reason::of_filter)? { Turn::Finished } else { Turn::Paused })
             }
         }
     }
 
-    fn finish(self, context: &mut Context, id: SubscriptionId, previous: &mut Arc<[Event]>) -> Arc<[Event]> {
+    fn finish(self, worker: &mut Worker, id: SubscriptionId, previous: &mut Arc<[Event]>) -> Arc<[Event]> {
         match self {
             Work::Evaluation(evaluation) => evaluation.finish(previous),
             Work::Window(stage) => {
                 let (events, margin) = stage.finish(previous);
-                context.worker.windows.put_margin(id, margin);
+                worker.windows.put_margin(id, margin);
                 events
             }
         }
@@ -120,9 +122,9 @@ impl Deliveries {
     }
 
     /// The position up to which a live subscription has been given everything, if that is short of the frontier.
-    pub fn position_of(&self, context: &Context, id: SubscriptionId) -> Option<Position> {
+    pub fn position_of(&self, shared: &Shared, worker: &Worker, id: SubscriptionId) -> Option<Position> {
         let barrier =
-            self.barriers.first(context.reader(id)?).filter(|_| !planted!("deferred-move-overtaken"));
+            self.barriers.first(worker.reader(shared, id)?).filter(|_| !planted!("deferred-move-overtaken"));
         barrier.into_iter().chain(self.pending.get(&id).and_then(Pending::decided)).min()
     }
 
@@ -139,38 +141,51 @@ impl Deliveries {
     /// Lets the views' readers go on from a position. All that they were waiting for must be posted in this step.
     pub fn lift<'v>(
         &mut self,
-        context: &mut Context,
+        worker: &mut Worker,
         views: impl IntoIterator<Item = &'v ViewKey>,
         position: Position,
     ) {
         views.into_iter().for_each(|view| self.barriers.lift(view, position));
         for id in self.blocked.remove(&position).into_iter().flatten() {
-            context.worker.scheduler.wake(self.task(id, Scale::Small));
+            worker.scheduler.wake(self.task(id, Scale::Small));
         }
     }
 
     /// Gives subscriptions rows to decide, all of which are of transactions in the span. The barriers for the span's
     /// moves must be up already.
-    pub fn post(&mut self, context: &mut Context, span: Span, mut posts: Posts, is_bulk: bool) {
-        if context.shared.plans.get(self.plan).plan.window.is_some() {
-            self.drop_unwatched(context, span, &mut posts);
+    pub fn post(
+        &mut self,
+        shared: &Shared,
+        worker: &mut Worker,
+        span: Span,
+        mut posts: Posts,
+        is_bulk: bool,
+    ) {
+        if shared.plans.get(self.plan).plan.window.is_some() {
+            self.drop_unwatched(shared, worker, span, &mut posts);
         }
         for (id, bundle) in posts {
-            if context.worker.subscriptions.awaiting(id, span.through).is_some() {
+            if worker.subscriptions.awaiting(id, span.through).is_some() {
                 let scale = if is_bulk { Scale::of_rows(bundle.rows_for_all()) } else { Scale::Small };
-                self.pending_of(context, id, scale).routed.push((span.after, bundle));
+                self.pending_of(worker, id, scale).routed.push((span.after, bundle));
                 self.routed += 1;
             }
         }
     }
 
     /// The same for rows that were routed only as far as keys with many windows.
-    pub fn post_changed(&mut self, context: &mut Context, span: Span, Routed { mut posts, shared }: Routed) {
-        if !shared.is_empty() {
-            context.worker.counters.windows_spared +=
-                self.fences.route(context, (self.plan, span), &shared, &mut posts) as u64;
+    pub fn post_changed(
+        &mut self,
+        shared: &Shared,
+        worker: &mut Worker,
+        span: Span,
+        Routed { mut posts, by_key }: Routed,
+    ) {
+        if !by_key.is_empty() {
+            worker.counters.windows_spared +=
+                self.fences.route(shared, worker, (self.plan, span), &by_key, &mut posts) as u64;
         }
-        self.post(context, span, posts, false);
+        self.post(shared, worker, span, posts, false);
         self.forget_skipped_if_current();
     }
 
@@ -181,29 +196,38 @@ impl Deliveries {
     }
 
     /// It must be told of a span's changed views before the span's rows are posted.
-    pub fn follow_views(&mut self, context: &Context, span: Span, views: &[ViewKey]) {
+    pub fn follow_views(&mut self, shared: &Shared, span: Span, views: &[ViewKey]) {
         if !self.fences.is_empty() && !planted!("window-new-reader-unindexed") {
-            views.iter().for_each(|view| self.fences.follow(context, (self.plan, span), view));
+            views.iter().for_each(|view| self.fences.follow(shared, (self.plan, span), view));
         }
     }
 
-    pub fn tick(&mut self, context: &mut Context) {
-        self.twins.tick(context);
+    pub fn tick(&mut self, shared: &Shared, worker: &mut Worker) {
+        self.twins.tick(shared, worker);
         self.forget_skipped_if_current();
-        let old = self.fences.tick(context.shared.tick);
-        self.post_skipped(context, if planted!("window-old-skips-dropped") { Vec::new() } else { old });
+        let old = self.fences.tick(shared.tick);
+        self.post_skipped(
+            shared,
+            worker,
+            if planted!("window-old-skips-dropped") { Vec::new() } else { old },
+        );
     }
 
     /// Lets go of all the rows that are kept only because windows were spared them. Returns whether there were any.
-    pub fn release_skipped(&mut self, context: &mut Context) -> bool {
+    pub fn release_skipped(&mut self, shared: &Shared, worker: &mut Worker) -> bool {
         let all = self.fences.take_skipped();
         let had_any = !all.is_empty();
-        self.post_skipped(context, all);
+        self.post_skipped(shared, worker, all);
         had_any
     }
 
     /// Gives rows that the index is forgetting to those of their keys' windows that are still behind them.
-    fn post_skipped(&mut self, context: &mut Context, mut skipped: Vec<(ViewKey, Vec<Skipped>)>) {
+    fn post_skipped(
+        &mut self,
+        shared: &Shared,
+        worker: &mut Worker,
+        mut skipped: Vec<(ViewKey, Vec<Skipped>)>,
+    ) {
         if !skipped.is_empty() {
             let oldest =
                 self.pending.values().filter_map(Pending::decided).chain(self.barriers.earliest()).min();
@@ -212,11 +236,11 @@ impl Deliveries {
             });
         }
         for (key, bundles) in skipped {
-            for id in context.router(self.plan).all_readers(&[key]) {
+            for id in shared.router(self.plan).all_readers(&[key]) {
                 // A stage that is running has already looked for those of its own span.
                 let running = self.pending.get(&id).and_then(|it| Some(it.running.as_ref()?.0.through));
-                if let Some(position) = running.or_else(|| self.position_of(context, id)) {
-                    self.post_after(context, id, position, &bundles);
+                if let Some(position) = running.or_else(|| self.position_of(shared, worker, id)) {
+                    self.post_after(worker, id, position, &bundles);
                 }
             }
         }
@@ -224,14 +248,14 @@ impl Deliveries {
 
     fn post_after(
         &mut self,
-        context: &mut Context,
+        worker: &mut Worker,
         id: SubscriptionId,
         position: Position,
         bundles: &[Skipped],
     ) {
         for (span, bundle) in bundles.iter().filter(|(span, _)| span.through > position) {
-            if context.worker.subscriptions.awaiting(id, span.through).is_some() {
-                self.pending_of(context, id, Scale::Small)
+            if worker.subscriptions.awaiting(id, span.through).is_some() {
+                self.pending_of(worker, id, Scale::Small)
                     .routed
                     .push((span.after.max(position), bundle.clone()));
                 self.routed += 1;
@@ -241,11 +265,11 @@ impl Deliveries {
 
     /// Drops the posts to windows that watch none of their rows. A window that has anything else to decide keeps them
     /// all, because that may take its fence further out.
-    fn drop_unwatched(&self, context: &Context, span: Span, posts: &mut Posts) {
-        let order = context.shared.plans.get(self.plan).plan.window.as_ref().expect("the plan is a window's");
+    fn drop_unwatched(&self, shared: &Shared, worker: &Worker, span: Span, posts: &mut Posts) {
+        let order = shared.plans.get(self.plan).plan.window.as_ref().expect("the plan is a window's");
         let (mut concerned, budget) = (Set::default(), &mut Budget::for_sparing());
         for (id, bundle) in &*posts {
-            let (Some(margin), Some(reader)) = (context.worker.windows.margin(*id), context.reader(*id))
+            let (Some(margin), Some(reader)) = (worker.windows.margin(*id), worker.reader(shared, *id))
             else {
                 continue;
             };
@@ -260,36 +284,36 @@ impl Deliveries {
     }
 
     /// Has a window that is going live find its fence.
-    pub fn open_window(&mut self, context: &mut Context, id: SubscriptionId) {
-        let span = Span { after: context.frontier(), through: context.frontier() };
+    pub fn open_window(&mut self, shared: &Shared, worker: &mut Worker, id: SubscriptionId) {
+        let span = Span { after: shared.frontier(), through: shared.frontier() };
         let asker =
             Asker { task: self.task(id, Scale::Opening), priority: Priority::Resume, subscription: None };
         if !planted!("window-opening-unindexed") {
-            self.fences.widen(id, context.reader(id).expect("it is going live"));
+            self.fences.widen(id, worker.reader(shared, id).expect("it is going live"));
         }
-        match WindowStage::new(context, (asker, id), (span, None), Vec::new()) {
+        match WindowStage::new(shared, worker, (asker, id), (span, None), Vec::new()) {
             Ok(stage) => {
-                self.pending_of(context, id, Scale::Opening).running =
+                self.pending_of(worker, id, Scale::Opening).running =
                     Some((span, Work::Window(stage.into())).into())
             }
-            Err(reason) => self.fall_behind(context, id, reason.cause()),
+            Err(reason) => self.fall_behind(worker, id, reason.cause()),
         }
     }
 
     /// Makes the subscription report when it has reached the frontier, by giving it an empty bundle there.
-    pub fn await_frontier(&mut self, context: &mut Context, id: SubscriptionId) {
-        let after = context.frontier().before();
-        let pending = self.pending_of(context, id, Scale::Small);
+    pub fn await_frontier(&mut self, shared: &Shared, worker: &mut Worker, id: SubscriptionId) {
+        let after = shared.frontier().before();
+        let pending = self.pending_of(worker, id, Scale::Small);
         if !std::mem::replace(&mut pending.is_awaited, true) {
             pending.routed.push((after, Bundle::union(SmallVec::new(), 0)));
             self.routed += 1;
         }
     }
 
-    fn pending_of(&mut self, context: &mut Context, id: SubscriptionId, scale: Scale) -> &mut Pending {
+    fn pending_of(&mut self, worker: &mut Worker, id: SubscriptionId, scale: Scale) -> &mut Pending {
         let task = self.task(id, scale);
         self.pending.entry(id).or_insert_with(|| {
-            context.worker.scheduler.wake(task);
+            worker.scheduler.wake(task);
             Pending::default()
         })
     }
@@ -299,11 +323,20 @@ impl Deliveries {
     }
 
     /// Takes a subscription as far as its first barrier, or as far as the budget goes.
-    pub fn run(&mut self, context: &mut Context, id: SubscriptionId, scale: Scale, budget: &mut Budget) {
+    pub fn run(
+        &mut self,
+        shared: &Shared,
+        worker: &mut Worker,
+        id: SubscriptionId,
+        scale: Scale,
+        budget: &mut Budget,
+    ) {
         budget.charge(OVERHEAD);
         let task = |scale| Task { plan: self.plan, job: Job::Deliver { subscription: id, scale } };
         let (small, own) = (task(Scale::Small), task(scale));
-        let (Some(pending), Some(reader)) = (self.pending.get_mut(&id), context.reader(id)) else { return };
+        let (Some(pending), Some(reader)) = (self.pending.get_mut(&id), worker.reader(shared, id)) else {
+            return;
+        };
         let (span, mut work) = match pending.running.take() {
             // A window that is going live may reach views that live delivery is still hydrating.
             Some(running)
@@ -317,7 +350,7 @@ impl Deliveries {
             Some(running) => *running,
             None => {
                 let barrier = self.barriers.first(reader).filter(|_| !planted!("delivery-passes-a-barrier"));
-                let through = barrier.unwrap_or(context.frontier());
+                let through = barrier.unwrap_or(shared.frontier());
                 let after = pending.decided().expect("a pending subscription has bundles");
                 let ready = pending.routed.iter().filter(|(after, _)| *after < through);
                 let bulk = match scale {
@@ -329,10 +362,9 @@ impl Deliveries {
                 } else if own != bulk
                     && reader.plan.cost(ready.map(|(_, it)| it.rows()).sum(), 0) > SMALL_DELIVERY
                 {
-                    return context.worker.scheduler.wake(bulk);
+                    return worker.scheduler.wake(bulk);
                 }
-                let delivered =
-                    context.worker.subscriptions.get(id).and_then(|it| it.delivered).expect("it is live");
+                let delivered = worker.subscriptions.get(id).and_then(|it| it.delivered).expect("it is live");
                 let count = pending.routed.len();
                 let skipped = self.fences.skipped_after(reader, after).into_iter();
                 let skipped = skipped.filter(|_| !planted!("window-skipped-rows-forgotten"));
@@ -343,41 +375,46 @@ impl Deliveries {
                 let is_storm = scale >= STORM && reader.plan.plan.window.is_some();
                 let likeness =
                     is_storm.then(|| Likeness::of(reader, Span { after: after.max(delivered), ..span }));
-                let work = match context.worker.windows.take_margin(id) {
+                let work = match worker.windows.take_margin(id) {
                     None => Work::Evaluation(Evaluation::new(Progress::Through(delivered), ready)),
                     margin => {
                         let asker = Asker { task: bulk, priority: Priority::Move, subscription: None };
                         let start = (Span { after: delivered, ..span }, margin);
-                        let stage =
-                            WindowStage::new(context, (asker, id), start, ready.chain(skipped).collect());
+                        let stage = WindowStage::new(
+                            shared,
+                            worker,
+                            (asker, id),
+                            start,
+                            ready.chain(skipped).collect(),
+                        );
                         Work::Window(stage.expect("it has a margin to start from").into())
                     }
                 };
                 self.routed -= count - pending.routed.len();
                 if let (Some(likeness), Work::Window(stage)) = (likeness.flatten(), &work) {
-                    pending.search = Some(Search::new(context, own, (likeness, stage), budget));
+                    pending.search = Some(Search::new(shared, worker, own, (likeness, stage), budget));
                 }
                 (span, work)
             }
         };
         if let (Some(search), Work::Window(stage)) = (&mut pending.search, &mut work) {
-            match self.twins.find(search, id, own, context.shared.tick) {
+            match self.twins.find(search, id, own, shared.tick) {
                 Twin::None => {}
                 Twin::Awaited => return pending.running = Some(Box::new((span, work))),
                 Twin::Finished(Outcome { events, margin }) => {
                     budget.charge(events.len() / 4);
-                    context.worker.counters.windows_copied += 1;
+                    worker.counters.windows_copied += 1;
                     stage.copy(events, margin);
                 }
             }
         }
-        match work.run(context, id, budget) {
-            Err(reason) => return self.fall_behind(context, id, reason.cause()),
+        match work.run(shared, worker, id, budget) {
+            Err(reason) => return self.fall_behind(worker, id, reason.cause()),
             Ok(Turn::Finished) => {}
             Ok(turn) => {
                 pending.running = Some(Box::new((span, work)));
                 if turn == Turn::Paused {
-                    context.worker.scheduler.resume(own);
+                    worker.scheduler.resume(own);
                 }
                 return;
             }
@@ -387,54 +424,52 @@ impl Deliveries {
             (Some(search), Work::Window(stage)) => Some((search, stage.furthest().clone())),
             _ => None,
         };
-        let events = work.finish(context, id, &mut self.previous);
+        let events = work.finish(worker, id, &mut self.previous);
         if let Some((search, furthest)) = search {
-            self.twins.end(context, (*search, id), Some((&events, furthest)));
+            self.twins.end(worker, (*search, id), Some((&events, furthest)));
         }
-        context.worker.subscriptions.get_mut(id).expect("it was just read").delivered = Some(span.through);
+        worker.subscriptions.get_mut(id).expect("it was just read").delivered = Some(span.through);
         if std::mem::take(&mut pending.is_awaited) || !events.is_empty() {
-            context.worker.effects.push(Effect::Deliver { subscription: id, through: span.through, events });
+            worker.effects.push(Effect::Deliver { subscription: id, through: span.through, events });
         }
         if pending.routed.is_empty() {
             self.pending.remove(&id);
         } else {
-            context.worker.scheduler.wake(small);
+            worker.scheduler.wake(small);
         }
         if is_widened {
-            let reader = context.reader(id).expect("it was just read");
+            let reader = worker.reader(shared, id).expect("it was just read");
             if !planted!("window-widening-unindexed") {
                 self.fences.widen(id, reader);
             }
             let skipped = self.fences.skipped_after(reader, span.through);
             if !planted!("window-later-rows-forgotten") {
-                self.post_after(context, id, span.through, &skipped);
+                self.post_after(worker, id, span.through, &skipped);
             }
         }
     }
 
     /// Ends a subscription's live delivery. Its clients catch up, which makes it live again.
-    pub fn fall_behind(&mut self, context: &mut Context, id: SubscriptionId, cause: &'static str) {
-        self.forget(context, id);
-        context.worker.windows.take_margin(id);
-        if let Some(subscription) =
-            context.worker.subscriptions.get_mut(id).filter(|it| it.delivered.is_some())
-        {
-            (subscription.delivered, subscription.fell_behind) = (None, Some(context.worker.now));
-            context.worker.effects.push(Effect::FellBehind { subscription: id, cause });
+    pub fn fall_behind(&mut self, worker: &mut Worker, id: SubscriptionId, cause: &'static str) {
+        self.forget(worker, id);
+        worker.windows.take_margin(id);
+        if let Some(subscription) = worker.subscriptions.get_mut(id).filter(|it| it.delivered.is_some()) {
+            (subscription.delivered, subscription.fell_behind) = (None, Some(worker.now));
+            worker.effects.push(Effect::FellBehind { subscription: id, cause });
         }
     }
 
     /// Does that to every subscription that has yet to decide something from before a position.
-    pub fn drop_older_than(&mut self, context: &mut Context, position: Position, cause: &'static str) {
+    pub fn drop_older_than(&mut self, worker: &mut Worker, position: Position, cause: &'static str) {
         let is_old = |pending: &Pending| pending.decided().is_some_and(|decided| decided < position);
         let old: Vec<_> =
             self.pending.iter().filter(|(_, pending)| is_old(pending)).map(|(id, _)| *id).collect();
-        old.into_iter().for_each(|id| self.fall_behind(context, id, cause));
+        old.into_iter().for_each(|id| self.fall_behind(worker, id, cause));
     }
 
-    pub fn forget(&mut self, context: &mut Context, id: SubscriptionId) {
+    pub fn forget(&mut self, worker: &mut Worker, id: SubscriptionId) {
         let Some(Pending { routed, search, .. }) = self.pending.remove(&id) else { return };
         self.routed -= routed.len();
-        search.into_iter().for_each(|search| self.twins.end(context, (*search, id), None));
+        search.into_iter().for_each(|search| self.twins.end(worker, (*search, id), None));
     }
 }

@@ -17,13 +17,14 @@ use sv_query::Keys;
 use super::barriers::reached_among;
 use crate::budget::Budget;
 use crate::bundle::Bundle;
-use crate::context::Context;
 use crate::ids::{Map, PathId, PlanId, SubscriptionId};
 use crate::meter::{Charge, Meter};
 use crate::probe::Reader;
 use crate::progress::Span;
 use crate::reach::ViewKey;
 use crate::routing::Posts;
+use crate::shared::Shared;
+use crate::worker::Worker;
 
 /// It is cheaper to visit fewer windows than this than to index them.
 pub const FEWEST_WINDOWS: usize = 4;
@@ -57,33 +58,25 @@ struct Readers {
 }
 
 impl Readers {
-    fn new(context: &Context, mut waiting: Vec<SubscriptionId>, meter: &Meter) -> Readers {
-        waiting.retain(|id| context.worker.subscriptions.get(*id).is_some_and(|it| it.delivered.is_some()));
+    fn new(shared: &Shared, worker: &Worker, mut waiting: Vec<SubscriptionId>, meter: &Meter) -> Readers {
+        waiting.retain(|id| worker.subscriptions.get(*id).is_some_and(|it| it.delivered.is_some()));
         let block_size = waiting.len().isqrt().max(1);
         let bytes = size_of::<(Key, Readers)>()
             + size_of::<Block>() * waiting.len().div_ceil(block_size)
             + size_of_val(&waiting[..]);
         let (blocks, unsorted) = Default::default();
-        Readers {
-            blocks,
-            unsorted,
-            waiting,
-            block_size,
-            made_at: context.shared.tick,
-            _charge: meter.charge(bytes),
-        }
+        Readers { blocks, unsorted, waiting, block_size, made_at: shared.tick, _charge: meter.charge(bytes) }
     }
 
     /// Makes blocks of as many of the waiting windows as the budget lets it sort.
-    fn sort_more(&mut self, context: &Context, budget: &mut Budget) {
+    fn sort_more(&mut self, worker: &Worker, budget: &mut Budget) {
         let (all, mut windows) = (SortKey::all(), Vec::new());
         for &id in &self.waiting {
             if budget.is_spent() {
                 break;
             }
             // A window has no margin while its stage is running.
-            let watched =
-                context.worker.windows.margin(id).map_or(&all.start..&all.end, |margin| margin.watched());
+            let watched = worker.windows.margin(id).map_or(&all.start..&all.end, |margin| margin.watched());
             let comparisons = 2 + (windows.len() + 1).ilog2() as usize;
             budget.charge(comparisons * (watched.start.comparison_work() + watched.end.comparison_work()));
             windows.push((watched, id));
@@ -117,31 +110,32 @@ impl FenceIndex {
     /// Posts each bundle to those of its key's windows that may watch one of its rows. Returns how many were spared.
     pub fn route(
         &mut self,
-        context: &Context,
+        shared: &Shared,
+        worker: &Worker,
         (plan, span): (PlanId, Span),
         bundles: &[(ViewKey, Arc<Bundle>)],
         posts: &mut Posts,
     ) -> usize {
-        let order = context.shared.plans.get(plan).plan.window.as_ref().expect("the plan is a window's");
+        let order = shared.plans.get(plan).plan.window.as_ref().expect("the plan is a window's");
         let (mut spared, budget, sorting) = (0, &mut Budget::for_sparing(), &mut Budget::new(SORTING));
         for (view @ (path, key), bundle) in bundles {
             let mut post =
                 |windows: &[SubscriptionId]| posts.extend(windows.iter().map(|id| (*id, bundle.clone())));
             if !self.readers.get(path).is_some_and(|of_path| of_path.contains_key(key)) {
-                let windows = context.router(plan).all_readers(std::slice::from_ref(view));
-                if self.meter.bytes() > BYTES_PER_SUBSCRIPTION * context.worker.subscriptions.count() {
+                let windows = shared.router(plan).all_readers(std::slice::from_ref(view));
+                if self.meter.bytes() > BYTES_PER_SUBSCRIPTION * worker.subscriptions.count() {
                     post(&windows);
                     continue;
                 }
                 self.readers
                     .entry(*path)
                     .or_default()
-                    .insert(key.clone(), Readers::new(context, windows, &self.meter));
+                    .insert(key.clone(), Readers::new(shared, worker, windows, &self.meter));
             }
             let readers =
                 self.readers.get_mut(path).and_then(|it| it.get_mut(key)).expect("it has been made");
             if !readers.waiting.is_empty() {
-                readers.sort_more(context, sorting);
+                readers.sort_more(worker, sorting);
             }
             post(&readers.unsorted);
             post(&readers.waiting);
@@ -168,9 +162,9 @@ impl FenceIndex {
     }
 
     /// The readers of a view that has changed may now read the keys that it has gained.
-    pub fn follow(&mut self, context: &Context, (plan, span): (PlanId, Span), view @ (path, key): &ViewKey) {
-        let (router, mut windows) = (context.router(plan), None);
-        let Some(changed) = context.shared.views.find(router.plan.family(*path), key) else { return };
+    pub fn follow(&mut self, shared: &Shared, (plan, span): (PlanId, Span), view @ (path, key): &ViewKey) {
+        let (router, mut windows) = (shared.router(plan), None);
+        let Some(changed) = shared.views.find(router.plan.family(*path), key) else { return };
         let leads_to =
             |other: PathId| router.plan.path(other).keys == Keys::Values(router.plan.select_of(*path));
         for (_, of_path) in self.readers.iter_mut().filter(|(other, _)| leads_to(**other)) {

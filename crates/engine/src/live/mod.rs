@@ -27,7 +27,6 @@ use sv_model::{Batch, Position, Priority, planted};
 
 pub use self::deliveries::Deliveries;
 use crate::budget::Budget;
-use crate::context::Context;
 use crate::event::Candidate;
 use crate::ids::{MoveId, PlanId, Set};
 use crate::loads::Asker;
@@ -39,6 +38,8 @@ use crate::reach::{Reach, ViewKey};
 use crate::reads::Answer;
 use crate::routing::Made;
 use crate::scheduler::{Job, Task};
+use crate::shared::Shared;
+use crate::worker::Worker;
 
 /// The views that one span changes are divided among at most this many reads. With a read for each view, a large
 /// move does not delay a small one. With too many reads, a change to 10,000 memberships would be slow.
@@ -155,16 +156,17 @@ impl Pipeline {
     /// Takes in a batch that the views have already applied, with the rows and the views that it changed.
     pub fn follow(
         &mut self,
-        context: &mut Context,
+        shared: &Shared,
+        worker: &mut Worker,
         batch: &Arc<Batch>,
         changes: Vec<Arc<Candidate>>,
         views: Vec<ViewKey>,
     ) {
         let span = Span { after: batch.from.frontier(), through: batch.to.frontier() };
-        let (changes, views) = self.commit(context, span, changes, views);
-        self.deliveries.follow_views(context, span, &views);
+        let (changes, views) = self.commit(shared, worker, span, changes, views);
+        self.deliveries.follow_views(shared, span, &views);
         if self.unlocated.is_empty() && views.is_empty() {
-            return self.route_changed(context, span, &changes);
+            return self.route_changed(shared, worker, span, &changes);
         }
         let is_first = self.unlocated.is_empty();
         if self.unlocated.len() < 2 {
@@ -173,12 +175,12 @@ impl Pipeline {
         let last = self.unlocated.back_mut().expect("there is one");
         last.span.through = span.through;
         last.hold_back(&mut self.deliveries, views);
-        self.route_changed(context, span, &changes);
+        self.route_changed(shared, worker, span, &changes);
         self.unlocated.back_mut().expect("there is one").changes.extend(changes);
         if is_first {
-            self.locate(context, &mut Budget::unlimited());
+            self.locate(shared, worker, &mut Budget::unlimited());
         }
-        if !self.unlocated.is_empty() && context.shared.plans.get(self.plan).sifts_through_views() {
+        if !self.unlocated.is_empty() && shared.plans.get(self.plan).sifts_through_views() {
             self.batches.push_back((batch.clone(), batch.bytes()));
         }
     }
@@ -187,7 +189,8 @@ impl Pipeline {
     /// and the changed views that somebody is reading.
     fn commit(
         &mut self,
-        context: &Context,
+        shared: &Shared,
+        worker: &Worker,
         span: Span,
         mut changes: Vec<Arc<Candidate>>,
         views: Vec<ViewKey>,
@@ -197,8 +200,8 @@ impl Pipeline {
             true => (self.uncommitted.changes.take(), std::mem::take(&mut self.uncommitted.views)),
             false => Default::default(),
         };
-        self.uncommitted.is_unwanted &= span.after == span.through && !context.shared.mark.is_whole();
-        if !context.shared.mark.is_whole() {
+        self.uncommitted.is_unwanted &= span.after == span.through && !shared.mark.is_whole();
+        if !shared.mark.is_whole() {
             if !self.uncommitted.is_unwanted {
                 self.uncommitted.changes.extend(later);
             }
@@ -208,30 +211,34 @@ impl Pipeline {
         }
         whole.extend(changes);
         changed_views.extend(views.into_iter().filter(|_| span.after < span.through));
-        let (router, is_awaiting) = (context.router(self.plan), |id| {
-            context.worker.subscriptions.awaiting(id, span.through).is_some()
-        });
+        let (router, is_awaiting) =
+            (shared.router(self.plan), |id| worker.subscriptions.awaiting(id, span.through).is_some());
         let is_read = |(path, key): &ViewKey| router.any_reader((*path, key), is_awaiting);
         (whole, changed_views.into_iter().filter(is_read).collect())
     }
 
-    fn route_changed(&mut self, context: &mut Context, span: Span, changes: &[Arc<Candidate>]) {
-        let many =
-            context.shared.plans.get(self.plan).plan.window.as_ref().map(|_| fence_index::FEWEST_WINDOWS);
-        let routed = context.router(self.plan).route_to_shared_keys(changes, many, &self.meter);
-        self.deliveries.post_changed(context, span, routed);
+    fn route_changed(
+        &mut self,
+        shared: &Shared,
+        worker: &mut Worker,
+        span: Span,
+        changes: &[Arc<Candidate>],
+    ) {
+        let many = shared.plans.get(self.plan).plan.window.as_ref().map(|_| fence_index::FEWEST_WINDOWS);
+        let routed = shared.router(self.plan).route_to_shared_keys(changes, many, &self.meter);
+        self.deliveries.post_changed(shared, worker, span, routed);
     }
 
     /// Has views hydrated in log order, and holds back their readers until they are. A subscription can thus go
     /// live under a view that gains values faster than a single client could load the views behind them.
-    pub fn hydrate_later(&mut self, context: &mut Context, views: Vec<ViewKey>) {
+    pub fn hydrate_later(&mut self, shared: &Shared, worker: &mut Worker, views: Vec<ViewKey>) {
         if self.unlocated.len() < 2 {
             self.unlocated.push_back(Unlocated::new(
-                Span { after: context.frontier(), through: context.frontier() },
+                Span { after: shared.frontier(), through: shared.frontier() },
                 true,
                 &self.meter,
             ));
-            context.worker.scheduler.wake(self.asker(Job::Locate).task);
+            worker.scheduler.wake(self.asker(Job::Locate).task);
         }
         let last = self.unlocated.back_mut().expect("there is one");
         last.hold_back(&mut self.deliveries, views.iter().cloned());
@@ -239,14 +246,14 @@ impl Pipeline {
     }
 
     /// Takes the unlocated spans as far as they can go, which is to the start of their reads.
-    pub fn locate(&mut self, context: &mut Context, budget: &mut Budget) {
-        while let Some(reach) = self.hydrate_first(context, budget) {
+    pub fn locate(&mut self, shared: &Shared, worker: &mut Worker, budget: &mut Budget) {
+        while let Some(reach) = self.hydrate_first(shared, worker, budget) {
             let mut first = self.unlocated.pop_front().expect("it was just hydrated");
             if first.has_waited {
-                self.look_again(context, &mut first, &reach);
+                self.look_again(shared, worker, &mut first, &reach);
             }
-            self.start_moves(context, &first, budget);
-            self.deliveries.lift(context, &first.views, first.span.after);
+            self.start_moves(shared, worker, &first, budget);
+            self.deliveries.lift(worker, &first.views, first.span.after);
             let is_needed =
                 |batch: &Batch| !self.unlocated.is_empty() && batch.to.position > first.span.through;
             while self.batches.pop_front_if(|(batch, _)| !is_needed(batch)).is_some() {}
@@ -254,17 +261,16 @@ impl Pipeline {
     }
 
     /// Returns the views that the first span's new values lead to, once they are all hydrated.
-    fn hydrate_first(&mut self, context: &mut Context, budget: &mut Budget) -> Option<Reach> {
+    fn hydrate_first(&mut self, shared: &Shared, worker: &mut Worker, budget: &mut Budget) -> Option<Reach> {
         let (asker, first) = (self.asker(Job::Locate), self.unlocated.front_mut()?);
         // It keeps its batches until the end of a large transaction, whose first parts were sifted without them.
-        if first.has_waited && context.park_until_commit(asker.task) {
+        if first.has_waited && worker.park_until_commit(shared, asker.task) {
             return None;
         }
-        let (plan, mut roots) = (context.shared.plans.get(self.plan), first.to_hydrate.clone());
+        let (plan, mut roots) = (shared.plans.get(self.plan), first.to_hydrate.clone());
         for (path, key) in &first.views {
             let Some(next) = plan.path_through(plan.select_of(*path)) else { continue };
-            let deltas = context
-                .shared
+            let deltas = shared
                 .views
                 .find(plan.family(*path), key)
                 .into_iter()
@@ -274,9 +280,9 @@ impl Pipeline {
             );
         }
         budget.charge(first.views.len() + 2 * roots.len());
-        let reach = Reach::walk(&context.shared.views, plan, roots, first.span);
+        let reach = Reach::walk(&shared.views, plan, roots, first.span);
         let values =
-            || reach.views().filter_map(|(_, id)| context.shared.views.get(id)).map(|view| view.values.len());
+            || reach.views().filter_map(|(_, id)| shared.views.get(id)).map(|view| view.values.len());
         let reading = self.moves.iter().filter(|(id, _)| !self.locked.contains(id));
         self.awaits_move = self.moves.len() - self.locked.len() >= CONCURRENT_MOVES
             || plan.plan.window.is_some()
@@ -287,23 +293,23 @@ impl Pipeline {
             return Some(reach);
         }
         first.has_waited = true;
-        if reach.missing.is_empty() || context.park_until_commit(asker.task) {
+        if reach.missing.is_empty() || worker.park_until_commit(shared, asker.task) {
             return None;
-        } else if self.go_on_without(context, &reach.missing) {
-            return self.hydrate_first(context, budget);
+        } else if self.go_on_without(shared, worker, &reach.missing) {
+            return self.hydrate_first(shared, worker, budget);
         }
-        context.load(asker, reach);
+        worker.load(asker, reach);
         None
     }
 
     /// Accounts for views that were not hydrated when the span arrived: their own changes have no barriers yet, and
     /// rows that are routed through them were sifted out.
-    fn look_again(&mut self, context: &mut Context, first: &mut Unlocated, reach: &Reach) {
-        let plan = context.shared.plans.get(self.plan);
+    fn look_again(&mut self, shared: &Shared, worker: &mut Worker, first: &mut Unlocated, reach: &Reach) {
+        let plan = shared.plans.get(self.plan);
         if let Some(next) = self.unlocated.front_mut() {
             // The readers of the new views must go on waiting, for the next span has the same gaps.
             let led_to_views = |(path, key): &&ViewKey| {
-                let view = context.shared.views.find(plan.family(*path), key);
+                let view = shared.views.find(plan.family(*path), key);
                 plan.path_through(plan.select_of(*path)).is_some()
                     && view.is_some_and(|it| it.changed_in(first.span))
             };
@@ -311,15 +317,15 @@ impl Pipeline {
                 &mut self.deliveries,
                 first.views.iter().filter(led_to_views).chain(&first.to_hydrate).cloned(),
             );
-            next.hold_back(&mut self.deliveries, reach.changed_in(&context.shared.views, next.span));
+            next.hold_back(&mut self.deliveries, reach.changed_in(&shared.views, next.span));
         }
-        first.hold_back(&mut self.deliveries, reach.changed_in(&context.shared.views, first.span));
+        first.hold_back(&mut self.deliveries, reach.changed_in(&shared.views, first.span));
         let transactions = self.batches.iter().flat_map(|(batch, _)| &batch.transactions);
         let transactions = transactions.filter(|transaction| first.span.contains(transaction.position));
         let (of, changes): (Vec<_>, Vec<_>) =
             transactions.flat_map(|it| it.changes.iter().map(move |change| (it, change))).unzip();
-        let sifted = context.shared.plans.sift_for(&context.shared.views, self.plan, &changes).into_iter();
-        let router = context.router(self.plan);
+        let sifted = shared.plans.sift_for(&shared.views, self.plan, &changes).into_iter();
+        let router = shared.router(self.plan);
         let sifted = sifted.flat_map(|at| router.candidates(of[at], changes[at], &mut Made::default()));
         // A spread may have more groups now.
         let known =
@@ -328,21 +334,22 @@ impl Pipeline {
         if !planted!("new-view-not-sifted-again") {
             first.changes.extend(sifted);
         }
-        self.route_changed(context, first.span, &first.changes);
+        self.route_changed(shared, worker, first.span, &first.changes);
     }
 
     fn start_moves(
         &mut self,
-        context: &mut Context,
+        shared: &Shared,
+        worker: &mut Worker,
         Unlocated { span, changes, views, .. }: &Unlocated,
         budget: &mut Budget,
     ) {
-        let (router, span) = (context.router(self.plan), *span);
-        let params = |id, position| context.worker.subscriptions.awaiting(id, position);
+        let (router, span) = (shared.router(self.plan), *span);
+        let params = |id, position| worker.subscriptions.awaiting(id, position);
         let locator = Locator {
             router,
-            empty: &context.shared.empty,
-            sizes: &context.shared.sizes,
+            empty: &shared.empty,
+            sizes: &shared.sizes,
             span,
             params: &params,
             in_order: None,
@@ -365,70 +372,70 @@ impl Pipeline {
                 ends,
                 own,
                 (changes, writes.clone()),
-                (context.shared.limits.buffer_bytes, false),
+                (shared.limits.buffer_bytes, false),
             );
             rows.views().iter().for_each(|view| self.deliveries.raise(view, span.after));
             started.push(self.moves.insert((span, rows)));
         }
-        context.worker.counters.locating_work += spent.used_of(0) as u64;
-        context.worker.counters.moves_read += started.len() as u64;
-        of_filters.into_iter().for_each(|(id, _)| self.deliveries.fall_behind(context, id, "filter_failed"));
-        for (id, _) in unlisted.take_for_pages(&context.shared.plans.get(self.plan).plan) {
-            self.deliveries.fall_behind(context, id, "too_many_groups");
+        worker.counters.locating_work += spent.used_of(0) as u64;
+        worker.counters.moves_read += started.len() as u64;
+        of_filters.into_iter().for_each(|(id, _)| self.deliveries.fall_behind(worker, id, "filter_failed"));
+        for (id, _) in unlisted.take_for_pages(&shared.plans.get(self.plan).plan) {
+            self.deliveries.fall_behind(worker, id, "too_many_groups");
         }
-        self.deliveries.post(context, span, unlisted.into_cuts(span.through), true);
-        started.into_iter().for_each(|id| self.run_move(context, id, budget));
+        self.deliveries.post(shared, worker, span, unlisted.into_cuts(span.through), true);
+        started.into_iter().for_each(|id| self.run_move(shared, worker, id, budget));
     }
 
     /// Takes in a move's page, if one has come, and then reads the next or routes the rows.
-    pub fn run_move(&mut self, context: &mut Context, id: MoveId, budget: &mut Budget) {
+    pub fn run_move(&mut self, shared: &Shared, worker: &mut Worker, id: MoveId, budget: &mut Budget) {
         let asker = self.asker(Job::Move(id));
-        let Some((span, rows)) =
-            self.moves.get_mut(id).filter(|_| !context.worker.reads.is_reading(asker.task))
+        let Some((span, rows)) = self.moves.get_mut(id).filter(|_| !worker.reads.is_reading(asker.task))
         else {
             return;
         };
-        if let Some(Answer { asked, page }) = context.worker.reads.take(asker.task) {
+        if let Some(Answer { asked, page }) = worker.reads.take(asker.task) {
             self.locked.remove(&id);
-            rows.take_page(context.router(self.plan), &asked, page, budget);
+            rows.take_page(shared.router(self.plan), &asked, page, budget);
         }
         if *rows.end() != Progress::Through(span.through) {
-            self.abandon_move(context, id, "out_of_memory");
-        } else if !context.read_next(asker, rows.scan()) {
-            let (span, rows) = self.end_move(context, id);
-            let (views, posts) = (rows.views(), rows.route(context.router(self.plan), &self.meter));
+            self.abandon_move(shared, worker, id, "out_of_memory");
+        } else if !worker.read_next(shared, asker, rows.scan()) {
+            let (span, rows) = self.end_move(worker, id);
+            let (views, posts) = (rows.views(), rows.route(shared.router(self.plan), &self.meter));
             budget.charge(2 * posts.len());
-            self.deliveries.lift(context, &views, span.after);
-            self.deliveries.post(context, span, posts, true);
+            self.deliveries.lift(worker, &views, span.after);
+            self.deliveries.post(shared, worker, span, posts, true);
         }
     }
 
-    fn end_move(&mut self, context: &mut Context, id: MoveId) -> (Span, MovedRows) {
+    fn end_move(&mut self, worker: &mut Worker, id: MoveId) -> (Span, MovedRows) {
         if std::mem::take(&mut self.awaits_move) || self.moves.len() >= CONCURRENT_MOVES {
-            context.worker.scheduler.wake(self.asker(Job::Locate).task);
+            worker.scheduler.wake(self.asker(Job::Locate).task);
         }
-        context.cancel_read(self.asker(Job::Move(id)).task);
+        worker.cancel_read(self.asker(Job::Move(id)).task);
         self.locked.remove(&id);
         self.moves.remove(id).expect("the move is under way")
     }
 
     /// Gives up on a move. The readers of its views will get its rows by catching up, a page at a time.
-    pub fn abandon_move(&mut self, context: &mut Context, id: MoveId, cause: &'static str) {
-        let (span, rows) = self.end_move(context, id);
+    pub fn abandon_move(&mut self, shared: &Shared, worker: &mut Worker, id: MoveId, cause: &'static str) {
+        let (span, rows) = self.end_move(worker, id);
         if planted!("abandoned-move-unnoticed") {
-            self.deliveries.lift(context, &rows.views(), span.after);
+            self.deliveries.lift(worker, &rows.views(), span.after);
             return;
         }
-        self.fall_behind(context, &rows.views(), span, cause);
+        self.fall_behind(shared, worker, &rows.views(), span, cause);
     }
 
     /// Gives up on both unlocated spans, since the second depends on the first.
-    pub fn abandon_unlocated(&mut self, context: &mut Context, cause: &'static str) {
+    pub fn abandon_unlocated(&mut self, shared: &Shared, worker: &mut Worker, cause: &'static str) {
         self.batches.clear();
         for Unlocated { span, views, .. } in std::mem::take(&mut self.unlocated) {
             // A subscription that has gone live since the span ended may be waiting for `to_hydrate`.
             self.fall_behind(
-                context,
+                shared,
+                worker,
                 &Vec::from_iter(views),
                 Span { through: Position(u64::MAX), ..span },
                 cause,
@@ -436,30 +443,43 @@ impl Pipeline {
         }
     }
 
-    fn fall_behind(&mut self, context: &mut Context, views: &[ViewKey], span: Span, cause: &'static str) {
-        for id in context.router(self.plan).all_readers(views) {
-            if context.worker.subscriptions.awaiting(id, span.through).is_some() {
-                self.deliveries.fall_behind(context, id, cause);
+    fn fall_behind(
+        &mut self,
+        shared: &Shared,
+        worker: &mut Worker,
+        views: &[ViewKey],
+        span: Span,
+        cause: &'static str,
+    ) {
+        for id in shared.router(self.plan).all_readers(views) {
+            if worker.subscriptions.awaiting(id, span.through).is_some() {
+                self.deliveries.fall_behind(worker, id, cause);
             }
         }
-        self.deliveries.lift(context, views, span.after);
+        self.deliveries.lift(worker, views, span.after);
     }
 
     /// Gives up on all the work that needs the views as they were before a position.
-    pub fn abandon_before(&mut self, context: &mut Context, position: Position, cause: &'static str) {
+    pub fn abandon_before(
+        &mut self,
+        shared: &Shared,
+        worker: &mut Worker,
+        position: Position,
+        cause: &'static str,
+    ) {
         let old: Vec<_> =
             self.moves.iter().filter(|(_, (span, _))| span.after < position).map(|(id, _)| id).collect();
-        old.into_iter().for_each(|id| self.abandon_move(context, id, cause));
+        old.into_iter().for_each(|id| self.abandon_move(shared, worker, id, cause));
         if self.unlocated.front().is_some_and(|first| first.span.after < position) {
-            self.abandon_unlocated(context, cause);
+            self.abandon_unlocated(shared, worker, cause);
         }
-        self.deliveries.drop_older_than(context, position, cause);
+        self.deliveries.drop_older_than(worker, position, cause);
     }
 
     /// Frees memory by giving up on the largest thing in hand. Whoever was waiting for it must catch up.
-    pub fn shed(&mut self, context: &mut Context) {
+    pub fn shed(&mut self, shared: &Shared, worker: &mut Worker) {
         const CAUSE: &str = "out_of_memory";
-        if self.deliveries.release_skipped(context) {
+        if self.deliveries.release_skipped(shared, worker) {
             return;
         }
         let largest = self.moves.iter().map(|(id, (_, rows))| (rows.bytes(), id)).max();
@@ -467,24 +487,24 @@ impl Pipeline {
         if self.uncommitted.changes.bytes() > quarter {
             let changes = self.uncommitted.changes.take();
             // Routing can miss those who are waiting for views.
-            self.abandon_unlocated(context, CAUSE);
-            let posts = context.router(self.plan).route(&changes, None, &self.meter);
+            self.abandon_unlocated(shared, worker, CAUSE);
+            let posts = shared.router(self.plan).route(&changes, None, &self.meter);
             let mut behind = Set::default();
             for (id, _) in posts {
-                self.deliveries.fall_behind(context, id, CAUSE);
-                behind.extend(context.worker.subscriptions.get(id).map(|_| id));
+                self.deliveries.fall_behind(worker, id, CAUSE);
+                behind.extend(worker.subscriptions.get(id).map(|_| id));
             }
-            self.uncommitted.is_unwanted = !context.shared.mark.is_whole()
-                && behind.len() == context.shared.plans.subscriptions_of(self.plan);
+            self.uncommitted.is_unwanted =
+                !shared.mark.is_whole() && behind.len() == shared.plans.subscriptions_of(self.plan);
         } else if let Some((_, id)) = largest.filter(|(bytes, _)| *bytes > quarter) {
-            self.abandon_move(context, id, CAUSE);
+            self.abandon_move(shared, worker, id, CAUSE);
         } else {
-            self.shed_older_half(context, CAUSE);
+            self.shed_older_half(shared, worker, CAUSE);
         }
     }
 
     /// Cancels its reads, when the plan's last subscription has ended.
-    pub fn close(self, context: &mut Context) {
-        self.moves.keys().for_each(|id| context.cancel_read(self.asker(Job::Move(id)).task));
+    pub fn close(self, worker: &mut Worker) {
+        self.moves.keys().for_each(|id| worker.cancel_read(self.asker(Job::Move(id)).task));
     }
 }

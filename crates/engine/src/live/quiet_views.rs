@@ -9,13 +9,14 @@ use sv_model::{Edge, Group, Key, OrderedRange, Priority, SortKey, Want};
 use sv_query::{Keys, Plan};
 
 use crate::budget::Budget;
-use crate::context::Context;
 use crate::ids::{FamilyId, Set};
 use crate::interface::ReadRequest;
 use crate::margins::pages::{Groups, PageRequest, SharedPage, SortedPage};
 use crate::progress::Span;
 use crate::scheduler::Task;
+use crate::shared::Shared;
 use crate::window::stage::WindowStage;
+use crate::worker::Worker;
 
 /// A view with more values than this is not worth listing for each of its readers.
 const MOST_VALUES: usize = 256;
@@ -29,13 +30,14 @@ impl FirstQuietRow {
     /// Takes the quiet ones out of the `views` of a window's subquery, and starts the read. The task is woken when it has
     /// been answered. The stage must be the window's for the span, and must not have run.
     pub fn read(
-        context: &mut Context,
+        shared: &Shared,
+        worker: &mut Worker,
         (task, span): (Task, Span),
         views: &mut Vec<(FamilyId, Key)>,
         stage: &WindowStage,
         budget: &mut Budget,
     ) -> Option<FirstQuietRow> {
-        let plan = context.shared.plans.get(task.plan);
+        let plan = shared.plans.get(task.plan);
         let (order, arrangement) = (plan.plan.window.as_ref()?, plan.only_index()?.arrangement);
         // Every row must be reached through this subquery, and no other may keep a change out of the bundles.
         let is_only_way =
@@ -44,7 +46,7 @@ impl FirstQuietRow {
             return None;
         }
         let groups_of = |(family, key): &(FamilyId, Key)| {
-            let view = context.shared.views.find(*family, key)?;
+            let view = shared.views.find(*family, key)?;
             (view.values.len() <= MOST_VALUES && !view.changed_in(span)).then(|| {
                 let present = view.values.iter().filter(|(_, rows)| rows.total().present_at(span.after));
                 let groups = present.map(|(value, _)| Group { arrangement, key: value.clone() });
@@ -72,8 +74,7 @@ impl FirstQuietRow {
             of_each.iter().map(|it| it.as_ref().filter(|it| it.iter().all(|it| untouched.contains(it))));
         let (mut is_quiet, count) = (quiet.clone().map(|it| it.is_some()), views.len());
         views.retain(|_| is_quiet.next() == Some(false));
-        let groups =
-            quiet.flatten().flatten().filter(|it| !context.shared.empty.is_empty_from(it, span.after));
+        let groups = quiet.flatten().flatten().filter(|it| !shared.empty.is_empty_from(it, span.after));
         let mut groups = Vec::from_iter(groups.cloned());
         if views.len() == count {
             return None;
@@ -85,12 +86,12 @@ impl FirstQuietRow {
         let groups = Arc::<[Group]>::from(groups);
         let (at, range) = (span.after, Arc::new(OrderedRange::new(order.clone(), Edge::outermost(), 1)));
         let request = PageRequest { plan: task.plan, groups: Groups::Listed(groups.clone()), at, range };
-        Some(FirstQuietRow(context.worker.windows.pages.find(&request, task).unwrap_or_else(|| {
+        Some(FirstQuietRow(worker.windows.pages.find(&request, task).unwrap_or_else(|| {
             let (want, limit_bytes) =
-                (Want::Ordered { at, range: request.range.clone() }, context.shared.limits.page_bytes);
-            let (page, task) = context.worker.windows.pages.start(request, task, None);
+                (Want::Ordered { at, range: request.range.clone() }, shared.limits.page_bytes);
+            let (page, task) = worker.windows.pages.start(request, task, None);
             let (after, priority, asker) = (None, Priority::Move, None);
-            context.read(task, ReadRequest { groups, want, after, limit_bytes, priority, asker });
+            worker.read(task, ReadRequest { groups, want, after, limit_bytes, priority, asker });
             page
         })))
     }

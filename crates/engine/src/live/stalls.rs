@@ -9,12 +9,13 @@ use std::time::Duration;
 use sv_model::Position;
 
 use super::{Pipeline, Unlocated};
-use crate::context::Context;
 use crate::ids::{MoveId, Set};
 use crate::interface::Effect;
 use crate::loads::PARTS;
 use crate::reach::ViewKey;
+use crate::requests::Leaving;
 use crate::scheduler::Job;
+use crate::shared::Shared;
 use crate::worker::Worker;
 
 /// A span holds others up for this many ticks while its views load. Two spans can be ahead of a change.
@@ -35,70 +36,71 @@ impl Unlocated {
 
 impl Pipeline {
     /// It is called at each tick.
-    pub fn look_for_stalls(&mut self, context: &mut Context) {
+    pub fn look_for_stalls(&mut self, shared: &Shared, worker: &mut Worker) {
         // Now and then a read queues for the lock in Postgres, and takes seconds to fail.
-        if self.lock_met.is_some_and(|then| context.worker.now - then < LOCK_MEMORY) {
+        if self.lock_met.is_some_and(|then| worker.now - then < LOCK_MEMORY) {
             for id in Vec::from_iter(self.moves.keys()) {
-                let read = context.worker.reads.of(self.asker(Job::Move(id)).task);
-                if read.is_some_and(|read| context.worker.now - read.began > LONGEST_SHARED_READ) {
-                    self.divide(context, id);
+                let read = worker.reads.of(self.asker(Job::Move(id)).task);
+                if read.is_some_and(|read| worker.now - read.began > LONGEST_SHARED_READ) {
+                    self.divide(worker, id);
                 }
             }
         }
         // A span that waits for several loads is woken only by the last, but can go on from those that have ended.
         let is_loading = self.unlocated.front().is_some_and(|first| first.loading_since.is_some());
-        if is_loading && context.shared.mark.is_whole() {
-            context.worker.scheduler.wake(self.asker(Job::Locate).task);
+        if is_loading && shared.mark.is_whole() {
+            worker.scheduler.wake(self.asker(Job::Locate).task);
         }
     }
 
     /// Takes out of the first span the views that lead to missing ones, if no live subscription reads those or if
     /// their readers have held others up for too long. Returns whether it did.
-    pub(super) fn go_on_without(&mut self, context: &mut Context, missing: &[ViewKey]) -> bool {
+    pub(super) fn go_on_without(
+        &mut self,
+        shared: &Shared,
+        worker: &mut Worker,
+        missing: &[ViewKey],
+    ) -> bool {
         let first = self.unlocated.front_mut().expect("it is being hydrated");
-        let (until, router) = (first.needed_until(), context.router(self.plan));
-        let is_overdue =
-            context.shared.tick >= *first.loading_since.get_or_insert(context.shared.tick) + LONGEST_LOAD;
-        let is_read = |context: &Context, (path, key): &ViewKey| {
-            let is_awaiting = |id| context.worker.subscriptions.awaiting(id, until).is_some();
-            context.router(self.plan).any_reader((*path, key), is_awaiting)
+        let (until, router) = (first.needed_until(), shared.router(self.plan));
+        let is_overdue = shared.tick >= *first.loading_since.get_or_insert(shared.tick) + LONGEST_LOAD;
+        let is_read = |worker: &Worker, (path, key): &ViewKey| {
+            let is_awaiting = |id| worker.subscriptions.awaiting(id, until).is_some();
+            shared.router(self.plan).any_reader((*path, key), is_awaiting)
         };
-        if missing.iter().any(|view| is_read(context, view)) {
+        if missing.iter().any(|view| is_read(worker, view)) {
             if !is_overdue {
                 return false;
             }
             let mut waiting = router.all_readers(missing);
-            waiting.retain(|id| context.worker.subscriptions.awaiting(*id, until).is_some());
+            waiting.retain(|id| worker.subscriptions.awaiting(*id, until).is_some());
             let known = Set::from_iter(waiting.iter().copied());
-            let is_other = |id| {
-                !known.contains(&id)
-                    && context.worker.subscriptions.awaiting(id, Position(u64::MAX)).is_some()
-            };
+            let is_other =
+                |id| !known.contains(&id) && worker.subscriptions.awaiting(id, Position(u64::MAX)).is_some();
             let mut held_back = self.unlocated.iter().flat_map(|it| &it.views);
             if !held_back.any(|(path, key)| router.any_reader((*path, key), is_other)) {
                 return false;
             }
-            waiting.into_iter().for_each(|id| self.deliveries.fall_behind(context, id, "too_slow"));
+            waiting.into_iter().for_each(|id| self.deliveries.fall_behind(worker, id, "too_slow"));
         }
         let first = self.unlocated.front_mut().expect("it is being hydrated");
-        let unread = Vec::from_iter(first.views.extract_if(.., |view| !is_read(context, view)));
+        let unread = Vec::from_iter(first.views.extract_if(.., |view| !is_read(worker, view)));
         first.to_hydrate.retain(|view| first.views.contains(view));
-        self.deliveries.lift(context, &unread, first.span.after);
-        context.leave_loads(self.asker(Job::Locate).task);
+        self.deliveries.lift(worker, &unread, first.span.after);
+        worker.leave_loads(self.asker(Job::Locate).task, Leaving::ForGood);
         !unread.is_empty()
     }
 
     /// Gives up on the older half of the log that it has in hand. That is what takes the memory, and those who are
     /// keeping up need none of it.
-    pub(super) fn shed_older_half(&mut self, context: &mut Context, cause: &'static str) {
+    pub(super) fn shed_older_half(&mut self, shared: &Shared, worker: &mut Worker, cause: &'static str) {
         let spans = self.moves.values().map(|(span, _)| span).chain(self.unlocated.iter().map(|it| &it.span));
         let oldest = spans.map(|span| span.after).chain(self.deliveries.oldest()).min();
-        let middle = oldest.map_or(u64::MAX, |oldest| oldest.0.midpoint(context.frontier().0) + 1);
-        let first_effect = context.worker.effects.len();
-        self.abandon_before(context, Position(middle), cause);
+        let middle = oldest.map_or(u64::MAX, |oldest| oldest.0.midpoint(shared.frontier().0) + 1);
+        let first_effect = worker.effects.len();
+        self.abandon_before(shared, worker, Position(middle), cause);
         // They may be thousands, and their reads must not take the turns of those who are still live.
-        let (frontier, Context { worker: Worker { effects, subscriptions, .. }, .. }) =
-            (context.frontier(), context);
+        let (frontier, Worker { effects, subscriptions, .. }) = (shared.frontier(), worker);
         for effect in &effects[first_effect..] {
             if let Effect::FellBehind { subscription, .. } = effect {
                 subscriptions.get_mut(*subscription).expect("it has just fallen behind").began = frontier;
@@ -106,23 +108,21 @@ impl Pipeline {
         }
     }
 
-    /// A move's read has failed on a locked table. Returns false if it is to be tried again as it is.
-    pub fn meet_lock(&mut self, context: &mut Context, id: MoveId) -> bool {
-        self.lock_met = Some(context.worker.now);
-        if self.divide(context, id) {
-            return true;
-        } else if self.locked.len() >= LOCKED_MOVES && !self.locked.contains(&id) {
-            self.abandon_move(context, id, "read_failed");
-            return true;
+    /// A move's read has failed on a locked table. Unless this cancels the read, it is to be tried again as it is.
+    pub fn meet_lock(&mut self, shared: &Shared, worker: &mut Worker, id: MoveId) {
+        self.lock_met = Some(worker.now);
+        if self.divide(worker, id) {
+            return;
         }
-        if self.locked.insert(id) && std::mem::take(&mut self.awaits_move) {
-            context.worker.scheduler.wake(self.asker(Job::Locate).task);
+        if self.locked.len() >= LOCKED_MOVES && !self.locked.contains(&id) {
+            self.abandon_move(shared, worker, id, "read_failed");
+        } else if self.locked.insert(id) && std::mem::take(&mut self.awaits_move) {
+            worker.scheduler.wake(self.asker(Job::Locate).task);
         }
-        false
     }
 
     /// Divides a move whose read is under way, unless it is for the readers of the same views.
-    fn divide(&mut self, context: &mut Context, id: MoveId) -> bool {
+    fn divide(&mut self, worker: &mut Worker, id: MoveId) -> bool {
         let mut parts = vec![id];
         for _ in 0..PARTS.ilog2() {
             for id in parts.clone() {
@@ -132,8 +132,8 @@ impl Pipeline {
             }
         }
         if parts.len() > 1 {
-            context.cancel_read(self.asker(Job::Move(id)).task);
-            parts.iter().for_each(|id| context.worker.scheduler.wake(self.asker(Job::Move(*id)).task));
+            worker.cancel_read(self.asker(Job::Move(id)).task);
+            parts.iter().for_each(|id| worker.scheduler.wake(self.asker(Job::Move(*id)).task));
         }
         parts.len() > 1
     }

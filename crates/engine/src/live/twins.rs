@@ -15,14 +15,15 @@ use sv_query::{Keys, Plan};
 
 use super::quiet_views::FirstQuietRow;
 use crate::budget::Budget;
-use crate::context::Context;
 use crate::event::Event;
 use crate::ids::{FamilyId, Map, SubscriptionId};
 use crate::margins::margin::Margin;
 use crate::probe::{Memo, Reader};
 use crate::progress::Span;
 use crate::scheduler::Task;
+use crate::shared::Shared;
 use crate::window::stage::WindowStage;
+use crate::worker::Worker;
 
 /// A window that reads more views than this, or has more bytes of constants, is not worth comparing.
 const MOST_VIEWS: usize = 64;
@@ -92,14 +93,15 @@ pub struct Search {
 impl Search {
     /// The stage must not have run. `task` is the window's.
     pub fn new(
-        context: &mut Context,
+        shared: &Shared,
+        worker: &mut Worker,
         task: Task,
         (exact, stage): (Likeness, &WindowStage),
         budget: &mut Budget,
     ) -> Box<Search> {
         let (mut likeness, span) = (exact.clone(), Span { after: exact.after, through: exact.through });
         let first = match &mut likeness.views[..] {
-            [views] => FirstQuietRow::read(context, (task, span), views, stage, budget),
+            [views] => FirstQuietRow::read(shared, worker, (task, span), views, stage, budget),
             _ => None,
         };
         Box::new(Search { likeness, quiet: first.map(|first| (first, exact)), deadline: None })
@@ -181,7 +183,7 @@ impl Twins {
     /// given up, one of its twins takes over.
     pub fn end(
         &mut self,
-        context: &mut Context,
+        worker: &mut Worker,
         (search, id): (Search, SubscriptionId),
         finished: Option<(&Arc<[Event]>, SortKey)>,
     ) {
@@ -189,8 +191,8 @@ impl Twins {
         if *by != id {
             return;
         }
-        waiters.drain(..).for_each(|task| context.worker.scheduler.wake(task));
-        let Some(((events, furthest), margin)) = finished.zip(context.worker.windows.margin(id)) else {
+        waiters.drain(..).for_each(|task| worker.scheduler.wake(task));
+        let Some(((events, furthest), margin)) = finished.zip(worker.windows.margin(id)) else {
             return drop(self.stages.remove(&search.likeness));
         };
         let outcome = || Outcome { events: events.clone(), margin: margin.clone() };
@@ -205,11 +207,9 @@ impl Twins {
     }
 
     /// Forgets the stages that have finished, and wakes the windows that have waited too long.
-    pub fn tick(&mut self, context: &mut Context) {
-        while let Some((_, task)) =
-            self.deadlines.pop_front_if(|(deadline, _)| *deadline <= context.shared.tick)
-        {
-            context.worker.scheduler.wake(task);
+    pub fn tick(&mut self, shared: &Shared, worker: &mut Worker) {
+        while let Some((_, task)) = self.deadlines.pop_front_if(|(deadline, _)| *deadline <= shared.tick) {
+            worker.scheduler.wake(task);
         }
         self.stages.retain(|_, stage| matches!(stage, Stage::Running { .. }));
     }

@@ -118,9 +118,13 @@ impl View {
         }
     }
 
+    /// Whether the hold would keep anything. Deltas that come later outlive it anyway.
+    pub fn needs(&self, hold: Hold) -> bool {
+        self.deltas.back().is_some_and(|newest| newest.position > hold.position)
+    }
+
     pub fn hold(&mut self, hold: Hold) {
-        // Deltas that come later outlive the hold anyway.
-        if self.deltas.back().is_some_and(|newest| newest.position > hold.position) {
+        if self.needs(hold) {
             self.holds.truncate(self.holds.partition_point(|other| other.position < hold.position));
             if self.holds.last().is_none_or(|last| last.tick < hold.tick) {
                 self.holds.push(hold);

@@ -12,7 +12,6 @@ use sv_model::{Edge, Group, OrderedRange, Page, Position, SortKey, Want};
 use sv_query::{EvalError, Keys, Plan};
 
 use crate::budget::Budget;
-use crate::context::Context;
 use crate::empty_groups::EmptyGroups;
 use crate::ids::SubscriptionId;
 use crate::interface::{ReadRequest, Reason};
@@ -77,13 +76,14 @@ pub struct FirstRows {
 impl FirstRows {
     /// Starts the reads. The subscription's views must be hydrated at the position until the result is complete.
     pub fn start(
-        context: &mut Context,
+        shared: &Shared,
+        worker: &mut Worker,
         (asker, subscription): (Asker, SubscriptionId),
         at: Position,
         [needed, wanted]: [usize; 2],
         budget: &mut Budget,
     ) -> Result<FirstRows, Reason> {
-        let reader = context.reader(subscription).ok_or(Reason::Ended)?;
+        let reader = worker.reader(shared, subscription).ok_or(Reason::Ended)?;
         let order = reader.plan.plan.window.clone().expect("the plan is a window's");
         let bounds = reader.plan.outer().bounds(&order, reader.params);
         let stretches = Edge::reserved_before(&order, &bounds).into_iter().chain([bounds]);
@@ -105,36 +105,42 @@ impl FirstRows {
             bytes,
             is_stopped,
         };
-        for groups in this.divide_groups(context, budget).map_err(Reason::of_filter)? {
-            this.open_streams(context, &groups, budget).map_err(Reason::of_filter)?;
+        for groups in this.divide_groups(shared, worker, budget).map_err(Reason::of_filter)? {
+            this.open_streams(shared, worker, &groups, budget).map_err(Reason::of_filter)?;
         }
-        this.list_others(context, budget).map_err(Reason::of_filter)?;
+        this.list_others(shared, worker, budget).map_err(Reason::of_filter)?;
         Ok(this)
     }
 
     fn open_streams(
         &mut self,
-        context: &mut Context,
+        shared: &Shared,
+        worker: &mut Worker,
         groups: &Groups,
         budget: &mut Budget,
     ) -> Result<(), EvalError> {
         for range in self.ranges.clone() {
             let request =
                 PageRequest { plan: self.asker.task.plan, groups: groups.clone(), at: self.at, range };
-            let page = self.ask(context, &request, 0, budget)?;
+            let page = self.ask(shared, worker, &request, 0, budget)?;
             self.streams.push(Stream { request, page, taken: 0, pages_read: 0 });
         }
         Ok(())
     }
 
     /// Lists more of the groups that share a read, and starts that read once it has them all.
-    fn list_others(&mut self, context: &mut Context, budget: &mut Budget) -> Result<(), EvalError> {
+    fn list_others(
+        &mut self,
+        shared: &Shared,
+        worker: &mut Worker,
+        budget: &mut Budget,
+    ) -> Result<(), EvalError> {
         let Some(listing) = &mut self.others else { return Ok(()) };
-        let reader = context.reader(self.subscription).expect("it exists");
-        let is_wanted = |group: &Group| !context.shared.empty.is_empty_from(group, self.at);
+        let reader = worker.reader(shared, self.subscription).expect("it exists");
+        let is_wanted = |group: &Group| !shared.empty.is_empty_from(group, self.at);
         if let Some(groups) = listing.run_for(reader, &mut self.memo, is_wanted, budget)? {
             self.others = None;
-            self.open_streams(context, &Groups::Listed(groups.into()), budget)?;
+            self.open_streams(shared, worker, &Groups::Listed(groups.into()), budget)?;
         }
         Ok(())
     }
@@ -145,9 +151,16 @@ impl FirstRows {
     }
 
     /// Returns the views that are read by themselves, and begins to list all the subscription's other groups.
-    fn divide_groups(&mut self, context: &Context, budget: &mut Budget) -> Result<Vec<Groups>, EvalError> {
-        let (reader, router) =
-            (context.reader(self.subscription).expect("it exists"), context.router(self.asker.task.plan));
+    fn divide_groups(
+        &mut self,
+        shared: &Shared,
+        worker: &Worker,
+        budget: &mut Budget,
+    ) -> Result<Vec<Groups>, EvalError> {
+        let (reader, router) = (
+            worker.reader(shared, self.subscription).expect("it exists"),
+            shared.router(self.asker.task.plan),
+        );
         let plan = reader.plan;
         // Otherwise each window behind the guard would test all its team's rows, only to find none.
         if plan.outer().is_shut(reader.params, &reader.at(self.at, &mut self.memo)) {
@@ -189,20 +202,21 @@ impl FirstRows {
     /// Returns the page, which is read from the store unless another window has just asked for it.
     fn ask(
         &self,
-        context: &mut Context,
+        shared: &Shared,
+        worker: &mut Worker,
         request: &PageRequest,
         pages_read: u32,
         budget: &mut Budget,
     ) -> Result<SharedPage, EvalError> {
         let Asker { task, priority, subscription: asker } = self.asker;
-        if let Some(page) = context.worker.windows.pages.find(request, task) {
+        if let Some(page) = worker.windows.pages.find(request, task) {
             return Ok(page);
         }
         let mut listing = Listing::new(self.at);
         let groups = match &request.groups {
             Groups::Listed(groups) => Some(groups.clone()),
             Groups::OfView { family, key, arrangement } => {
-                let Context { shared: Shared { views, empty, .. }, .. } = &*context;
+                let Shared { views, empty, .. } = shared;
                 listing.add_view(
                     views,
                     views.find(*family, key).ok_or(NOT_HYDRATED)?,
@@ -216,8 +230,7 @@ impl FirstRows {
             return Ok(Arc::new(Ok(SortedPage::default()).into()));
         }
         let want = Want::Ordered { at: self.at, range: request.range.clone() };
-        let (limit_bytes, is_listed) =
-            (grown(context.shared.limits.page_bytes, pages_read), groups.is_some());
+        let (limit_bytes, is_listed) = (grown(shared.limits.page_bytes, pages_read), groups.is_some());
         let read = ReadRequest {
             groups: groups.unwrap_or_default(),
             want,
@@ -227,24 +240,24 @@ impl FirstRows {
             asker,
         };
         budget.charge(read.groups.len());
-        context.worker.counters.window_reads += 1;
+        worker.counters.window_reads += 1;
         let unasked = (!is_listed).then(|| (listing, read.clone()));
-        let (page, task) = context.worker.windows.pages.start(request.clone(), task, unasked);
+        let (page, task) = worker.windows.pages.start(request.clone(), task, unasked);
         if is_listed {
-            context.read(task, read)
+            worker.read(task, read)
         } else {
-            context.worker.scheduler.wake(task)
+            worker.scheduler.wake(task)
         }
         Ok(page)
     }
 
-    pub fn run(&mut self, context: &mut Context, budget: &mut Budget) -> Result<Turn, Reason> {
-        context.worker.subscriptions.get(self.subscription).ok_or(Reason::Ended)?;
+    pub fn run(&mut self, shared: &Shared, worker: &mut Worker, budget: &mut Budget) -> Result<Turn, Reason> {
+        worker.subscriptions.get(self.subscription).ok_or(Reason::Ended)?;
         while self.others.is_some() {
             if budget.is_spent() {
                 return Ok(Turn::Paused);
             }
-            self.list_others(context, budget).map_err(Reason::of_filter)?;
+            self.list_others(shared, worker, budget).map_err(Reason::of_filter)?;
         }
         loop {
             self.streams.retain(|stream| !stream.is_finished());
@@ -255,14 +268,14 @@ impl FirstRows {
             } else if budget.is_spent() {
                 return Ok(Turn::Paused);
             }
-            self.turn_pages(context, budget).map_err(Reason::of_filter)?;
+            self.turn_pages(shared, worker, budget).map_err(Reason::of_filter)?;
             let pages = SmallVec::<[_; 4]>::from_iter(self.streams.iter().map(|it| it.page.clone()));
             if pages.iter().any(|page| page.get().is_none()) {
                 return Ok(Turn::Waiting);
             }
             let pages = pages.iter().flat_map(|page| page.get()).map(|page| page.as_ref().map_err(|it| *it));
             let pages = pages.collect::<Result<SmallVec<[_; 4]>, _>>().map_err(Reason::FilterFailed)?;
-            self.merge(context, &pages, budget).map_err(Reason::of_filter)?;
+            self.merge(shared, worker, &pages, budget).map_err(Reason::of_filter)?;
         }
     }
 
@@ -273,7 +286,8 @@ impl FirstRows {
     /// Takes rows from the streams' pages in order, until one of those is used up or there is another reason to stop.
     fn merge(
         &mut self,
-        context: &mut Context,
+        shared: &Shared,
+        worker: &mut Worker,
         pages: &[&SortedPage],
         budget: &mut Budget,
     ) -> Result<(), EvalError> {
@@ -285,7 +299,7 @@ impl FirstRows {
             };
             budget.charge((pages.len() - 1) * head.key.comparison_work());
             self.streams[place].taken += 1;
-            self.take_row(context, head, budget)?;
+            self.take_row(shared, worker, head, budget)?;
             let is_used_up = self.streams[place].taken == pages[place].rows.len();
             if is_used_up
                 || self.has_enough()
@@ -299,14 +313,19 @@ impl FirstRows {
     }
 
     /// Asks for the next page of each stream whose rows have all been taken.
-    fn turn_pages(&mut self, context: &mut Context, budget: &mut Budget) -> Result<(), EvalError> {
+    fn turn_pages(
+        &mut self,
+        shared: &Shared,
+        worker: &mut Worker,
+        budget: &mut Budget,
+    ) -> Result<(), EvalError> {
         for place in 0..self.streams.len() {
             // The page that follows may be at hand already.
             while let Some(range) = self.streams[place].next_range() {
                 let Stream { request, pages_read, .. } = &self.streams[place];
                 let (request, pages_read) =
                     (PageRequest { range: range.into(), ..request.clone() }, pages_read + 1);
-                let page = self.ask(context, &request, pages_read, budget)?;
+                let page = self.ask(shared, worker, &request, pages_read, budget)?;
                 self.streams[place] = Stream { request, page, taken: 0, pages_read };
             }
         }
@@ -315,11 +334,12 @@ impl FirstRows {
 
     fn take_row(
         &mut self,
-        context: &mut Context,
+        shared: &Shared,
+        worker: &mut Worker,
         PageRow { key, row, for_margins }: &PageRow,
         budget: &mut Budget,
     ) -> Result<(), EvalError> {
-        let reader = context.reader(self.subscription).expect("it was just seen");
+        let reader = worker.reader(shared, self.subscription).expect("it was just seen");
         // A row that is in several of the groups comes once for each.
         let is_new = self.rows.last().is_none_or(|last| last.key != *key);
         let is_included = if is_new { reader.at(self.at, &mut self.memo).includes(row) } else { Ok(false) };
@@ -337,9 +357,8 @@ impl FirstRows {
                 // A margin compares its keys without a pause.
                 key.prepare();
                 let primary_key = reader.plan.plan.table.primary_key_of(row);
-                for_margins.get_or_init(|| {
-                    context.worker.windows.share_row(self.asker.task.plan, key, &primary_key, row)
-                });
+                for_margins
+                    .get_or_init(|| worker.windows.share_row(self.asker.task.plan, key, &primary_key, row));
             }
             self.rows.extend(for_margins.get().cloned());
             self.bytes += row.encoded().len();
@@ -364,20 +383,24 @@ impl Stream {
 }
 
 /// Lists more of the groups of a page for windows, and asks the store for the page once it has them all.
-pub fn list_page(context: &mut Context, task: Task, budget: &mut Budget) -> Result<(), Reason> {
+pub fn list_page(
+    shared: &Shared,
+    worker: &mut Worker,
+    task: Task,
+    budget: &mut Budget,
+) -> Result<(), Reason> {
     let Job::Page(id) = task.job else { panic!("it is not the task of a page") };
-    let Context { shared: Shared { views, empty, .. }, worker: Worker { windows, .. } } = context;
+    let (Shared { views, empty, .. }, windows) = (shared, &mut worker.windows);
     let Some(read) = windows.pages.get_mut(id) else { return Ok(()) };
     let Some((listing, _)) = &mut read.unasked else { return Ok(()) };
     // A page holds no views. Its view loses the position only if the holds of all who wait for it have expired.
     let listed = present_groups(listing, (views, empty), read.request.at, budget).or(Err(Reason::TooSlow))?;
     match listed.map(|groups| (groups, read.unasked.take().expect("it was just seen").1)) {
-        None => context.worker.scheduler.wake(task),
-        Some((groups, _)) if groups.is_empty() => context
-            .end_page(task, Some(Page::default()))
-            .into_iter()
-            .for_each(|it| context.worker.scheduler.wake(it)),
-        Some((groups, request)) => context.read(task, ReadRequest { groups: groups.into(), ..request }),
+        None => worker.scheduler.wake(task),
+        Some((groups, _)) if groups.is_empty() => {
+            worker.end_page(task, Some(Page::default())).into_iter().for_each(|it| worker.scheduler.wake(it))
+        }
+        Some((groups, request)) => worker.read(task, ReadRequest { groups: groups.into(), ..request }),
     }
     Ok(())
 }

@@ -17,7 +17,6 @@ use super::decisions::{Decisions, Transaction};
 use super::first_rows::{FirstRows, Turn};
 use crate::budget::Budget;
 use crate::bundle::Bundle;
-use crate::context::Context;
 use crate::event::{Candidate, Event, Operation};
 use crate::ids::{Set, SubscriptionId};
 use crate::interface::Reason;
@@ -71,7 +70,8 @@ pub struct WindowStage {
 impl WindowStage {
     /// `margin` must be exact at the start of the span. If there is none, it is read there.
     pub fn new(
-        context: &Context,
+        shared: &Shared,
+        worker: &Worker,
         (asker, subscription): (Asker, SubscriptionId),
         (span, margin): (Span, Option<Box<Margin>>),
         bundles: Vec<Arc<Bundle>>,
@@ -80,7 +80,7 @@ impl WindowStage {
         let margin = match margin {
             Some(margin) => margin,
             None => {
-                let reader = context.reader(subscription).ok_or(Reason::Ended)?;
+                let reader = worker.reader(shared, subscription).ok_or(Reason::Ended)?;
                 let order = reader.plan.plan.window.as_ref().expect("the plan is a window's");
                 let [from, to] = reader.plan.outer().bounds(order, reader.params).map(|edge| edge.key(order));
                 let bounds = from.and_then(|from| Ok(from..to?)).map_err(Reason::FilterFailed)?;
@@ -161,27 +161,26 @@ impl WindowStage {
         (Event::share(self.events, previous), self.margin)
     }
 
-    pub fn run(&mut self, context: &mut Context, budget: &mut Budget) -> Result<Turn, Reason> {
+    pub fn run(&mut self, shared: &Shared, worker: &mut Worker, budget: &mut Budget) -> Result<Turn, Reason> {
         loop {
-            let reader = context.reader(self.subscription).ok_or(Reason::Ended)?;
+            let reader = worker.reader(shared, self.subscription).ok_or(Reason::Ended)?;
             if let Some(reading) = &mut self.reading {
-                match reading.run(context, budget)? {
+                match reading.run(shared, worker, budget)? {
                     Turn::Finished => self.take_first_rows()?,
                     turn => return Ok(turn),
                 }
             } else if self.applying.is_some() {
-                if !self.apply_events(context, budget)? {
+                if !self.apply_events(shared, worker, budget)? {
                     return Ok(Turn::Paused);
                 }
             } else if self.unsettled.is_some() {
-                self.settle(context, budget)?;
+                self.settle(shared, worker, budget)?;
             } else {
                 match &mut self.todo {
                     Todo::Undecided => {
                         let order = reader.plan.plan.window.as_ref().expect("the plan is a window's");
                         let limit = self.margin.limit();
-                        let most_events =
-                            EVENTS_PER_ROW * (limit + context.worker.windows.depth_outside(limit));
+                        let most_events = EVENTS_PER_ROW * (limit + worker.windows.depth_outside(limit));
                         self.todo = Todo::Deciding(Decisions::new(
                             order,
                             self.span.after,
@@ -203,7 +202,7 @@ impl WindowStage {
                         return Ok(Turn::Paused);
                     }
                     Todo::Decided(transactions) => match transactions.pop_first() {
-                        Some(next) => self.apply(context, next, budget)?,
+                        Some(next) => self.apply(shared, worker, next, budget)?,
                         None => return Ok(Turn::Finished),
                     },
                 }
@@ -213,7 +212,8 @@ impl WindowStage {
 
     fn apply(
         &mut self,
-        context: &mut Context,
+        shared: &Shared,
+        worker: &mut Worker,
         (position, Transaction { xid, events, cut }): (Position, Transaction),
         budget: &mut Budget,
     ) -> Result<(), Reason> {
@@ -225,9 +225,9 @@ impl WindowStage {
             // The client must be told which rows leave, so those that are not cached are read as they were.
             if !self.margin.can_cut(&key) {
                 self.span.after = position.before();
-                return self.read(context, budget);
+                return self.read(shared, worker, budget);
             }
-            context.worker.counters.window_cuts += u64::from(key < *self.margin.watched().end);
+            worker.counters.window_cuts += u64::from(key < *self.margin.watched().end);
             self.furthest = self.furthest().clone();
             self.margin.cut(&key, &mut crossings);
         }
@@ -238,8 +238,13 @@ impl WindowStage {
     }
 
     /// Returns whether they have all been applied. It pauses only for comparisons in a collation.
-    fn apply_events(&mut self, context: &mut Context, budget: &mut Budget) -> Result<bool, Reason> {
-        let plan = context.shared.plans.get(self.asker.task.plan).plan.clone();
+    fn apply_events(
+        &mut self,
+        shared: &Shared,
+        worker: &mut Worker,
+        budget: &mut Budget,
+    ) -> Result<bool, Reason> {
+        let plan = shared.plans.get(self.asker.task.plan).plan.clone();
         let order = plan.window.as_ref().expect("the plan is a window's");
         let (events, steps) = self.applying.as_mut().expect("a transaction is being applied");
         let (_, crossings) = self.unsettled.as_mut().expect("the fence settles afterwards");
@@ -255,8 +260,7 @@ impl WindowStage {
             if is_removal {
                 self.margin.remove(&key, (&candidate.primary_key, row), crossings)?;
             } else if self.margin.watched().contains(&&*key) {
-                let row =
-                    context.worker.windows.share_row(self.asker.task.plan, &key, &candidate.primary_key, row);
+                let row = worker.windows.share_row(self.asker.task.plan, &key, &candidate.primary_key, row);
                 self.margin.insert(row, crossings);
             }
             budget.charge(key.comparison_work() * self.margin.comparisons());
@@ -268,15 +272,14 @@ impl WindowStage {
         Ok(true)
     }
 
-    fn settle(&mut self, context: &mut Context, budget: &mut Budget) -> Result<(), Reason> {
+    fn settle(&mut self, shared: &Shared, worker: &mut Worker, budget: &mut Budget) -> Result<(), Reason> {
         let (xid, crossings) = self.unsettled.as_mut().expect("the fence has yet to settle");
         if !self.margin.settle(crossings) {
-            return self.read(context, budget);
+            return self.read(shared, worker, budget);
         }
         if let Some(xid) = *xid {
-            let (plan, Context { shared: Shared { plans, .. }, worker: Worker { windows, .. } }) =
-                (self.asker.task.plan, context);
-            let columns = &plans.get(plan).plan.columns;
+            let (plan, windows) = (self.asker.task.plan, &mut worker.windows);
+            let columns = &shared.plans.get(plan).plan.columns;
             let changed = crossings.net().filter(|(_, before, after)| match (before, after) {
                 (Some(before), Some(after)) => !before.agrees_with(after, columns.iter().copied()),
                 _ => before.is_some() || after.is_some(),
@@ -288,15 +291,16 @@ impl WindowStage {
     }
 
     /// Starts to read the first rows at `span.after`.
-    fn read(&mut self, context: &mut Context, budget: &mut Budget) -> Result<(), Reason> {
+    fn read(&mut self, shared: &Shared, worker: &mut Worker, budget: &mut Budget) -> Result<(), Reason> {
         let limit = self.margin.limit();
         let needed = limit.max(self.margin.uncached() + 1);
-        let wanted = needed
-            .max(limit + (context.worker.windows.depth_outside(limit) << self.reads.min(MOST_DOUBLINGS)));
+        let wanted =
+            needed.max(limit + (worker.windows.depth_outside(limit) << self.reads.min(MOST_DOUBLINGS)));
         let asker = (self.asker, self.subscription);
-        self.reading = Some(FirstRows::start(context, asker, self.span.after, [needed, wanted], budget)?);
+        self.reading =
+            Some(FirstRows::start(shared, worker, asker, self.span.after, [needed, wanted], budget)?);
         self.reads += 1;
-        context.worker.counters.window_refills += u64::from(!self.is_opening());
+        worker.counters.window_refills += u64::from(!self.is_opening());
         Ok(())
     }
 
@@ -330,7 +334,8 @@ impl Stages {
     /// `span` is the part of the cohort's page that the subscription's clients lack, and `margin` is from its start.
     pub fn add(
         &mut self,
-        context: &Context,
+        shared: &Shared,
+        worker: &Worker,
         (asker, id): (Asker, SubscriptionId),
         (mut span, margin): (Span, Option<Box<Margin>>),
         bundles: Vec<Arc<Bundle>>,
@@ -341,7 +346,7 @@ impl Stages {
         if bundles.is_empty() && margin.is_none() {
             span.after = span.through;
         }
-        let stage = WindowStage::new(context, (asker, id), (span, margin), bundles)?;
+        let stage = WindowStage::new(shared, worker, (asker, id), (span, margin), bundles)?;
         self.0.push_back(WindowStage { is_skimmed, ..stage });
         Ok(())
     }
@@ -349,15 +354,16 @@ impl Stages {
     /// Gives every stage a turn, and tells `answer` about those that end.
     pub fn run(
         &mut self,
-        context: &mut Context,
+        shared: &Shared,
+        worker: &mut Worker,
         budget: &mut Budget,
-        mut answer: impl FnMut(&mut Context, SubscriptionId, Result<Arc<[Event]>, Reason>),
+        mut answer: impl FnMut(&mut Worker, SubscriptionId, Result<Arc<[Event]>, Reason>),
     ) -> Turn {
         let mut previous = Arc::default();
         for _ in 0..self.0.len() {
             let mut stage = self.0.pop_front().expect("they were counted");
             let (id, through) = (stage.subscription, stage.span.through);
-            match stage.run(context, budget) {
+            match stage.run(shared, worker, budget) {
                 Ok(Turn::Waiting) => self.0.push_back(stage),
                 Ok(Turn::Paused) => {
                     self.0.push_front(stage);
@@ -365,12 +371,12 @@ impl Stages {
                 }
                 Ok(Turn::Finished) => {
                     let (events, margin) = stage.finish(&mut previous);
-                    if through < context.frontier() {
-                        context.worker.windows.put_between_pages(id, through, margin);
+                    if through < shared.frontier() {
+                        worker.windows.put_between_pages(id, through, margin);
                     }
-                    answer(context, id, Ok(events));
+                    answer(worker, id, Ok(events));
                 }
-                Err(reason) => answer(context, id, Err(reason)),
+                Err(reason) => answer(worker, id, Err(reason)),
             }
         }
         if self.0.is_empty() { Turn::Finished } else { Turn::Waiting }

@@ -1,0 +1,250 @@
+//! The one owner of [`Shared`]. It applies the log, hydrates and trims views, and does what workers [request](Request).
+//!
+//! A load has no reads or turns of its own yet. It borrows those of the worker, which is why some methods take one.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use sv_model::{Batch, Catalog, Checkpoint, Mark, Position, Priority, Want};
+use sv_query::{Params, Plan};
+
+use crate::budget::Budget;
+use crate::event::Candidate;
+use crate::ids::{LoadId, PlanId, SubscriptionId};
+use crate::interface::{ReadRequest, Reason};
+use crate::loads::Asker;
+use crate::reach::ViewKey;
+use crate::reads::PageSummary;
+use crate::requests::{Leaving, Request};
+use crate::routing::Made;
+use crate::scheduler::{Job, Task};
+use crate::shared::Shared;
+use crate::views::Horizon;
+use crate::worker::Worker;
+
+/// The work of trimming views in one tick.
+const COMPACTION: usize = 50_000;
+/// Every view is checked for being in use once in this many ticks.
+const TICKS_PER_SWEEP: usize = 200;
+/// No load is divided for being slow while the node has this many reads under way.
+const MOST_READS: usize = 64;
+
+/// What a batch has changed, as far as that may concern one plan's subscriptions.
+#[derive(Default)]
+pub struct Changed {
+    pub rows: Vec<Arc<Candidate>>,
+    pub views: Vec<ViewKey>,
+}
+
+pub struct Writer {
+    shared: Shared,
+    /// When each tick of the last lease came, and the horizon that it will become.
+    ticks: VecDeque<(Duration, Horizon)>,
+    holds_renewed: Duration,
+}
+
+impl Writer {
+    pub fn new(shared: Shared) -> Writer {
+        Writer { shared, ticks: VecDeque::new(), holds_renewed: Duration::ZERO }
+    }
+
+    pub fn shared(&self) -> &Shared {
+        &self.shared
+    }
+
+    /// Follows the log from here. It must have been [cleared](Writer::clear).
+    pub fn start(&mut self, Checkpoint { epoch, position, catalog }: Checkpoint) {
+        let shared = &mut self.shared;
+        (shared.epoch, shared.catalog, shared.mark) = (epoch, catalog, Mark::whole(position));
+        (shared.empty, shared.horizon.position) = Default::default();
+        self.ticks.clear();
+    }
+
+    /// Forgets every view, once no subscription is left.
+    pub fn clear(&mut self, worker: &mut Worker, frontier: Position) {
+        self.shared.loads.ids().into_iter().for_each(|id| self.end_load(worker, id, false));
+        self.shared.views.restart(frontier);
+    }
+
+    /// Returns the catalog that it had before.
+    pub fn migrate(&mut self, after: Arc<Catalog>) -> Arc<Catalog> {
+        let Shared { catalog, empty, sizes, .. } = &mut self.shared;
+        empty.migrate(catalog, &after);
+        sizes.forget_abandoned(&after);
+        std::mem::replace(catalog, after)
+    }
+
+    /// Applies a batch to the views first, so that a row is routed through a value that enters with it.
+    pub fn apply(&mut self, batch: &Batch) -> BTreeMap<PlanId, Changed> {
+        let (shared, mut changed) = (&mut self.shared, BTreeMap::<PlanId, Changed>::new());
+        for id in shared.views.apply(batch) {
+            let view = shared.views.get(id).expect("it has just changed");
+            for (plan, path) in shared.plans.paths_into(view.family) {
+                changed.entry(*plan).or_default().views.push((*path, view.key.clone()));
+            }
+        }
+        shared.empty.apply(batch);
+        shared.mark = batch.to;
+        let changes =
+            batch.transactions.iter().flat_map(|it| it.changes.iter().map(move |change| (it, change)));
+        let (of, changes): (Vec<_>, Vec<_>) = changes.unzip();
+        for of_one_change in shared.plans.sift(&shared.views, &changes).chunk_by(|a, b| a.0 == b.0) {
+            let mut made = Made::default();
+            for &(at, plan) in of_one_change {
+                let candidates = shared.router(plan).candidates(of[at], changes[at], &mut made);
+                changed.entry(plan).or_default().rows.extend(candidates);
+            }
+        }
+        changed
+    }
+
+    /// Finds the plan, or adds it. It is kept until its last subscription is removed.
+    pub fn share_plan(&mut self, plan: Plan) -> PlanId {
+        self.shared.plans.share(&mut self.shared.views, plan)
+    }
+
+    /// Adds a subscription to routing's indexes, and returns whether it is its plan's first.
+    pub fn add_subscriber(&mut self, plan: PlanId, id: SubscriptionId, params: &Params) -> bool {
+        self.shared.plans.add(plan, id, params)
+    }
+
+    /// Returns whether it was its plan's last.
+    pub fn remove_subscriber(&mut self, plan: PlanId, id: SubscriptionId, params: &Params) -> bool {
+        self.shared.plans.remove(&mut self.shared.views, plan, id, params)
+    }
+
+    /// Keeps a lease of history, or half of what there is for as long as that is over its bound in bytes. Workers must
+    /// give up what needs any more before it is [trimmed](Writer::trim).
+    pub fn advance_horizon(&mut self, now: Duration) {
+        let shared = &mut self.shared;
+        shared.tick += 1;
+        self.ticks.push_back((now, Horizon { position: shared.frontier(), tick: shared.tick }));
+        let keep = if shared.is_history_full() { self.ticks.len() / 2 } else { usize::MAX };
+        while let Some(&(then, horizon)) = self.ticks.front()
+            && (now - then >= shared.limits.lease || self.ticks.len() > keep)
+        {
+            shared.horizon = horizon;
+            self.ticks.pop_front();
+        }
+    }
+
+    /// Frees some of what is behind the horizon, or is no longer used. It is called at each tick.
+    pub fn trim(&mut self, worker: &mut Worker) {
+        let Shared { limits, horizon, views, plans, empty, loads, .. } = &mut self.shared;
+        views.compact(*horizon, &mut Budget::new(COMPACTION));
+        let share = views.count().div_ceil(TICKS_PER_SWEEP);
+        views.drop_unused(share, |views, view| plans.is_used(views, view));
+        empty.shrink_to(limits.view_bytes / 32);
+        // A load can outlast a lease. The tasks that wait for it walk their views again, which renews their holds.
+        if worker.now - self.holds_renewed > limits.lease / 4 {
+            self.holds_renewed = worker.now;
+            loads.waiters().into_iter().for_each(|task| worker.scheduler.wake(task));
+        }
+    }
+
+    #[inline]
+    pub fn take_requests(&mut self, worker: &mut Worker) {
+        if !worker.requests.is_empty() {
+            std::mem::take(&mut worker.requests).into_iter().for_each(|it| self.take_request(worker, it));
+        }
+    }
+
+    fn take_request(&mut self, worker: &mut Worker, request: Request) {
+        let shared = &mut self.shared;
+        match request {
+            Request::Hold(views, hold) => views.into_iter().for_each(|id| shared.views.hold(id, hold)),
+            Request::Load { asker, views, from } => self.start_loads(worker, asker, views, from),
+            Request::Leave(task, Leaving::ToAskAgain) => _ = shared.loads.leave(task),
+            Request::Leave(task, leaving) => {
+                shared.loads.leave(task).into_iter().for_each(|id| self.end_load(worker, id, false));
+                if let Leaving::ToReadApart = leaving {
+                    self.shared.loads.set_apart(task);
+                }
+            }
+            Request::Divide(id) => {
+                if worker.reads.count() < MOST_READS {
+                    read_parts(worker, shared.loads.divide(id));
+                }
+            }
+            Request::Watch(groups) => shared.empty.watch(&shared.catalog, &groups, shared.mark.position),
+            Request::Learn(answered) => self.learn(&answered.0, &answered.1),
+        }
+    }
+
+    fn learn(&mut self, ReadRequest { groups, want, after, .. }: &ReadRequest, page: &PageSummary) {
+        let Shared { empty, sizes, .. } = &mut self.shared;
+        match *want {
+            Want::Rows { at } => {
+                empty.learn(groups, at, after.as_ref().map(|cursor| &cursor.group), page);
+                sizes.learn(groups, page);
+            }
+            Want::Ordered { at, .. } => empty.learn(groups, at, None, page),
+            Want::Changes { after, through } => empty.learn_unchanged(groups, (after, through), page),
+        }
+    }
+
+    fn start_loads(&mut self, worker: &mut Worker, asker: Asker, missing: Vec<ViewKey>, from: Position) {
+        let Shared { limits, mark, views, plans, loads, .. } = &mut self.shared;
+        assert!(mark.is_whole(), "views begin between transactions");
+        let (begun, hastened) =
+            loads.start(views, plans.get(asker.task.plan), missing, (asker, from), limits);
+        begun.into_iter().for_each(|(task, request)| worker.read(task, request));
+        for task in hastened {
+            if let Some(request) = worker.reads.of(task).map(|read| read.request.clone()) {
+                worker.cancel_read(task);
+                worker.read(task, ReadRequest { priority: Priority::Move, ..request });
+            }
+        }
+    }
+
+    /// Takes in a load's page, and asks for the next. After an error the caller must [fail](Writer::fail_load) the load.
+    pub fn run_load(&mut self, worker: &mut Worker, task: Task, budget: &mut Budget) -> Result<(), Reason> {
+        let Job::Load(id) = task.job else { panic!("it is not the task of a load") };
+        let Shared { loads, views, limits, .. } = &mut self.shared;
+        let Some(load) = loads.get_mut(id) else { return Ok(()) };
+        let answer = worker.reads.take(task).expect("a load is woken by its page");
+        budget.charge(4 * answer.page.items.len());
+        match load.take_page(views, answer, limits)? {
+            None => {
+                worker.counters.views_extended +=
+                    if load.is_of_rows() { 0 } else { load.view_count() as u64 };
+                self.end_load(worker, id, true);
+            }
+            after => worker.read(task, load.request(after)),
+        }
+        Ok(())
+    }
+
+    /// Divides a load that has met a locked table. Returns false if it cannot be divided.
+    pub fn meet_lock(&mut self, worker: &mut Worker, id: LoadId) -> bool {
+        read_parts(worker, self.shared.loads.meet_lock(id))
+    }
+
+    pub fn stop_waiting(&mut self, id: LoadId, task: Task) {
+        self.shared.loads.stop_waiting(id, task);
+    }
+
+    /// Ends a load that cannot go on. Returns the task that asked for it, if that is still waiting, which must be failed
+    /// too. The others ask again for their own views.
+    pub fn fail_load(&mut self, worker: &mut Worker, id: LoadId) -> Option<Task> {
+        let load = self.shared.loads.get(id).expect("the load is under way");
+        let asker = Some(load.asker.task).filter(|asker| load.waiters.contains(asker));
+        self.end_load(worker, id, false);
+        asker
+    }
+
+    pub fn end_load(&mut self, worker: &mut Worker, id: LoadId, is_complete: bool) {
+        let Shared { loads, views, .. } = &mut self.shared;
+        worker.cancel_read(loads.get(id).expect("the load is under way").task(id));
+        loads.end(views, id, is_complete).into_iter().for_each(|waiter| worker.scheduler.wake(waiter));
+    }
+}
+
+/// Starts the reads of a divided load's parts, of which the first takes the place of its own. Returns whether there are any.
+fn read_parts(worker: &mut Worker, parts: Option<Vec<(Task, ReadRequest)>>) -> bool {
+    let Some(parts) = parts else { return false };
+    worker.cancel_read(parts[0].0);
+    parts.into_iter().for_each(|(task, request)| worker.read(task, request));
+    true
+}
