@@ -7,6 +7,16 @@ pub fn filter_units(steps: usize) -> usize {
     steps.saturating_sub(1024) / 32
 }
 
+/// How far a piece of work has come in one turn.
+#[derive(PartialEq)]
+pub enum Turn {
+    Finished,
+    /// The budget ran out.
+    Paused,
+    /// Its task will be woken when the store has answered.
+    Waiting,
+}
+
 /// How much more work something may do.
 pub struct Budget(isize);
 

@@ -21,6 +21,7 @@ use crate::ids::{CohortId, LoadId, PlanId, SubscriptionId};
 use crate::interface::Reason;
 use crate::loads::PARTS;
 use crate::member::Member;
+use crate::operator::State;
 use crate::page_size::pages_for;
 use crate::pipelines::Pipelines;
 use crate::progress::Progress;
@@ -164,7 +165,7 @@ impl CatchUps {
             return worker.refuse(member.request, Reason::TooManyRequests);
         }
         let from = member.from.complete();
-        member.margin = worker.windows.take_between_pages(member.subscription, from);
+        member.state = State::take_at(worker, member.subscription, from);
         let lag = ((shared.frontier().0 - from.0) / SHORT_LAG + 1).ilog2();
         let priority = worker.priority_of(shared, member.subscription, from);
         let was_live = worker.was_live(shared, member.subscription);

@@ -4,22 +4,21 @@
 //! rows come from the store's history instead of from the log:
 //!
 //! ```text
-//! hydrate ─► read the changed rows ─► locate and read the moved rows ─► sift ─► route ─► decide
+//! hydrate ─► read the changed rows ─► locate and read the moved rows ─► sift ─► route ─► advance
 //! ```
 
 mod needs;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use sv_model::{Cursor, Group, Position, Priority, SortKey, Want, planted};
 use sv_query::{CommonConditions, EvalError};
 
-use crate::budget::Budget;
+use crate::budget::{Budget, Turn};
 use crate::bundle::{Bundle, Cut};
 use crate::changed_rows::ChangedRows;
-use crate::evaluation::Evaluation;
 use crate::event::{Candidate, Event};
 use crate::ids::SubscriptionId;
 use crate::interface::{Effect, ReadRequest, Reason};
@@ -29,6 +28,7 @@ use crate::member::Member;
 use crate::meter::Meter;
 use crate::moved_rows::{MovedRows, Writes};
 use crate::moves::{Failures, Locator, Unlisted};
+use crate::operator::{Advance, Operator, State, Stretch};
 use crate::page_size::{self, pages_for};
 use crate::pipelines::Pipelines;
 use crate::progress::{Progress, Span};
@@ -38,8 +38,6 @@ use crate::routing::{Router, Subscribers};
 use crate::scheduler::Task;
 use crate::shared::Shared;
 use crate::sifting::Sifting;
-use crate::window::first_rows::Turn;
-use crate::window::stage::Stages;
 use crate::worker::{ATTEMPTS, Worker};
 
 /// Windows that reach fewer values than this are each opened at their own position.
@@ -59,7 +57,7 @@ pub struct Cohort {
     attempts: usize,
     /// How many members have been given a page that does not reach the frontier.
     continuing: usize,
-    /// Whether the members are windows that reach many values.
+    /// Whether the members' operator has state, and they reach many values.
     opens_together: bool,
     /// Whether the page has cut a move short of its whole quota. A window that is then refused tries again.
     has_skimmed: bool,
@@ -88,20 +86,18 @@ enum Stage {
         sifting: Sifting,
         unlisted: Unlisted,
     },
-    Deciding {
-        routed: BTreeMap<SubscriptionId, Vec<Arc<Bundle>>>,
-        running: Option<Evaluation>,
+    /// The members' operators run side by side, since any of them may wait for the store.
+    Advancing {
+        advances: VecDeque<(SubscriptionId, Advance)>,
         previous: Arc<[Event]>,
     },
-    Windows(Stages),
 }
 
 impl Cohort {
     /// The members must be in the order of `from`.
     pub fn new(shared: &Shared, task: Task, priority: Priority, all: Vec<Member>) -> Cohort {
         let (mut start, pages) = (all[0].from.clone(), pages_for(all.len()));
-        // A window's events can be worked out only for a whole transaction, and they are few.
-        if shared.plans.get(task.plan).plan.window.is_some() {
+        if Operator::of(shared.plans.get(task.plan)).takes_cuts() {
             start = Progress::Through(start.complete());
         }
         // Inside a transaction that is larger than a page, the cohort reads nothing else.
@@ -149,10 +145,10 @@ impl Cohort {
     }
 
     /// Where a member's changes are worked out from. Reading a large view's first rows at an old position looks in the
-    /// history of all its groups. So windows that have no margin all open at the cohort's start, and share that read.
-    fn start_of(&self, member: &Member) -> Position {
-        let is_shared = self.opens_together && member.margin.is_none() && !member.opens_alone;
-        if is_shared { &self.start } else { &member.from }.complete()
+    /// history of all its groups. So members that have no state all open at the cohort's start, and share that read.
+    fn start_of<'m>(&'m self, member: &'m Member) -> &'m Progress {
+        let is_shared = self.opens_together && member.state.is_none() && !member.opens_alone;
+        if is_shared { &self.start } else { &member.from }
     }
 
     fn asker(&self) -> Asker {
@@ -213,7 +209,7 @@ impl Cohort {
         let page_bytes = page_size::widened(self.pages * shared.limits.page_bytes, values, members);
         reach.span = reach.with_deltas(&shared.views, page_size::most_deltas(page_bytes));
         let plan = shared.plans.get(self.task.plan);
-        self.opens_together = plan.plan.window.is_some() && values >= MANY_VALUES;
+        self.opens_together = Operator::of(plan).has_state() && values >= MANY_VALUES;
         let mut subscribers = Subscribers::new(plan);
         for id in ids {
             worker.subscriptions.get(id).iter().for_each(|it| subscribers.add(plan, id, &it.params));
@@ -250,7 +246,7 @@ impl Cohort {
                     let earlier = Span { after: self.start.complete(), through: cursor.position.before() };
                     let has_earlier = changed.candidates.iter().any(|it| it.position < cursor.position)
                         || reading.reach.changed_in(&shared.views, earlier).next().is_some()
-                        || router.plan.plan.window.is_some();
+                        || Operator::of(router.plan).takes_cuts();
                     reading.end =
                         if has_earlier { self.start.cut_at(cursor) } else { Progress::Within(cursor.into()) };
                 }
@@ -277,17 +273,7 @@ impl Cohort {
             }
             self.route(shared, worker, reading, budget);
         }
-        let Stage::Windows(stages) = &mut reading.stage else {
-            return self.decide(shared, worker, reading, budget);
-        };
-        let turn = stages.run(shared, worker, budget, |worker, id, outcome| match outcome {
-            Ok(events) => self.answer(worker, id, &events, &reading.end),
-            Err(reason) => self.refuse(worker, id, reason),
-        });
-        if turn == Turn::Paused {
-            worker.scheduler.resume(self.task);
-        }
-        turn == Turn::Finished
+        self.run_operators(shared, worker, reading, budget)
     }
 
     /// Lists the members' groups, and asks for their changes. Returns true if there is nothing more to do about that.
@@ -338,7 +324,8 @@ impl Cohort {
         let router = router(shared, self.task, &reading.subscribers, &reading.reach);
         let span = Span { after: self.start.complete(), through: reading.end.begun() };
         let params = |id, position| {
-            let is_needed = self.members.get(&id).is_some_and(|it| self.start_of(&it[0]) < position);
+            let is_needed =
+                self.members.get(&id).is_some_and(|it| self.start_of(&it[0]).complete() < position);
             Some(&worker.subscriptions.get(id).filter(|_| is_needed)?.params)
         };
         let in_order = reading.in_order.as_deref();
@@ -347,9 +334,7 @@ impl Cohort {
         let (located, Failures { of_filters, mut unlisted }) =
             locator.locate(reading.reach.changed_in(&shared.views, span), budget);
         // The pages that go on inside that transaction each take some of the groups.
-        if let Some((_, position)) =
-            unlisted.take_for_pages(&router.plan.plan).into_iter().min_by_key(|it| it.1)
-        {
+        if let Some((_, position)) = unlisted.take_for_pages(router.plan).into_iter().min_by_key(|it| it.1) {
             reading.end = self.start.cut_at(page_size::start_of_transaction(position, router.plan));
             changes.retain(|change| reading.end.includes(change.order()));
         }
@@ -378,7 +363,9 @@ impl Cohort {
             unreachable!("the moved rows have just been read")
         };
         (reading.end, self.has_skimmed) = (moved.end().clone(), moved.has_skimmed());
-        let unfinished = reading.end.cursor().and_then(|cursor| {
+        let takes_cuts = Operator::of(shared.plans.get(self.task.plan)).takes_cuts();
+        // If the page ends inside a transaction, a cut stands for all of it.
+        let unfinished = reading.end.cursor().filter(|_| takes_cuts).and_then(|cursor| {
             let (position, span) = (cursor.position, Span::of(cursor.position));
             let mut deltas =
                 reading.reach.views().filter_map(|(_, id)| shared.views.get(id)?.deltas_in(span).next());
@@ -399,77 +386,80 @@ impl Cohort {
             budget.charge(2);
             routed.entry(id).or_default().push(bundle);
         }
-        reading.stage = match shared.plans.get(self.task.plan).plan.window {
-            None => Stage::Deciding { routed, running: None, previous: Arc::default() },
-            Some(_) => {
-                reading.end = Progress::Through(reading.end.begun());
-                Stage::Windows(self.open_windows(shared, worker, routed, unfinished, reading.end.begun()))
-            }
-        };
+        if takes_cuts {
+            reading.end = Progress::Through(reading.end.begun());
+        }
+        let advances = self.start_operators(shared, worker, routed, unfinished, reading.end.begun());
+        reading.stage = Stage::Advancing { advances, previous: Arc::default() };
     }
 
-    /// If the page ended inside a transaction, `unfinished` stands for it, and each window is read afresh there.
-    fn open_windows(
+    /// Each subscription advances once, from the place of its earliest member.
+    fn start_operators(
         &mut self,
         shared: &Shared,
         worker: &mut Worker,
         mut routed: BTreeMap<SubscriptionId, Vec<Arc<Bundle>>>,
         unfinished: Option<Cut>,
         through: Position,
-    ) -> Stages {
-        let (mut stages, unfinished) =
-            (Stages::default(), unfinished.map(|cut| Arc::new(Bundle::Cuts(vec![cut]))));
-        // Those that the page has not reached keep their margins, and their windows are not read.
+    ) -> VecDeque<(SubscriptionId, Advance)> {
+        let operator = Operator::of(shared.plans.get(self.task.plan));
+        let unfinished = unfinished.map(|cut| Arc::new(Bundle::Cuts(vec![cut])));
+        // Those that the page has not reached keep their state, and nothing is read for them.
         let ahead = self.members.extract_if(.., |_, members| members[0].from.complete() > through);
         self.passed_over.extend(ahead.flat_map(|(_, members)| members));
+        let (mut advances, is_skimmed) = (VecDeque::with_capacity(self.members.len()), self.has_skimmed);
         for id in Vec::from_iter(self.members.keys().copied()) {
             let first = &mut self.members.get_mut(&id).expect("it has not been answered")[0];
-            let own = first.from.complete();
-            let margin = first.margin.take().or_else(|| worker.windows.take_between_pages(id, own));
-            let after = if margin.is_some() { own } else { self.start_of(&self.members[&id][0]) };
-            if self.has_skimmed {
-                self.members.get_mut(&id).expect("it was just seen")[0].margin = margin.clone();
+            let state = first.state.take().or_else(|| State::take_at(worker, id, first.from.complete()));
+            if is_skimmed {
+                first.state.clone_from(&state);
             }
-            let bundles = routed.remove(&id).into_iter().flatten().chain(unfinished.clone()).collect();
-            let start = (Span { after, through }, margin);
-            if let Err(reason) =
-                stages.add(shared, worker, (self.asker(), id), start, bundles, self.has_skimmed)
-            {
-                self.refuse(worker, id, reason);
+            let first = &self.members[&id][0];
+            let from = if state.is_some() { &first.from } else { self.start_of(first) }.clone();
+            let stretch = Stretch { asker: self.asker(), subscription: id, from, through, is_skimmed };
+            let bundles = routed.remove(&id).into_iter().flatten().chain(unfinished.clone());
+            match operator.advance(shared, worker, stretch, state, bundles) {
+                Ok(advance) => advances.push_back((id, advance)),
+                Err(reason) => self.refuse(worker, id, reason),
             }
         }
-        stages
+        advances
     }
 
-    /// Decides once for each subscription, and gives each of its members the events that it lacks.
-    fn decide(
+    /// Gives each a turn, and answers the members of those that finish. Returns whether they all have.
+    fn run_operators(
         &mut self,
         shared: &Shared,
         worker: &mut Worker,
         Reading { end, stage, .. }: &mut Reading,
         budget: &mut Budget,
     ) -> bool {
-        let Stage::Deciding { routed, running, previous } = stage else {
+        let Stage::Advancing { advances, previous } = stage else {
             unreachable!("the rows have been routed")
         };
-        while let Some((&id, members)) = self.members.first_key_value() {
-            let new = || Evaluation::new(members[0].from.clone(), routed.remove(&id).into_iter().flatten());
-            let mut evaluation = running.take().unwrap_or_else(new);
-            let outcome = worker.reader(shared, id).map(|reader| evaluation.run(reader, budget));
-            match outcome {
-                None => self.refuse(worker, id, Reason::Ended),
-                Some(Err(error)) => self.refuse(worker, id, Reason::of_filter(error)),
-                Some(Ok(true)) => self.answer(worker, id, &evaluation.finish(previous), end),
-                Some(Ok(false)) => {
-                    *running = Some(evaluation);
+        for _ in 0..advances.len() {
+            let (id, mut advance) = advances.pop_front().expect("they were counted");
+            match advance.run(shared, worker, budget) {
+                Ok(Turn::Waiting) => advances.push_back((id, advance)),
+                Ok(Turn::Paused) => {
+                    advances.push_front((id, advance));
                     worker.scheduler.resume(self.task);
                     return false;
                 }
+                Ok(Turn::Finished) => {
+                    let (events, state) = advance.finish(previous);
+                    if let Some(state) = state.filter(|_| end.begun() < shared.frontier()) {
+                        state.keep_at(worker, id, end.begun());
+                    }
+                    self.answer(worker, id, &events, end);
+                }
+                Err(reason) => self.refuse(worker, id, reason),
             }
         }
-        true
+        advances.is_empty()
     }
 
+    /// Gives each of a subscription's members the events that it lacks.
     fn answer(&mut self, worker: &mut Worker, id: SubscriptionId, events: &Arc<[Event]>, end: &Progress) {
         for member in self.members.remove(&id).into_iter().flatten() {
             if member.from > *end {
@@ -488,7 +478,7 @@ impl Cohort {
 
     fn refuse(&mut self, worker: &mut Worker, id: SubscriptionId, reason: Reason) {
         for member in self.members.remove(&id).into_iter().flatten() {
-            let opened_early = self.start_of(&member) < member.from.complete();
+            let opened_early = self.start_of(&member).complete() < member.from.complete();
             if self.has_skimmed {
                 self.passed_over.push(Member { needs_whole_quotas: true, ..member });
             } else if matches!(reason, Reason::FilterFailed(_)) && opened_early {

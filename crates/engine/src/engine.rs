@@ -3,17 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sv_model::{Batch, Catalog, Epoch, Group, Mark, Position};
+use sv_model::{Batch, Catalog, Epoch, Group, Mark, Position, Priority};
 use sv_query::{Params, Plan};
 
 use crate::budget::Budget;
 use crate::first_sync::FirstSync;
 use crate::ids::{LoadId, ReadId, RequestId, SubscriptionId};
 use crate::interface::{Effect, Ending, Input, Limits, ReadFailure, Reason, Statistics};
+use crate::loads::Asker;
 use crate::member::Member;
+use crate::operator::Place;
 use crate::patience::is_hopeless;
 use crate::probe::{Memo, Reader};
-use crate::progress::{Progress, Span};
+use crate::progress::Progress;
 use crate::reads::Read;
 use crate::scheduler::{Job, Task};
 use crate::shared::Shared;
@@ -64,13 +66,11 @@ impl Engine {
                 match worker.subscriptions.get(subscription) {
                     None => worker.refuse(request, Reason::Ended),
                     Some(&Subscription { plan, .. }) => {
-                        let span = Span { after: at, through: shared.frontier() };
-                        assert!(
-                            at <= span.through,
-                            "the engine has not reached the position of the first sync"
-                        );
                         let task = Task { plan, job: Job::FirstSync(request) };
-                        let first_sync = FirstSync::new(task, request, subscription, span, after, subset);
+                        let asker =
+                            Asker { task, priority: Priority::FirstSync, subscription: Some(subscription) };
+                        let first_sync =
+                            FirstSync::new(shared, request, Place { asker, subscription, at, after, subset });
                         tasks.add_first_sync(worker, request, first_sync);
                     }
                 }
@@ -116,6 +116,11 @@ impl Engine {
     /// The plan that the next [`Input::Work`] is for, so that the driver can charge the time to it.
     pub fn next_plan(&self) -> Option<&Arc<Plan>> {
         Some(&self.shared().plans.find(self.worker.scheduler.next_plan()?)?.plan)
+    }
+
+    /// The work of all its turns so far, in units of about a hash lookup.
+    pub fn work_done(&self) -> u64 {
+        self.worker.counters.work
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -250,8 +255,9 @@ impl Engine {
             }
             self.writer.take_requests(&mut self.worker);
         }
-        let plans = &self.writer.shared().plans;
-        self.worker.scheduler.end_turn(lane, budget.used_of(TURN), |plan| plans.subscriptions_of(plan));
+        let (plans, work) = (&self.writer.shared().plans, budget.used_of(TURN));
+        self.worker.counters.work += work as u64;
+        self.worker.scheduler.end_turn(lane, work, |plan| plans.subscriptions_of(plan));
     }
 
     fn tick(&mut self) {

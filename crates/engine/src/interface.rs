@@ -263,6 +263,8 @@ pub struct Statistics {
 /// How often things have happened since the engine started.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Counters {
+    /// The work of all turns, in units of about a hash lookup.
+    pub work: u64,
     pub views_extended: u64,
     pub holds_expired: u64,
     /// Live moves for which the store had to be read.

@@ -55,6 +55,7 @@ mod meter;
 mod move_quotas;
 mod moved_rows;
 mod moves;
+mod operator;
 mod page_size;
 mod patience;
 mod pipelines;
@@ -78,7 +79,6 @@ mod tournament;
 mod trail;
 mod views;
 mod window;
-mod window_sync;
 mod worker;
 mod writer;
 

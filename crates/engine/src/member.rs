@@ -1,7 +1,7 @@
 //! One client's request for a page of catch-up.
 
 use crate::ids::{RequestId, SubscriptionId};
-use crate::margins::margin::Margin;
+use crate::operator::State;
 use crate::progress::Progress;
 
 pub struct Member {
@@ -10,8 +10,8 @@ pub struct Member {
     pub from: Progress,
     /// How many pages in a row have left the client behind.
     pub earlier_pages: u32,
-    /// A window's margin from the end of the client's last page. It waits here for however long the request does.
-    pub margin: Option<Box<Margin>>,
+    /// Its operator's state from the end of the client's last page. It waits here for however long the request does.
+    pub state: Option<State>,
     /// Whether its filter has failed in a cohort that may have opened its window before `from`.
     pub opens_alone: bool,
     /// Whether a cohort that [skimmed](crate::move_quotas) its moves has not been enough for its window.
@@ -20,7 +20,7 @@ pub struct Member {
 
 impl Member {
     pub fn new(request: RequestId, subscription: SubscriptionId, from: Progress) -> Member {
-        let (earlier_pages, margin, opens_alone, needs_whole_quotas) = Default::default();
-        Member { request, subscription, from, earlier_pages, margin, opens_alone, needs_whole_quotas }
+        let (earlier_pages, state, opens_alone, needs_whole_quotas) = Default::default();
+        Member { request, subscription, from, earlier_pages, state, opens_alone, needs_whole_quotas }
     }
 }

@@ -18,6 +18,7 @@ use crate::ids::Map;
 use crate::meter::Meter;
 use crate::move_quotas::MoveQuotas;
 use crate::moves::{Located, Need};
+use crate::operator::Operator;
 use crate::progress::{Progress, Span};
 use crate::reach::ViewKey;
 use crate::routing::{Posts, Router};
@@ -66,7 +67,7 @@ pub struct MovedRows {
     found: Vec<(Arc<Candidate>, Readers)>,
     bytes: usize,
     limit_bytes: usize,
-    /// Only the moves of windows have quotas, and are cut short.
+    /// Moves have quotas, and are cut short, only for an operator with an [order](Operator::order).
     quotas: Option<MoveQuotas>,
     cuts: Vec<(Vec<Cut>, Readers)>,
 }
@@ -81,21 +82,21 @@ impl MovedRows {
         (limit_bytes, may_skim): (usize, bool),
     ) -> MovedRows {
         let span = Span { after: start.complete(), through: end.begun() };
-        let (is_window, mut trails, mut counts) = (router.plan.plan.window.is_some(), Vec::new(), Vec::new());
+        let (order, mut trails, mut counts) = (Operator::of(router.plan).order(), Vec::new(), Vec::new());
         let (mut views, mut readers, mut needs) = (Vec::new(), Vec::new(), Vec::new());
         for (cause, Located { views: changed, needs: own }) in located.into_iter().enumerate() {
             let is_traced = own.iter().any(|need| need.moved_by.is_none());
             let trail = |same: &Vec<ViewKey>| is_traced.then(|| Trail::of(router, &same[0], span));
             trails.extend(changed.iter().map(trail).map(Option::unwrap_or_default));
-            counts.extend(is_window.then(|| transactions(&trails[views.len()], &own, span).len()));
+            counts.extend(order.map(|_| transactions(&trails[views.len()], &own, span).len()));
             readers.push(views.len()..views.len() + changed.len());
             views.extend(changed);
             needs.extend(own.into_iter().map(|need| (need, cause)));
         }
-        let quotas = is_window.then(|| MoveQuotas::new(router.plan.greatest_limit, &counts, may_skim));
+        let quotas = order.map(|_| MoveQuotas::new(router.plan.greatest_limit, &counts, may_skim));
         needs.sort_by(|(a, _), (b, _)| a.group.cmp(&b.group));
         let groups = needs.chunk_by(|(a, _), (b, _)| a.group == b.group).map(|same| same[0].0.group.clone());
-        let scan = match quotas.as_ref().zip(router.plan.plan.window.as_ref()) {
+        let scan = match quotas.as_ref().zip(order) {
             Some((quotas, order)) => Scan::ordered(groups.collect(), end.begun(), quotas.range(order)),
             None => Scan::new(groups.collect(), end.begun(), start.cursor().cloned(), usize::MAX),
         };
@@ -234,7 +235,9 @@ impl MovedRows {
 
     /// Stops reading for the moves that have had enough rows, and cuts them after the page's last.
     fn cut_at_quotas(&mut self, router: Router<'_>, asked: &[Group], page: &Page) {
-        let (Some(quotas), Some(order)) = (&mut self.quotas, &router.plan.plan.window) else { return };
+        let (Some(quotas), Some(order)) = (&mut self.quotas, Operator::of(router.plan).order()) else {
+            return;
+        };
         let rows =
             page.items.iter().filter_map(|item| Some((&asked[item.group as usize], item.new.as_ref()?)));
         for (group, _) in rows.clone().filter(|(_, row)| router.plan.outer().admits(row)) {

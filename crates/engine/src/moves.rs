@@ -24,6 +24,8 @@ use crate::empty_groups::EmptyGroups;
 use crate::flips::{Flips, MOST_VALUES, Moved, or_perhaps};
 use crate::group_sizes::GroupSizes;
 use crate::ids::{Map, PathId, Set, SubscriptionId};
+use crate::operator::Operator;
+use crate::plan::SharedPlan;
 use crate::probe::{Listed, Memo, Reader};
 use crate::progress::Span;
 use crate::reach::{ViewKey, constants};
@@ -95,9 +97,9 @@ pub struct Failures {
 pub struct Unlisted(BTreeMap<SubscriptionId, Vec<(Position, Xid)>>);
 
 impl Unlisted {
-    /// Takes them all, unless they are windows. Each subscription comes with the first of its transactions.
-    pub fn take_for_pages(&mut self, plan: &Plan) -> Vec<(SubscriptionId, Position)> {
-        let taken = self.0.extract_if(.., |_, _| plan.window.is_none());
+    /// Takes them all, unless the operator takes cuts. Each subscription comes with the first of its transactions.
+    pub fn take_for_pages(&mut self, plan: &SharedPlan) -> Vec<(SubscriptionId, Position)> {
+        let taken = self.0.extract_if(.., |_, _| !Operator::of(plan).takes_cuts());
         taken.filter_map(|(id, all)| Some((id, all.iter().min()?.0))).collect()
     }
 
@@ -177,7 +179,7 @@ impl<'a> Locator<'a> {
     /// them for each transaction would then cost more than all that the windows are given.
     fn for_all_windows(&self, path: PathId, mut values: BTreeSet<&'a Key>) -> Option<Vec<Need>> {
         let Router { views, plan, .. } = self.router;
-        if plan.plan.window.is_none() || plan.has_own_groups() || self.in_order.is_some() {
+        if Operator::of(plan).order().is_none() || plan.has_own_groups() || self.in_order.is_some() {
             return None;
         }
         let mut select = plan.select_of(path);
@@ -424,9 +426,9 @@ impl<'a> Locator<'a> {
         if among_all_rows.is_empty() {
             return Ok(());
         }
-        let most = match plan.plan.window {
-            Some(_) => MOST_VALUES_OF_A_WINDOW,
-            None => self.in_order.map_or(MOST_VALUES, <[_]>::len),
+        let most = match Operator::of(plan).takes_cuts() {
+            true => MOST_VALUES_OF_A_WINDOW,
+            false => self.in_order.map_or(MOST_VALUES, <[_]>::len),
         };
         for (id, reader) in readers {
             let probe = reader.at(position, memo);

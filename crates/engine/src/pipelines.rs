@@ -12,6 +12,7 @@ use crate::large_transactions::LargeTransactions;
 use crate::live::Pipeline;
 use crate::loads::Asker;
 use crate::meter::Meter;
+use crate::operator::Operator;
 use crate::progress::Span;
 use crate::reach::{Reach, roots};
 use crate::shared::Shared;
@@ -147,8 +148,8 @@ impl Pipelines {
             if let Some(subscription) = worker.subscriptions.get_mut(id).filter(|it| it.delivered.is_none()) {
                 subscription.delivered = Some(frontier);
                 worker.effects.push(Effect::Live { subscription: id, since: frontier });
-                if shared.plans.get(asker.task.plan).plan.window.is_some() {
-                    self.of(asker.task.plan).deliveries.open_window(shared, worker, id);
+                if Operator::of(plan).has_state() {
+                    self.of(asker.task.plan).deliveries.open(shared, worker, id);
                 }
             }
         }

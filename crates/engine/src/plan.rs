@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use sv_model::{Group, Row};
+use sv_model::{Group, Order, Row};
 use sv_query::{AccessPath, Index, Keys, Plan, Select, SelectId, Term};
 
 use crate::ids::{FamilyId, PathId};
@@ -83,6 +83,11 @@ impl SharedPlan {
     /// constants, or they are the plan's route anyway.
     pub fn can_spread(&self) -> bool {
         self.has_multivalued_path() && (self.has_own_groups() || self.outer().keyed)
+    }
+
+    /// The plan must be a window's.
+    pub fn order(&self) -> &Order {
+        self.plan.window.as_ref().expect("the plan is a window's")
     }
 
     pub fn outer(&self) -> &Select {

@@ -7,6 +7,7 @@ use crate::catch_up::CatchUps;
 use crate::first_sync::FirstSync;
 use crate::ids::{PlanId, ReadId, RequestId, SubscriptionId};
 use crate::interface::{ReadFailure, Reason};
+use crate::operator::State;
 use crate::patience::{gives_way, is_hopeless, live_patience, patience};
 use crate::pipelines::Pipelines;
 use crate::reads::Answer;
@@ -67,7 +68,7 @@ impl Tasks {
     /// Forgets a subscription that has ended.
     pub fn forget(&mut self, worker: &mut Worker, plan: PlanId, id: SubscriptionId) {
         self.pipelines.get_mut(plan).into_iter().for_each(|pipeline| pipeline.deliveries.forget(worker, id));
-        worker.windows.take_margin(id);
+        State::take_live(worker, id);
     }
 
     /// Ends all the work for a plan whose last subscription has ended.

@@ -11,21 +11,19 @@ use sv_model::{Position, Priority, planted};
 
 use super::barriers::Barriers;
 use super::fence_index::{FenceIndex, Skipped};
-use super::twins::{Likeness, Outcome, Search, Twin, Twins};
-use crate::budget::Budget;
+use super::twins::{Outcome, Search, Twin, Twins};
+use crate::budget::{Budget, Turn};
 use crate::bundle::Bundle;
-use crate::evaluation::Evaluation;
 use crate::event::Event;
 use crate::ids::{Map, PlanId, Set, SubscriptionId};
-use crate::interface::{Effect, Reason};
+use crate::interface::Effect;
 use crate::loads::Asker;
+use crate::operator::{Advance, Operator, State, Stretch};
 use crate::progress::{Progress, Span};
 use crate::reach::ViewKey;
 use crate::routing::{Posts, Routed};
 use crate::scheduler::{Job, Scale, Task};
 use crate::shared::Shared;
-use crate::window::first_rows::Turn;
-use crate::window::stage::WindowStage;
 use crate::worker::Worker;
 
 /// A delivery that takes more work than this queues with the storms.
@@ -37,52 +35,18 @@ const OVERHEAD: usize = 8;
 /// The memory of a routed bundle's place in [`Pending::routed`], with its share of the rest.
 const ROUTED_BYTES: usize = 48;
 
-/// A subscription that has one of these is in the scheduler's queue, or waits at a barrier. A window may also wait for
-/// the store.
+/// A subscription that has one of these is in the scheduler's queue, or waits at a barrier. Its operator may also wait
+/// for the store.
 #[derive(Default)]
 struct Pending {
     /// Each bundle comes with the position that precedes all its rows.
     routed: SmallVec<[(Position, Arc<Bundle>); 1]>,
-    /// An evaluation that has taken more than one turn, with the transactions that it covers.
-    running: Option<Box<(Span, Work)>>,
+    /// An advance that has taken more than one turn, with the transactions that it covers.
+    running: Option<Box<(Span, Advance)>>,
     /// A running window's search for a twin.
     search: Option<Box<Search>>,
     /// Whether a client is waiting to hear that the subscription has advanced.
     is_awaited: bool,
-}
-
-enum Work {
-    Evaluation(Evaluation),
-    Window(Box<WindowStage>),
-}
-
-impl Work {
-    fn run(
-        &mut self,
-        shared: &Shared,
-        worker: &mut Worker,
-        id: SubscriptionId,
-        budget: &mut Budget,
-    ) -> Result<Turn, Reason> {
-        match self {
-            Work::Window(stage) => stage.run(shared, worker, budget),
-            Work::Evaluation(evaluation) => {
-                let is_done = evaluation.run(worker.reader(shared, id).ok_or(Reason::Ended)?, budget);
-                Ok(if is_done.map_err(Reason::of_filter)? { Turn::Finished } else { Turn::Paused })
-            }
-        }
-    }
-
-    fn finish(self, worker: &mut Worker, id: SubscriptionId, previous: &mut Arc<[Event]>) -> Arc<[Event]> {
-        match self {
-            Work::Evaluation(evaluation) => evaluation.finish(previous),
-            Work::Window(stage) => {
-                let (events, margin) = stage.finish(previous);
-                worker.windows.put_margin(id, margin);
-                events
-            }
-        }
-    }
 }
 
 impl Pending {
@@ -161,7 +125,7 @@ impl Deliveries {
         mut posts: Posts,
         is_bulk: bool,
     ) {
-        if shared.plans.get(self.plan).plan.window.is_some() {
+        if self.operator(shared).has_state() {
             self.drop_unwatched(shared, worker, span, &mut posts);
         }
         for (id, bundle) in posts {
@@ -263,17 +227,16 @@ impl Deliveries {
         }
     }
 
-    /// Drops the posts to windows that watch none of their rows. A window that has anything else to decide keeps them
-    /// all, because that may take its fence further out.
+    /// Drops the posts to subscriptions that watch none of their rows. One that has anything else to decide keeps them
+    /// all, because it may then watch more.
     fn drop_unwatched(&self, shared: &Shared, worker: &Worker, span: Span, posts: &mut Posts) {
-        let order = shared.plans.get(self.plan).plan.window.as_ref().expect("the plan is a window's");
+        let operator = self.operator(shared);
         let (mut concerned, budget) = (Set::default(), &mut Budget::for_sparing());
         for (id, bundle) in &*posts {
-            let (Some(margin), Some(reader)) = (worker.windows.margin(*id), worker.reader(shared, *id))
-            else {
+            let Some(reader) = worker.reader(shared, *id) else {
                 continue;
             };
-            if bundle.is_watched(order, margin.watched(), budget)
+            if operator.watches(worker, *id, bundle, budget)
                 || self.barriers.first(reader).is_some_and(|at| at < span.through)
                     && !planted!("window-behind-barrier-unwatching")
             {
@@ -283,19 +246,18 @@ impl Deliveries {
         posts.retain(|(id, _)| concerned.contains(id) || self.pending.contains_key(id));
     }
 
-    /// Has a window that is going live find its fence.
-    pub fn open_window(&mut self, shared: &Shared, worker: &mut Worker, id: SubscriptionId) {
+    /// Has a subscription that is going live read its operator's state.
+    pub fn open(&mut self, shared: &Shared, worker: &mut Worker, id: SubscriptionId) {
         let span = Span { after: shared.frontier(), through: shared.frontier() };
         let asker =
             Asker { task: self.task(id, Scale::Opening), priority: Priority::Resume, subscription: None };
         if !planted!("window-opening-unindexed") {
             self.fences.widen(id, worker.reader(shared, id).expect("it is going live"));
         }
-        match WindowStage::new(shared, worker, (asker, id), (span, None), Vec::new()) {
-            Ok(stage) => {
-                self.pending_of(worker, id, Scale::Opening).running =
-                    Some((span, Work::Window(stage.into())).into())
-            }
+        let (from, through) = (Progress::Through(span.after), span.through);
+        let stretch = Stretch { asker, subscription: id, from, through, is_skimmed: false };
+        match self.operator(shared).advance(shared, worker, stretch, None, std::iter::empty()) {
+            Ok(advance) => self.pending_of(worker, id, Scale::Opening).running = Some((span, advance).into()),
             Err(reason) => self.fall_behind(worker, id, reason.cause()),
         }
     }
@@ -318,6 +280,10 @@ impl Deliveries {
         })
     }
 
+    fn operator<'s>(&self, shared: &'s Shared) -> Operator<'s> {
+        Operator::of(shared.plans.get(self.plan))
+    }
+
     fn task(&self, subscription: SubscriptionId, scale: Scale) -> Task {
         Task { plan: self.plan, job: Job::Deliver { subscription, scale } }
     }
@@ -337,10 +303,10 @@ impl Deliveries {
         let (Some(pending), Some(reader)) = (self.pending.get_mut(&id), worker.reader(shared, id)) else {
             return;
         };
-        let (span, mut work) = match pending.running.take() {
-            // A window that is going live may reach views that live delivery is still hydrating.
+        let (span, mut advance) = match pending.running.take() {
+            // One that is going live may reach views that live delivery is still hydrating.
             Some(running)
-                if matches!(&running.1, Work::Window(stage) if stage.is_opening())
+                if running.1.is_opening()
                     && let Some(barrier) =
                         self.barriers.first(reader).filter(|at| *at <= running.0.after) =>
             {
@@ -372,35 +338,27 @@ impl Deliveries {
                 let ready =
                     pending.routed.drain_filter(|(after, _)| *after < through).map(|(_, bundle)| bundle);
                 let span = Span { after, through: through.max(delivered) };
-                let is_storm = scale >= STORM && reader.plan.plan.window.is_some();
-                let likeness =
-                    is_storm.then(|| Likeness::of(reader, Span { after: after.max(delivered), ..span }));
-                let work = match worker.windows.take_margin(id) {
-                    None => Work::Evaluation(Evaluation::new(Progress::Through(delivered), ready)),
-                    margin => {
-                        let asker = Asker { task: bulk, priority: Priority::Move, subscription: None };
-                        let start = (Span { after: delivered, ..span }, margin);
-                        let stage = WindowStage::new(
-                            shared,
-                            worker,
-                            (asker, id),
-                            start,
-                            ready.chain(skipped).collect(),
-                        );
-                        Work::Window(stage.expect("it has a margin to start from").into())
-                    }
-                };
+                let asker = Asker { task: bulk, priority: Priority::Move, subscription: None };
+                let from = Progress::Through(delivered);
+                let stretch =
+                    Stretch { asker, subscription: id, from, through: span.through, is_skimmed: false };
+                let (operator, state) =
+                    (Operator::of(shared.plans.get(self.plan)), State::take_live(worker, id));
+                let advance = operator.advance(shared, worker, stretch, state, ready.chain(skipped));
+                let mut advance =
+                    advance.expect("only reading a state can fail, and a live subscription has its own");
                 self.routed -= count - pending.routed.len();
-                if let (Some(likeness), Work::Window(stage)) = (likeness.flatten(), &work) {
-                    pending.search = Some(Search::new(shared, worker, own, (likeness, stage), budget));
+                if let Some(stage) = advance.window().filter(|_| scale >= STORM) {
+                    let undelivered = Span { after: after.max(delivered), ..span };
+                    pending.search = Search::new(shared, worker, (own, id), (undelivered, stage), budget);
                 }
-                (span, work)
+                (span, advance)
             }
         };
-        if let (Some(search), Work::Window(stage)) = (&mut pending.search, &mut work) {
+        if let (Some(search), Some(stage)) = (&mut pending.search, advance.window()) {
             match self.twins.find(search, id, own, shared.tick) {
                 Twin::None => {}
-                Twin::Awaited => return pending.running = Some(Box::new((span, work))),
+                Twin::Awaited => return pending.running = Some(Box::new((span, advance))),
                 Twin::Finished(Outcome { events, margin }) => {
                     budget.charge(events.len() / 4);
                     worker.counters.windows_copied += 1;
@@ -408,23 +366,21 @@ impl Deliveries {
                 }
             }
         }
-        match work.run(shared, worker, id, budget) {
+        match advance.run(shared, worker, budget) {
             Err(reason) => return self.fall_behind(worker, id, reason.cause()),
             Ok(Turn::Finished) => {}
             Ok(turn) => {
-                pending.running = Some(Box::new((span, work)));
+                pending.running = Some(Box::new((span, advance)));
                 if turn == Turn::Paused {
                     worker.scheduler.resume(own);
                 }
                 return;
             }
         }
-        let is_widened = matches!(&work, Work::Window(stage) if stage.has_read());
-        let search = match (pending.search.take(), &work) {
-            (Some(search), Work::Window(stage)) => Some((search, stage.furthest().clone())),
-            _ => None,
-        };
-        let events = work.finish(worker, id, &mut self.previous);
+        let watches_more = advance.watches_more();
+        let search = pending.search.take().and_then(|it| Some((it, advance.window()?.furthest().clone())));
+        let (events, state) = advance.finish(&mut self.previous);
+        state.into_iter().for_each(|state| state.keep_live(worker, id));
         if let Some((search, furthest)) = search {
             self.twins.end(worker, (*search, id), Some((&events, furthest)));
         }
@@ -437,7 +393,7 @@ impl Deliveries {
         } else {
             worker.scheduler.wake(small);
         }
-        if is_widened {
+        if watches_more {
             let reader = worker.reader(shared, id).expect("it was just read");
             if !planted!("window-widening-unindexed") {
                 self.fences.widen(id, reader);
@@ -452,7 +408,7 @@ impl Deliveries {
     /// Ends a subscription's live delivery. Its clients catch up, which makes it live again.
     pub fn fall_behind(&mut self, worker: &mut Worker, id: SubscriptionId, cause: &'static str) {
         self.forget(worker, id);
-        worker.windows.take_margin(id);
+        State::take_live(worker, id);
         if let Some(subscription) = worker.subscriptions.get_mut(id).filter(|it| it.delivered.is_some()) {
             (subscription.delivered, subscription.fell_behind) = (None, Some(worker.now));
             worker.effects.push(Effect::FellBehind { subscription: id, cause });

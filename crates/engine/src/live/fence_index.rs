@@ -116,7 +116,7 @@ impl FenceIndex {
         bundles: &[(ViewKey, Arc<Bundle>)],
         posts: &mut Posts,
     ) -> usize {
-        let order = shared.plans.get(plan).plan.window.as_ref().expect("the plan is a window's");
+        let order = shared.plans.get(plan).order();
         let (mut spared, budget, sorting) = (0, &mut Budget::for_sparing(), &mut Budget::new(SORTING));
         for (view @ (path, key), bundle) in bundles {
             let mut post =

@@ -33,6 +33,7 @@ use crate::loads::Asker;
 use crate::meter::{HeldRows, Meter};
 use crate::moved_rows::{MovedRows, Writes};
 use crate::moves::{Failures, Locator};
+use crate::operator::Operator;
 use crate::progress::{Progress, Span};
 use crate::reach::{Reach, ViewKey};
 use crate::reads::Answer;
@@ -224,7 +225,7 @@ impl Pipeline {
         span: Span,
         changes: &[Arc<Candidate>],
     ) {
-        let many = shared.plans.get(self.plan).plan.window.as_ref().map(|_| fence_index::FEWEST_WINDOWS);
+        let many = Operator::of(shared.plans.get(self.plan)).order().map(|_| fence_index::FEWEST_WINDOWS);
         let routed = shared.router(self.plan).route_to_shared_keys(changes, many, &self.meter);
         self.deliveries.post_changed(shared, worker, span, routed);
     }
@@ -285,7 +286,7 @@ impl Pipeline {
             || reach.views().filter_map(|(_, id)| shared.views.get(id)).map(|view| view.values.len());
         let reading = self.moves.iter().filter(|(id, _)| !self.locked.contains(id));
         self.awaits_move = self.moves.len() - self.locked.len() >= CONCURRENT_MOVES
-            || plan.plan.window.is_some()
+            || Operator::of(plan).order().is_some()
                 && reach.missing.is_empty()
                 && values().sum::<usize>() > CONCURRENT_GROUPS / 10
                 && reading.map(|(_, (_, rows))| rows.groups()).sum::<usize>() >= CONCURRENT_GROUPS;
@@ -380,7 +381,7 @@ impl Pipeline {
         worker.counters.locating_work += spent.used_of(0) as u64;
         worker.counters.moves_read += started.len() as u64;
         of_filters.into_iter().for_each(|(id, _)| self.deliveries.fall_behind(worker, id, "filter_failed"));
-        for (id, _) in unlisted.take_for_pages(&shared.plans.get(self.plan).plan) {
+        for (id, _) in unlisted.take_for_pages(shared.plans.get(self.plan)) {
             self.deliveries.fall_behind(worker, id, "too_many_groups");
         }
         self.deliveries.post(shared, worker, span, unlisted.into_cuts(span.through), true);

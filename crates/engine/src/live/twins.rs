@@ -33,7 +33,7 @@ const LONGEST_WAIT: u64 = 8;
 
 /// It stands for the rows of a query at every position from `after` to `through`.
 #[derive(Clone, PartialEq, Eq, Hash)]
-pub struct Likeness {
+struct Likeness {
     after: Position,
     through: Position,
     /// For each subquery whose result is all the values of some views, those views.
@@ -44,7 +44,7 @@ pub struct Likeness {
 
 impl Likeness {
     /// It is `None` if the window does not read the same views for the whole span.
-    pub fn of(reader: Reader<'_>, span: Span) -> Option<Likeness> {
+    fn of(reader: Reader<'_>, span: Span) -> Option<Likeness> {
         let Reader { plan, params, .. } = reader;
         if params.bytes() > MOST_CONSTANT_BYTES {
             return None;
@@ -91,20 +91,21 @@ pub struct Search {
 }
 
 impl Search {
-    /// The stage must not have run. `task` is the window's.
+    /// The stage is for the span, and must not have run. It is `None` if the window can have no twin.
     pub fn new(
         shared: &Shared,
         worker: &mut Worker,
-        task: Task,
-        (exact, stage): (Likeness, &WindowStage),
+        (task, id): (Task, SubscriptionId),
+        (span, stage): (Span, &WindowStage),
         budget: &mut Budget,
-    ) -> Box<Search> {
-        let (mut likeness, span) = (exact.clone(), Span { after: exact.after, through: exact.through });
+    ) -> Option<Box<Search>> {
+        let exact = Likeness::of(worker.reader(shared, id)?, span)?;
+        let mut likeness = exact.clone();
         let first = match &mut likeness.views[..] {
             [views] => FirstQuietRow::read(shared, worker, (task, span), views, stage, budget),
             _ => None,
         };
-        Box::new(Search { likeness, quiet: first.map(|first| (first, exact)), deadline: None })
+        Some(Box::new(Search { likeness, quiet: first.map(|first| (first, exact)), deadline: None }))
     }
 
     fn count_quiet_views(&mut self) {

@@ -120,7 +120,7 @@ impl Margin {
     }
 
     /// The window's rows, if they are all cached.
-    pub fn window(&self) -> Option<impl Iterator<Item = &Arc<SortedRow>>> {
+    pub fn window(&self) -> Option<impl ExactSizeIterator<Item = &Arc<SortedRow>>> {
         (self.uncached == 0).then(|| self.rows.range(..self.inside))
     }
 

@@ -73,7 +73,7 @@ impl Decisions {
         watched: &Range<&SortKey>,
         budget: &mut Budget,
     ) -> Result<bool, EvalError> {
-        let order = reader.plan.plan.window.as_ref().expect("the plan is a window's");
+        let order = reader.plan.order();
         while let Some(bundle) = self.todo.pop() {
             budget.charge(1);
             if let Bundle::Cuts(cuts) = &*bundle {
@@ -175,7 +175,7 @@ impl Decisions {
         let operation = decide(reader, &mut self.memo, candidate);
         budget.charge(reader.plan.cost(1, candidate.row_bytes()) + self.memo.take_steps() / 2);
         let Some(operation) = operation? else { return Ok(()) };
-        let order = reader.plan.plan.window.as_ref().expect("the plan is a window's");
+        let order = reader.plan.order();
         let transaction = self.transaction(candidate.position, candidate.xid);
         // A margin is not charged for preparing keys, so that must not be left to it.
         match candidate.sort_keys(order) {

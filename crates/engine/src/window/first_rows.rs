@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use sv_model::{Edge, Group, OrderedRange, Page, Position, SortKey, Want};
 use sv_query::{EvalError, Keys, Plan};
 
-use crate::budget::Budget;
+use crate::budget::{Budget, Turn};
 use crate::empty_groups::EmptyGroups;
 use crate::ids::SubscriptionId;
 use crate::interface::{ReadRequest, Reason};
@@ -33,16 +33,6 @@ const LARGE_VIEW_BYTES: usize = 64 << 10;
 const MOST_SEPARATE_VIEWS: usize = 7;
 /// A window's rows must fit in memory together.
 const MAX_WINDOW_BYTES: usize = 64 << 20;
-
-/// How far a piece of work has come in one turn.
-#[derive(PartialEq)]
-pub enum Turn {
-    Finished,
-    /// The budget ran out.
-    Paused,
-    /// Its task will be woken when the store has answered.
-    Waiting,
-}
 
 /// The rows of some groups, in order.
 struct Stream {
@@ -84,7 +74,7 @@ impl FirstRows {
         budget: &mut Budget,
     ) -> Result<FirstRows, Reason> {
         let reader = worker.reader(shared, subscription).ok_or(Reason::Ended)?;
-        let order = reader.plan.plan.window.clone().expect("the plan is a window's");
+        let order = reader.plan.order().clone();
         let bounds = reader.plan.outer().bounds(&order, reader.params);
         let stretches = Edge::reserved_before(&order, &bounds).into_iter().chain([bounds]);
         let range = |edges| OrderedRange::new(order.clone(), edges, wanted);

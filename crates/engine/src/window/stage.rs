@@ -8,14 +8,14 @@
 //! goes, and if that is not far enough it is extended by reading the first rows.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use sv_model::{Order, Position, Row, SortKey, Xid, planted};
 
 use super::decisions::{Decisions, Transaction};
-use super::first_rows::{FirstRows, Turn};
-use crate::budget::Budget;
+use super::first_rows::FirstRows;
+use crate::budget::{Budget, Turn};
 use crate::bundle::Bundle;
 use crate::event::{Candidate, Event, Operation};
 use crate::ids::{Set, SubscriptionId};
@@ -73,15 +73,20 @@ impl WindowStage {
         shared: &Shared,
         worker: &Worker,
         (asker, subscription): (Asker, SubscriptionId),
-        (span, margin): (Span, Option<Box<Margin>>),
-        bundles: Vec<Arc<Bundle>>,
+        (mut span, margin): (Span, Option<Box<Margin>>),
+        (bundles, is_skimmed): (Vec<Arc<Bundle>>, bool),
     ) -> Result<WindowStage, Reason> {
+        // With no rows to decide, the window is read only to learn that it can be. At the end of the span that is
+        // usually the same read as the one with which it goes live.
+        if bundles.is_empty() && margin.is_none() {
+            span.after = span.through;
+        }
         let unsettled = margin.is_none().then(Default::default);
         let margin = match margin {
             Some(margin) => margin,
             None => {
                 let reader = worker.reader(shared, subscription).ok_or(Reason::Ended)?;
-                let order = reader.plan.plan.window.as_ref().expect("the plan is a window's");
+                let order = reader.plan.order();
                 let [from, to] = reader.plan.outer().bounds(order, reader.params).map(|edge| edge.key(order));
                 let bounds = from.and_then(|from| Ok(from..to?)).map_err(Reason::FilterFailed)?;
                 Box::new(Margin::new(span.after, reader.limit(), bounds))
@@ -100,7 +105,7 @@ impl WindowStage {
             reading,
             reads,
             furthest,
-            is_skimmed: false,
+            is_skimmed,
             events,
         })
     }
@@ -178,7 +183,7 @@ impl WindowStage {
             } else {
                 match &mut self.todo {
                     Todo::Undecided => {
-                        let order = reader.plan.plan.window.as_ref().expect("the plan is a window's");
+                        let order = reader.plan.order();
                         let limit = self.margin.limit();
                         let most_events = EVENTS_PER_ROW * (limit + worker.windows.depth_outside(limit));
                         self.todo = Todo::Deciding(Decisions::new(
@@ -244,8 +249,7 @@ impl WindowStage {
         worker: &mut Worker,
         budget: &mut Budget,
     ) -> Result<bool, Reason> {
-        let plan = shared.plans.get(self.asker.task.plan).plan.clone();
-        let order = plan.window.as_ref().expect("the plan is a window's");
+        let order = shared.plans.get(self.asker.task.plan).order();
         let (events, steps) = self.applying.as_mut().expect("a transaction is being applied");
         let (_, crossings) = self.unsettled.as_mut().expect("the fence settles afterwards");
         // All removals come first, since one row may take the key that another has just given up.
@@ -324,61 +328,4 @@ fn side<'e>(
         Err(_) => Cow::Owned(order.key(row).map_err(Reason::FilterFailed)?),
     };
     Ok((key, row))
-}
-
-/// The stages of a cohort's members. They run side by side, since any of them may wait for the store.
-#[derive(Default)]
-pub struct Stages(VecDeque<WindowStage>);
-
-impl Stages {
-    /// `span` is the part of the cohort's page that the subscription's clients lack, and `margin` is from its start.
-    pub fn add(
-        &mut self,
-        shared: &Shared,
-        worker: &Worker,
-        (asker, id): (Asker, SubscriptionId),
-        (mut span, margin): (Span, Option<Box<Margin>>),
-        bundles: Vec<Arc<Bundle>>,
-        is_skimmed: bool,
-    ) -> Result<(), Reason> {
-        // With no rows to decide, the window is read only to learn that it can be. At the end of the span that is
-        // usually the same read as the one with which it goes live.
-        if bundles.is_empty() && margin.is_none() {
-            span.after = span.through;
-        }
-        let stage = WindowStage::new(shared, worker, (asker, id), (span, margin), bundles)?;
-        self.0.push_back(WindowStage { is_skimmed, ..stage });
-        Ok(())
-    }
-
-    /// Gives every stage a turn, and tells `answer` about those that end.
-    pub fn run(
-        &mut self,
-        shared: &Shared,
-        worker: &mut Worker,
-        budget: &mut Budget,
-        mut answer: impl FnMut(&mut Worker, SubscriptionId, Result<Arc<[Event]>, Reason>),
-    ) -> Turn {
-        let mut previous = Arc::default();
-        for _ in 0..self.0.len() {
-            let mut stage = self.0.pop_front().expect("they were counted");
-            let (id, through) = (stage.subscription, stage.span.through);
-            match stage.run(shared, worker, budget) {
-                Ok(Turn::Waiting) => self.0.push_back(stage),
-                Ok(Turn::Paused) => {
-                    self.0.push_front(stage);
-                    return Turn::Paused;
-                }
-                Ok(Turn::Finished) => {
-                    let (events, margin) = stage.finish(&mut previous);
-                    if through < shared.frontier() {
-                        worker.windows.put_between_pages(id, through, margin);
-                    }
-                    answer(worker, id, Ok(events));
-                }
-                Err(reason) => answer(worker, id, Err(reason)),
-            }
-        }
-        if self.0.is_empty() { Turn::Finished } else { Turn::Waiting }
-    }
 }

@@ -1,0 +1,210 @@
+//! A page of all the rows that pass a subscription's filter, at one position.
+//!
+//! The order of the rows depends on the query alone, so any node can go on from a page that another gave.
+
+use std::time::Duration;
+
+use sv_model::{Cursor, Group, Item, Position, Row, Want};
+use sv_query::EvalError;
+
+use super::{Place, ResultPage};
+use crate::budget::Budget;
+use crate::listing::Listing;
+use crate::probe::{Memo, Reader};
+use crate::reads::Answer;
+use crate::scan::Scan;
+use crate::shared::Shared;
+use crate::subset::{SubsetRead, cursor_after};
+use crate::worker::Worker;
+
+/// The first read asks for this many groups, so that a page does not wait for fills that it will not use.
+const FIRST_WINDOW: usize = 512;
+/// A page ends after this fraction of a lease, so that it keeps its progress instead of losing its holds.
+const PAGE_SHARE: u32 = 16;
+/// An ordinary filter takes far less work than this on one of the store's pages.
+const COSTLY_PAGE: usize = 1 << 19;
+
+/// It lists the subscription's groups, and then reads them.
+#[derive(Default)]
+pub struct RowsOpening {
+    listing: Option<Listing>,
+    reading: Option<Reading>,
+}
+
+struct Reading {
+    began: Duration,
+    scan: Scan,
+    memo: Memo,
+    /// A page from the store, and how many of its items have been filtered.
+    answer: Option<(Answer, usize)>,
+    /// The work of filtering those.
+    work: usize,
+    /// In a seek, the place after the last row of the last page that was filtered.
+    sought: Option<Cursor>,
+    rows: Vec<Row>,
+    bytes: usize,
+}
+
+enum Filtered {
+    /// The budget ran out, after this row if any has been filtered.
+    Part(Option<Cursor>),
+    All,
+    /// The client's page is full at this row.
+    Enough(Cursor),
+}
+
+impl RowsOpening {
+    pub fn run(
+        &mut self,
+        shared: &Shared,
+        worker: &mut Worker,
+        place: &Place,
+        answer: Option<Answer>,
+        budget: &mut Budget,
+    ) -> Result<Option<ResultPage>, EvalError> {
+        let (task, at) = (place.asker.task, place.at);
+        let reading = match &mut self.reading {
+            Some(reading) => {
+                reading.answer = reading.answer.take().or(answer.map(|answer| (answer, 0)));
+                reading
+            }
+            None => {
+                let Some(scan) = self.scan(shared, worker, place, budget)? else {
+                    worker.scheduler.postpone(task);
+                    return Ok(None);
+                };
+                self.reading.insert(Reading {
+                    began: worker.now,
+                    scan,
+                    memo: Memo::default(),
+                    answer: None,
+                    work: 0,
+                    sought: None,
+                    rows: Vec::new(),
+                    bytes: 0,
+                })
+            }
+        };
+        let reader = worker.reader(shared, place.subscription).expect("it was just seen");
+        let is_late = worker.now - reading.began > shared.limits.lease / PAGE_SHARE;
+        let more =
+            match reading.filter(reader, place.subset.as_ref(), at, shared.limits.page_bytes, budget)? {
+                // Otherwise it could take minutes over one of the store's pages, perhaps for a client that has gone.
+                Filtered::Part(Some(cursor)) if reading.work > COSTLY_PAGE && is_late => Some(cursor),
+                Filtered::Part(_) if reading.work > COSTLY_PAGE => {
+                    worker.scheduler.postpone(task);
+                    return Ok(None);
+                }
+                Filtered::Part(_) => {
+                    worker.scheduler.resume(task);
+                    return Ok(None);
+                }
+                Filtered::Enough(cursor) => Some(cursor),
+                Filtered::All if reading.scan.is_finished() => None,
+                Filtered::All if is_late && let Some(cursor) = reading.resume_point() => Some(cursor),
+                Filtered::All => {
+                    worker.read_next(shared, place.asker, &reading.scan);
+                    return Ok(None);
+                }
+            };
+        Ok(Some((std::mem::take(&mut reading.rows), more)))
+    }
+
+    /// The scan of the subscription's groups, less those that are known to be empty. It is `None` if listing them has
+    /// paused.
+    fn scan(
+        &mut self,
+        shared: &Shared,
+        worker: &Worker,
+        place: &Place,
+        budget: &mut Budget,
+    ) -> Result<Option<Scan>, EvalError> {
+        let (at, subset, memo) = (place.at, place.subset.as_ref(), &mut Memo::default());
+        let reader = worker.reader(shared, place.subscription).expect("the subscription exists");
+        let mut listing = match (self.listing.take(), subset.filter(|it| it.plan.uses_own_paths())) {
+            (Some(listing), _) => listing,
+            (None, None) => Listing::of(reader, at, memo)?,
+            (None, Some(subset)) => {
+                let mut listing = Listing::new(at);
+                subset.plan.own_groups().for_each(|group| listing.add(group));
+                listing
+            }
+        };
+        let is_wanted = |group: &Group| {
+            !shared.empty.is_empty_from(group, at) && subset.is_none_or(|it| it.may_match(reader, group))
+        };
+        let Some(groups) = listing.run_for(reader, memo, is_wanted, budget)? else {
+            self.listing = Some(listing);
+            return Ok(None);
+        };
+        Ok(Some(match subset.and_then(|subset| Some((subset, subset.plan.seek()?))) {
+            Some((subset, seek)) => subset.ordered_scan(seek, groups, (at, place.after.as_ref()))?,
+            None => Scan::new(groups, at, place.after.clone(), FIRST_WINDOW),
+        }))
+    }
+}
+
+impl Reading {
+    /// Where another page could take over. A seek can say that only once it has found a row.
+    fn resume_point(&self) -> Option<Cursor> {
+        match self.scan.want() {
+            Want::Ordered { .. } => self.sought.clone(),
+            _ => self.scan.resume_point(),
+        }
+    }
+
+    fn filter(
+        &mut self,
+        reader: Reader<'_>,
+        subset: Option<&SubsetRead>,
+        at: Position,
+        limit: usize,
+        budget: &mut Budget,
+    ) -> Result<Filtered, EvalError> {
+        let Some((Answer { asked, page }, done)) = &mut self.answer else { return Ok(Filtered::All) };
+        let seek = subset.and_then(|subset| subset.plan.seek());
+        let cursor = |item: &Item| {
+            let (group, row) = (&asked[item.group as usize], item.new.as_ref().expect("it is a row"));
+            let primary_key = reader.plan.plan.table.primary_key_of(row);
+            seek.map_or_else(
+                || Cursor { position: at, group: group.clone(), primary_key },
+                |seek| cursor_after(seek, at, group, row),
+            )
+        };
+        for item in &page.items[*done..] {
+            if budget.is_spent() {
+                return Ok(Filtered::Part(page.items[..*done].last().map(cursor)));
+            }
+            let previous = page.items[..*done].last().and_then(|item| item.new.as_ref());
+            *done += 1;
+            let (group, row) =
+                (&asked[item.group as usize], item.new.as_ref().expect("a page of rows has only rows"));
+            let probe = reader.at(at, &mut self.memo);
+            let is_sent = match subset {
+                Some(subset) => subset.sends(probe, (group, row), (&reader.plan.plan.table, previous)),
+                None => probe.includes(row).and_then(|is_in| Ok(is_in && probe.sends_under(group, row)?)),
+            };
+            let work = reader.plan.cost(1, row.encoded().len())
+                + subset.map_or(0, |subset| subset.cost(row))
+                + self.memo.take_steps() / 2;
+            budget.charge(work);
+            self.work += work;
+            if is_sent? {
+                self.rows.push(row.clone());
+                self.bytes += row.encoded().len();
+                if self.bytes >= limit || subset.is_some_and(|subset| self.rows.len() as u64 >= subset.wanted)
+                {
+                    return Ok(Filtered::Enough(cursor(item)));
+                }
+            }
+        }
+        if seek.is_some()
+            && let Some(last) = page.items.last()
+        {
+            self.sought = Some(cursor(last));
+        }
+        self.scan.advance(asked, page);
+        (self.answer, self.work) = (None, 0);
+        Ok(Filtered::All)
+    }
+}
