@@ -11,7 +11,10 @@
 //! changed rows ────────────────────────────────────┘
 //! ```
 //!
-//! The modules are best read in this order. Each imports only from those before it.
+//! Its state is in two parts. One *writer* owns all that does not depend on the subscriber, such as the views. A *worker*
+//! owns the subscriptions, and its tasks only read the rest. There is one worker so far, on the writer's thread.
+//!
+//! The modules are best read in this order.
 //!
 //! | | |
 //! |---|---|
@@ -19,13 +22,15 @@
 //! | `meter`, `large_transactions` | The memory of the rows that are in hand, and the room for them. |
 //! | `views`, `probe` | Subqueries are answered from shared, multi-version views. |
 //! | `reach`, `routing`, `plans` | The walk from subscriptions to views, and back from rows to subscriptions. |
-//! | `flips`, `moves`, `trail`, `moved_rows` | The rows that a change to a view may have moved. |
+//! | `shared`, `worker`, `requests`, `writer` | The two parts of the state, and all that one may ask of the other. |
 //! | `evaluation` | The exact decision for one subscription. |
 //! | `margins`, `window` | A further stage for windows, which keeps only the first rows in an order. |
+//! | `operator`, `subset` | What a plan makes of its rows. The schedules below work through it. |
+//! | `flips`, `moves`, `trail`, `moved_rows` | The rows that a change to a view may have moved. |
 //! | `live`, `pipelines` | The first schedule for those steps, which follows the log. |
 //! | `page_size`, `cohort`, `catch_up` | The second, which reads the store's history for clients that are behind. |
-//! | `window_sync`, `subset`, `first_sync` | A subscription's rows at one position, or some of them. |
-//! | `patience`, `engine` | Dispatch, failures and the passing of time. |
+//! | `first_sync` | The third, which gives a subscription's result at one position. |
+//! | `patience`, `tasks`, `engine` | Dispatch, failures and the passing of time. |
 //!
 //! `tests/stories` shows the behaviour as scripts, with the effects that each input has.
 
