@@ -247,7 +247,7 @@ impl Advance {
         matches!(self, Advance::Window(stage) if stage.has_read())
     }
 
-    /// For [twins](crate::live), which copy one window's work to another.
+    /// For live delivery's twins, which copy one window's work to another.
     pub fn window(&mut self) -> Option<&mut WindowStage> {
         if let Advance::Window(stage) = self { Some(stage) } else { None }
     }
