@@ -58,17 +58,13 @@ async fn in_a_task<T: Send + 'static>(read: impl Future<Output = T> + Send + 'st
     }
 }
 
-/// Takes the charges out of a call's replies. An earlier build puts its charge in the page.
+/// Takes the charges out of a call's replies.
 pub(crate) fn collect(replies: Replies, tab: Tab) -> Replies {
     let unsettled = tab.clone();
-    let others = replies.try_filter_map(move |mut reply| {
-        match &mut reply {
-            NodeReply::Charge(bytes) | NodeReply::Page(sv_ports::Page { filled_bytes: bytes, .. }) => {
-                tab.charge(std::mem::take(bytes))
-            }
-            _ => {}
-        }
-        ready(Ok(Some(reply).filter(|reply| !matches!(reply, NodeReply::Charge(_)))))
+    let others = replies.try_filter_map(move |reply| {
+        let NodeReply::Charge(bytes) = reply else { return ready(Ok(Some(reply))) };
+        tab.charge(bytes);
+        ready(Ok(None))
     });
     HeardOut(Some(Unsettled { replies: others.boxed(), tab: Some(unsettled) }.boxed())).boxed()
 }

@@ -44,13 +44,8 @@ pub(crate) async fn merge(read: Read, parts: Vec<PartialPage>) -> Result<Page, S
 fn merge_now(read: &Read, parts: Vec<PartialPage>) -> Result<Page, StoreError> {
     let more = parts.iter().filter_map(|part| part.page.more.as_ref()).min().cloned();
     let filled_bytes = parts.iter().fold(0, |sum, part| part.page.filled_bytes.saturating_add(sum));
-    let is_from_earlier_build = parts.iter().any(|part| part.page.is_from_earlier_build);
     if let Want::Ordered { range, .. } = &read.want {
-        return Ok(Page {
-            filled_bytes,
-            is_from_earlier_build,
-            ..merge_ordered(range, parts).ok_or_else(misfit)?
-        });
+        return Ok(Page { filled_bytes, ..merge_ordered(range, parts).ok_or_else(misfit)? });
     }
     let mut items = Vec::with_capacity(parts.iter().map(|part| part.page.items.len()).sum());
     for PartialPage { groups, page } in parts {
@@ -66,7 +61,7 @@ fn merge_now(read: &Read, parts: Vec<PartialPage>) -> Result<Page, StoreError> {
         }
     }
     items.sort_by_key(|item| (item.position, item.group));
-    Ok(Page { items, more, filled_bytes, is_from_earlier_build })
+    Ok(Page { items, more, filled_bytes })
 }
 
 /// The same for pages that are in the order of their rows' keys. Every part was asked for all the rows, since any one

@@ -13,7 +13,7 @@ use futures::future::{BoxFuture, join, join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use sv_model::CommitTimes;
-use sv_ports::{CommitsRead, Health, NodeId, Outage, Page, Read, Shard, Store, StoreError, Want};
+use sv_ports::{CommitsRead, Health, NodeId, Outage, Page, Read, Shard, Store, StoreError};
 use tokio::sync::{OnceCell, SemaphorePermit};
 use tokio::time::sleep;
 
@@ -213,10 +213,6 @@ impl Search<'_, '_> {
             }
         };
         match reply {
-            Some(Ok(NodeReply::Page(page))) if !self.can_take(&page) => {
-                self.dropped_fills.fetch_add(page.filled_bytes, Relaxed);
-                others.failure.get_or_insert_with(Outage::disputed_order);
-            }
             Some(Ok(NodeReply::Page(page))) => {
                 drop(replies);
                 return match self.keep(page).await {
@@ -239,10 +235,6 @@ impl Search<'_, '_> {
             _ => others.failure = Some(Outage::Peer("a store node's reply does not fit the read".into())),
         }
         others.gather(shards).await
-    }
-
-    fn can_take(&self, page: &Page) -> bool {
-        !matches!(&self.read.want, Want::Ordered { range, .. } if !range.can_take(page))
     }
 
     /// Drops a large part if the read has to wait for a seat. The part must then be asked for again.

@@ -15,12 +15,13 @@ use sv_ports::{
     SourceSnapshot, StoreError, Tab,
 };
 
-/// The range of versions that this build speaks. A new field or variant needs no new version: see
-/// `docs/formats.md`. Only a change to the framing or the encoding does.
-pub const VERSION: u8 = 3;
-pub const OLDEST_VERSION: u8 = 3;
+/// Nodes call each other only if they have the same version. A new field or variant needs no new one: see
+/// `docs/formats.md`.
+pub const VERSION: u8 = 4;
+/// The first byte of an announcement or a list of members, which are stored.
+const SEALED_FORMAT: u8 = 3;
 
-/// The limit on a request, and on a reply that a refetch can replace. Earlier builds read no larger message.
+/// The limit on a request, and on a reply that a refetch can replace.
 pub const MAX_FRAME_BYTES: usize = 512 << 20;
 /// Any other reply holds about a page, but always at least one row, and Postgres can send a row of up to 1 GiB.
 pub const MAX_REPLY_BYTES: usize = 1536 << 20;
@@ -111,7 +112,7 @@ pub enum NodeReply {
     /// The request is from a build that the receiver cannot read.
     Unreadable(String),
     Health(Health),
-    /// Bytes to charge to a read's tab. An earlier build sends no tab, and so never gets this.
+    /// Bytes to charge to a read's tab.
     Charge(u64),
 }
 
@@ -218,7 +219,7 @@ impl Secret {
 
     /// Encodes an announcement behind a signature and the version.
     pub fn seal(&self, announcement: &Announcement) -> Bytes {
-        let body = format::append(vec![VERSION], announcement);
+        let body = format::append(vec![SEALED_FORMAT], announcement);
         [self.sign(b"announcement", &body).as_bytes(), &body[..]].concat().into()
     }
 
@@ -228,8 +229,8 @@ impl Secret {
             return Err(WireError::Forged);
         }
         match body {
-            [OLDEST_VERSION..=VERSION, rest @ ..] => Ok(format::decode(rest)?),
-            [version, ..] => Err(DecodeError::version(*version, VERSION).into()),
+            [SEALED_FORMAT, rest @ ..] => Ok(format::decode(rest)?),
+            [version, ..] => Err(DecodeError::version(*version, SEALED_FORMAT).into()),
             [] => Err(DecodeError::Damaged.into()),
         }
     }

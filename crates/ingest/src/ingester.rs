@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use sv_model::collation::{CollationId, CollationReport};
-use sv_model::{Arrangement, ColumnId, Epoch, KeySpec, Position, SourceHistory, TableId, TableName};
+use sv_model::{Arrangement, ColumnId, Epoch, Position, SourceHistory, TableId, TableName};
 use sv_ports::{
     Fill, FillRequest, Health, Ingest, IngestError, LogWriter, Outage, Source, SourceHealth, SourceSnapshot,
     watch,
@@ -161,9 +161,6 @@ impl Ingest for Ingester {
     async fn fill(&self, request: FillRequest) -> Result<Fill, IngestError> {
         let leadership = self.leadership().await?;
         self.policy.check_table(&leadership.catalog(), request.arrangement.table)?;
-        if request.keys.iter().any(|key| request.arrangement.by.leaves_out(key)) {
-            return Err(IngestError::Invalid(KeySpec::LEFT_OUT.into()));
-        }
         fills::fill(leadership, request)
     }
 

@@ -200,14 +200,6 @@ impl KeySpec {
     /// Where one part of a key has many values, each of the row's keys repeats the other parts. If one of those is longer
     /// than this, the row has no keys, or a row of 400 KB could have gigabytes of them. So such a key is never looked up.
     pub const MAX_REPEATED_BYTES: usize = 256;
-    pub const LEFT_OUT: &str = "an array or a jsonb value cannot be looked up together with a value of over 256 bytes. \
-                                A newer serve node finds these rows in another way: upgrade the serve nodes";
-
-    /// Whether no row is given this key, because a part that it would repeat is too long.
-    pub fn leaves_out(&self, key: &Key) -> bool {
-        let mut parts = self.0.iter().zip(key.cells());
-        parts.any(|((_, form), part)| self.is_too_long(form, part.unwrap_or_default()))
-    }
 
     #[inline]
     fn is_too_long(&self, form: &KeyForm, part: &[u8]) -> bool {
@@ -336,9 +328,6 @@ mod tests {
             for (bytes, count) in [(256, 2), (257, 0)] {
                 let (folder, tags) = ("x".repeat(bytes), format!("{{1,{long}}}"));
                 assert_eq!(by.keys(&Row::new([Some(folder.as_bytes()), Some(tags.as_bytes())])).len(), count);
-                let key =
-                    Key::new(by.0.iter().map(|(slot, _)| Some([&folder, &long][*slot as usize].as_bytes())));
-                assert_eq!(by.leaves_out(&key), count == 0);
             }
         }
         let row = Row::new([Some(long.as_bytes()); 2]);

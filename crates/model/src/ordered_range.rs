@@ -1,16 +1,9 @@
 //! A stretch of an [`Order`], and the places between rows that bound one.
-//!
-//! Builds [can disagree](Order::is_disputed) on whether a row has a reserved key, and an earlier one does not say how it
-//! decides. They agree on all other rows. So a read that involves an earlier build goes on only until it meets such a row:
-//!
-//! - A reader does not [take](OrderedRange::can_take) an earlier store's page that has one, or begins after one.
-//! - That store may have left one for a later page, where this build's would never put it. So the reader then makes its
-//!   ranges [cautious](OrderedRange::is_cautious), as an earlier reader's always are.
 
 use serde::{Deserialize, Serialize};
 
 use crate::value::Evaluated;
-use crate::{Order, Page, Row, SortKey};
+use crate::{Order, Row, SortKey};
 
 /// An edge with so many columns is at the end of the [reserved keys](Order::key_or_reserved).
 const RESERVED: usize = u16::MAX as usize;
@@ -38,6 +31,10 @@ impl Edge {
             .then_some([first, Edge { columns: RESERVED, ..last }])
     }
 
+    pub fn is_at_reserved_key(&self, order: &Order) -> bool {
+        order.has_reserved_key(&self.row)
+    }
+
     /// A key that sorts at this place.
     pub fn key(&self, order: &Order) -> Evaluated<SortKey> {
         let key = match self.columns {
@@ -56,27 +53,11 @@ pub struct OrderedRange {
     pub from: Edge,
     pub to: Edge,
     pub rows: usize,
-    /// If so, and the order is disputed, a store refuses the read if its groups have any row with a reserved key.
-    #[serde(default = "crate::read::is_earlier_build")]
-    pub is_cautious: bool,
 }
 
 impl OrderedRange {
     pub fn new(order: Order, [from, to]: [Edge; 2], rows: usize) -> OrderedRange {
-        OrderedRange { order, from, to, rows, is_cautious: false }
-    }
-
-    pub fn cautious(&self) -> OrderedRange {
-        OrderedRange { is_cautious: true, ..self.clone() }
-    }
-
-    /// Whether the page's rows are in this build's order, and begin at the range's start.
-    pub fn can_take(&self, page: &Page) -> bool {
-        let edges = [&self.from, &self.to].into_iter().filter(|it| it.columns == self.order.columns.len());
-        let mut rows = edges.map(|edge| &edge.row).chain(page.items.iter().flat_map(|item| &item.new));
-        !(page.is_from_earlier_build
-            && self.order.is_disputed()
-            && rows.any(|row| self.order.has_reserved_key(row)))
+        OrderedRange { order, from, to, rows }
     }
 
     /// The keys of the rows that are between the edges.

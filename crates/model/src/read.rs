@@ -16,7 +16,7 @@ pub enum Want {
     /// The first rows at a position of all the groups together, which must be of one table. They come in the range's
     /// order and not in that of their cursors, so the reader goes on by asking for the range after the last row. A row
     /// that is in several of the groups is an item of each, and a page has all of those items or none. Only if
-    /// they are very large and the reader allows it may a page end among them, after at least the one of the first group.
+    /// they are very large may a page end among them, after at least the one of the first group.
     /// It then has a cursor, and the others are never sent.
     Ordered { at: Position, range: Arc<OrderedRange> },
 }
@@ -62,14 +62,6 @@ pub struct Page {
     pub more: Option<Cursor>,
     /// The size of the groups that had to be filled for this read. It is for accounting, and no part of the answer.
     pub filled_bytes: u64,
-    /// Whether any part of an ordered page is from a build that may [reserve other keys](crate::Order::is_disputed).
-    #[serde(default = "is_earlier_build")]
-    pub is_from_earlier_build: bool,
-}
-
-/// The value of a flag that only earlier builds leave out.
-pub(crate) fn is_earlier_build() -> bool {
-    true
 }
 
 impl Page {

@@ -49,11 +49,6 @@ pub enum Outage {
 }
 
 impl Outage {
-    /// A read has met a row on whose place [builds may disagree](sv_model::Order::is_disputed).
-    pub fn disputed_order() -> Outage {
-        Outage::Peer("a text is too costly to order until all store and serve nodes have one build".into())
-    }
-
     /// What a client is told.
     pub fn summary(&self) -> &'static str {
         match self {

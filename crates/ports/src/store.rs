@@ -26,9 +26,6 @@ pub struct Read {
     /// The page ends once its rows pass this size.
     pub limit_bytes: usize,
     pub priority: Priority,
-    /// Whether an ordered page may end among the copies of a row. An earlier build's reader needs all of them.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub may_cut_copies: bool,
     /// It is charged for the fills that the read begins, however the read ends. Without one, the page says what they cost.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tab: Option<Tab>,
@@ -84,7 +81,6 @@ impl Read {
             let renumbered = |item: Item| Item { group: item.group.saturating_add(first as u32), ..item };
             page.items.extend(part.items.into_iter().map(renumbered));
             (page.more, page.filled_bytes) = (part.more, page.filled_bytes.saturating_add(part.filled_bytes));
-            page.is_from_earlier_build |= part.is_from_earlier_build;
             (first, window) = (first + groups.len(), window.saturating_mul(4));
         }
         Ok(page)
@@ -213,7 +209,6 @@ mod tests {
                 after: None,
                 limit_bytes,
                 priority: Priority::Move,
-                may_cut_copies: true,
                 tab: None,
             };
             let (sent, mut found) = (Cell::new(0), Vec::new());

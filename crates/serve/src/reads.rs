@@ -99,7 +99,6 @@ impl Reads {
                 after,
                 limit_bytes,
                 priority,
-                may_cut_copies: true,
                 tab,
             };
             let charge = |dropped: Page| {
@@ -233,7 +232,6 @@ mod tests {
                 after: None,
                 limit_bytes: 0,
                 priority,
-                may_cut_copies: true,
                 tab: None,
             };
             gateway.read_within_room(read, |dropped| charged.set(charged.get() + dropped.filled_bytes))

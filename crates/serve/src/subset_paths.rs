@@ -103,7 +103,6 @@ async fn are_resident(client: &Client, mut groups: Vec<Group>, order: Order) -> 
         after: None,
         limit_bytes: 0,
         priority: Priority::FirstSync,
-        may_cut_copies: true,
         tab: None,
     };
     timeout(RESIDENCY_PATIENCE, client.node.store.read_resident(read)).await.is_ok_and(|page| page.is_ok())

@@ -234,7 +234,6 @@ async fn read(node: &StoreNode, groups: Vec<Group>, want: Want) -> usize {
         after: None,
         limit_bytes: 1 << 20,
         priority: Priority::Move,
-        may_cut_copies: true,
         tab: None,
     };
     let mut items = 0;

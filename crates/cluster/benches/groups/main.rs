@@ -54,7 +54,6 @@ impl Bench {
             after: None,
             limit_bytes: 1 << 20,
             priority: Priority::Move,
-            may_cut_copies: true,
             tab: None,
         };
         let mut items = 0;

@@ -16,7 +16,7 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName}
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig, crypto};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::wire::{OLDEST_VERSION, Secret, VERSION};
+use crate::wire::{Secret, VERSION};
 
 const MAGIC: &[u8; 6] = b"svpeer";
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-sharedview-peer";
@@ -129,7 +129,7 @@ impl Credentials {
     /// Exchanges hellos. Returns the other node's id, and this node's hello followed by the other's.
     async fn greet(&self, socket: &mut dyn PeerSocket) -> io::Result<(NodeId, [Hello; 2])> {
         let nonce = [&rand::random::<[u8; 12]>()[..], &*NONCE_END].concat();
-        let ours = [&MAGIC[..], &[OLDEST_VERSION, VERSION], &self.id.0.to_le_bytes(), &nonce].concat();
+        let ours = [&MAGIC[..], &[VERSION; 2], &self.id.0.to_le_bytes(), &nonce].concat();
         socket.write_all(&ours).await?;
         socket.flush().await?;
         let mut theirs = Hello::default();
@@ -138,9 +138,9 @@ impl Credentials {
             return Err(Error::other("it is not a sharedview node, or differs in using TLS"));
         }
         let (oldest, newest) = (theirs[6], theirs[7]);
-        if oldest > VERSION || newest < OLDEST_VERSION {
+        if !(oldest..=newest).contains(&VERSION) {
             return Err(Error::other(format!(
-                "it speaks peer versions {oldest} to {newest}, and this node {OLDEST_VERSION} to {VERSION}: \
+                "it speaks peer versions {oldest} to {newest}, and this node {VERSION}: \
                  upgrade the older one"
             )));
         }

@@ -31,7 +31,6 @@ fn other_builds_can_read_and_extend_every_request() {
         after: Some(cursor()),
         limit_bytes: 1 << 20,
         priority,
-        may_cut_copies: false,
         tab: None,
     };
     let (keys, priority) = (vec![cursor().primary_key], Priority::FirstSync);
@@ -55,8 +54,6 @@ fn other_builds_can_read_and_extend_every_request() {
         NodeRequest::Silence,
     ];
     golden::check("peer-requests", &requests);
-    let cutting = Read { may_cut_copies: true, ..read(Want::Rows { at: Position(8) }, Priority::Move) };
-    golden::check("peer-read-that-may-cut-copies", &NodeRequest::Read(cutting));
     let metered =
         Read { tab: Some(sv_ports::Tab::new(drop)), ..read(Want::Rows { at: Position(8) }, priority) };
     golden::check("peer-read-with-a-tab", &NodeRequest::Read(metered));
@@ -73,7 +70,7 @@ fn other_builds_can_read_and_extend_every_reply() {
     let (old, new) = (Some(sample::row("1")), Some(sample::row("2")));
     let items = vec![Item { position: Position(8), group: 1, xid: 2, old, new }];
     let replies = vec![
-        NodeReply::Page(Page { items, more: Some(cursor()), filled_bytes: 3, is_from_earlier_build: true }),
+        NodeReply::Page(Page { items, more: Some(cursor()), filled_bytes: 3 }),
         NodeReply::StoreFailed(StoreError::TooOld),
         NodeReply::StoreFailed(StoreError::Awaited),
         NodeReply::StoreFailed(StoreError::Invalid("too large".into())),
@@ -133,10 +130,5 @@ fn other_builds_can_read_and_extend_an_ordered_read() {
     let column = |(slot, ty)| SortColumn { slot, ty, descending: true, nulls_first: false };
     let (order, [from, to]) = (Order { columns: (0..).zip(types).map(column).collect() }, Edge::outermost());
     let range = OrderedRange::new(order, [from, to], 50).after(&sample::row("1"));
-    golden::check("peer-ordered-read", &Want::Ordered { at: Position(8), range: range.cautious().into() });
-    golden::check(
-        "peer-ordered-read-without-caution",
-        &Want::Ordered { at: Position(8), range: range.into() },
-    );
-    golden::check("peer-page-of-a-later-build", &NodeReply::Page(Page::default()));
+    golden::check("peer-ordered-read", &Want::Ordered { at: Position(8), range: range.into() });
 }

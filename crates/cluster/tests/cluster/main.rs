@@ -11,4 +11,3 @@ mod model;
 mod network;
 mod placement;
 mod silent_nodes;
-mod two_builds;

@@ -40,7 +40,6 @@ pub fn read_of(groups: Vec<Group>, want: Want) -> Read {
         after: None,
         limit_bytes: 1 << 20,
         priority: Priority::Move,
-        may_cut_copies: true,
         tab: None,
     }
 }
@@ -189,8 +188,6 @@ pub struct CopyState {
     pub filled_bytes: u64,
     /// If set, it keeps each read's tab here, as a fill does that goes on, and charges it a byte at once.
     pub tabs: Option<Vec<sv_ports::Tab>>,
-    /// Whether it sorts and replies as builds before `c850b071` do.
-    pub is_earlier_build: bool,
 }
 
 pub struct ModelCopy {
@@ -219,7 +216,7 @@ impl Store for ModelCopy {
         self.read(read).await
     }
 
-    async fn read(&self, mut read: Read) -> Result<Page, StoreError> {
+    async fn read(&self, read: Read) -> Result<Page, StoreError> {
         let (delay, complete, lost) = {
             let mut state = self.state.lock();
             state.reads += 1;
@@ -240,9 +237,7 @@ impl Store for ModelCopy {
         if read.groups.iter().any(|group| lost.contains(Shard::of(group))) {
             return Err(StoreError::TooOld);
         }
-        let is_from_earlier_build = self.state.lock().is_earlier_build;
-        ordered::collate(&mut read.want, &ordered::slow_over_runs(!is_from_earlier_build));
-        let mut page = Page { is_from_earlier_build, ..self.history.lock().read(&read) };
+        let mut page = self.history.lock().read(&read);
         page.filled_bytes = self.state.lock().filled_bytes;
         if let Some(count) = &self.state.lock().large_rows {
             let rows = page.items.iter_mut().flat_map(|item| &mut item.new);

@@ -28,7 +28,7 @@ fn count(texts: &[&str], filter: &str, subset: Option<(&str, u64)>) -> Option<us
     node.follow_all();
 
     let choice = CollationChoice::Source(CollationId::Oid(collation.oid));
-    let known = [(choice, KnownCollation { collation, order: Ok(slow_over_runs(true)) })];
+    let known = [(choice, KnownCollation { collation, order: Ok(slow_over_runs()) })];
     let (collations, catalog) = (Collations::new(Arc::new(known.into())), node.database.catalog.clone());
     let query = Query::parse(&shape("tasks", filter)).unwrap();
     let (plan, params) = query.plan(&catalog, &collations).unwrap();
@@ -52,7 +52,7 @@ fn count(texts: &[&str], filter: &str, subset: Option<(&str, u64)>) -> Option<us
         while !node.reads.is_empty() {
             let (read, request) = node.reads.remove(0);
             let ReadRequest { groups, mut want, after, limit_bytes, .. } = request;
-            collate(&mut want, &slow_over_runs(true));
+            collate(&mut want, &slow_over_runs());
             let page = node.database.read(&groups, want, after.as_ref(), limit_bytes);
             node.step(Input::Page { read, page });
             node.work_until_idle();

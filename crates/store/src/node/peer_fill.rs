@@ -136,7 +136,6 @@ async fn copy_rows(
         after: None,
         limit_bytes: session.context.config.chunk_bytes,
         priority: fill.priority,
-        may_cut_copies: true,
         tab: None,
     };
     let read_page =

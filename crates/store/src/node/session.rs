@@ -265,7 +265,6 @@ impl StoreSession {
             if !read.is_within(&self.replica.coverage().catalog.lineage) {
                 return Err(Outage::Stale.into());
             }
-            self.replica.check_keys(&read.groups)?;
             if read.groups.len() <= INLINE_GROUPS
                 && PageBuilder::new(&self.replica, &read, false).is_known_to_be_empty()
             {

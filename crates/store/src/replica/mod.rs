@@ -44,9 +44,7 @@ pub use intake::Intake;
 use parking_lot::Mutex;
 pub use read::{PageBuilder, ReadOutcome};
 pub use resident::long_key_bytes;
-use sv_model::{
-    Batch, Checkpoint, CommitTime, CommitTimes, Epoch, Group, KeySpec, Mark, Position, SourceHistory, planted,
-};
+use sv_model::{Batch, Checkpoint, CommitTime, CommitTimes, Epoch, Mark, Position, SourceHistory, planted};
 use sv_ports::{CommitsRead, Outage, Read, ResumePoint, Shard, ShardSet, StoreError, Want};
 pub use writer::RowsVersion;
 
@@ -204,17 +202,6 @@ impl Replica {
         let heard = read.heard.max(read.want.span().1);
         let is_stale = heard < *self.migrated_at.lock() && !planted!("migration-unheard");
         if is_stale { Err(Outage::Stale.into()) } else { Ok(()) }
-    }
-
-    /// A group that would be empty only because no row is given so long a key must not be answered as empty. This
-    /// build's planner never asks for one, but an earlier build's does.
-    pub fn check_keys(&self, groups: &[Group]) -> Result<(), StoreError> {
-        let mut long = groups.iter().filter(|group| group.key.encoded().len() > KeySpec::MAX_REPEATED_BYTES);
-        let is_left_out = |group: &Group| {
-            let catalog = &self.coverage().catalog;
-            catalog.arrangements.get(&group.arrangement).is_some_and(|(it, _)| it.by.leaves_out(&group.key))
-        };
-        if long.any(is_left_out) { Err(StoreError::Invalid(KeySpec::LEFT_OUT.into())) } else { Ok(()) }
     }
 
     /// Makes a page of the answer to a read whose position has arrived.

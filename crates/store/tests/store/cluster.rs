@@ -194,7 +194,6 @@ impl Cluster {
             after: None,
             limit_bytes,
             priority: Priority::FirstSync,
-            may_cut_copies: true,
             tab: None,
         }
     }

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use rand::prelude::*;
 use sv_fixtures::MemoryDisk;
 use sv_model::*;
-use sv_ports::{ShardSet, Store, StoreError};
+use sv_ports::{ShardSet, Store};
 use sv_store::{Config, DirectoryDisk, Disk};
 use tokio::time::sleep;
 
@@ -126,24 +126,6 @@ async fn an_ordered_page_has_only_some_copies_of_a_large_row_and_says_that_it_is
         assert!(all.starts_with(&page.items) && page.more.is_some() == is_cut, "at {at}");
         let expected = if is_cut { 1..=12 } else { all.len()..=all.len() };
         assert!(expected.contains(&page.items.len()), "{} copies at {at}", page.items.len());
-    }
-    let read = cluster.request(&groups, Want::Ordered { at: newest, range }, 16 << 20);
-    let of_earlier_build = sv_ports::Read { may_cut_copies: false, ..read };
-    let page = cluster.call(0, async |node| node.read(of_earlier_build).await).await.unwrap().unwrap();
-    assert_eq!((page.items.len(), page.more), (groups.len(), None));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_group_that_no_row_is_put_in_for_the_length_of_its_key_is_refused() {
-    let (cluster, _) = alone(Config::default()).await;
-    let by = KeySpec(vec![(1, KeyForm::Verbatim), by_member().by.0.remove(0)]);
-    let arrangement = Arrangement { table: TABLES[0], by };
-    let at = cluster.database.toggle(arrangement.clone());
-    let key = Key::new([Some(&[b'x'; 300][..]), Some(b"1")]);
-    let groups = [Group { arrangement: arrangement.id(), key }];
-    for want in [Want::Rows { at }, Want::Changes { after: at, through: at }] {
-        let outcome = cluster.read(&[0], cluster.request(&groups, want, 4096)).await;
-        assert!(matches!(outcome, Err(StoreError::Invalid(_))), "{outcome:?}");
     }
 }
 

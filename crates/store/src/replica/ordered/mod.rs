@@ -93,12 +93,6 @@ impl<'a> OrderedRead<'a> {
             let missing = groups.iter().filter(|group| !resident.contains(group)).cloned();
             return Err(Stop::Outcome(ReadOutcome::Missing(missing.collect())));
         };
-        if self.range.is_cautious
-            && self.range.order.is_disputed()
-            && !self.choose(&locations, SortKey::all_reserved(), FEWEST_KEYS)?.0.is_empty()
-        {
-            return Err(StoreError::from(Outage::disputed_order()).into());
-        }
         let keys = self.range.keys().map_err(unsortable)?;
         // One row more tells whether the answer goes on.
         let (choices, count) = self.choose(&locations, keys, self.range.rows.clamp(1, MAX_ROWS) + 1)?;
@@ -140,7 +134,7 @@ impl<'a> OrderedRead<'a> {
             }
             let before = bytes;
             for copy in copies {
-                if self.read.may_cut_copies && bytes - before > MAX_COPIES_BYTES {
+                if bytes - before > MAX_COPIES_BYTES {
                     return Ok(count);
                 }
                 bytes += size(copy)?;
