@@ -28,6 +28,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [Failover](ingest-failover.md): one slot that is handed over, and not a slot for each ingester.
 - [The log](log.md): broadcast first and save alongside, so that no reader waits for JetStream.
 - [Formats that can grow](formats.md): fields have names, except inside the long lists, and what cannot be read is never taken for lost.
+- [One build at a time](one-build-at-a-time.md): all nodes stop for this upgrade, and what was stored must open whole.
 
 ## The store
 

@@ -238,7 +238,10 @@ impl Store for ModelCopy {
             return Err(StoreError::TooOld);
         }
         let mut page = self.history.lock().read(&read);
-        page.filled_bytes = self.state.lock().filled_bytes;
+        match (&read.tab, self.state.lock().filled_bytes) {
+            (Some(tab), bytes) => tab.charge(bytes),
+            (None, bytes) => page.filled_bytes = bytes,
+        }
         if let Some(count) = &self.state.lock().large_rows {
             let rows = page.items.iter_mut().flat_map(|item| &mut item.new);
             for row in rows.filter(|row| row.encoded().len() > 1 << 20) {
