@@ -126,8 +126,8 @@ impl Order {
     /// others. A store cannot tell whose filter admits such a row, so it returns the row and leaves the error to the
     /// reader.
     ///
-    /// Later builds must reserve keys for the same rows. One read takes pages from several nodes, and would skip a row
-    /// that they put in different places. Some earlier builds [do differ](Self::is_disputed).
+    /// Builds that run together must reserve keys for the same rows. One read takes pages from several nodes, and would skip a row
+    /// that they put in different places.
     pub fn key_or_reserved(&self, row: &Row) -> Evaluated<SortKey> {
         match SortKey::of(&self.columns, row) {
             Err(error) if error == TOO_COSTLY => {
@@ -140,15 +140,6 @@ impl Order {
 
     pub fn may_have_reserved_keys(&self) -> bool {
         self.columns.iter().any(|column| matches!(column.ty, SortType::Collated { .. }))
-    }
-
-    /// Whether an earlier build may give a row its true place in this order, where this build reserves a key for it.
-    pub fn is_disputed(&self) -> bool {
-        self.columns.iter().any(|it| matches!(&it.ty, SortType::Collated { order, .. } if !order.is_linear()))
-    }
-
-    pub(crate) fn has_reserved_key(&self, row: &Row) -> bool {
-        SortKey::of(&self.columns, row).is_err_and(|error| error == TOO_COSTLY)
     }
 
     /// Fails if the row's key is a reserved one, since its true place is then unknown, or if it is too long.
@@ -219,11 +210,6 @@ impl SortKey {
     /// A range that has the key of every row.
     pub fn all() -> std::ops::Range<SortKey> {
         SortKey::default()..SortKey::default().just_after()
-    }
-
-    /// A range that has just the [reserved keys](Order::key_or_reserved).
-    pub fn all_reserved() -> std::ops::Range<SortKey> {
-        SortKey::default()..SortKey::reserved(SortKey::default()).just_after()
     }
 
     /// A key that comes just after this one, and after all that it is a prefix of.

@@ -31,10 +31,6 @@ impl Edge {
             .then_some([first, Edge { columns: RESERVED, ..last }])
     }
 
-    pub fn is_at_reserved_key(&self, order: &Order) -> bool {
-        order.has_reserved_key(&self.row)
-    }
-
     /// A key that sorts at this place.
     pub fn key(&self, order: &Order) -> Evaluated<SortKey> {
         let key = match self.columns {

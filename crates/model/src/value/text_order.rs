@@ -168,10 +168,6 @@ impl TextOrder {
         self.0.as_ref().is_none_or(|library| library.collator.as_ref().is_some_and(|it| it.is_transitive()))
     }
 
-    pub(crate) fn is_linear(&self) -> bool {
-        self.0.as_ref().is_none_or(|library| library.collator.as_ref().is_some_and(|it| it.is_linear()))
-    }
-
     pub(crate) fn collator(&self) -> Option<&dyn Collator> {
         self.0.as_ref()?.collator.as_deref()
     }
