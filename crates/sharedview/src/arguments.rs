@@ -182,6 +182,9 @@ pub struct AccessArguments {
     /// Switch /v1/shape off, so that not even the secret opens a shape that is not in --shapes.
     #[arg(long, env = "SHAREDVIEW_NAMED_SHAPES_ONLY", value_parser = BoolishValueParser::new())]
     pub named_shapes_only: bool,
+    /// Let anyone read /metrics, and the reasons in /v1/health, without the secret.
+    #[arg(long, env = "SHAREDVIEW_OPEN_METRICS", value_parser = BoolishValueParser::new())]
+    pub open_metrics: bool,
     /// Let a proxy that has the secret ask for tickets, which put its shapes on channels for this long.
     #[arg(long, env = "SHAREDVIEW_TICKET_LIFETIME", value_name = "TIME", value_parser = period)]
     pub ticket_lifetime: Option<Duration>,
@@ -198,7 +201,7 @@ pub struct AccessArguments {
     /// The `iss` that tokens must have.
     #[arg(long, env = "SHAREDVIEW_JWT_ISSUER", value_name = "ISSUER")]
     pub jwt_issuer: Option<String>,
-    /// The `aud` that tokens must have. Without it, tokens that have one are refused.
+    /// The `aud` that tokens must have, or several with commas. Without it, tokens that have one are refused.
     #[arg(long, env = "SHAREDVIEW_JWT_AUDIENCE", value_name = "AUDIENCE")]
     pub jwt_audience: Option<String>,
 }

@@ -145,7 +145,7 @@ fn access(ServeArguments { access: arguments, is_dev, .. }: &ServeArguments) -> 
         (None, true) => Access::new(None),
         (Some(secret), false) => {
             check_secret_length("--secret", secret)?;
-            Access::new(Some(secret))
+            Access::new(Some(secret)).with_open_metrics(arguments.open_metrics)
         }
     };
     if let Some(tables) = arguments.allowed_tables()? {

@@ -30,6 +30,8 @@ use crate::transport::problem::Problem;
 pub struct Access {
     pub(crate) secret: HttpSecret,
     pub(crate) cipher: Cipher,
+    /// Whether the metrics and the details of health need no secret.
+    pub(crate) has_open_metrics: bool,
     tables: Option<AllowedTables>,
     named: Option<Named>,
     quotas: Quotas,
@@ -60,7 +62,18 @@ impl Access {
     pub fn new(secret: Option<&str>) -> Access {
         let cipher = Cipher::new(secret.unwrap_or_default().trim_end_matches(LINE_ENDS));
         let quotas = Quotas::new(Default::default());
-        Access { secret: HttpSecret::new(secret), cipher, tables: None, named: None, quotas }
+        Access {
+            secret: HttpSecret::new(secret),
+            cipher,
+            has_open_metrics: false,
+            tables: None,
+            named: None,
+            quotas,
+        }
+    }
+
+    pub fn with_open_metrics(self, has_open_metrics: bool) -> Access {
+        Access { has_open_metrics, ..self }
     }
 
     /// Refuses every table but these, in subqueries too.

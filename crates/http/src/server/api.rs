@@ -17,6 +17,7 @@ use tokio::time::sleep;
 
 use super::status;
 use crate::access::gate::Gate;
+use crate::access::parameters::Parameters;
 use crate::access::rules::{Access, basic_password, bearer_token};
 use crate::admission::Admission;
 use crate::channel::opening::{self, Opened, Opening};
@@ -41,6 +42,9 @@ const EXPOSED: HeaderValue = HeaderValue::from_static(
 );
 /// A preflight's list of headers is echoed, unless it is longer than this.
 const MAX_ECHO_BYTES: usize = 2048;
+
+/// What a stranger is told in place of a reason or a warning.
+const WITHHELD: &str = "it is in the node's log. To see it here, send the engine's secret as a bearer token, or give --open-metrics";
 
 const SERVING_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -189,8 +193,10 @@ impl Api {
         }
         let response = match (&request.method, request.uri.path()) {
             (&Method::OPTIONS, _) => preflight(request.preflight_headers.as_ref()),
-            (&Method::GET | &Method::HEAD, "/v1/health") => self.health(),
-            (&Method::GET | &Method::HEAD, "/metrics") => self.metrics(),
+            (&Method::GET | &Method::HEAD, "/v1/health") => {
+                self.health(Box::pin(self.is_operator(&request)).await)
+            }
+            (&Method::GET | &Method::HEAD, "/metrics") => Box::pin(self.metrics(request)).await,
             (&Method::GET | &Method::HEAD, "/status" | status::REPORT) => {
                 Box::pin(self.status(request)).await
             }
@@ -235,10 +241,25 @@ impl Api {
         Ok(request)
     }
 
-    fn health(&self) -> Response {
+    /// Whether the caller may read the metrics and the details of health, which name tables, roles and hosts. Monitoring
+    /// tools differ in how they can send a secret. One that sends none, as a load balancer does, never waits.
+    async fn is_operator(&self, request: &Request) -> bool {
+        let Access { secret, has_open_metrics, .. } = &self.gate.access;
+        if *has_open_metrics || !secret.is_set() {
+            return true;
+        }
+        let authorization = request.authorization.as_ref();
+        let in_url = || Some(Parameters::parse(request.uri.query()?).ok()?.secret?.into_owned());
+        let given = basic_password(authorization).or_else(|| bearer_token(authorization).map(String::from));
+        let Some(given) = given.or_else(in_url) else { return false };
+        secret.attempt(&request.caller).await.check(Some(&given)).is_ok()
+    }
+
+    fn health(&self, is_operator: bool) -> Response {
+        let shown = |text: String| if is_operator { text } else { WITHHELD.into() };
         let (status, reason) = match self.node.health() {
             _ if self.leaving.load(Ordering::Relaxed) => ("draining", "this node is shutting down".into()),
-            Health::Waiting(reason) => ("waiting", reason),
+            Health::Waiting(reason) => ("waiting", shown(reason)),
             Health::Standby(reason) => {
                 return response::json(
                     StatusCode::ACCEPTED,
@@ -249,21 +270,27 @@ impl Api {
                 return response::json(StatusCode::OK, &json!({ "status": "active" }));
             }
             Health::Active(warnings) => {
+                let warnings = Vec::from_iter(warnings.into_iter().map(shown));
                 return response::json(StatusCode::OK, &json!({ "status": "active", "warnings": warnings }));
             }
         };
         response::json(StatusCode::SERVICE_UNAVAILABLE, &json!({ "status": status, "reason": reason }))
     }
 
-    fn metrics(&self) -> Response {
-        document("text/plain; version=0.0.4", self.node.metrics())
+    async fn metrics(&self, request: Request) -> Response {
+        match self.is_operator(&request).await {
+            true => document("text/plain; version=0.0.4", self.node.metrics()),
+            false => status::challenge(
+                "send the engine's secret as a bearer token or a password, or start the engine with --open-metrics",
+            ),
+        }
     }
 
     /// The secret is a password here, since a URL would leave it in the browser's history.
     async fn status(&self, request: Request) -> Response {
         let attempt = self.gate.access.secret.attempt(&request.caller).await;
         match attempt.check(basic_password(request.authorization.as_ref()).as_deref()) {
-            Err(_) => status::challenge(),
+            Err(_) => status::challenge("sign in with any name, and the engine's secret as the password"),
             Ok(_) if request.uri.path() == status::REPORT => {
                 response::json(StatusCode::OK, &self.node.status().await)
             }

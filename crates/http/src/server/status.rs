@@ -21,9 +21,8 @@ pub enum StatusError {
     Failed(ureq::Error),
 }
 
-/// The answer to a request for the status page or the report that lacks the secret.
-pub fn challenge() -> Response {
-    let advice = "sign in with any name, and the engine's secret as the password";
+/// The answer to a request for the status page, the report or the metrics that lacks the secret.
+pub fn challenge(advice: &str) -> Response {
     let mut response = Problem::other(StatusCode::UNAUTHORIZED, advice).into_response();
     let challenge = HeaderValue::from_static(r#"Basic realm="sharedview", charset="UTF-8""#);
     response.headers_mut().insert(header::WWW_AUTHENTICATE, challenge);

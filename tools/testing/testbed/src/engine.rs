@@ -105,6 +105,8 @@ impl Engine {
         self.kill();
         let mut command = Command::new(self.options.binary.clone().map_or_else(engine_binary, Ok)?);
         command.args(["serve", "--listen", &format!("127.0.0.1:{}", self.port), "--data-dir"]);
+        // Tests read the metrics and the reasons of health without the secret, unless their environment says otherwise.
+        command.env("SHAREDVIEW_OPEN_METRICS", "true");
         command.arg(self.data_dir()).args(&self.options.arguments).envs(self.options.environment.clone());
         if !self.options.arguments.iter().any(|argument| argument == "--secret" || argument == "--insecure") {
             command.arg("--insecure");

@@ -1,13 +1,18 @@
 //! The last release runs under writes, all its nodes stop, and this build starts on the same data directories, log and
-//! database. Nobody may refetch, and no stored row may be read from Postgres again.
+//! database. Nobody may refetch but the holders of tokens, and no stored row may be read from Postgres again.
 //!
 //! If a change makes these tests fail, it has broken a rule of `docs/formats.md`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use jsonwebtoken::{EncodingKey, Header};
+use serde_json::json;
 use sv_checker::{Capture, Client, Query, Refetches, Transport, now};
-use sv_testbed::{Cluster, ClusterOptions, Engine, EngineOptions, Postgres, earlier_engine, engine_binary};
+use sv_testbed::{
+    Cluster, ClusterOptions, Engine, EngineOptions, Postgres, earlier_engine, engine_binary, eventually,
+};
 
 use super::{MORE_TEAMS, Stage, small, total};
 use crate::scene::{Processes, Scene, TEAMS, TOUCH, catch_up, visible_to};
@@ -143,5 +148,54 @@ async fn so_does_a_single_process() -> Result<()> {
     come_back(&scene, absent, from).await?;
     assert_eq!(scene.engine.metric(FILLS).await?, 0.0, "the store has lost rows");
     assert_eq!(scene.judge().await?.refetches, 0);
+    Ok(())
+}
+
+/// The release signed no handles, and its catalog does not say which tables have row-level security.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_proxys_clients_go_on_and_those_with_a_token_refetch_once() -> Result<()> {
+    const SECRET: &str = "the-secret-of-the-engine-and-of-its-tokens";
+    let (postgres, file) = (database().await?, tempfile::NamedTempFile::new()?);
+    postgres.execute("ALTER TABLE tasks ENABLE ROW LEVEL SECURITY").await?;
+    let mine = "shapes.mine = { table = 'tasks', where = 'id = $1', params = [{ claim = 'sub' }] }";
+    std::fs::write(&file, format!("{mine}\nshapes.all = {{ table = 'tasks' }}"))?;
+    let options = EngineOptions { binary: Some(release().await?), ..EngineOptions::default() };
+    let options =
+        options.flag("--secret", SECRET).flag("--jwt-secret", SECRET).flag("--shapes", file.path().display());
+    let mut engine = Engine::start_with(options.flag("--database-url", postgres.url())).await?;
+
+    let (url, key) = (engine.url(), EncodingKey::from_secret(SECRET.as_bytes())?);
+    let token = jsonwebtoken::encode(&Header::default(), &json!({ "sub": "1", "exp": u32::MAX }), &key)?;
+    let get = async |shape: &str, place: &str| {
+        let client = reqwest::Client::builder().no_proxy().build()?;
+        let response = client.get(format!("{url}/v1/{shape}&{place}")).bearer_auth(&token).send().await?;
+        let header = |name| response.headers().get(name).and_then(|it| it.to_str().ok()).unwrap_or_default();
+        let [handle, offset] = ["electric-handle", "electric-offset"].map(|name| header(name).to_owned());
+        anyhow::Ok((response.status().as_u16(), handle, offset))
+    };
+    let place = |handle: &str, offset: &str| format!("handle={handle}&offset={offset}");
+    let (proxied, named) = (&*format!("shape?table=tasks&where=id=1&secret={SECRET}"), "shapes/mine?");
+    let (_, unsigned, old_offset) = get(proxied, "offset=-1").await?;
+    let (_, handle, offset) = get(named, "offset=-1").await?;
+    assert_eq!(get("shapes/all?", "offset=now").await?.0, 200);
+    stop(&mut engine).await?;
+    engine.restart().await?;
+
+    assert_eq!(get(named, &place(&handle, &offset)).await?.0, 409);
+    let (_, handle, offset) = get(named, "offset=-1").await?;
+    assert_eq!(get(named, &place(&handle, &offset)).await?.0, 200);
+    let is_closed = async || {
+        postgres.execute(TOUCH).await?;
+        let (_, _, offset) = get(proxied, "offset=now").await?;
+        ensure!(
+            get(proxied, &place(&unsigned, &offset)).await?.0 == 409,
+            "an unsigned handle reads new offsets"
+        );
+        ensure!(get("shapes/all?", "offset=now").await?.0 == 400, "row-level security has not been noticed");
+        Ok(())
+    };
+    eventually("the catalog to be brought up to date", Duration::from_secs(60), is_closed).await?;
+    let (status, signed, offset) = get(proxied, &place(&unsigned, &old_offset)).await?;
+    assert_eq!((status, get(proxied, &place(&signed, &offset)).await?.0), (200, 200));
     Ok(())
 }

@@ -131,3 +131,30 @@ async fn guessing_is_slowed_down_and_locks_nobody_out() {
     let allowed = 20 + (GUESSERS + 2) * (started.elapsed().as_secs() as usize + 1);
     assert!(guesses.get() <= allowed, "{} guesses in {:?}", guesses.get(), started.elapsed());
 }
+
+#[tokio::test]
+async fn a_stranger_gets_no_metrics_and_no_reason_that_could_name_something() {
+    let mut flags = options(&["--secret", SECRET, "--database-url", "postgres://127.0.0.1:1/none"]);
+    flags.environment.push(("SHAREDVIEW_OPEN_METRICS".into(), "false".into()));
+    let engine = Engine::spawn(flags).unwrap();
+    let explained = async || {
+        let (status, body) = engine.get(&format!("/v1/health?secret={SECRET}")).await?;
+        ensure!(status == 503 && body.contains("refused"), "{body}");
+        Ok(())
+    };
+    eventually("a reason", PATIENCE, explained).await.unwrap();
+    let stranger = Client::new(engine.port());
+    let password = base64::Engine::encode(&base64::prelude::BASE64_STANDARD, format!("anyone:{SECRET}"));
+    for (client, is_operator) in [
+        (stranger.with("authorization", format!("Bearer {SECRET}")), true),
+        (stranger.with("authorization", format!("Basic {password}")), true),
+        (stranger.with("authorization", "Bearer a-guess"), false),
+        (stranger, false),
+    ] {
+        let (metrics, health) = (client.get("/metrics").await, client.get("/v1/health").await);
+        assert_eq!(metrics.text().contains("sharedview_build_info"), is_operator);
+        assert_eq!((metrics.status, health.status), (if is_operator { 200 } else { 401 }, 503));
+        assert!(health.text().contains(if is_operator { "refused" } else { "--open-metrics" }), "{health:?}");
+        assert_eq!(health.text().contains("refused"), is_operator);
+    }
+}

@@ -140,3 +140,18 @@ async fn secrets_work_with_or_without_the_line_end_of_their_file() {
         assert_eq!(client.get("/v1/shapes/mine?offset=-1").await.status, status);
     }
 }
+
+#[test]
+fn a_certificate_or_a_key_that_is_not_in_pem_is_named_with_its_cure() {
+    let (folder, made) = (tempfile::tempdir().unwrap(), rcgen::generate_simple_self_signed([]).unwrap());
+    let file = |name: &str, bytes: &[u8]| {
+        std::fs::write(folder.path().join(name), bytes).unwrap();
+        folder.path().join(name).display().to_string()
+    };
+    let (pem, der) = (file("cert.pem", made.cert.pem().as_bytes()), file("cert.der", made.cert.der()));
+    for (certificate, cure) in [(&der, "openssl x509"), (&pem, "openssl pkey")] {
+        let (succeeded, said) =
+            run(&["serve", "--insecure", "--tls-certificate", certificate, "--tls-key", &der]);
+        assert!(!succeeded && said.contains("cert.der") && said.contains(cure), "{said}");
+    }
+}
