@@ -53,17 +53,20 @@ $(ZIG_ROOT)/bin/cargo-zigbuild:
 	python3 -m pip install --quiet --only-binary=:all: --upgrade --target $(ZIG_ROOT) cargo-zigbuild==0.24.0 ziglang==0.15.2
 
 # Kestrel Boards on a throwaway Postgres, until Ctrl-C: make demo PORT=8080
-# `demo-test` uses it in Chromium, which must be installed: make demo-test CHROMIUM=/usr/bin/chromium SCREENSHOT=demo.png
+# `demo-test` uses it in Chromium while a cluster's nodes are killed, as `make test` does: make demo-test SCREENSHOT=/tmp/demo.png
 .PHONY: demo demo-test
-demo demo-test: examples/boards/node_modules clients/typescript/dist
+demo: examples/boards/node_modules clients/typescript/dist
 	cargo build --release --locked -p sharedview -p sv-testbed --bin sharedview --bin demo
-	@exec $(RELEASE)/demo examples/boards $(if $(PORT),--port $(PORT)) $(if $(filter demo-test,$@),--check)
+	@exec $(RELEASE)/demo examples/boards $(if $(PORT),--port $(PORT))
+
+demo-test:
+	cargo test --workspace --locked --test end_to_end cluster::demo -- --nocapture
 
 %/node_modules: %/package-lock.json
 	cd $* && npm ci --ignore-scripts --no-audit --no-fund
 	@touch $@
 
-clients/typescript/dist: clients/typescript/node_modules $(wildcard clients/typescript/src/*)
+clients/typescript/dist: clients/typescript/node_modules $(shell find clients/typescript/src -type f)
 	cd clients/typescript && npm run build
 	@touch $@
 

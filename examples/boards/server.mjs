@@ -11,12 +11,9 @@ const database = new pg.Pool({ connectionString: DATABASE_URL })
 const key = new TextEncoder().encode(JWT_SECRET)
 
 const TYPES = { html: "text/html", css: "text/css", js: "text/javascript" }
-const FILES = new Map([
-  ["/", "public/index.html"],
-  ["/electric.js", "node_modules/@electric-sql/client/dist/index.browser.mjs"],
-])
-for (const [path, folder] of [["/", "public/"], ["/channel/", "node_modules/@sharedview/client/dist/"]]) {
-  for (const name of await readdir(new URL(folder, import.meta.url))) FILES.set(path + name, folder + name)
+const FILES = new Map([["/", "public/index.html"]])
+for (const [path, folder] of [["/", "public/"], ["/client/", "../../clients/typescript/dist/"]]) {
+  for (const name of await readdir(new URL(folder, import.meta.url), { recursive: true })) FILES.set(path + name, folder + name)
 }
 
 const MY_PROJECTS = "SELECT id FROM projects JOIN members USING (team_id) WHERE user_id = $1"

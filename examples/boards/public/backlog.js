@@ -1,6 +1,6 @@
 // An endless, live list of the million tasks.
 //
-// It holds two windows: the tasks from some id down, and those above it. They are on one channel, so together they are
+// It holds two windows: the tasks from some id down, and those above it. They belong to one client, so together they are
 // an unbroken stretch of the list at one moment. When the reader scrolls near either end, two new windows are opened
 // round the task at the top of the screen. The list therefore costs the same however far it has been scrolled.
 
@@ -11,35 +11,41 @@ const LIMIT = 60
 const SPARE_ROWS = 20
 const NEWEST = 2 ** 31 - 1
 
-export function openBacklog(backlog, sync, teamOf, vote) {
+export function openBacklog(backlog, client, teamOf, vote) {
   const [list, slider] = [backlog.querySelector("ol"), backlog.querySelector("input")]
   const elements = new Map()
   // The windows that are on the screen, and those that will replace them once both have their rows.
   let shown, next
 
   function open(from, isJump) {
-    next?.windows.forEach((it) => sync.drop(it))
-    next = { isJump, from, windows: ["newer_tasks", "older_tasks"].map((name) => sync.follow(name, { from })) }
+    next?.windows.forEach((it) => it.close())
+    const windows = ["newer_tasks", "older_tasks"].map((name) => client.query(name, { params: { from } }))
+    next = { isJump, from, windows }
+    for (const window of windows) window.subscribe(update)
+    // They have their rows already if they are the ones on the screen.
+    queueMicrotask(update)
   }
 
-  sync.channel.onCheckpoint(
-    () => {
-      const arrived = next?.windows.every((it) => it.place) ? next : undefined
-      if (arrived) {
-        shown?.windows.forEach((it) => sync.drop(it))
-        ;[shown, next] = [arrived, undefined]
-      }
-      if (shown) draw(arrived)
-    },
-    { partial: true },
-  )
+  const isReady = ({ windows }) => windows.every(({ status }) => status === "live" || status === "behind")
+
+  function update() {
+    const arrived = next && isReady(next) ? next : undefined
+    if (arrived) {
+      shown?.windows.forEach((it) => it.close())
+      ;[shown, next] = [arrived, undefined]
+    }
+    if (shown) draw(arrived)
+  }
 
   const topElement = () => [...list.children].find((it) => it.offsetTop + it.offsetHeight > list.scrollTop)
-  const isFull = (window) => window.rows.size === LIMIT
+  const isFull = (window) => window.rows.length === LIMIT
 
   function draw(arrived) {
     const place = arrived?.isJump ? { id: arrived.from, offset: 0 } : readingPlace()
-    const tasks = shown.windows.flatMap((it) => [...it.rows.values()]).sort((a, b) => b.id - a.id)
+    const [newer, older] = shown.windows
+    const tasks = isReady(shown) ? [...newer.rows.toReversed(), ...older.rows] : []
+    list.ariaBusy = !isReady(shown)
+    list.dataset.from = shown.from
     const ids = new Set(tasks.map((task) => task.id))
     for (const [id, element] of elements) if (!ids.has(id)) element.remove(), elements.delete(id)
     tasks.forEach((task, index) => {
@@ -72,7 +78,8 @@ export function openBacklog(backlog, sync, teamOf, vote) {
     const [newer, older] = shown.windows
     const isNearTop = isFull(newer) && list.scrollTop < spare
     const isNearBottom = isFull(older) && list.scrollHeight - list.scrollTop - list.clientHeight < spare
-    if (isNearTop || isNearBottom) open(Number(element.dataset.id), false)
+    const from = Number(element.dataset.id)
+    if ((isNearTop || isNearBottom) && from !== shown.from) open(from, false)
     if (!slider.matches(":active")) slider.value = element.dataset.id
   }
 

@@ -1,8 +1,9 @@
-// One user's board, drawn from the rows that sync.js keeps.
+// One user's board. All of its queries change together, so no frame shows a team's button without its cards.
 
+import { createClient } from "@sharedview/client"
 import { openBacklog } from "/backlog.js"
 import { copy, fill, flash } from "/elements.js"
-import { Sync } from "/sync.js"
+import { createNetwork } from "/network.js"
 
 const count = (number, noun) => `${number} ${noun}${number === 1 ? "" : "s"}`
 
@@ -19,25 +20,30 @@ async function openBoard(user) {
   const elements = new Map()
   let clicked, resuming
 
-  const sync = new Sync(session)
-  const cards = sync.follow("my_cards", {}, (changes, fresh) => {
-    drawCards()
-    if (!fresh) for (const { key } of changes) if (elements.has(key)) flash(elements.get(key), resuming ? 4000 : 1400)
-    narrate(changes, fresh)
-  })
-  const teams = sync.follow("my_teams", {}, () => {
-    const mine = [...teams.rows.values()].map((row) => row.team_id)
+  const network = createNetwork()
+  const client = createClient({ url: session.syncUrl, token: session.token, ...network.options })
+  const [cards, teams] = [client.query("my_cards"), client.query("my_teams")]
+  cards.subscribe(drawCards)
+  teams.subscribe(({ rows, status }) => {
+    const mine = rows.map((row) => row.team_id)
     for (const button of part("teams").children) button.ariaPressed = mine.includes(button.dataset.team)
+    part("teams").ariaBusy = status === "loading"
   })
-  openBacklog(part("backlog"), sync, session.teamOf, (id) => write("vote", id))
+  client.onDelta(narrate)
+  openBacklog(part("backlog"), client, session.teamOf, (id) => write("vote", id))
 
-  function drawCards() {
-    const before = new Map([...elements].map(([key, element]) => [key, element.getBoundingClientRect()]))
-    for (const [key, element] of elements) if (!cards.rows.has(key)) element.remove(), elements.delete(key)
+  function drawCards({ rows, status, error }) {
+    part("state").textContent = error?.message ?? status
+    part("stages").ariaBusy = status === "loading"
+    const before = new Map([...elements].map(([id, element]) => [id, element.getBoundingClientRect()]))
+    for (const [id, element] of elements) if (!rows.some((card) => card.id === id)) element.remove(), elements.delete(id)
     const stages = board.querySelectorAll(".stage ul")
-    for (const [key, card] of cards.rows) {
-      if (!elements.has(key)) elements.set(key, copy("card"))
-      const element = elements.get(key)
+    for (const card of rows) {
+      if (!elements.has(card.id)) elements.set(card.id, copy("card"))
+      const element = elements.get(card.id)
+      // A row that has not changed is the same object.
+      if (before.size > 0 && element.row !== card) flash(element, 1400)
+      element.row = card
       fill(element, card, session.teamOf[card.project_id])
       element.onclick = () => write("advance", card.id)
       const list = stages[card.stage]
@@ -46,19 +52,23 @@ async function openBoard(user) {
     }
     for (const list of stages) list.previousElementSibling.dataset.count = list.children.length
     // Each card glides from where it was.
-    for (const [key, element] of elements) {
-      const [from, to] = [before.get(key), element.getBoundingClientRect()]
+    for (const [id, element] of elements) {
+      const [from, to] = [before.get(id), element.getBoundingClientRect()]
       if (from?.x === to.x && from?.y === to.y) continue
       const start = from ? `translate(${from.x - to.x}px, ${from.y - to.y}px)` : "scale(0.7)"
       element.animate({ transform: [start, "none"] }, { duration: 250, easing: "ease-out" })
     }
   }
 
-  function narrate(changes, fresh) {
+  function narrate(delta) {
     const say = (text) => flash(Object.assign(part("news"), { textContent: text }), 2000)
-    const ofTeam = changes.filter(({ headers }) => headers.operation === clicked?.operation)
-    if (fresh) {
-      say(`First sync: ${count(cards.rows.size, "card")}.`)
+    const changes = [...delta.rows.values()]
+      .filter(({ table }) => table.name === "cards")
+      .map(({ before, after }) => ({ operation: !before ? "insert" : after ? "update" : "delete", row: after ?? before }))
+    if (changes.length === 0) return
+    const ofTeam = changes.filter(({ operation }) => operation === clicked?.operation)
+    if (elements.size === 0 && !clicked) {
+      say(`First sync: ${count(changes.length, "card")}.`)
     } else if (resuming) {
       say(`Back online: fetched only what was missed, ${count(changes.length, "change")}.`)
     } else if (ofTeam.length > 1) {
@@ -68,10 +78,10 @@ async function openBoard(user) {
       clicked = null
     }
     resuming = false
-    for (const { headers, value } of changes.slice(-3)) {
+    for (const { operation, row } of changes.slice(-3)) {
       const line = part("wire").appendChild(copy("message"))
-      line.firstChild.textContent = line.firstChild.className = headers.operation
-      line.lastChild.textContent = JSON.stringify(value)
+      line.firstChild.textContent = line.firstChild.className = operation
+      line.lastChild.textContent = JSON.stringify(row)
     }
     while (part("wire").children.length > 3) part("wire").firstElementChild.remove()
   }
@@ -90,10 +100,9 @@ async function openBoard(user) {
     const offline = board.classList.toggle("offline")
     part("teams").inert = part("stages").inert = part("backlog").inert = offline
     part("network").textContent = offline ? "Go online" : "Go offline"
-    part("state").textContent = offline ? "offline" : "live"
     if (offline) part("news").textContent = "Offline. Everyone else keeps working."
     resuming = !offline
-    offline ? sync.goOffline() : sync.goOnline()
+    network.setOnline(!offline)
   }
 }
 

@@ -5,6 +5,7 @@
 
 mod balancer;
 mod cluster;
+mod demo;
 mod earlier;
 mod engine;
 mod http;
@@ -20,6 +21,7 @@ mod wait;
 
 pub use balancer::Balancer;
 pub use cluster::{Cluster, ClusterOptions, Node};
+pub use demo::Demo;
 pub use earlier::earlier_engine;
 pub use engine::{Engine, EngineOptions, engine_binary};
 pub use http::http_get;

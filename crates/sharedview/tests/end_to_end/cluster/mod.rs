@@ -2,6 +2,7 @@
 //! chosen at random, and the checker allows no refetch that a test has not excused.
 
 mod channels;
+mod demo;
 mod ecosystem;
 mod large;
 mod log;
