@@ -3,7 +3,8 @@
 --
 -- The record is the arguments of a trigger that never fires. Unlike a row of ours it goes wherever its table does, through
 -- dumps, renames and a new installation, and all of a database's engines share it.
-SELECT c.oid AS relation,
+SELECT c.oid AS relation, CASE WHEN is_nothing THEN 'n' WHEN identity.is_named THEN 'i' ELSE 'd' END::"char" AS former,
+  CASE WHEN identity.is_named THEN identity.indexrelid END AS former_index,
   CASE WHEN relreplident = 'f' THEN format('ALTER TABLE %s REPLICA IDENTITY %s', c.oid::regclass, CASE WHEN is_nothing THEN 'NOTHING'
     WHEN identity.is_named THEN format('USING INDEX %I', identity.name) ELSE 'DEFAULT' END) END AS restoring,
   format('DROP TRIGGER sharedview_replica_identity ON %s', c.oid::regclass) AS forgetting,
@@ -12,7 +13,7 @@ FROM pg_trigger marker JOIN pg_class c ON c.oid = tgrelid,
   LATERAL (SELECT position('NOTHING'::bytea IN tgargs) = 1 AS is_nothing,
     c.oid || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(c.oid)) AS lineage OFFSET 0) it
   -- The index is known by its name, which a dump keeps, and by its oid, which a rename keeps. If it is unfit, the key serves.
-  LEFT JOIN LATERAL (SELECT i.relname AS name, indkey, by_name OR by_oid AS is_named
+  LEFT JOIN LATERAL (SELECT i.relname AS name, indexrelid, indkey, by_name OR by_oid AS is_named
     FROM pg_index JOIN pg_class i ON i.oid = indexrelid, decode('00', 'hex') zero,
       LATERAL (SELECT position(zero || convert_to(i.relname, getdatabaseencoding()) || zero IN tgargs) > 0 AS by_name,
         position(zero || indexrelid::text::bytea || zero IN tgargs) > 0 AS by_oid) matched

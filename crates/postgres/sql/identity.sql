@@ -3,7 +3,8 @@
 -- A table that it no longer publishes gets back the identity that it had.
 
 CREATE OR REPLACE FUNCTION @name@.former_identities(relations oid[])
-RETURNS TABLE (relation oid, restoring text, forgetting text, is_ours bool, is_needed_by_others bool) LANGUAGE sql STABLE SET jit = off AS $$
+RETURNS TABLE (relation oid, former "char", former_index oid, restoring text, forgetting text, is_ours bool, is_needed_by_others bool)
+LANGUAGE sql STABLE SET jit = off AS $$
 @former_identities@$$;
 
 -- The statement that records the relation's present identity for `former_identities`.
@@ -25,12 +26,29 @@ BEGIN
     WHERE prrelid = ANY (members) AND prattrs IS NOT NULL AND (pubupdate OR pubdelete));
 END $$;
 
+-- Writes the two catalog rows that ALTER TABLE ... REPLICA IDENTITY would, and returns false if it may not. A trigger keeps its
+-- locks until the migration commits, and that command's stops even readers, so it could close a cycle with the application.
+-- Nor can the change wait for the commit, since the migration may update the table first.
+--
+-- This lock is enough to keep other commands off those rows. Each writer takes in the new identity together with the publication.
+CREATE OR REPLACE FUNCTION @name@.set_identity_in_catalog(relation oid, identity "char", identity_index oid) RETURNS bool LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT has_table_privilege('pg_class', 'UPDATE') THEN RETURN false; END IF;
+  EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', relation::regclass);
+  UPDATE pg_index SET indisreplident = true WHERE indexrelid = identity_index;
+  UPDATE pg_class SET relreplident = identity WHERE oid = relation;
+  RETURN true;
+EXCEPTION WHEN serialization_failure THEN
+  RETURN false;
+END $$;
+
 -- Makes a table leave if it has `partial_publications`.
 -- If leaving our own publication is not enough, it gets its former identity, or the default if that is not on record.
 CREATE OR REPLACE FUNCTION @name@.keep_writable(root oid) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   members oid[];
-  statements text[];
+  locked oid[];
+  due record;
 BEGIN
   IF @name@.partial_publications(root) = '{}' THEN RETURN; END IF;
   members := @name@.partly_published(root);
@@ -40,14 +58,19 @@ BEGIN
       OR NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = root AND contype = 'p' AND NOT condeferrable) THEN
     members := @name@.members(root);
   END IF;
-  statements := ARRAY(SELECT coalesce(restoring || '; ' || forgetting, format('ALTER TABLE %s REPLICA IDENTITY DEFAULT', oid::regclass))
-    FROM pg_class LEFT JOIN @name@.former_identities(members) ON relation = oid WHERE oid = ANY (members) AND oid IN (SELECT unnest(@name@.attached_members(root)))
-      AND relreplident = 'f' ORDER BY oid <> root, oid);
   -- Without event triggers, leaving sooner would lose the evidence of a migration that the stream has not reached.
   IF @name@.event_trigger_versions() IS NULL THEN PERFORM @name@.require_inferred(ARRAY[root]); END IF;
   IF root = ANY (members) THEN PERFORM @name@.stop_following(root); ELSE PERFORM @name@.make_leave(root); END IF;
-  IF statements = '{}' OR @name@.partial_publications(root) = '{}' THEN RETURN; END IF;
-  PERFORM @name@.run_without_triggers(statements);
+  IF @name@.partial_publications(root) = '{}' THEN RETURN; END IF;
+  locked := ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock' AND locktype = 'relation');
+  FOR due IN SELECT oid, coalesce(former, 'd') AS former, former_index,
+        coalesce(restoring || '; ' || forgetting, format('ALTER TABLE %s REPLICA IDENTITY DEFAULT', oid::regclass)) AS statement
+      FROM pg_class LEFT JOIN @name@.former_identities(members) ON relation = oid
+      WHERE oid = ANY (members) AND oid IN (SELECT unnest(@name@.attached_members(root))) AND relreplident = 'f' ORDER BY oid <> root, oid LOOP
+    CONTINUE WHEN CASE WHEN due.oid <> ALL (locked) THEN @name@.set_identity_in_catalog(due.oid, due.former, due.former_index) END;
+    PERFORM @name@.run_without_triggers(ARRAY[due.statement]);
+  END LOOP;
+  IF NOT FOUND THEN RETURN; END IF;
   RAISE WARNING '@name@ has stopped syncing %, and has put back its replica identity', root::regclass
     USING DETAIL = 'A publication leaves out one of its columns, so with REPLICA IDENTITY FULL it could not be updated.';
 EXCEPTION WHEN insufficient_privilege THEN

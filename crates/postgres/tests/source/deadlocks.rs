@@ -1,13 +1,16 @@
 //! A trigger that waits in a lock's queue can close a cycle, and Postgres then cancels one of the application's commands.
 
 use anyhow::Result;
-use sv_testbed::PostgresOptions;
+use sv_model::Catalog;
+use sv_postgres::{Config, install_sql};
+use sv_testbed::{Postgres, PostgresOptions};
 
-use crate::follower::start;
+use crate::follower::{Follower, start, until, url_as};
 
 on_each_version!(
     a_trigger_that_waits_for_another_migration_causes_no_deadlock,
     a_command_on_one_partition_keeps_no_lock_on_its_table,
+    a_column_list_holds_up_neither_its_migration_nor_the_application,
 );
 
 async fn a_trigger_that_waits_for_another_migration_causes_no_deadlock(
@@ -65,12 +68,50 @@ async fn a_command_on_one_partition_keeps_no_lock_on_its_table(options: Postgres
     Ok(())
 }
 
-/// The trigger must change the table's replica identity, or its updates would fail. That lock can then close a cycle.
+/// The trigger must change the table's replica identity, or its updates would fail, even the migration's own.
+async fn a_column_list_holds_up_neither_its_migration_nor_the_application(
+    options: PostgresOptions,
+) -> Result<()> {
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, tenant int NOT NULL, n int); INSERT INTO t VALUES (1, 1), (2, 1);
+        CREATE UNIQUE INDEX by_tenant ON t (tenant, id); ALTER TABLE t REPLICA IDENTITY USING INDEX by_tenant";
+    let (postgres, mut follower) = start(options, schema).await?;
+    let (migration, application) = (postgres.connect().await?, postgres.connect().await?);
+    for level in ["READ COMMITTED", "SERIALIZABLE"] {
+        follower.join("t").await?;
+        application.batch_execute("SET lock_timeout = '10s'; BEGIN; UPDATE t SET n = 1 WHERE id = 1").await?;
+        let publish = "CREATE PUBLICATION other FOR TABLE t (id, tenant) WHERE (tenant = 1)";
+        migration
+            .batch_execute(&format!(
+                "BEGIN ISOLATION LEVEL {level}; {publish}; UPDATE t SET n = 2 WHERE id = 2"
+            ))
+            .await?;
+        postgres.execute("BEGIN; LOCK t IN ROW EXCLUSIVE MODE NOWAIT; END").await?;
+        migration.batch_execute("COMMIT").await?;
+        application.batch_execute("UPDATE t SET n = 3; COMMIT; UPDATE t SET n = 4").await?;
+        assert!(follower.news().await?.contains(&"left".into()));
+        let is_as_before = "SELECT pg_get_replica_identity_index('t') = 'by_tenant'::regclass
+            AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 't'::regclass)";
+        until(&postgres, is_as_before).await?;
+        postgres.execute("DROP PUBLICATION other").await?;
+    }
+    Ok(())
+}
+
+/// A provider's administrator may make event triggers, but may not write to the catalog.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "the trigger kept a lock")]
-async fn known_issue_a_column_list_keeps_its_table_from_being_read() {
-    let (postgres, mut follower) =
-        start(PostgresOptions::default(), "CREATE TABLE t (id int PRIMARY KEY, n int)").await.unwrap();
+async fn known_issue_on_a_hosted_server_a_column_list_keeps_its_table_from_being_read() {
+    let postgres = Postgres::start().await.unwrap();
+    let admin = "CREATE ROLE admin LOGIN SUPERUSER REPLICATION PASSWORD 'password'; ALTER DATABASE postgres OWNER TO admin;
+        SET ROLE admin; CREATE TABLE t (id int PRIMARY KEY, n int)";
+    postgres.execute(admin).await.unwrap();
+    let config = Config::new(url_as(&postgres, "admin"));
+    let install = install_sql(&config).await.unwrap();
+    postgres
+        .execute(&format!("SET ROLE admin; {install}; RESET ROLE; ALTER ROLE admin NOSUPERUSER"))
+        .await
+        .unwrap();
+    let mut follower = Follower::open(&config.url, Catalog::default()).await.unwrap();
     follower.join("t").await.unwrap();
     let client = postgres.connect().await.unwrap();
     client.batch_execute("BEGIN; CREATE PUBLICATION other FOR TABLE t (id)").await.unwrap();
