@@ -105,6 +105,8 @@ pub(crate) struct State {
     pub columns_to_renew: BTreeSet<ColumnId>,
     /// The work, in rows, that clients have been woken for since the driver last let them run.
     pub woken: usize,
+    /// It is counted after every turn, since the simulation turns it into time.
+    work_done: metrics::Counter,
 }
 
 impl State {
@@ -135,6 +137,7 @@ impl State {
             to_renew,
             columns_to_renew: BTreeSet::new(),
             woken,
+            work_done: metrics::counter!("sharedview_engine_work_total"),
         }
     }
 
@@ -151,7 +154,9 @@ impl State {
         let scan = self.engine.next_plan().filter(|plan| plan.scanned_tables().next().is_some());
         let scan = scan.map(|plan| (plan.clone(), Instant::now()));
         self.scan_limits.count_turn(scan.is_some());
+        let before = self.engine.work_done();
         self.step(Input::Work);
+        self.work_done.increment(self.engine.work_done() - before);
         if let Some((plan, began)) = scan {
             self.scans.charge(&plan, began.elapsed());
         }
