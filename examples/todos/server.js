@@ -21,9 +21,8 @@ function write(name, fields, sql) {
     const user = await jwtVerify(token, key).then(({ payload }) => payload.sub, () => null)
     if (!user) return response.sendStatus(401)
     const values = [user, ...fields.map((field) => request.body[field])]
-    const { rows } = await pool.query(`${sql} RETURNING pg_current_xact_id()::xid::text AS txid`, values)
-    if (rows.length === 0) return response.sendStatus(403)
-    response.json({ txid: Number(rows[0].txid) })
+    const { rowCount } = await pool.query(sql, values)
+    response.status(rowCount === 0 ? 403 : 200).json({})
   })
 }
 

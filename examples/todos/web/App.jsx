@@ -1,9 +1,10 @@
-import { useLiveQuery } from "@tanstack/react-db"
+import { ClientProvider, useQuery } from "@sharedview/client/react"
+import { StrictMode } from "react"
 import { createRoot } from "react-dom/client"
-import { lists, post, session, setSession, todos } from "./sync.js"
+import { client, post, session, setSession } from "./sync.js"
 
 const report = (error) => alert(error.message)
-const save = (transaction) => transaction.isPersisted.promise.catch(report)
+const write = (name, body) => post(name, body).catch(report)
 
 /** A text field that is submitted with Enter. */
 function Field({ label, onEnter }) {
@@ -14,51 +15,56 @@ function Field({ label, onEnter }) {
   )
 }
 
-function List({ list }) {
-  const addTodo = (title) =>
-    save(todos.insert({ id: crypto.randomUUID(), list_id: list.id, title, done: false, created_at: new Date() }))
-  // This write is not optimistic, so that the list and its todos go at the same moment.
-  const leave = () => save(lists.delete(list.id, { optimistic: false }))
+function List({ list: { id, name } }) {
   return (
     <li>
-      <b>{list.name}</b>
-      <Field label="Add a todo" onEnter={addTodo} />
-      <Field label="Share with" onEnter={(user) => post("share-list", { id: list.id, user }).catch(report)} />
-      <button onClick={leave}>Leave</button>
+      <b>{name}</b>
+      <Field label="Add a todo" onEnter={(title) => write("add-todo", { id: crypto.randomUUID(), list_id: id, title })} />
+      <Field label="Share with" onEnter={(user) => write("share-list", { id, user })} />
+      <button onClick={() => write("leave-list", { id })}>Leave</button>
     </li>
   )
 }
 
-function Todo({ todo, list }) {
-  const tick = () => save(todos.update(todo.id, (draft) => void (draft.done = !todo.done)))
+function Todo({ todo: { id, title, done }, list }) {
   return (
     <li>
-      <input type="checkbox" checked={todo.done} onChange={tick} />
-      <b>{todo.title}</b>
-      <i>{list?.name}</i>
-      <button onClick={() => save(todos.delete(todo.id))}>Delete</button>
+      <input type="checkbox" checked={done} onChange={() => write("tick-todo", { id, done: !done })} />
+      <b>{title}</b>
+      <i>{list.name}</i>
+      <button onClick={() => write("delete-todo", { id })}>Delete</button>
     </li>
+  )
+}
+
+function Lists() {
+  const lists = useQuery("my_lists")
+  const todos = useQuery("newest_todos")
+  const error = lists.error ?? todos.error
+  if (error) return <p>{error.message}</p>
+  if (lists.status === "loading" || todos.status === "loading") return <p>Loading…</p>
+  const byName = lists.rows.toSorted((a, b) => a.name.localeCompare(b.name))
+  const listOf = (todo) => lists.rows.find((list) => list.id === todo.list_id)
+  return (
+    <>
+      <h2>Your lists</h2>
+      <ul id="lists">{byName.map((list) => <List key={list.id} list={list} />)}</ul>
+      <Field label="Add a list" onEnter={(name) => write("add-list", { id: crypto.randomUUID(), name })} />
+      <h2>The newest five todos</h2>
+      <ul id="todos">{todos.rows.map((todo) => <Todo key={todo.id} todo={todo} list={listOf(todo)} />)}</ul>
+    </>
   )
 }
 
 function App() {
-  const myLists = useLiveQuery((q) => q.from({ list: lists }).orderBy(({ list }) => list.name))
-  const newest = useLiveQuery((q) => q.from({ todo: todos }).orderBy(({ todo }) => todo.created_at, "desc"))
-  if (!myLists.isReady || !newest.isReady) return <p>Loading…</p>
+  if (!session) return <Field label="Sign in as" onEnter={(user) => post("sign-in", { user }).then(setSession, report)} />
   return (
-    <main>
+    <ClientProvider client={client}>
       <h1>Hello, {session.user}</h1>
       <button onClick={() => setSession(null)}>Sign out</button>
-      <h2>Your lists</h2>
-      <ul id="lists">{myLists.data.map((list) => <List key={list.id} list={list} />)}</ul>
-      <Field label="Add a list" onEnter={(name) => save(lists.insert({ id: crypto.randomUUID(), name }))} />
-      <h2>The newest five todos</h2>
-      <ul id="todos">
-        {newest.data.map((todo) => <Todo key={todo.id} todo={todo} list={myLists.state.get(todo.list_id)} />)}
-      </ul>
-    </main>
+      <Lists />
+    </ClientProvider>
   )
 }
 
-const signIn = (user) => post("sign-in", { user }).then(setSession, report)
-createRoot(document.getElementById("root")).render(session ? <App /> : <Field label="Sign in as" onEnter={signIn} />)
+createRoot(document.getElementById("root")).render(<StrictMode><App /></StrictMode>)

@@ -111,7 +111,12 @@ async fn the_npm_packages_work(user: &User, postgres: &Postgres) -> Result<()> {
     user.run("echo {} > package.json; npm install --ignore-scripts ./dist/*.tgz")?;
     assert_eq!(user.run("npx sharedview --version")?, version);
     assert_eq!(user.shell("npx sharedview --no-such-flag").output()?.status.code(), Some(2));
-    user.run(r#"node --input-type=module -e 'import { createChannel } from "@sharedview/client"'"#)?;
+    // The adapters' libraries are optional, and the one for PGlite imports only its types.
+    for (name, path) in [("createClient", ""), ("pgliteStore", "/pglite")] {
+        user.run(&format!(
+            r#"node --input-type=module -e 'import {{ {name} }} from "@sharedview/client{path}"'"#
+        ))?;
+    }
 
     // Ctrl-C reaches the whole job.
     let (process, client) = dev::start(&mut user.shell("exec npx sharedview dev"), postgres, &user.0).await?;
