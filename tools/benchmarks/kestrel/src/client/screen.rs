@@ -22,8 +22,9 @@ use crate::model::task::Operation;
 pub struct Screen {
     user: u32,
     shapes: [Shape; 4],
-    /// What the last checkpoint gave to resume from. It is opaque.
+    /// What the last checkpoint gave to resume from. Both are opaque.
     cursor: Option<String>,
+    check: Value,
     /// The rules that the node has broken, until the caller takes them.
     pub broken: Vec<&'static str>,
 }
@@ -71,7 +72,8 @@ struct Frame<'a> {
     #[serde(borrow)]
     messages: Option<&'a RawValue>,
     position: Option<&'a str>,
-    cursor: Option<&'a str>,
+    #[serde(default)]
+    check: Value,
     #[serde(default)]
     joined: Vec<Joined>,
     #[serde(default)]
@@ -90,7 +92,7 @@ impl Screen {
     pub fn new(user: u32, keeps_rows: bool) -> Screen {
         let [projects, teams, memberships] = Table::ALL.map(Some);
         let shapes = [None, projects, teams, memberships].map(|table| Shape::new(table, None, keeps_rows));
-        Screen { user, shapes, cursor: None, broken: Vec::new() }
+        Screen { user, shapes, cursor: None, check: Value::Null, broken: Vec::new() }
     }
 
     fn url(&self, shape: &Shape, assignment: &Assignment) -> String {
@@ -133,7 +135,8 @@ impl Screen {
             json!({ "id": id, "url": self.url(shape, assignment), "handle": shape.handle, "offset": offset })
         };
         let shapes: Value = self.shapes.iter().enumerate().map(entry).collect();
-        json!({ "type": "open", "cursor": self.cursor, "shapes": shapes }).to_string()
+        json!({ "type": "open", "cursor": self.cursor, "cursor_check": self.check, "shapes": shapes })
+            .to_string()
     }
 
     /// An error ends the connection.
@@ -157,7 +160,7 @@ impl Screen {
 
     fn take_checkpoint(&mut self, frame: Frame) -> Result<Event> {
         let position = Some(frame.position.context("no position")?.parse()?);
-        self.cursor = frame.cursor.or(frame.position).map(String::from);
+        (self.cursor, self.check) = (frame.position.map(String::from), frame.check);
         for Joined { id, handle } in frame.joined {
             let shape = self.shapes.get_mut(id).context("an unknown id")?;
             (shape.standing, shape.handle) = (Standing::Member, Some(handle));

@@ -21,7 +21,6 @@ use sv_testbed::{Postgres, PostgresOptions, Scratch, free_port};
 use self::kept::Kept;
 use self::writer::Writer;
 use crate::model::maintenance::original_columns;
-use crate::model::oracle::Claim;
 use crate::model::subscribers::Subscription;
 use crate::model::task::{Cells, Digest};
 use crate::model::traffic::WARM_UP;
@@ -216,20 +215,15 @@ impl Database {
         self.other.iter().chain([&self.server]).flat_map(|server| reads::parse(&server.log())).collect()
     }
 
-    /// Postgres's own answer to a subscription's query, once the writes have ended at `position`.
-    pub async fn answers(
-        &self,
-        world: &World,
-        subscriptions: &[Subscription],
-        position: u64,
-    ) -> Result<Vec<Claim>> {
+    /// Postgres's own answers to some subscriptions' queries. The writes must have ended.
+    pub async fn answers(&self, world: &World, subscriptions: &[Subscription]) -> Result<Vec<Digest>> {
         let client = self.server.connect().await?;
         // The large teams skew the statistics, and the planner would scan all the tasks for each user.
         client
             .batch_execute("SET enable_seqscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off")
             .await?;
         client.batch_execute("SET jit = off").await?;
-        let (mut claims, columns) = (Vec::new(), original_columns(world.has_details));
+        let (mut answers, columns) = (Vec::new(), original_columns(world.has_details));
         for subscription in subscriptions {
             let (clause, parameters) = subscription.query();
             let bind = |clause: String, (number, value): (u32, &String)| {
@@ -248,9 +242,9 @@ impl Database {
                     .for_each(|column| cells.set(column, row.get(column).unwrap_or_default().as_bytes()));
                 rows.add(cells.row_hash());
             }
-            claims.push(Claim::state(*subscription, position, rows));
+            answers.push(rows);
         }
-        Ok(claims)
+        Ok(answers)
     }
 
     /// The number of the ingester that is streaming.

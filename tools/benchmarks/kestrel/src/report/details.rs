@@ -46,7 +46,7 @@ pub fn details(results: &Results, storms: &[StormReport]) -> Value {
             "clock_drift_ms": results.clock_drift as f64 / 1e3,
             "seconds_to_sync_all": round(results.gathered_seconds),
             "overload": results.load.profile.overload,
-            "engine_confined_to_cores": options.engine_cores(),
+            "cores": { "all": results.cores.all.len(), "engine": results.cores.engine.len(), "clients": results.cores.clients.len() },
             "proxy": results.samples.iter().any(|sample| sample.usage.contains_key("proxy")),
             "cold_start": options.cold_start,
             "retention_seconds": results.load.profile.retention,

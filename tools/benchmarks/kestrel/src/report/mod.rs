@@ -28,6 +28,7 @@ use crate::meter::{OUTSIDE_ENGINE, Reading, Usage};
 use crate::model::oracle;
 use crate::model::profile::SECOND;
 use crate::run::Load;
+use crate::run::cores::Cores;
 use crate::run::faults::{Fault, Injected};
 use crate::run::options::Options;
 use crate::source::History;
@@ -51,6 +52,7 @@ impl Sample {
 
 pub struct Results {
     pub options: Options,
+    pub cores: Cores,
     pub load: Arc<Load>,
     /// When the measured run began.
     pub start: i64,

@@ -36,13 +36,18 @@ pub fn print(results: &Results, raised: &[Gate], first: &[Gate]) {
         let checks = gates.iter().filter(|gate| names.contains(&gate.name)).flat_map(|gate| &gate.checks);
         Vec::from_iter(checks.map(|check| figure(check.value))).join(" ").replace("not measured", "-")
     };
-    let pair = |times: &Times| [0.5, 0.99].map(|quantile| figure(times.whole.quantile(quantile))).join("/");
+    let pair = |times: &Times| {
+        [0.5, 0.99]
+            .map(|quantile| figure(times.whole.quantile(quantile)))
+            .join("/")
+            .replace("not measured", "-")
+    };
     println!("\nsummary of seed {}, with each gate's checks in the order above", results.load.world.seed);
     let gates = raised.iter().map(|gate| format!("{} {}", gate.name, figures(raised, &[gate.name])));
     println!("  {}", Vec::from_iter(gates).join("; "));
     println!(
-        "  first limits: latency {}; generator {}",
-        figures(first, &["latency"]),
+        "  first limits: {}; generator {}",
+        figures(first, &["latency", "overload"]),
         figures(first, &[GENERATOR])
     );
     let timings = &results.timings;

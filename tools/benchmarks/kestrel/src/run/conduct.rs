@@ -81,20 +81,22 @@ impl Stage {
         }))
     }
 
-    /// Gives the engine its cores for a second of the run, if it is confined. The log producer stands for Postgres,
-    /// and must keep its schedule, so it is with the load.
+    /// Gives each part its cores for a second of the run. The log producer stands for Postgres, and must keep its
+    /// schedule, so it is not held with the engine.
     fn divide_cores(&self, second: u32) -> Result<()> {
-        let Some(cores) = &self.cores else { return Ok(()) };
+        let cores = &self.cores;
         if second == 0 {
             let postgres = self.database.iter().flat_map(Database::processes).map(|(_, pid)| pid);
-            let own = self.children.iter().map(|(_, child)| child.pid()).chain([std::process::id()]);
-            confine(postgres.chain(own), cores.of_load())?;
+            confine(postgres.chain([std::process::id()]), &cores.source)?;
+            for (role, child) in &self.children {
+                confine([child.pid()], if *role == "clients" { &cores.clients } else { &cores.source })?;
+            }
         }
         let is_starved = self.load.profile.overload == Some(Overload::Cores)
             && Overload::Cores.seconds().contains(&second);
         let count = if is_starved { Overload::FEW_CORES } else { usize::MAX };
         let engine = self.deployment.processes().into_iter().map(|(_, pid)| pid);
-        confine(engine, &cores.of_engine()[..count.min(cores.of_engine().len())])
+        confine(engine, &cores.engine[..count.min(cores.engine.len())])
     }
 
     /// The seconds of the run at which faults strike, and how many seconds it has in all.
@@ -163,7 +165,10 @@ impl Stage {
         let lately = samples.iter().rev().take(10).filter_map(|sample| sample.progress.lag.quantile(1.0));
         let last = self.drain(QUIET + (lately.fold(0.0, f64::max) * 1e3) as i64).await?;
         // Checking the run takes every core.
-        self.cores.iter().try_for_each(|cores| confine([std::process::id()], &cores.all))?;
+        confine(
+            self.children.iter().map(|(_, child)| child.pid()).chain([std::process::id()]),
+            &self.cores.all,
+        )?;
         // For a node that has since been killed, the counters from before the kill are used.
         let nodes = self.deployment.counters().await.into_iter().zip(counted);
         let mut counters = Counters::new();

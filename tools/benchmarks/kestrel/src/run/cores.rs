@@ -1,33 +1,43 @@
-//! Holds the engine to some of the machine's cores.
+//! Divides the machine's cores between the clients, the engine and its source.
 
 use anyhow::{Result, ensure};
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
 
-/// The cores that this run may use, divided between the engine and everything else.
+/// A smaller machine cannot spare cores for the clients alone.
+const FEWEST_TO_DIVIDE: usize = 16;
+
+/// The cores that this run may use, and those of each of its parts, which may be the same ones.
+#[derive(Clone, Debug, PartialEq)]
 pub struct Cores {
     pub all: Vec<usize>,
-    engine: usize,
+    pub clients: Vec<usize>,
+    pub engine: Vec<usize>,
+    /// For Postgres and the writers, or the log producer.
+    pub source: Vec<usize>,
 }
 
 impl Cores {
-    pub fn divide(engine: usize) -> Result<Cores> {
+    pub fn divide(engine: Option<usize>, clients: Option<usize>) -> Result<Cores> {
         let allowed = sched_getaffinity(Pid::from_raw(0))?;
         let all = Vec::from_iter((0..CpuSet::count()).filter(|core| allowed.is_set(*core) == Ok(true)));
+        Cores::among(all, engine, clients)
+    }
+
+    /// Real clients have processors of their own. These would otherwise queue behind hundreds of Postgres's backends.
+    fn among(all: Vec<usize>, engine: Option<usize>, clients: Option<usize>) -> Result<Cores> {
+        let for_clients = clients.unwrap_or(if all.len() >= FEWEST_TO_DIVIDE { all.len() / 5 } else { 0 });
+        let for_engine = engine.unwrap_or(0);
         ensure!(
-            all.len() > engine,
-            "the engine is to have {engine} cores and the load some more, but there are {}: lower --engine-cores",
+            all.len() > for_engine + for_clients,
+            "{} cores leave none beside {for_engine} for the engine and {for_clients} for the clients: \
+             lower --engine-cores or --client-cores",
             all.len()
         );
-        Ok(Cores { all, engine })
-    }
-
-    pub fn of_engine(&self) -> &[usize] {
-        &self.all[..self.engine]
-    }
-
-    pub fn of_load(&self) -> &[usize] {
-        &self.all[self.engine..]
+        let source = all[for_engine..all.len() - for_clients].to_vec();
+        let or_shared = |own: &[usize]| if own.is_empty() { source.clone() } else { own.to_vec() };
+        let (engine, clients) = (or_shared(&all[..for_engine]), or_shared(&all[all.len() - for_clients..]));
+        Ok(Cores { all, clients, engine, source })
     }
 }
 
@@ -43,4 +53,21 @@ pub fn confine(processes: impl IntoIterator<Item = u32>, cores: &[usize]) -> Res
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_part_without_cores_of_its_own_shares_the_sources() {
+        let divided = |count, engine, clients| {
+            let cores = Cores::among((0..count).collect(), engine, clients).ok()?;
+            Some([cores.engine, cores.source, cores.clients].map(|part| part[0]..part[part.len() - 1] + 1))
+        };
+        assert_eq!(divided(32, None, None), Some([0..26, 0..26, 26..32]));
+        assert_eq!(divided(32, Some(7), None), Some([0..7, 7..26, 26..32]));
+        assert_eq!(divided(8, Some(7), None), Some([0..7, 7..8, 7..8]));
+        assert_eq!(divided(7, Some(7), None), None);
+    }
 }

@@ -156,8 +156,12 @@ impl Deployment {
         join_all(self.nodes.iter().copied().chain(others).map(scrape)).await
     }
 
-    /// The nodes that nothing listens at any more.
+    /// Those of somebody else's nodes that nothing listens at any more, which are taken to have been killed. One of the
+    /// run's own that does not answer has hung, and its clients' waits count in full.
     pub async fn dead_nodes(&self) -> Vec<u16> {
+        if !self.serve.is_empty() {
+            return Vec::new();
+        }
         let listens = async |node: &SocketAddr| {
             matches!(tokio::time::timeout(Duration::from_secs(3), TcpStream::connect(node)).await, Ok(Ok(_)))
         };

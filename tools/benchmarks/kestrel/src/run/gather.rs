@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use foldhash::{HashMap, HashSet};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Stage;
@@ -10,7 +11,7 @@ use super::faults::Fault;
 use crate::client::records::{Outcome, Request};
 use crate::client::timings::{Class, Committed, Receipt, Timetable, Timings};
 use crate::control::{Drift, Peer, ask_all};
-use crate::model::oracle::{Owed, judge};
+use crate::model::oracle::{Claim, Owed, judge};
 use crate::model::screens;
 use crate::model::state::Commit;
 use crate::model::traffic::Storm;
@@ -19,6 +20,7 @@ use crate::source::{History, ProducerRequest};
 
 /// How many subscriptions Postgres is asked about at the end, which checks the oracle itself.
 const ASKED_OF_POSTGRES: usize = 100;
+const ASKED_ON_A_CONNECTION: usize = 10;
 
 impl Stage {
     pub(super) async fn gather_results(mut self, conducted: Conducted) -> Result<Results> {
@@ -39,10 +41,13 @@ impl Stage {
         self.say("reading the source's log".into());
         let mut states: Vec<_> = outcomes.iter().flat_map(|outcome| outcome.samples.clone()).collect();
         if let Some(database) = &self.database {
-            database.complete(&mut history).await?;
-            let end = history.commits.last().map_or(0, |commit| commit.position);
             let asked = self.some_subscriptions(ASKED_OF_POSTGRES);
-            states.extend(database.answers(&self.load.world, &asked, end).await?);
+            let ask = |some| database.answers(&self.load.world, some);
+            let answers = try_join_all(asked.chunks(ASKED_ON_A_CONNECTION).map(ask));
+            let ((), answers) = tokio::try_join!(database.complete(&mut history), answers)?;
+            let end = history.commits.last().map_or(0, |commit| commit.position);
+            states
+                .extend(asked.iter().zip(answers.concat()).map(|(one, rows)| Claim::state(*one, end, rows)));
         }
         let clock_error = self.workers.iter().chain(&self.producer).map(|peer| peer.clock_error).max();
         // The producer ends with its connection, which leaves its memory to the oracle.
@@ -74,6 +79,7 @@ impl Stage {
             deaths,
             refetched_at: outcomes.iter().flat_map(|outcome| outcome.refetched_at.clone()).collect(),
             options: self.options,
+            cores: self.cores,
             load: self.load,
             idle_connection_bytes: None,
             gathered_seconds: 0.0,

@@ -1,7 +1,7 @@
 //! The coordinator: it sets a run up, conducts it, and gathers what happened.
 
 mod conduct;
-mod cores;
+pub mod cores;
 mod deployment;
 pub mod faults;
 mod gather;
@@ -62,7 +62,7 @@ struct Stage {
     deployment: Deployment,
     database: Option<Database>,
     meter: Meter,
-    cores: Option<Cores>,
+    cores: Cores,
     scratch: Scratch,
 }
 
@@ -90,7 +90,7 @@ impl Stage {
         let began = crate::now();
         let seed = options.seed.unwrap_or(began as u64 % 1_000_000_000);
         let has_producer = options.engine.producer.is_some() || options.hosts.remote_producer;
-        let cores = options.engine_cores().map(Cores::divide).transpose()?;
+        let cores = Cores::divide(options.engine_cores(), options.client_cores)?;
         if options.hosts.nodes.is_empty() {
             let random = || format!("{:032x}", RandomState::new().hash_one(began));
             options.hosts.secret.get_or_insert_with(random);
@@ -151,7 +151,7 @@ impl Stage {
         let address = listener.local_addr()?.to_string();
         let remote = self.options.hosts.remote_workers;
         let needed = processes_for(self.load.subscribers.clients.len());
-        let spare = std::thread::available_parallelism()?.get() / 2;
+        let spare = self.cores.clients.len().min(self.cores.all.len() / 2);
         let workers = remote.or(self.options.hosts.workers).unwrap_or(needed.max(spare).max(2));
         ensure!(workers >= needed, "these clients need at least {needed} workers");
         for _ in 0..if remote.is_none() { workers } else { 0 } {

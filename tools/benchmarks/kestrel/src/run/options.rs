@@ -41,6 +41,9 @@ pub struct Options {
     /// All clients arrive at once, instead of a few hundred at a time.
     #[arg(long)]
     pub cold_start: bool,
+    /// Keep so many cores for the clients alone. The default is a fifth of them, if there are at least 16.
+    #[arg(long)]
+    pub client_cores: Option<usize>,
     #[arg(long, default_value_t = 8)]
     pub real_clients: usize,
     #[command(flatten, next_help_heading = "The engine, when the run starts it")]
@@ -107,7 +110,7 @@ pub struct Hosts {
     /// The secret of those nodes. Nodes that the run starts get a random one.
     #[arg(long, env = "KESTREL_SECRET", hide_env_values = true)]
     pub secret: Option<String>,
-    /// How many `kestrel worker`s to start here. The default is one for every two cores, or as many as the clients need.
+    /// How many `kestrel worker`s to start here. The default is one for each of the clients' cores, or more if their sockets need it.
     #[arg(long, conflicts_with = "remote_workers")]
     pub workers: Option<usize>,
     /// How many `kestrel worker`s to wait for. The default is to start them here.
