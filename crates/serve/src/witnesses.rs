@@ -168,3 +168,64 @@ impl Witnesses {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::hint::black_box;
+    use std::time::Instant;
+
+    use sv_model::{Mark, Page, Transaction};
+    use sv_ports::Read;
+
+    use super::*;
+
+    struct NoStore;
+
+    #[async_trait::async_trait]
+    impl Store for NoStore {
+        async fn read(&self, _: Read) -> Result<Page, StoreError> {
+            unreachable!("every position is in memory")
+        }
+    }
+
+    /// The least time of several rounds, in nanoseconds for each call.
+    fn nanos(calls: u64, mut call: impl FnMut(u64)) -> f64 {
+        let round = |_| {
+            let began = Instant::now();
+            (0..calls).for_each(&mut call);
+            began.elapsed().as_nanos() as f64 / calls as f64
+        };
+        (0..50).map(round).fold(f64::MAX, f64::min)
+    }
+
+    #[test]
+    #[ignore = "it is a measurement"]
+    fn cost_of_witnesses() {
+        let witnesses = Witnesses::new(Arc::new(NoStore), 1 << 20);
+        let (position, catalog, changes) = Default::default();
+        let transactions = vec![Transaction { position, xid: 1, committed_at: 0, catalog, changes }; 250];
+        let mut batch = Batch {
+            epoch: Default::default(),
+            from: Mark::whole(position),
+            to: Mark::whole(position),
+            transactions,
+        };
+        let noting = nanos(1000, |_| {
+            for transaction in &mut batch.transactions {
+                batch.to.position.0 += 500;
+                transaction.position = batch.to.position;
+            }
+            witnesses.note(&batch);
+        });
+        println!("{:.1} ns to note a commit", noting / 250.0);
+        for (age, commits) in
+            [("the newest position", 1), ("the last 100 ms", 2500), ("the last 40 s", 1_000_000)]
+        {
+            let back = |call: u64| 500 * (call.wrapping_mul(0x9e37_79b9_7f4a_7c15) % commits);
+            let find = |call| {
+                _ = black_box(witnesses.in_memory(Position(batch.to.position.0 - back(call))).unwrap())
+            };
+            println!("{:.1} ns for a witness of {age}", nanos(50_000, find));
+        }
+    }
+}

@@ -184,3 +184,53 @@ impl StoredCommits {
         self.bytes
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use rand::prelude::*;
+    use sv_fixtures::sample;
+    use sv_model::Checkpoint;
+    use sv_ports::ShardSet;
+
+    use super::*;
+    use crate::{DirectoryDisk, Disk};
+
+    /// Ten minutes of 25,000 commits a second, which arrive at random and have about 500 bytes of WAL each.
+    #[test]
+    #[ignore = "it is a measurement"]
+    fn cost_of_commit_times() {
+        const SECONDS: u32 = 600;
+        let (folder, mut random) = (tempfile::tempdir().unwrap(), SmallRng::seed_from_u64(0));
+        let volume = DirectoryDisk::new(folder.path()).open().unwrap();
+        let start = Checkpoint { epoch: sample::EPOCH, position: Position(0), catalog: sample::catalog() };
+        let index = CommitIndex::open(volume.clone(), None, &Coverage::new(start, ShardSet::ALL));
+        let (mut last, mut saving) = (CommitTime { position: Position(0), micros: 1 << 50 }, Vec::new());
+        for _ in 0..SECONDS {
+            let mut next = || {
+                last.position.0 += 8 * random.random_range(25..100);
+                last.micros -= (40.0 * random.random::<f64>().ln()) as i64;
+                // A backend reads the clock a little before it gets its place in the WAL.
+                CommitTime { micros: last.micros - random.random_range(0..50), ..last }
+            };
+            let (commits, began) = (Vec::from_iter((0..25_000).map(|_| next())), Instant::now());
+            index.note(commits);
+            index.save(&index.unsaved(), (Position(0), u64::MAX), |_, writes| volume.write(writes)).unwrap();
+            saving.push(began.elapsed());
+        }
+        volume.sync().unwrap();
+        let mut reading = Vec::from_iter((0..2000).map(|_| {
+            let (at, began) = (Position(random.random_range(0..last.position.0)), Instant::now());
+            let start = CommitTimes::block_start(at);
+            let is_enough = |commits: &[CommitTime]| commits.last().is_some_and(|it| it.position <= start);
+            index.read_back(CommitTimes::block_end(at), is_enough).map(|_| began.elapsed()).unwrap()
+        }));
+        let median = |times: &mut [Duration]| *times.select_nth_unstable(times.len() / 2).1;
+        let bytes = index.stored.lock().bytes as f64 / f64::from(SECONDS * 25_000);
+        let (saving, reading) = (median(&mut saving), median(&mut reading));
+        println!(
+            "{bytes:.2} bytes a commit, {saving:?} for each second of the log, {reading:?} to read a block"
+        );
+    }
+}
