@@ -23,6 +23,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [Wide rows](wide-rows.md): a wide column is left out of the log while no query uses it, and an update that leaves one alone logs it once.
 - [Netting](netting.md): a transaction becomes one change a key, matched by content and sorted on disk when it is large.
 - [Continuity](continuity.md): a source proves that it is the same history by streaming the last broadcast transaction again, and a handle names the life that its offset belongs to, which ends where Postgres says that it was broadcast to.
+- [Witnesses](witness.md): a hash of the last commit's time goes in every offset, and the stores keep those times, so a restore that only a client remembers is noticed.
 - [Promotions](promotions.md): the proof of continuity needs no timeline, but a slot stops being a lock, so the saved log names its server.
 - [A crash that cannot be located](unlocated-crash.md): a node that was ahead proves its own history, so the epoch goes on.
 - [Failover](ingest-failover.md): one slot that is handed over, and not a slot for each ingester.

@@ -155,7 +155,7 @@ What is left has a test that is expected to fail, unless the README says otherwi
 
 | bug | what is left |
 |---|---|
-| [A restore with RAM is missed if only a client remembers what it undid](restore-with-memory.md) | **A wrong answer** if Postgres reuses a client's position before its clock shows the time that has passed. Long polls, channels and SSE streams that opened after the snapshot now usually notice it by a check value. Older streams and saved offsets cannot. One incarnation for each leader was tried, and failed. |
+| [A restore with RAM is missed if only a client remembers what it undid](restore-with-memory.md) | **A wrong answer** if Postgres reuses a client's position before its clock shows the time that has passed. [Witnesses](../witness.md) close it, except for Electric's SSE streams and subsets. One incarnation for each leader was tried, and failed. |
 | [A new client's first subsets missed a change for good](first-subsets-miss-a-change.md) | **A wrong answer** without our package, if another stream puts `expired_handle` back. A second reader agrees that no node can tell. |
 | [A response that reached a paused stream left a subset's rows stale](response-reaches-a-paused-stream.md) | **A wrong answer** without our package, for a client that has never had a 409, an event stream, a second subset that is read ahead, or a response that outlasts its pause. With the package, only for a subset within a few microtasks of a 409. |
 | [A subset took a stream back over a change](subset-takes-a-stream-back-over-a-change.md) | **A change that comes twice,** for a stream that is not attached. |

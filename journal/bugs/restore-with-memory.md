@@ -1,5 +1,7 @@
 # A restore with RAM is missed if only a client remembers what it undid
 
+[Witnesses](../witness.md) have since replaced the check value below, and left this open only for Electric's SSE streams and subsets.
+
 This bug is partly fixed, and still open. No complete fix exists within the protocol. [A check value](#the-check-value-that-was-built) narrows it, [also for event streams](#the-check-value-for-event-streams), and we know of nothing else to try.
 
 ## How it showed
