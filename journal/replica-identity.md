@@ -1,0 +1,50 @@
+# Putting a replica identity back, and admitting a table without touching it
+
+## The problem
+
+The engine set `REPLICA IDENTITY FULL` and forgot what the table had. It later left `FULL` behind, or guessed `DEFAULT`. Five migrations that are harmless without the engine then made the application's updates fail.
+The doctor's script set `FULL` on every table, with no `lock_timeout`. Behind a reader of 8 s the application waited as long, and tables that nobody synced wrote their old rows to the WAL.
+
+## Where to keep the former identity
+
+These were weighed on paper, and only the last was built.
+
+| place | why not |
+|---|---|
+| A table of ours, by `regclass` | It fails the restore of a dump that leaves the table out, and an index does not exist yet when rows are restored. |
+| A table of ours, by oid and name | It is lost when the schema is installed again. A superuser's `uninstall` would have to read a lesser role's table, which can run that role's code. A second engine sees only `FULL`. Reading it in a trigger adds a conflict between `SERIALIZABLE` transactions. |
+| A comment | Tables' comments are their owners'. One on the publication is a single row that every join would write. |
+| **The arguments of a trigger that never fires** | Chosen. It follows its table through renames, dumps, `pg_upgrade` and drops, is made under the lock that we already hold, and is read from the catalog. It costs a line in the user's schema, and one more command for each partition. |
+
+Its function is built in, so a dump of one table restores anywhere.
+
+## When to put it back
+
+Always in the trigger would take an exclusive lock in migrations that need none, and a table that only leaves for a moment would need another to come back. So the triggers do it only when updates would otherwise fail, and the monitor does the rest, with a `lock_timeout` of 10 ms.
+
+Putting it back can itself break updates. A publication that was made meanwhile may have a row filter that only `FULL` covers, or the table may have lost its key. Then `FULL` stays.
+`EXPLAIN UPDATE` would have had Postgres judge that, but planning runs the owner's functions, so the catalog is read.
+
+## The deadlock
+
+A migration that gives a synced table a column list made the trigger run `ALTER TABLE`, whose lock stayed until the commit and could close a cycle with any reader.
+
+| option | verdict |
+|---|---|
+| Wait until the commit | The migration's own updates of the table fail meanwhile. |
+| Poll for the lock, and never queue | It cures only the wait, and not the lock that is kept. |
+| Turn the other publication's updates off until the commit | Its subscribers would lose them. |
+| **Update `pg_class` and `pg_index`, under `SHARE UPDATE EXCLUSIVE`** | Chosen. They are the rows that the command writes, and Postgres sends the same invalidation. |
+
+Writing to a catalog is a liberty, so it is taken only here, and only if the transaction lacks the exclusive lock. By reading, one race is left: an update that changes the key and a TOASTed value at the instant of that commit could be logged without its old key.
+The table has left by then, so that could reach only another subscriber. It was not reproduced. A provider's administrator may not write to the catalog, so there the known issue stands, as `known_issue_on_a_hosted_server_a_column_list_keeps_its_table_from_being_read`.
+
+## Admission
+
+To publish a table was how an administrator admitted it. Even with a `lock_timeout` and no `FULL`, that streams its changes, forbids `SET UNLOGGED`, and fails its updates if it has no identity. A third publication that publishes nothing still forbids `SET UNLOGGED`.
+A grant as the sign would have admitted tables that earlier releases refused. So admission is a row in `admitted`, and the first use prepares the table with the engine's usual short waits.
+
+The calls are in one statement that first checks who owns the schema. `psql` goes on after a failed installation, and a bare `SELECT sharedview.admit(…)` would then run a squatter's function as a superuser.
+Installing again drops the partitions' triggers, so it now locks our own tables first, and waits only 500 ms for the application's.
+
+The script also grants `SET` on `max_stack_depth`, and makes room for a spare slot and walsenders, which skipping a value needs. So the known issue of a deep value now revokes that grant first.
