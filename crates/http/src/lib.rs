@@ -31,5 +31,5 @@ pub use config::Config;
 pub use server::api::{Health, Node};
 pub use server::listener::Server;
 pub use server::status::{StatusError, fetch_status};
-pub use stream::handle::text as handle_text;
+pub use stream::handle::{parse as parse_handle, text as handle_text};
 pub use transport::socket::{Tls, TlsError, listen};

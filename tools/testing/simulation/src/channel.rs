@@ -13,13 +13,16 @@ use futures::{FutureExt, StreamExt};
 use metrics::counter;
 use parking_lot::Mutex;
 use rand::prelude::*;
-use sv_serve::{Checkpoint, Event, Handle, Refusal, Rejection, ShapeId, Update};
+use serde_json::{Value, json};
+use sv_model::{Position, Witness};
+use sv_serve::{Handle, Rejection, ShapeId};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::client::{Audience, Client, PATIENCE};
-use crate::front::{self, Edit, Response};
+use crate::client::{Audience, Change, Client, PATIENCE};
+use crate::front::Offset;
 use crate::process::call;
+use crate::session::{self, Frame};
 use crate::world::{Place, World};
 
 pub struct ChannelClient {
@@ -28,6 +31,8 @@ pub struct ChannelClient {
     random: StdRng,
     shapes: BTreeMap<ShapeId, Shape>,
     last_id: ShapeId,
+    /// The last checkpoint that had a member.
+    cursor: Option<Offset>,
     /// The shapes that are off the channel. Each comes back once it has a whole first sync.
     away: FuturesUnordered<BoxFuture<'static, Client>>,
 }
@@ -36,25 +41,31 @@ struct Shape {
     client: Client,
     /// The handle under which it is a member, once it has joined.
     member: Option<Handle>,
-    held: Vec<Event>,
+    held: Vec<Change>,
 }
 
 impl Shape {
-    fn edit(&self, id: ShapeId) -> Edit {
-        let offset = Box::new(self.client.offset.clone().expect("it has synced"));
-        let (shape, expired_handle) = (self.client.shape.clone(), self.client.refetched.expired_handle);
-        Edit::Add { id, shape, offset, expired_handle, is_member: self.member.is_some() }
+    fn entry(&self, id: ShapeId) -> Value {
+        let Client { shape, offset, refetched, .. } = &self.client;
+        let offset = offset.as_ref().expect("it has synced");
+        session::entry(id, shape, offset, refetched.expired_handle, self.member.is_some())
     }
 }
-
-type Updates = BoxStream<'static, Result<Result<Update<Rejection>, Refusal>, String>>;
 
 impl ChannelClient {
     /// Each client comes with the time that it waits before its first sync.
     pub fn new(clients: Vec<(Client, Duration)>) -> ChannelClient {
         let (world, audience) = (clients[0].0.world.clone(), clients[0].0.audience.clone());
         let away = clients.into_iter().map(|(client, delay)| come_back(client, delay)).collect();
-        ChannelClient { random: world.dice(), world, audience, shapes: BTreeMap::new(), last_id: 0, away }
+        ChannelClient {
+            random: world.dice(),
+            world,
+            audience,
+            shapes: BTreeMap::new(),
+            last_id: 0,
+            cursor: None,
+            away,
+        }
     }
 
     pub async fn run(mut self) {
@@ -73,9 +84,10 @@ impl ChannelClient {
     }
 
     /// Resumes on any node. Whatever came after the last checkpoint is forgotten.
-    fn connect(&mut self) -> (mpsc::UnboundedSender<Edit>, Updates) {
+    fn connect(&mut self) -> (mpsc::UnboundedSender<Value>, BoxStream<'static, Result<String, String>>) {
         self.shapes.values_mut().for_each(|shape| shape.held.clear());
-        let first: Vec<_> = self.shapes.iter().map(|(id, shape)| shape.edit(*id)).collect();
+        let shapes = self.shapes.iter().map(|(id, shape)| shape.entry(*id)).collect();
+        let open = session::open(shapes, self.cursor.as_ref());
         let place = *self.audience.lock().balancer.choose(&mut self.random).expect("some node serves");
         let process = self.world.process(place).expect("it has been booted");
         let ((sender, edits), world, there) =
@@ -85,9 +97,8 @@ impl ChannelClient {
             world.travel(Place::Clients, place).await;
             Some((edit, (edits, world)))
         });
-        let work = stream::once(async move {
-            front::channel(there.roles().and_then(|roles| roles.serve.clone()), first, edits.boxed())
-        });
+        let frames = stream::iter([open]).chain(edits).boxed();
+        let work = stream::once(async move { session::serve(there.roles(), frames) });
         (sender, call(&self.world, (Place::Clients, process), PATIENCE, work.flatten()))
     }
 
@@ -107,11 +118,11 @@ impl ChannelClient {
                 Some(client) = self.away.next() => {
                     self.last_id += 1;
                     let shape = Shape { client, member: None, held: Vec::new() };
-                    _ = edits.send(shape.edit(self.last_id));
+                    _ = edits.send(shape.entry(self.last_id));
                     self.shapes.insert(self.last_id, shape);
                 }
                 update = updates.next() => match update {
-                    Some(Ok(Ok(update))) => self.take(update)?,
+                    Some(Ok(text)) => self.take(Frame::parse(&text).ok_or(format!("Protocol: {text}"))?)?,
                     _ => return Ok(()),
                 },
             }
@@ -124,27 +135,27 @@ impl ChannelClient {
     }
 
     /// The shape comes back behind the others, or after a first sync that may be ahead of them.
-    fn remove_for_a_while(&mut self, id: ShapeId) -> Edit {
+    fn remove_for_a_while(&mut self, id: ShapeId) -> Value {
         let mut client = self.shapes.remove(&id).expect("it was chosen from them").client;
         if self.random.random() {
             (client.offset, client.rows) = Default::default();
         }
         self.away.push(come_back(client, Duration::from_millis(1 << self.random.random_range(0..12))));
-        Edit::Remove(id)
+        json!({ "type": "remove", "id": id })
     }
 
-    fn take(&mut self, update: Update<Rejection>) -> Result<(), String> {
-        match update {
-            Update::Changes(changes, checkpoint) => {
-                for changes in &changes {
-                    let Some(shape) = self.shapes.get_mut(&changes.id) else { continue };
-                    shape.held.extend_from_slice(changes.events());
-                    let is_part = checkpoint.is_none() && shape.member.is_some();
-                    counter!("simulation_channel_transactions_in_parts").increment(is_part.into());
-                }
-                checkpoint.map_or(Ok(()), |checkpoint| self.judge(checkpoint))
+    fn take(&mut self, frame: Frame) -> Result<(), String> {
+        match frame {
+            Frame::Other => Ok(()),
+            Frame::Changes(id, changes) => {
+                let Some(shape) = self.shapes.get_mut(&id) else { return Ok(()) };
+                let is_part = shape.member.is_some() && !shape.held.is_empty();
+                counter!("simulation_channel_transactions_in_parts").increment(is_part.into());
+                shape.held.extend(changes);
+                Ok(())
             }
-            Update::Ended(id, Rejection { refusal, next_handle }) => {
+            Frame::Checkpoint { position, witness, joined } => self.judge(position, witness, joined),
+            Frame::Ended(id, Rejection { refusal, next_handle }) => {
                 let Some(Shape { mut client, member, .. }) = self.shapes.remove(&id) else { return Ok(()) };
                 self.world.trace(format_args!("client {} leaves its channel: {refusal}", client.number));
                 let others_go_on = member.is_some() && self.shapes.values().any(|it| it.member.is_some());
@@ -157,7 +168,12 @@ impl ChannelClient {
         }
     }
 
-    fn judge(&mut self, Checkpoint { position, witness, joined, .. }: Checkpoint) -> Result<(), String> {
+    fn judge(
+        &mut self,
+        position: Position,
+        witness: Option<Witness>,
+        joined: Vec<(ShapeId, Handle)>,
+    ) -> Result<(), String> {
         let had_members = self.shapes.values().any(|shape| shape.member.is_some());
         for (id, handle) in joined {
             let Some(shape) = self.shapes.get_mut(&id) else { continue };
@@ -166,13 +182,12 @@ impl ChannelClient {
         }
         let mut members: Vec<_> = self.shapes.values_mut().filter(|shape| shape.member.is_some()).collect();
         for Shape { client, member, held } in &mut members {
-            let response =
-                (member.expect("it is one"), Response::Changes(std::mem::take(held), position, witness));
             let context = format!("client {} of {:?} at {:?}", client.number, client.shape, client.offset);
             client
-                .take(response)
+                .take_changes(member.expect("it is one"), &std::mem::take(held), position, witness)
                 .map_err(|violation| format!("{violation}; at a checkpoint, for {context}"))?;
             client.report();
+            self.cursor.clone_from(&client.offset);
         }
         counter!("simulation_checkpoints_checked").increment((members.len() > 1).into());
         // Each member is right on some timeline, but a restore or a promotion gives one position two meanings.

@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use metrics::counter;
 use parking_lot::Mutex;
 use rand::prelude::*;
-use sv_model::{CommitTime, Epoch, Incarnation, Position, Witness};
+use sv_model::{CommitTime, Epoch, Incarnation, Position, Row, Witness, Xid};
 use sv_query::Shape;
 use sv_serve::{Event, Handle, Operation, Refusal, Rejection};
 use tokio::time::sleep;
@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use crate::database::Timeline;
 use crate::front::{Offset, Refetched, Response, answer};
 use crate::process::call;
-use crate::query::{Query, Rows};
+use crate::query::{Query, Rows, Seen};
 use crate::transcripts::Transcripts;
 use crate::world::{Place, World};
 
@@ -42,6 +42,36 @@ pub struct Audience {
     pub repeating: BTreeSet<(usize, usize)>,
     /// Where each client is, once its first sync is over.
     pub places: Vec<Option<(Epoch, Position, Incarnation, Rows)>>,
+}
+
+/// A change as a client sees it, however it came.
+#[derive(Debug)]
+pub struct Change {
+    pub position: Position,
+    pub xid: Xid,
+    pub operation: Operation,
+    pub before: Option<(i64, Seen)>,
+    pub after: Option<(i64, Seen)>,
+}
+
+impl Change {
+    pub fn of(Event { operation, candidate, .. }: &Event, read: impl Fn(&Row) -> (i64, Seen)) -> Change {
+        let read = |row: &Option<Row>, unless| row.as_ref().filter(|_| *operation != unless).map(&read);
+        let (before, after) =
+            (read(&candidate.before, Operation::Insert), read(&candidate.after, Operation::Delete));
+        Change { position: candidate.position, xid: candidate.xid, operation: *operation, before, after }
+    }
+
+    /// Returns the row's id.
+    pub fn apply(&self, rows: &mut Rows) -> Result<i64, String> {
+        let Change { before, after, .. } = *self;
+        let Some((id, _)) = after.or(before).filter(|_| before != after) else {
+            return Err(format!("Invented: {self:?} changes nothing"));
+        };
+        let held = rows.remove_entry(&id);
+        rows.extend(after);
+        if held == before { Ok(id) } else { Err(format!("WrongOldValue: {self:?} while it has {held:?}")) }
+    }
 }
 
 pub struct Client {
@@ -141,12 +171,10 @@ impl Client {
         });
     }
 
-    pub fn take(&mut self, (handle, response): (Handle, Response)) -> Result<(), String> {
-        if Some(handle) == self.refetched.expired_handle {
-            return Err(format!("Protocol: the expired handle {handle:?} was issued again"));
-        }
+    fn take(&mut self, (handle, response): (Handle, Response)) -> Result<(), String> {
         match response {
             Response::Rows(position, witness, page) => {
+                self.check_handle(handle)?;
                 self.world.trace(format_args!(
                     "client {} gets {} rows at {position}",
                     self.number,
@@ -170,32 +198,48 @@ impl Client {
                 self.advance(&[], position, witness)
             }
             Response::Changes(events, through, witness) => {
-                self.world.trace(format_args!(
-                    "client {} gets {} events through {through}",
-                    self.number,
-                    events.len()
-                ));
-                self.offset.as_mut().expect("changes follow an offset").handle = handle;
-                self.advance(&events, through, witness)?;
-                if let Some(origins) = self.audience.lock().origins.get_mut(&self.number)
-                    && origins.len() < ORIGINS
-                    && !events.is_empty()
-                {
-                    origins.extend(self.offset.clone().map(|offset| (offset, self.rows.clone())));
-                }
-                self.compare(handle, &events)
+                let changes = events.iter().map(|event| Change::of(event, |row| self.query.read(row)));
+                self.take_changes(handle, &Vec::from_iter(changes), through, witness)
             }
         }
     }
 
-    fn compare(&self, handle: Handle, events: &[Event]) -> Result<(), String> {
-        let message = |Event { operation, candidate }: &Event| {
-            let row = candidate.after.as_ref().or(candidate.before.as_ref()).expect("it has been applied");
-            (*operation, self.query.read(row).0)
-        };
-        for transaction in events.chunk_by(|a, b| a.candidate.position == b.candidate.position) {
-            let (first, messages) = (&transaction[0].candidate, transaction.iter().map(message));
-            let at = (first.position, first.xid);
+    fn check_handle(&self, handle: Handle) -> Result<(), String> {
+        if Some(handle) == self.refetched.expired_handle {
+            return Err(format!("Protocol: the expired handle {handle:?} was issued again"));
+        }
+        Ok(())
+    }
+
+    pub fn take_changes(
+        &mut self,
+        handle: Handle,
+        events: &[Change],
+        through: Position,
+        witness: Option<Witness>,
+    ) -> Result<(), String> {
+        self.check_handle(handle)?;
+        self.world.trace(format_args!(
+            "client {} gets {} events through {through}",
+            self.number,
+            events.len()
+        ));
+        self.offset.as_mut().expect("changes follow an offset").handle = handle;
+        self.advance(events, through, witness)?;
+        if let Some(origins) = self.audience.lock().origins.get_mut(&self.number)
+            && origins.len() < ORIGINS
+            && !events.is_empty()
+        {
+            origins.extend(self.offset.clone().map(|offset| (offset, self.rows.clone())));
+        }
+        self.compare(handle, events)
+    }
+
+    fn compare(&self, handle: Handle, events: &[Change]) -> Result<(), String> {
+        let message = |it: &Change| (it.operation, it.after.or(it.before).expect("it has been applied").0);
+        for transaction in events.chunk_by(|a, b| a.position == b.position) {
+            let (at, messages) =
+                ((transaction[0].position, transaction[0].xid), transaction.iter().map(message));
             self.audience.lock().transcripts.transaction(handle, at, messages.collect())?;
         }
         Ok(())
@@ -208,7 +252,7 @@ impl Client {
     /// A client cannot know which timeline it is on, but all of a response must be true of one of them.
     fn advance(
         &mut self,
-        events: &[Event],
+        events: &[Change],
         through: Position,
         witness: Option<Witness>,
     ) -> Result<(), String> {
@@ -231,7 +275,7 @@ impl Client {
         &self,
         timeline: &Timeline,
         from: Position,
-        events: &[Event],
+        events: &[Change],
         (through, witness): (Position, Option<Witness>),
     ) -> Result<Rows, String> {
         if through > timeline.head {
@@ -250,11 +294,11 @@ impl Client {
         let commits = &timeline.commits[timeline.count_through(from) - 1..timeline.count_through(through)];
         for commit in commits {
             let (at, mut written) = (commit.anchor.position, BTreeSet::new());
-            while let Some(event) = events.next_if(|event| event.candidate.position == at && at > from) {
-                if event.candidate.xid != commit.anchor.xid {
+            while let Some(event) = events.next_if(|event| event.position == at && at > from) {
+                if event.xid != commit.anchor.xid {
                     return Err(format!("WrongTxid: {event:?}"));
                 }
-                if !written.insert(self.apply(event, &mut rows)?) {
+                if !written.insert(event.apply(&mut rows)?) {
                     return Err(format!("Duplicate: a key came twice in a transaction: {event:?}"));
                 }
             }
@@ -267,21 +311,6 @@ impl Client {
         }
         counter!("simulation_states_checked").increment(commits.len() as u64);
         events.next().map_or(Ok(rows), |event| Err(format!("OutOfOrder: {event:?}")))
-    }
-
-    fn apply(&self, event: &Event, rows: &mut Rows) -> Result<i64, String> {
-        let Event { operation, candidate } = event;
-        let read = |row: &Option<_>, unless| {
-            row.as_ref().filter(|_| *operation != unless).map(|row| self.query.read(row))
-        };
-        let (before, after) =
-            (read(&candidate.before, Operation::Insert), read(&candidate.after, Operation::Delete));
-        let Some((id, _)) = after.or(before).filter(|_| before != after) else {
-            return Err(format!("Invented: {event:?} changes nothing"));
-        };
-        let held = rows.remove_entry(&id);
-        rows.extend(after);
-        if held == before { Ok(id) } else { Err(format!("WrongOldValue: {event:?} while it has {held:?}")) }
     }
 
     pub fn refused(&mut self, refusal: Refusal, next_handle: Option<Handle>) -> Result<(), String> {

@@ -4,8 +4,11 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Once};
+use std::time::Duration;
 
-use metrics::{Counter, Gauge, Histogram, Key, KeyName, Metadata, Recorder, SharedString, Unit};
+use metrics::{Counter, CounterFn, Gauge, Histogram, Key, KeyName, Metadata, Recorder, SharedString, Unit};
+
+use crate::cpu;
 
 /// By name and label values, as in `sharedview_log_repairs_total leader`.
 pub type Counts = BTreeMap<String, u64>;
@@ -43,9 +46,27 @@ impl Counters {
     }
 }
 
+/// A count of work, which takes the time of the process that does it.
+struct Priced(Arc<AtomicU64>, Duration);
+
+impl CounterFn for Priced {
+    fn increment(&self, count: u64) {
+        self.0.increment(count);
+        cpu::charge(self.1, count as usize);
+    }
+
+    fn absolute(&self, _: u64) {
+        unreachable!("work is counted as it is done")
+    }
+}
+
 impl Recorder for Counters {
     fn register_counter(&self, key: &Key, _: &Metadata<'_>) -> Counter {
-        Counter::from_arc(self.0.borrow_mut().entry(key.clone()).or_default().clone())
+        let count = self.0.borrow_mut().entry(key.clone()).or_default().clone();
+        match cpu::METRICS.iter().find(|(name, _)| *name == key.name()) {
+            Some((_, price)) => Counter::from_arc(Arc::new(Priced(count, *price))),
+            None => Counter::from_arc(count),
+        }
     }
 
     fn register_gauge(&self, _: &Key, _: &Metadata<'_>) -> Gauge {

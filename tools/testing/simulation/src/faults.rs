@@ -20,6 +20,7 @@ enum Fault {
     Kill,
     KillEverything,
     Pause,
+    SlowCore,
     EmptyDisk,
     OldDisk,
     RottenDisk,
@@ -48,10 +49,11 @@ enum Fault {
     UnheardMigration,
 }
 
-const WEIGHTS: [(Fault, u32); 29] = [
+const WEIGHTS: [(Fault, u32); 30] = [
     (Fault::Kill, 12),
     (Fault::KillEverything, 2),
     (Fault::Pause, 10),
+    (Fault::SlowCore, 6),
     (Fault::EmptyDisk, 3),
     (Fault::OldDisk, 3),
     (Fault::RottenDisk, 2),
@@ -145,6 +147,15 @@ impl Run {
                 heal(move |run| {
                     run.suffering.remove(&node);
                     run.running.get_mut(&node).expect("it was spared").resume(run.random.random());
+                })
+            }
+            Fault::SlowCore => {
+                self.suffering.insert(node);
+                let slowness = 1 << self.random.random_range(7..12);
+                let usual = std::mem::replace(&mut self.running.get_mut(&node)?.core.slowness, slowness);
+                heal(move |run| {
+                    run.suffering.remove(&node);
+                    run.running.get_mut(&node).expect("it was spared").core.slowness = usual;
                 })
             }
             Fault::EmptyDisk | Fault::OldDisk | Fault::RottenDisk | Fault::FullDisk => {

@@ -1,21 +1,22 @@
-//! Stands in for the HTTP layer: a request is admitted by the real rules, and answered without encoding.
+//! Stands in for Electric's protocol: a request is admitted by the real rules, and answered without encoding.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use sv_model::{Position, Witness};
 use sv_ports::Cursor;
 use sv_query::Shape;
 use sv_serve::{
-    Admitted, Channel, ChannelShape, Event, Feed, Handle, PathChange, Received, Refusal, Rejection,
-    Resumption, Serve, ShapeId, Subscription, SyncPage, Update, admit,
+    Event, Feed, Handle, PathChange, Received, Refusal, Rejection, Resumption, Serve, Subscription, SyncPage,
+    admit,
 };
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
-const HEARTBEAT: Duration = Duration::from_millis(1500);
+use crate::cpu;
+
+pub const HEARTBEAT: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Debug)]
 pub struct Offset {
@@ -113,6 +114,7 @@ async fn respond(
 
 async fn page(subscription: &Subscription, at: Position, after: Option<Cursor>) -> Result<Response, Refusal> {
     let page = subscription.first_sync(at, after).await?;
+    cpu::charge_write(page.rows.len());
     Ok(Response::Rows(at, subscription.witness(at).await?, page))
 }
 
@@ -126,77 +128,8 @@ async fn news(subscription: &Subscription, feed: &mut Feed) -> Result<Response, 
         };
         events.extend_from_slice(&chunk.events);
         if let Some(through) = chunk.through.filter(|_| !events.is_empty() || Instant::now() >= deadline) {
+            cpu::charge_write(events.len());
             return Ok(Response::Changes(events, through, subscription.witness(through).await?));
         }
     }
-}
-
-/// A change to a channel's shapes.
-pub enum Edit {
-    /// A shape that was a member at the client's last checkpoint is at that position.
-    Add {
-        id: ShapeId,
-        shape: Arc<Shape>,
-        offset: Box<Offset>,
-        expired_handle: Option<Handle>,
-        is_member: bool,
-    },
-    Remove(ShapeId),
-}
-
-/// A shape, and the offset that it was added with.
-struct Member(Serve, Arc<Shape>, Box<Offset>);
-
-impl ChannelShape for Member {
-    type Error = Rejection;
-
-    fn admit(&self, client: Resumption) -> BoxFuture<'static, Result<Admitted, Rejection>> {
-        let (serve, shape) = (self.0.clone(), self.1.clone());
-        let offset = client.received.position().unwrap_or_default();
-        let witness = self.2.witness.filter(|_| self.2.position == offset);
-        Box::pin(async move {
-            let shape = &*shape;
-            let respond = |subscription: Subscription, handle| async move {
-                subscription.confirm(offset, witness).await?;
-                Admitted::new(subscription, shape, handle, offset).await
-            };
-            admit(&serve, shape, &client, respond).await
-        })
-    }
-}
-
-/// A channel that begins with some edits, and goes on until it fails or no more can come.
-pub fn channel(
-    serve: Option<Serve>,
-    first: Vec<Edit>,
-    edits: BoxStream<'static, Edit>,
-) -> BoxStream<'static, Result<Update<Rejection>, Refusal>> {
-    let opened = serve.ok_or(Refusal::Unavailable("starting")).and_then(|it| Ok((Channel::open(&it)?, it)));
-    let (channel, serve) = match opened {
-        Ok(opened) => opened,
-        Err(refusal) => return stream::iter([Err(refusal)]).boxed(),
-    };
-    let next = |(mut channel, serve, mut edits): (Channel<Member>, Serve, BoxStream<'static, Edit>)| async {
-        loop {
-            tokio::select! {
-                            biased;
-                            edit = edits.next() => match edit {
-                                None => return Ok(None),
-                                Some(Edit::Remove(id)) => channel.remove(id),
-                                Some(Edit::Add { id, shape, offset, expired_handle, is_member }) => {
-                                    let (received, handle) = (Received::Through(offset.position), Some(offset.handle));
-                                    let insert = if is_member { Channel::resume } else { Channel::add };
-                                    let client = Resumption { received, handle, expired_handle };
-                                    insert(&mut channel, id, Member(serve.clone(), shape, offset), client);
-                                }
-                            },
-                            update = channel.next() => return Ok(Some((update?, (channel, serve, edits)))),
-                            () = sleep(HEARTBEAT) => {
-            channel.advance_path_changes();
-            channel.request_checkpoint();
-            }
-                        }
-        }
-    };
-    stream::try_unfold((channel, serve, stream::iter(first).chain(edits).boxed()), next).boxed()
 }

@@ -14,6 +14,8 @@
 //! front      requests, in place of the HTTP layer         client   the checks
 //! predicate  random queries, and the oracle for them      faults   what goes wrong
 //! channel    a client with several shapes, and the checks of its checkpoints
+//! session    the frames of a channel, and the real session that they go to
+//! cpu        what work costs                              overload  too much of it, for a while
 //! crowd      many windows over a few keys, with which some seeds end
 //! transcripts  what each handle and offset gave, which must never vary
 //! streams    other workloads, whose streams must be those that a release gave
@@ -23,6 +25,7 @@
 mod channel;
 mod client;
 mod counters;
+mod cpu;
 mod crowd;
 mod database;
 mod faults;
@@ -30,6 +33,7 @@ mod front;
 mod incarnations;
 mod network;
 mod node;
+pub mod overload;
 pub mod planted;
 mod predicate;
 mod process;
@@ -37,6 +41,7 @@ mod promotions;
 mod query;
 mod round;
 mod run;
+mod session;
 mod short_log;
 mod source;
 pub mod streams;

@@ -3,6 +3,7 @@ use std::process::ExitCode;
 
 use clap::builder::PossibleValuesParser;
 use clap::{Parser, Subcommand, ValueEnum};
+use sv_simulation::overload::Overload;
 use sv_simulation::planted::{bugs, switch_on};
 use sv_simulation::{Round, round, run, streams};
 use tracing_subscriber::EnvFilter;
@@ -22,6 +23,9 @@ struct Arguments {
     failures: usize,
     #[arg(long, value_enum, default_value_t = Scenario::Faults)]
     scenario: Scenario,
+    /// In an overload, lifts the bounds past which a late subscription is left to catch up.
+    #[arg(long)]
+    unbounded: bool,
     /// Switches a planted bug on.
     #[arg(long, hide_possible_values = true, value_parser = bug_names())]
     bug: Option<String>,
@@ -35,6 +39,12 @@ enum Scenario {
     Faults,
     /// Every stream is the one that was recorded.
     Streams,
+    /// The lag returns to zero after five times the commits.
+    Burst,
+    /// The same after the serve node has had a tenth of its core.
+    SlowServe,
+    /// The same after the stores have all but stopped.
+    SlowStores,
 }
 
 #[derive(Subcommand)]
@@ -58,16 +68,20 @@ fn bug_names() -> PossibleValuesParser {
 const WHOLE_ROUND: u64 = 100;
 
 fn main() -> ExitCode {
-    let Arguments { seed, seeds, threads, failures, scenario, bug, command } = Arguments::parse();
+    let Arguments { seed, seeds, threads, failures, scenario, unbounded, bug, command } = Arguments::parse();
     if bug.is_some() {
         switch_on(bug.as_deref());
     }
     if let Ok(filter) = EnvFilter::try_from_default_env() {
         tracing_subscriber::fmt().with_env_filter(filter).without_time().with_ansi(false).init();
     }
-    let run = match scenario {
-        Scenario::Faults => run,
-        Scenario::Streams => streams::check,
+    let overload = |it: Overload, seed| if unbounded { it.unbounded() } else { it }.run(seed);
+    let run = |seed| match scenario {
+        Scenario::Faults => run(seed),
+        Scenario::Streams => streams::check(seed),
+        Scenario::Burst => overload(Overload::BURST, seed),
+        Scenario::SlowServe => overload(Overload::SLOW_SERVE, seed),
+        Scenario::SlowStores => overload(Overload::SLOW_STORES, seed),
     };
     let (range, round) = (seed..seed + seeds, |seeds| round(run, seeds, threads, failures));
     let has_passed = match command {

@@ -10,13 +10,14 @@ use futures::future::{BoxFuture, pending};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use rand::prelude::*;
-use sv_cluster::wire::{Announcement, NodeRequest};
+use sv_cluster::wire::{Announcement, NodeReply, NodeRequest};
 use sv_cluster::{PeerTransport, Replies, Unreachable};
 use sv_log::{Answerer, Freshness, Network, Records, Stored};
 use sv_ports::{LogError, Outage, Priority, Register};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
+use crate::cpu;
 use crate::process::call;
 use crate::world::{Place, World};
 
@@ -111,7 +112,8 @@ impl Network for Port {
     fn listen(&self) -> BoxStream<'static, Bytes> {
         let (listener, mut messages) = mpsc::channel(MAILBOX);
         self.world.bus.lock().broadcasts.insert(self.place, listener);
-        stream::poll_fn(move |context| messages.poll_recv(context)).boxed()
+        let messages = stream::poll_fn(move |context| messages.poll_recv(context));
+        messages.inspect(|message| cpu::charge(cpu::LOG_BYTE, message.len())).boxed()
     }
 
     async fn ask(&self, question: Bytes) -> Option<Bytes> {
@@ -187,7 +189,18 @@ impl PeerTransport for Port {
         };
         let patience =
             Duration::from_millis(if request.priority() == Priority::FirstSync { 3000 } else { 750 });
+        let groups = match &request {
+            NodeRequest::Read(read) | NodeRequest::ReadResident(read) => read.groups.len(),
+            _ => 0,
+        };
+        let pay = move |reply: &NodeReply| {
+            cpu::charge(cpu::CALL, 1);
+            if let NodeReply::Page(page) = reply {
+                cpu::charge(cpu::GROUP_OR_ROW, groups + page.items.len());
+            }
+        };
         let answer = stream::once(async move { node.upgrade().expect("it is running").answer(request) });
-        call(&self.world, (self.place, process), patience, answer.flatten()).map_err(Unreachable).boxed()
+        let replies = call(&self.world, (self.place, process), patience, answer.flatten().inspect(pay));
+        replies.inspect_ok(pay).map_err(Unreachable).boxed()
     }
 }

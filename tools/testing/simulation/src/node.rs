@@ -7,6 +7,7 @@ use rand::prelude::*;
 use sv_cluster::wire::Secret;
 use sv_cluster::{Cluster, ClusterNode, Roster};
 use sv_fixtures::MemoryDisk;
+use sv_http::LocalChannels;
 use sv_ingest::Ingester;
 use sv_log::BatchLog;
 use sv_ports::{NodeId, StoreCopy};
@@ -15,6 +16,7 @@ use sv_store::StoreNode;
 
 use crate::network::Port;
 use crate::process::{Process, Running};
+use crate::session;
 use crate::short_log::ShortLog;
 use crate::world::{Place, World};
 
@@ -31,6 +33,8 @@ pub struct Machine {
     pub serves: bool,
     /// How long the log and the store keep history, if that can run out.
     pub retention: Option<Duration>,
+    /// With this the other roles have their default limits. Without, all limits are drawn at each boot.
+    pub serve_config: Option<sv_serve::Config>,
 }
 
 pub struct Roles {
@@ -38,11 +42,13 @@ pub struct Roles {
     pub node: Arc<ClusterNode>,
     pub store: Option<Arc<StoreNode>>,
     pub serve: Option<Serve>,
+    pub channels: Option<LocalChannels>,
 }
 
 impl Machine {
     pub fn boot(&self, world: &Arc<World>) -> Running {
-        let running = Running::start(world, Place::Node(self.number));
+        let mut running = Running::start(world, Place::Node(self.number));
+        running.core.slowness = *[1, 1, 4, 16].choose(&mut *world.random()).expect("there are four");
         let port = Arc::new(Port { world: world.clone(), place: running.process.place });
         running.process.handle.spawn(self.clone().run(port, running.process.clone(), world.dice()));
         running
@@ -54,24 +60,37 @@ impl Machine {
         let log = BatchLog::new(port.clone(), Some(port.clone()), config);
         let roster = Arc::new(Roster::new(PEER_PATIENCE));
         let cluster = Arc::new(Cluster::new(self.id, roster.clone(), port.clone()));
+        let is_drawn = self.serve_config.is_none();
         let ingester = self.ingests.then(|| {
-            let ingest = Ingester::start(ingest_config(random, retention), port.clone(), log.clone());
+            let ingest = Ingester::start(
+                if is_drawn {
+                    ingest_config(random, retention)
+                } else {
+                    sv_ingest::Config { seed: random.random(), ..Default::default() }
+                },
+                port.clone(),
+                log.clone(),
+            );
             sv_cluster::LocalIngester { ingest: ingest.clone(), leads: Box::new(move || ingest.is_leader()) }
         });
         let mut store = None;
         if let Some(disk) = self.disk {
-            let config = store_config(random, retention);
+            let config = if is_drawn {
+                store_config(random, retention)
+            } else {
+                sv_store::Config { shards: None, ..Default::default() }
+            };
             let log = Arc::new(ShortLog(log.clone(), port.world.clone()));
             let started = StoreNode::start(config, Arc::new(disk), log, cluster.clone(), cluster.clone());
             store = Some(Arc::new(started.await.expect("only an operator's mistake stops a store")));
         }
-        let serve = self
-            .serves
-            .then(|| Serve::start(serve_config(random, retention), log.clone(), cluster.clone(), cluster));
+        let config = self.serve_config.unwrap_or_else(|| serve_config(random, retention));
+        let serve = self.serves.then(|| Serve::start(config, log.clone(), cluster.clone(), cluster));
         let copy = store.clone().map(|store| store as Arc<dyn StoreCopy>);
         let node =
             Arc::new(ClusterNode::new(self.id, self.number.to_string(), ingester, copy, roster.clone()));
-        let roles = Arc::new(Roles { id: self.id, node, store, serve });
+        let channels = serve.clone().map(session::channels);
+        let roles = Arc::new(Roles { id: self.id, node, store, serve, channels });
         process.roles.get_or_init(|| Arc::downgrade(&roles));
         tokio::spawn(roles.node.clone().take_member_list(port.clone(), Secret::new("")));
         let mut announcements = port.announcements();

@@ -15,8 +15,9 @@ use rand::Rng;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
-use tokio::time::{advance, sleep, timeout};
+use tokio::time::{Instant, advance, sleep_until, timeout};
 
+use crate::cpu::Core;
 use crate::node::Roles;
 use crate::world::{Place, TICK, World};
 
@@ -40,18 +41,24 @@ impl Process {
 pub struct Running {
     pub process: Arc<Process>,
     runtime: Runtime,
+    pub core: Core,
+    /// What its clock should say at the end of its latest turn.
+    due: Instant,
     /// How long the process has been paused.
     missed: Duration,
 }
 
 impl Running {
     pub fn start(world: &World, place: Place) -> Running {
-        let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
+        // A turn can end only when the runtime looks at its timers.
+        let runtime =
+            Builder::new_current_thread().enable_time().start_paused(true).event_interval(8).build();
         let runtime = runtime.expect("it needs nothing of the system");
         let (roles, paused, dead) = Default::default();
         let process = Arc::new(Process { place, handle: runtime.handle().clone(), roles, paused, dead });
         world.processes.lock().insert(place, process.clone());
-        Running { process, runtime, missed: Duration::ZERO }
+        let due = runtime.block_on(async { Instant::now() });
+        Running { process, runtime, core: Core::default(), due, missed: Duration::ZERO }
     }
 
     pub fn step(&mut self, now: Duration) {
@@ -61,12 +68,16 @@ impl Running {
         }
         let _span = tracing::error_span!("", ?now, at = ?self.process.place).entered();
         let missed = std::mem::take(&mut self.missed);
-        self.runtime.block_on(async {
+        self.due += missed + TICK;
+        let turn = async {
             if !missed.is_zero() {
                 advance(missed).await;
             }
-            sleep(TICK).await;
-        });
+            if Instant::now() < self.due {
+                sleep_until(self.due).await;
+            }
+        };
+        self.core.take_turn(|| self.runtime.block_on(turn));
     }
 
     pub fn pause(&mut self) {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rand::prelude::*;
 use sv_model::{Row, Slot, Xid};
-use sv_query::Shape;
+use sv_query::{ReplicaMode, Shape};
 
 use crate::database::{State, Upheaval};
 use crate::predicate::{COLUMNS, DOMAIN, Inner, Predicate, TABLES, Window};
@@ -95,7 +95,7 @@ impl Query {
             limit: (window.limit as u32).try_into().expect("it is not zero"),
         });
         let filter = Some(format!("{filter} /* {comment} */"));
-        Shape { table: table.into(), filter, columns, window, ..Shape::default() }
+        Shape { table: table.into(), filter, columns, window, replica: ReplicaMode::Full, ..Shape::default() }
     }
 
     pub fn is_window(&self) -> bool {

@@ -61,7 +61,7 @@ impl Round {
 }
 
 /// Runs the seeds, and begins no more once `enough` of them have failed.
-pub fn round(run: fn(u64) -> Outcome, seeds: Range<u64>, threads: usize, enough: usize) -> Round {
+pub fn round(run: impl Fn(u64) -> Outcome + Sync, seeds: Range<u64>, threads: usize, enough: usize) -> Round {
     let (seeds, round) = (Mutex::new(seeds), Mutex::new(Round::default()));
     let next = || seeds.lock().next().filter(|_| round.lock().violations.len() < enough);
     let work = || {

@@ -21,12 +21,12 @@ use crate::query::{Query, queries};
 use crate::short_log::Salvage;
 use crate::world::{Place, World};
 
-const SECOND: Duration = Duration::from_secs(1);
+pub const SECOND: Duration = Duration::from_secs(1);
 /// Faults begin after this time, because until then some shards have only one copy.
 const FIRST_FAULT: Duration = Duration::from_secs(2);
 /// These two limits are promised in `docs/guarantees.md`.
-const RECOVERY: Duration = Duration::from_secs(60);
-const DELIVERY: Duration = Duration::from_secs(2);
+pub const RECOVERY: Duration = Duration::from_secs(60);
+pub const DELIVERY: Duration = Duration::from_secs(2);
 const CHANNELS: usize = 2;
 
 #[derive(Debug, PartialEq)]
@@ -96,7 +96,8 @@ impl Run {
     pub fn add_machine(&mut self, ingests: bool, stores: bool, serves: bool) {
         let (number, id, disk) =
             (self.machines.len(), NodeId(self.random.random()), stores.then(MemoryDisk::default));
-        self.machines.push(Machine { number, id, ingests, disk, serves, retention: self.retention });
+        let (retention, serve_config) = (self.retention, None);
+        self.machines.push(Machine { number, id, ingests, disk, serves, retention, serve_config });
         self.audience.lock().balancer.extend(serves.then_some(Place::Node(number)));
         self.boot(number);
     }

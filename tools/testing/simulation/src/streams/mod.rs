@@ -7,7 +7,7 @@
 mod player;
 mod reader;
 mod script;
-mod workload;
+pub(crate) mod workload;
 
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -36,7 +36,7 @@ pub fn play(world: &Arc<World>, workload: Workload) -> Option<String> {
     for (number, roles) in layouts.choose(&mut random)?.iter().enumerate() {
         let (id, disk) = (NodeId(random.random()), roles.contains('s').then(MemoryDisk::default));
         let (ingests, serves) = (roles.contains('i'), roles.contains('t'));
-        machines.push(Machine { number, id, ingests, disk, serves, retention: None });
+        machines.push(Machine { number, id, ingests, disk, serves, retention: None, serve_config: None });
     }
     let balancer = machines.iter().filter(|it| it.serves).map(|it| Place::Node(it.number)).collect();
     let mut running = Vec::from_iter(machines.iter().map(|machine| machine.boot(world)));

@@ -16,7 +16,7 @@ fn row(values: &Row) -> sv_model::Row {
 }
 
 impl Database {
-    pub(super) fn define(&mut self, table: &Table) -> sv_model::Table {
+    pub fn define(&mut self, table: &Table) -> sv_model::Table {
         let mut definition = describe(table.number, &self.timeline().last().state);
         let model = definition.columns[0].clone();
         definition.primary_key = table.primary_key.iter().map(|place| *place as u16).collect();
@@ -38,7 +38,7 @@ impl Database {
         definition
     }
 
-    pub(super) fn apply(&mut self, changes: &[Change]) -> Position {
+    pub fn apply(&mut self, changes: &[Change]) -> Position {
         let mut events = Vec::new();
         for Change { table, old, new } in changes {
             let (table, old, new) = (TableId(*table as u32), old.as_ref().map(row), new.as_ref().map(row));
@@ -52,7 +52,7 @@ impl Database {
         commit.anchor.position
     }
 
-    pub(super) fn apply_migration(&mut self, migration: Migration, table: &Table) -> Position {
+    pub fn apply_migration(&mut self, migration: Migration, table: &Table) -> Position {
         self.invisible.clear();
         let table = self.define(table);
         let event = match migration {

@@ -7,7 +7,7 @@ mod queries;
 mod tables;
 
 pub use queries::Query;
-pub use tables::{Change, Migration, Row, Table};
+pub use tables::{Change, Column, Migration, Row, Table};
 
 use self::tables::Tables;
 

@@ -1,0 +1,47 @@
+//! An overload must end when its cause does. `RUST_LOG=sv_simulation=info simulate --scenario burst` prints the lag.
+
+use sv_simulation::overload::Overload;
+
+/// Returns how often the serve node left a subscription to catch up for this reason, and what went wrong.
+fn play(overload: Overload, reason: &str) -> (u64, Option<String>) {
+    let outcome = overload.run(0);
+    let dropped = outcome.counts.get(&format!("sharedview_pulls_forced_total {reason}"));
+    (dropped.copied().unwrap_or(0), outcome.violation)
+}
+
+#[track_caller]
+fn assert_recovers(overload: Overload, reason: &str) {
+    let (dropped, violation) = play(overload, reason);
+    assert!(violation.is_none() || dropped > 0, "it failed, though no subscription was dropped as {reason}");
+    assert_eq!(violation, None);
+}
+
+#[test]
+fn twice_the_base_load_is_carried_live() {
+    assert_eq!(play(Overload::STEADY, "out_of_memory"), (0, None));
+}
+
+/// So the cores and the time do suffice for the next two.
+#[test]
+fn a_backlog_that_is_taken_in_order_goes() {
+    assert_eq!(Overload::BURST.unbounded().run(0).violation, None);
+    assert_eq!(Overload::SLOW_SERVE.unbounded().run(0).violation, None);
+}
+
+#[test]
+#[should_panic(expected = "NoRecovery")]
+fn known_issue_a_burst_outlasts_its_cause() {
+    assert_recovers(Overload::BURST, "out_of_memory");
+}
+
+#[test]
+#[should_panic(expected = "NoRecovery")]
+fn known_issue_a_slow_serve_node_stays_behind() {
+    assert_recovers(Overload::SLOW_SERVE, "out_of_memory");
+}
+
+#[test]
+#[should_panic(expected = "NoRecovery")]
+fn known_issue_slow_stores_leave_clients_behind() {
+    assert_recovers(Overload::SLOW_STORES, "too_slow");
+}
