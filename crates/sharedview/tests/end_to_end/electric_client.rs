@@ -12,7 +12,7 @@ use sv_testbed::{Process, Scratch, eventually, install};
 
 use crate::scene::{PATIENCE, Processes, Scene, TEAMS, tiny_pages, visible_to};
 
-const FILES: [(&str, &str); 21] = [
+const FILES: [(&str, &str); 9] = [
     ("package.json", include_str!("../../../../tests/clients/package.json")),
     ("package-lock.json", include_str!("../../../../tests/clients/package-lock.json")),
     ("follow.mjs", include_str!("../../../../tests/clients/follow.mjs")),
@@ -20,18 +20,6 @@ const FILES: [(&str, &str); 21] = [
     ("libraries.mjs", include_str!("../../../../tests/clients/libraries.mjs")),
     ("subset-rules.mjs", include_str!("../../../../tests/clients/subset-rules.mjs")),
     ("tanstack.mjs", include_str!("../../../../tests/clients/tanstack.mjs")),
-    ("channel.mjs", include_str!("../../../../tests/clients/channel.mjs")),
-    ("channel-browser.mjs", include_str!("../../../../tests/clients/channel-browser.mjs")),
-    ("channel-page.mjs", include_str!("../../../../tests/clients/channel-page.mjs")),
-    ("package.mjs", include_str!("../../../../tests/clients/package.mjs")),
-    ("package-doubts.mjs", include_str!("../../../../tests/clients/package-doubts.mjs")),
-    ("package-page.mjs", include_str!("../../../../tests/clients/package-page.mjs")),
-    ("package-pglite.mjs", include_str!("../../../../tests/clients/package-pglite.mjs")),
-    ("package-rereads.mjs", include_str!("../../../../tests/clients/package-rereads.mjs")),
-    ("package-restarts.mjs", include_str!("../../../../tests/clients/package-restarts.mjs")),
-    ("package-sharing.mjs", include_str!("../../../../tests/clients/package-sharing.mjs")),
-    ("package-story.mjs", include_str!("../../../../tests/clients/package-story.mjs")),
-    ("package-subsets.mjs", include_str!("../../../../tests/clients/package-subsets.mjs")),
     ("tutorial.mjs", include_str!("../../../../tests/clients/tutorial.mjs")),
     ("until.mjs", include_str!("../../../../tests/clients/until.mjs")),
 ];
