@@ -5,7 +5,7 @@ import type { Core } from "./core.js"
 import type { QueryKey } from "./delta.js"
 import type { Results, Rows } from "./results.js"
 
-const NO_ROWS: Rows = { rows: Object.freeze([]), keys: Object.freeze([]) }
+const NO_ROWS: Rows = { rows: Object.freeze([]), keys: Object.freeze([]), sources: [] }
 
 export interface Host {
   core: Core
@@ -21,7 +21,7 @@ export class LiveQuery implements Query {
   readonly #isRaw: boolean
   readonly #listeners = new Set<(snapshot: Snapshot) => void>()
   #snapshot?: Snapshot
-  #revision?: number
+  #rows = NO_ROWS
   /** What the listeners last heard of. */
   #told: unknown[]
   #waiting?: { promise: Promise<void>; resolve(): void; reject(error: unknown): void; outcome?: string }
@@ -55,10 +55,11 @@ export class LiveQuery implements Query {
     if (this.#closed) return this.#closed
     const { status, error } = this
     const [known, result] = [this.#snapshot, this.#host.core.state.results.get(this.key)]
-    const hasSameRows = known !== undefined && this.#revision === result?.revision
-    if (hasSameRows && known.status === status && known.error === error) return known
-    const { rows, keys } = hasSameRows ? known : result ? this.#host.results.rowsOf(result, this.#isRaw) : NO_ROWS
-    this.#revision = result?.revision
+    if (this.#rows.revision !== result?.revision) {
+      this.#rows = result ? this.#host.results.rowsOf(result, this.#isRaw, this.#rows) : NO_ROWS
+    }
+    const { rows, keys } = this.#rows
+    if (known?.rows === rows && known.status === status && known.error === error) return known
     this.#snapshot = { status, rows, keys, error }
     return this.#snapshot
   }
@@ -86,7 +87,13 @@ export class LiveQuery implements Query {
   /** A closed query keeps no rows, since nothing would withdraw them. */
   close() {
     if (this.#closed) return
-    this.#closed = { status: "error", ...NO_ROWS, error: new Error("the query has been closed") }
+    this.#rows = NO_ROWS
+    this.#closed = {
+      status: "error",
+      rows: NO_ROWS.rows,
+      keys: NO_ROWS.keys,
+      error: new Error("the query has been closed"),
+    }
     this.#snapshot = undefined
     this.#listeners.clear()
     this.#settle()

@@ -15,6 +15,8 @@ interface Projection {
 export interface Rows {
   readonly rows: readonly Row[]
   readonly keys: readonly RowKey[]
+  readonly sources: readonly SharedRow[]
+  readonly revision?: number
 }
 
 export class Results {
@@ -34,12 +36,28 @@ export class Results {
     return shared && project(shared, this.#projection(columnsOf(shared), isRaw))
   }
 
-  rowsOf({ members, saved }: Result, isRaw: boolean): Rows {
-    const keys = [...members.keys()]
-    // The engine's sort keys are ASCII, and no two are equal.
-    if (members.get(keys[0]!)) keys.sort((a, b) => (members.get(a)! < members.get(b)! ? -1 : 1))
+  /** `former` is what it last returned for the query, which spares it most of the work after a small change. */
+  rowsOf({ members, saved, revision, patch }: Result, isRaw: boolean, former?: Rows): Rows {
     const projection = this.#projection(saved.columns, isRaw)
-    return { keys, rows: keys.map((key) => project(this.#state.rows.get(key)!, projection)) }
+    const isOrdered = Boolean(members.values().next().value)
+    if (isOrdered || !patch || patch.revision !== former?.revision) {
+      const keys = [...members.keys()]
+      // The engine's sort keys are ASCII, and no two are equal.
+      if (isOrdered) keys.sort((a, b) => (members.get(a)! < members.get(b)! ? -1 : 1))
+      const sources = keys.map((key) => this.#state.rows.get(key)!)
+      return { revision, keys, sources, rows: sources.map((source) => project(source, projection)) }
+    }
+    const [keys, sources, rows] = [former.keys.slice(), former.sources.slice(), former.rows.slice()]
+    for (const [key, source] of patch.rows) {
+      const index = sources.indexOf(source!)
+      if (members.has(key)) {
+        const at = index < 0 ? keys.length : index
+        ;[keys[at], sources[at], rows[at]] = [key, source!, project(source!, projection)]
+      } else if (index >= 0) {
+        for (const list of [keys, sources, rows]) list.splice(index, 1)
+      }
+    }
+    return { revision, keys, sources, rows }
   }
 
   #projection(columns: readonly Column[], isRaw: boolean): Projection {

@@ -19,6 +19,8 @@ export interface Result {
   readonly members: Map<RowKey, string>
   /** It changes whenever one of the rows does. */
   revision: number
+  /** The rows in which it differs from the revision before, if they are few. */
+  patch?: { revision: number; rows: [RowKey, SharedRow | undefined][] }
 }
 
 /** Queries at one position agree about a row, so it is kept once, with the columns of all that hold it. */
@@ -27,6 +29,9 @@ export interface SharedRow {
   text: TextRow
   holders: Result[]
 }
+
+/** Each row of a patch costs a scan of the result, which for many is slower than listing it again. */
+const MAX_PATCH_ROWS = 64
 
 export class State {
   seq = 0
@@ -75,7 +80,8 @@ export class State {
 
     for (const [query, advance] of changes) {
       const known = this.results.get(query)
-      const result = known ?? (advance && { saved: advance.saved, members: new Map<RowKey, string>(), revision: 0 })
+      const result: Result | null =
+        known ?? (advance && { saved: advance.saved, members: new Map<RowKey, string>(), revision: 0 })
       if (!result) continue
       const moves = new Map<RowKey, string | null>()
       const leave = (key: RowKey) => {
@@ -109,7 +115,7 @@ export class State {
         this.results.delete(query)
         continue
       }
-      if (advance.isWhole || advance.edits.size > 0) result.revision = ++this.#revisions
+      if (advance.isWhole || advance.edits.size > 0) this.#revise(result, advance)
       result.saved = advance.saved
       this.results.set(query, result)
     }
@@ -129,6 +135,13 @@ export class State {
     if (rows.size + queries.size + members.size === 0 && isSame(resume, this.resume)) return
     this.resume = resume
     return { after: this.seq, seq: ++this.seq, resume, rows, queries, members }
+  }
+
+  #revise(result: Result, { edits, isWhole }: Advance) {
+    const isSmall = !isWhole && edits.size <= MAX_PATCH_ROWS
+    const rows = () => Array.from(edits.keys(), (key): [RowKey, SharedRow | undefined] => [key, this.rows.get(key)])
+    result.patch = isSmall ? { revision: result.revision, rows: rows() } : undefined
+    result.revision = ++this.#revisions
   }
 }
 

@@ -95,3 +95,8 @@ async fn react_tanstack_db_and_pglite_each_do_what_their_users_expect() -> Resul
 async fn each_adapter_shows_only_what_postgres_had_under_faults() -> Result<()> {
     run("adapters-under-faults", None).await
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_page_with_fifty_queries_is_never_torn_while_nodes_are_killed() -> Result<()> {
+    run("browser", Some(install::chromium()?)).await
+}
