@@ -11,9 +11,18 @@ import { LiveClient } from "./client.js"
 
 export * from "./api.js"
 export * from "./delta.js"
-export { createChannel, refetchUnfinished } from "./legacy/index.js"
 
 /** Makes a client. It connects when it has a query, and disconnects when it has none. */
 export function createClient(options: ClientOptions): Client {
   return new LiveClient(options)
 }
+
+function removed(): never {
+  throw new Error(
+    "createChannel and refetchUnfinished have been removed. Use createClient, and for React, TanStack DB or PGlite " +
+      "@sharedview/client/react, /tanstack or /pglite. Electric's own client still works without this package.",
+  )
+}
+
+/** @deprecated They only throw an error that says what to use instead. */
+export const [createChannel, refetchUnfinished] = [removed, removed]

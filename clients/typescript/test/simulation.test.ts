@@ -35,10 +35,9 @@ async function bundle(patches: Patch[], minify = false): Promise<string> {
       }
       return { contents, loader: "ts" }
     })
-  const resolveDir = fileURLToPath(new URL("../src", import.meta.url))
-  const stdin = { contents: 'export { createClient } from "./index.js"', resolveDir }
+  const entryPoints = [fileURLToPath(new URL("../src/index.ts", import.meta.url))]
   const plugins = [{ name: "patch", setup }]
-  const { outputFiles } = await build({ stdin, plugins, bundle: true, format: "esm", write: false, minify })
+  const { outputFiles } = await build({ entryPoints, plugins, bundle: true, format: "esm", write: false, minify })
   assert.deepEqual([...unused], [], "these patches no longer apply")
   return outputFiles[0]!.text
 }

@@ -260,7 +260,7 @@ test("PGlite holds every common type as Postgres does", async (t) => {
   await source.query(`INSERT INTO ${table} VALUES ('nulls', 1)`)
   const session = await source.connect()
   t.after(() => session.release())
-  await session.query("SET TimeZone = UTC")
+  await session.query("SET TimeZone = UTC; SET IntervalStyle = postgres")
   const link = new Link()
   const client = link.connect({ token: undefined, secret: setting.secret, store: pgliteStore(db) })
   t.after(() => client.close().finally(() => db.close()))

@@ -26,7 +26,13 @@ async function write(transactions: number) {
 }
 
 async function startSite(): Promise<string> {
-  const { outputFiles } = await build({ entryPoints: ["test/live/page.ts"], bundle: true, format: "esm", write: false })
+  const { outputFiles } = await build({
+    entryPoints: ["test/live/page.ts"],
+    bundle: true,
+    external: ["node:*"],
+    format: "esm",
+    write: false,
+  })
   const site = createServer(({ url }, response) => {
     if (/^\/\w+\.(wasm|data)$/.test(url!)) {
       response.writeHead(200, { "content-type": "application/wasm" })
@@ -48,7 +54,8 @@ test("no page is ever torn, and none refetches", async (t) => {
     INSERT INTO latest VALUES (1);
     INSERT INTO cells SELECT shape, 1 FROM generate_series(0, 49) shape;
     INSERT INTO items SELECT shape, version FROM generate_series(1, 49, 2) shape, generate_series(1, ${VERSIONS}) version`)
-  const [site, browser] = await Promise.all([startSite(), chromium.launch({ executablePath: setting.browser })])
+  const site = await startSite()
+  const browser = await chromium.launch({ executablePath: setting.browser })
   t.after(() => browser.close())
   const errors: Error[] = []
 
@@ -62,8 +69,14 @@ test("no page is ever torn, and none refetches", async (t) => {
     await page.goto(site)
     await page.evaluate((options) => (window as unknown as Page).start(options), { url, secret, ...options })
     const report = () => page.evaluate(() => (window as unknown as Page).report)
-    const setState = (state: "frozen" | "active") => session.send("Page.setWebLifecycleState", { state })
-    return { name, page, seen, report, setState, ...options }
+    // Chromium ignores a request to freeze a page that it takes for visible, so its debugger stops the script.
+    const freeze = async (work: Promise<void>) => {
+      const paused = new Promise((resolve) => session.once("Debugger.paused", resolve))
+      await session.send("Debugger.enable")
+      await Promise.all([session.send("Debugger.pause"), paused, work])
+      await session.send("Debugger.resume")
+    }
+    return { name, page, seen, report, freeze, ...options }
   }
 
   const [control, ...pages] = await Promise.all([
@@ -89,9 +102,8 @@ test("no page is ever torn, and none refetches", async (t) => {
     await allCatchUp()
   }
   for (const transactions of [5, 100]) {
-    await Promise.all(pages.map(({ setState }) => setState("frozen")))
-    await write(transactions)
-    await Promise.all(pages.map(({ setState }) => setState("active")))
+    const work = write(transactions)
+    await Promise.all(pages.map(({ freeze }) => freeze(work)))
     await write(10)
     await allCatchUp()
   }
