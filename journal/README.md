@@ -63,6 +63,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [CPU for a write and a node](cpu.md): a batch is routed an index at a time, and wakes one thread unless it has deliveries.
 - [Storms on the wire](storms.md): a large transaction is gzipped once for all its clients, with no compressor for each connection.
 - [Channels](channels.md): many shapes are merged from their ordinary feeds, for about the CPU of one. What a heartbeat costs.
+- [A client of our own](own-client.md): it owns its state and follows five rules, where the old package guessed at another library's.
 - [The real clients](clients.md): what four libraries needed, how a first sync confirms a write, and Electric's own test suites.
 - [Strangers and slow readers](strangers.md): a connection has no rights until it authenticates, a slow client's page is dropped and read again, and a claim picks the rows that are read.
 
