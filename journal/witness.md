@@ -103,4 +103,5 @@ That is a loss in one case. The sampled check reached back 1.8 hours at any load
 - By hand, a data directory, offsets, both kinds of cursor and a `check` from `2b732361` were all served after a clean stop and after `kill -9`.
 
 **Deleted,** with the sampled check: the two unit tests of `serve/src/check_values.rs`, and the three of `protocol/check_values.rs`. The files above have their cases.
-**Changed:** five places in `protocol/{messages,streams,lifts,channels}.rs` took an offset to end in `_0`. They now read the position before the underscore.
+**Changed:** five places in `protocol/{messages,streams,lifts,channels}.rs` took an offset to end in `_0`. They now read the position before the underscore. `long_keys.rs` leaves the witness out of the page token that it forges.
+The checker's channels now send `cursor_check`, so every test that allows no refetch also finds a false mismatch.

@@ -138,8 +138,9 @@ async fn an_offset_that_is_forged_to_count_more_rows_than_there_are_gets_a_refet
         }
     };
     let page = sync.page.as_ref().unwrap();
+    // The forgery has no witness, or that would be the reason for the refetch.
     let mut token =
-        BASE64_URL_SAFE_NO_PAD.decode(page.header("electric-offset").split_once("_p").unwrap().1).unwrap();
+        BASE64_URL_SAFE_NO_PAD.decode(page.header("electric-offset").split_once('.').unwrap().1).unwrap();
     token.truncate(token.len() - 4);
     let checksum = blake3::Hasher::new().update(&later.to_le_bytes()).update(&token).finalize();
     token.extend(&checksum.as_bytes()[..4]);

@@ -32,6 +32,7 @@ struct Frame {
     #[serde(default)]
     messages: Vec<Box<RawValue>>,
     position: Option<String>,
+    check: Option<u64>,
     #[serde(default)]
     joined: Vec<Joined>,
     #[serde(default)]
@@ -78,6 +79,8 @@ pub struct Channel {
     shapes: BTreeMap<u32, Shape>,
     next_id: u32,
     cursor: Option<Position>,
+    /// The `check` of that checkpoint. A node that computed another would order a refetch, which the judge would find.
+    cursor_check: Option<u64>,
     /// Shapes that are left out until a time.
     resting: Vec<(Instant, Client)>,
     /// Shapes that are syncing over HTTP.
@@ -96,6 +99,7 @@ impl Channel {
             shapes: BTreeMap::new(),
             next_id: 0,
             cursor: None,
+            cursor_check: None,
             resting: Vec::new(),
             syncing: JoinSet::new(),
             absences: Vec::new(),
@@ -211,7 +215,8 @@ impl Channel {
         }
         let shapes: Vec<_> = self.shapes.iter().map(|(id, shape)| shape.entry(*id)).collect();
         let cursor = self.cursor.map(|cursor| cursor.to_string());
-        let open = json!({ "type": "open", "cursor": cursor, "shapes": shapes });
+        let open =
+            json!({ "type": "open", "cursor": cursor, "cursor_check": self.cursor_check, "shapes": shapes });
         let opening = Connection::open(&self.nodes, node, self.carrier, &open);
         let (mut silence, mut heard_at) = (FIRST_SILENCE, Instant::now());
         let mut connection = timeout(silence, opening).await.context("no answer")??;
@@ -294,7 +299,7 @@ impl Channel {
                 for shape in self.shapes.values_mut().filter(|shape| shape.is_member) {
                     shape.client.reach_checkpoint(&std::mem::take(&mut shape.kept_aside), position);
                 }
-                self.cursor = Some(position);
+                (self.cursor, self.cursor_check) = (Some(position), frame.check);
             }
             "ended" => {
                 if let Some(Shape { mut client, .. }) = self.shapes.remove(&frame.id) {
