@@ -25,12 +25,6 @@ impl Budget {
         Budget(units.try_into().unwrap_or(isize::MAX))
     }
 
-    /// For the comparisons in a collation with which routing, which cannot pause, spares windows their rows. Any that
-    /// are left find out in their own turns.
-    pub fn for_sparing() -> Budget {
-        Budget(1 << 18)
-    }
-
     pub fn unlimited() -> Budget {
         Budget(isize::MAX)
     }

@@ -5,16 +5,14 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use smallvec::SmallVec;
-use sv_model::{Key, Order, Position, SortKey, Xid};
+use sv_model::{Key, Position, SortKey, Xid};
 
 use crate::budget::Budget;
 use crate::event::Candidate;
 use crate::ids::Set;
 use crate::meter::{HeldRows, Meter};
+use crate::plan::SharedPlan;
 use crate::sorted_candidates::SortedCandidates;
-
-/// A union whose parts are larger than this on average is not sorted. Its parts are, since other unions may share them.
-const SMALL_PART: usize = 64;
 
 /// It is set when a window first needs it.
 type Sorted = OnceLock<Option<Box<SortedCandidates>>>;
@@ -65,18 +63,18 @@ impl Bundle {
 
     /// Its candidates in the order of its plan, which must be a window's. It is `None` for cuts, and for a union that is
     /// better taken a part at a time.
-    pub fn sorted(&self, order: &Order) -> Option<&SortedCandidates> {
+    pub fn sorted(&self, plan: &SharedPlan) -> Option<&SortedCandidates> {
         fn own_rows(bundle: &Bundle) -> Option<&[Arc<Candidate>]> {
             if let Bundle::Rows { rows, .. } = bundle { Some(rows) } else { None }
         }
         let sorted = match self {
             Bundle::Rows { rows, sorted, .. } => {
-                sorted.get_or_init(|| Some(SortedCandidates::new(order, rows.iter()).into()))
+                sorted.get_or_init(|| Some(SortedCandidates::new(plan, rows.iter()).into()))
             }
             Bundle::Union { parts, rows, sorted } => sorted.get_or_init(|| {
                 let parts = parts.iter().map(|part| own_rows(part)).collect::<Option<Vec<_>>>()?;
-                (*rows <= SMALL_PART * parts.len())
-                    .then(|| SortedCandidates::new(order, parts.into_iter().flatten()).into())
+                (!plan.tuning.small_part.count(*rows > plan.tuning.small_part.get() * parts.len()))
+                    .then(|| SortedCandidates::new(plan, parts.into_iter().flatten()).into())
             }),
             Bundle::Cuts(_) => return None,
         };
@@ -87,13 +85,13 @@ impl Bundle {
     /// can lead to a part in many ways, and `opened` has the addresses of those that need not be tested again.
     pub fn any_sorted_part(
         self: &Arc<Bundle>,
-        order: &Order,
+        plan: &SharedPlan,
         opened: &mut Set<usize>,
         test: &mut dyn FnMut(&Arc<Bundle>) -> bool,
     ) -> bool {
         match &**self {
-            Bundle::Union { parts, .. } if self.sorted(order).is_none() => (parts.iter()).any(|part| {
-                opened.insert(Arc::as_ptr(part).addr()) && part.any_sorted_part(order, opened, test)
+            Bundle::Union { parts, .. } if self.sorted(plan).is_none() => (parts.iter()).any(|part| {
+                opened.insert(Arc::as_ptr(part).addr()) && part.any_sorted_part(plan, opened, test)
             }),
             _ => test(self),
         }
@@ -102,13 +100,13 @@ impl Bundle {
     /// Whether it may concern a window that watches these keys. It is true if the budget runs out.
     pub fn is_watched(
         self: &Arc<Bundle>,
-        order: &Order,
+        plan: &SharedPlan,
         watched: Range<&SortKey>,
         budget: &mut Budget,
     ) -> bool {
-        self.any_sorted_part(order, &mut Set::default(), &mut |part| match &**part {
+        self.any_sorted_part(plan, &mut Set::default(), &mut |part| match &**part {
             Bundle::Cuts(cuts) => cuts.iter().any(|cut| cut.key < *watched.end),
-            part => part.sorted(order).is_some_and(|it| it.is_watched(&watched, budget)),
+            part => part.sorted(plan).is_some_and(|it| it.is_watched(&watched, budget)),
         })
     }
 

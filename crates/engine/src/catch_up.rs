@@ -10,6 +10,7 @@
 mod stalls;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use slotmap::SlotMap;
@@ -19,7 +20,6 @@ use crate::budget::Budget;
 use crate::cohort::Cohort;
 use crate::ids::{CohortId, LoadId, PlanId, SubscriptionId};
 use crate::interface::Reason;
-use crate::loads::PARTS;
 use crate::member::Member;
 use crate::operator::State;
 use crate::page_size::pages_for;
@@ -28,22 +28,8 @@ use crate::progress::Progress;
 use crate::requests::Leaving;
 use crate::scheduler::{Job, Task};
 use crate::shared::Shared;
+use crate::tuning::Tuning;
 use crate::worker::Worker;
-
-const MOST_MEMBERS: usize = 1024;
-/// The pages that cohorts of one priority may be reading at once.
-const CONCURRENT_PAGES: usize = 128;
-/// A queue that wants more pages than this keeps no cohort that waits out the store.
-const BUSY_PAGES: usize = 32;
-/// The pages of those who gave way. A read can take seconds to fail, so they must leave turns at the store for resumes.
-const OUTAGE_PAGES: usize = 64;
-/// A client waits no longer than this for a similar cohort to end, apart from the wait for the next tick.
-const LONGEST_WAIT: Duration = Duration::from_millis(50);
-/// Those who are further behind than [`SHORT_LAG`] wait longer. Their pages can take seconds, and if each read its own
-/// they would take so much longer that all lost ground to the log.
-const LONGEST_WAIT_FAR_BEHIND: Duration = Duration::from_secs(2);
-/// Clients within this many bytes of the log's end are all about as far behind.
-const SHORT_LAG: u64 = 16 << 20;
 
 /// Requests of the same class can share a cohort.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -89,21 +75,26 @@ struct Waiting {
 }
 
 impl Waiting {
-    fn is_due(&self, class: Class, now: Duration) -> bool {
-        let longest = if class.lag > 0 { LONGEST_WAIT_FAR_BEHIND } else { LONGEST_WAIT };
-        let has_waited =
-            self.newest.is_none_or(|(_, began)| now - began > longest) && !self.expects_more(now);
-        !self.separated.is_empty() || self.gathered.len() >= if has_waited { 1 } else { MOST_MEMBERS }
+    fn is_due(&self, tuning: &Tuning, class: Class, now: Duration) -> bool {
+        let longest = if class.lag > 0 { &tuning.cohort_wait_far_behind } else { &tuning.cohort_wait };
+        let has_waited = || {
+            self.newest.is_none_or(|(_, began)| longest.is_exceeded_by(now - began))
+                && !self.expects_more(tuning, now)
+        };
+        !self.separated.is_empty()
+            || !self.gathered.is_empty()
+                && (has_waited() || tuning.cohort_members.is_reached_by(self.gathered.len()))
     }
 
-    fn expects_more(&self, now: Duration) -> bool {
-        self.expected.as_ref().is_some_and(|(count, _, since)| *count > 0 && now - *since <= LONGEST_WAIT)
+    fn expects_more(&self, tuning: &Tuning, now: Duration) -> bool {
+        let is_recent = |since: Duration| !tuning.cohort_wait.is_exceeded_by(now - since);
+        self.expected.as_ref().is_some_and(|(count, _, since)| *count > 0 && is_recent(*since))
     }
 
-    fn take_cohort(&mut self) -> Vec<Member> {
+    fn take_cohort(&mut self, tuning: &Tuning) -> Vec<Member> {
         self.separated.pop().unwrap_or_else(|| {
             self.expected = None;
-            self.gathered.drain(..self.gathered.len().min(MOST_MEMBERS)).collect()
+            self.gathered.drain(..tuning.cohort_members.cap(self.gathered.len())).collect()
         })
     }
 }
@@ -117,6 +108,7 @@ struct Queue {
 
 #[derive(Default)]
 pub struct CatchUps {
+    tuning: Arc<Tuning>,
     waiting: BTreeMap<Class, Waiting>,
     queues: BTreeMap<(bool, Priority, bool), Queue>,
     running: SlotMap<CohortId, (Class, Cohort)>,
@@ -130,6 +122,10 @@ pub struct CatchUps {
 }
 
 impl CatchUps {
+    pub fn new(tuning: Arc<Tuning>) -> CatchUps {
+        CatchUps { tuning, ..CatchUps::default() }
+    }
+
     /// How many requests have had no answer yet.
     pub fn count(&self) -> usize {
         self.waiting_count + self.running.values().map(|(_, cohort)| cohort.count()).sum::<usize>()
@@ -147,7 +143,7 @@ impl CatchUps {
     pub fn holds_up_others(&self, id: CohortId) -> bool {
         let Some((class, _)) = self.running.get(id).filter(|(class, _)| class.was_live) else { return false };
         let Queue { classes, pages } = &self.queues[&class.queue()];
-        class.gave_way || pages + classes.len() > BUSY_PAGES
+        class.gave_way || self.tuning.busy_pages.is_exceeded_by(pages + classes.len())
     }
 
     pub fn request(
@@ -161,12 +157,13 @@ impl CatchUps {
         let Some(plan) = worker.subscriptions.get(member.subscription).map(|it| it.plan) else {
             return worker.refuse(member.request, Reason::Ended);
         };
-        if self.waiting_count >= 4 * shared.limits.max_subscriptions {
+        if self.waiting_count >= 4 * shared.tuning.limits.max_subscriptions {
             return worker.refuse(member.request, Reason::TooManyRequests);
         }
         let from = member.from.complete();
         member.state = State::take_at(worker, member.subscription, from);
-        let lag = ((shared.frontier().0 - from.0) / SHORT_LAG + 1).ilog2();
+        let lag = ((shared.frontier().0 - from.0) / self.tuning.short_lag.get() as u64 + 1).ilog2();
+        self.tuning.short_lag.count(lag > 0);
         let priority = worker.priority_of(shared, member.subscription, from);
         let was_live = worker.was_live(shared, member.subscription);
         worker.counters.catch_ups += 1;
@@ -193,11 +190,13 @@ impl CatchUps {
 
     fn queue_if_due(&mut self, worker: &mut Worker, class: Class) {
         let Some(waiting) = self.waiting.get_mut(&class).filter(|it| !it.is_queued) else { return };
-        if waiting.is_due(class, worker.now) {
+        if waiting.is_due(&self.tuning, class, worker.now) {
             waiting.is_queued = true;
             self.queues.entry(class.queue()).or_default().classes.push_back(class);
             worker.scheduler.wake(Task { plan: class.plan, job: Job::FormCohorts });
-        } else if waiting.gathered.is_empty() && waiting.newest.is_none() && !waiting.expects_more(worker.now)
+        } else if waiting.gathered.is_empty()
+            && waiting.newest.is_none()
+            && !waiting.expects_more(&self.tuning, worker.now)
         {
             self.waiting.remove(&class);
         }
@@ -205,14 +204,18 @@ impl CatchUps {
 
     /// Starts cohorts for as long as there is memory for their pages. Requests keep gathering until then.
     pub fn form_cohorts(&mut self, shared: &Shared, worker: &mut Worker) {
-        let most_pages = |class: &Class| if class.gave_way { OUTAGE_PAGES } else { CONCURRENT_PAGES };
-        let has_room = |it: &&mut Queue| it.classes.front().is_some_and(|class| it.pages < most_pages(class));
+        let most_pages = |class: &Class| {
+            if class.gave_way { &shared.tuning.outage_pages } else { &shared.tuning.concurrent_pages }
+        };
+        let has_room = |it: &&mut Queue| {
+            it.classes.front().is_some_and(|class| !most_pages(class).is_reached_by(it.pages))
+        };
         while let Some(queue) = self.queues.values_mut().find(has_room) {
             let class = queue.classes.pop_front().expect("it is not empty");
             let waiting = self.waiting.get_mut(&class).expect("a queued class has requests");
             // Nobody waits for those who were passed over, so that the members who are further behind gain on them.
             let is_waited_for = class.lag == 0 || waiting.separated.is_empty();
-            let mut members = waiting.take_cohort();
+            let mut members = waiting.take_cohort(&self.tuning);
             members.sort_by(|a, b| a.from.cmp(&b.from));
             queue.pages += pages_for(members.len());
             self.waiting_count -= members.len();
@@ -297,7 +300,7 @@ impl CatchUps {
     /// subscription does, and joins the others that do. A cohort of those goes on waiting.
     pub fn divide(&mut self, worker: &mut Worker, id: CohortId) {
         let Some(&(class, _)) = self.running.get(id).filter(|(it, _)| !it.needs_lock) else { return };
-        let mut alone = Vec::new();
+        let (mut alone, tuning) = (Vec::new(), self.tuning.clone());
         self.end(worker, id, |_, members| {
             let mut by_subscription = BTreeMap::<_, Vec<_>>::new();
             members.into_iter().for_each(|it| by_subscription.entry(it.subscription).or_default().push(it));
@@ -305,9 +308,10 @@ impl CatchUps {
                 alone.extend(by_subscription.into_values().flatten());
                 return Vec::new();
             }
-            let mut parts = Vec::from_iter((0..PARTS).map(|_| Vec::new()));
+            let count = tuning.parts_at_a_lock.cap(by_subscription.len());
+            let mut parts = Vec::from_iter((0..count).map(|_| Vec::new()));
             for (number, members) in by_subscription.into_values().enumerate() {
-                parts[number % PARTS].extend(members);
+                parts[number % count].extend(members);
             }
             parts
         });

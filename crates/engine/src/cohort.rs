@@ -38,10 +38,7 @@ use crate::routing::{Router, Subscribers};
 use crate::scheduler::Task;
 use crate::shared::Shared;
 use crate::sifting::Sifting;
-use crate::worker::{ATTEMPTS, Worker};
-
-/// Windows that reach fewer values than this are each opened at their own position.
-const MANY_VALUES: usize = 1024;
+use crate::worker::Worker;
 
 pub struct Cohort {
     task: Task,
@@ -177,7 +174,7 @@ impl Cohort {
         }
         let mut reading = match self.reading.take() {
             Some(reading) => reading,
-            None if self.attempts == ATTEMPTS => return Err(Reason::TooSlow),
+            None if shared.tuning.attempts.is_reached_by(self.attempts) => return Err(Reason::TooSlow),
             None => match self.hydrate(shared, worker, pipelines, budget) {
                 Some(reading) => reading,
                 None => return Ok(false),
@@ -206,10 +203,12 @@ impl Cohort {
         }
         let values = reach.values(&shared.views);
         let members = self.members.values().flatten();
-        let page_bytes = page_size::widened(self.pages * shared.limits.page_bytes, values, members);
-        reach.span = reach.with_deltas(&shared.views, page_size::most_deltas(page_bytes));
+        let page_bytes =
+            page_size::widened(&shared.tuning, self.pages * shared.tuning.limits.page_bytes, values, members);
+        reach.span = reach.with_deltas(&shared.views, page_size::most_deltas(&shared.tuning, page_bytes));
         let plan = shared.plans.get(self.task.plan);
-        self.opens_together = Operator::of(plan).has_state() && values >= MANY_VALUES;
+        self.opens_together =
+            Operator::of(plan).has_state() && shared.tuning.values_to_open_together.is_reached_by(values);
         let mut subscribers = Subscribers::new(plan);
         for id in ids {
             worker.subscriptions.get(id).iter().for_each(|it| subscribers.add(plan, id, &it.params));
@@ -297,7 +296,8 @@ impl Cohort {
         reading.stage = Stage::ChangedRows(ChangedRows::default());
         let has_moves = reading.reach.changed_in(&shared.views, span).next().is_some();
         if let Some(cursor) = self.start.cursor().filter(|_| has_moves) {
-            reading.end = page_size::keep_groups_from(cursor, &mut groups).unwrap_or(reading.end.clone());
+            reading.end = page_size::keep_groups_from(&shared.tuning, cursor, &mut groups)
+                .unwrap_or(reading.end.clone());
             reading.in_order = Some(groups[..].into());
         }
         if groups.is_empty() {
@@ -340,7 +340,7 @@ impl Cohort {
         }
         budget.charge(4 * changes.len());
         let writes = Writes::of(if located.is_empty() { &[] } else { &changes });
-        let limit = page_size::candidate_bytes(reading.page_bytes);
+        let limit = page_size::candidate_bytes(&shared.tuning, reading.page_bytes);
         let may_skim = !self.members.values().flatten().any(|it| it.needs_whole_quotas);
         let moved = MovedRows::new(
             router,

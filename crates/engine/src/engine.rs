@@ -9,7 +9,7 @@ use sv_query::{Params, Plan};
 use crate::budget::Budget;
 use crate::first_sync::FirstSync;
 use crate::ids::{LoadId, ReadId, RequestId, SubscriptionId};
-use crate::interface::{Effect, Ending, Input, Limits, ReadFailure, Reason, Statistics};
+use crate::interface::{Effect, Ending, Input, ReadFailure, Reason, Statistics};
 use crate::loads::Asker;
 use crate::member::Member;
 use crate::operator::Place;
@@ -21,11 +21,9 @@ use crate::scheduler::{Job, Task};
 use crate::shared::Shared;
 use crate::subscriptions::{Subscription, identity};
 use crate::tasks::Tasks;
+use crate::tuning::Tuning;
 use crate::worker::Worker;
 use crate::writer::Writer;
-
-/// The work of one [`Input::Work`].
-const TURN: usize = 2048;
 
 pub struct Engine {
     writer: Writer,
@@ -40,12 +38,12 @@ const _: () = {
 };
 
 impl Engine {
-    pub fn new(limits: Limits) -> Engine {
-        Engine {
-            writer: Writer::new(Shared::new(limits)),
-            worker: Worker::new(&limits),
-            tasks: Tasks::default(),
-        }
+    /// It panics if the parts of the tuning do not fit together.
+    pub fn new(tuning: Tuning) -> Engine {
+        tuning.check();
+        let tuning = Arc::new(tuning);
+        let writer = Writer::new(Shared::new(tuning.clone()));
+        Engine { writer, worker: Worker::new(tuning.clone()), tasks: Tasks::new(tuning) }
     }
 
     /// Takes one input, and returns what the driver must do about it, in order. `now` counts from any fixed
@@ -167,8 +165,8 @@ impl Engine {
     }
 
     pub fn statistics(&self) -> Statistics {
-        let (Shared { limits, views, empty, .. }, subscriptions) =
-            (self.shared(), &self.worker.subscriptions);
+        let Shared { tuning, views, empty, .. } = self.shared();
+        let (limits, subscriptions) = (&tuning.limits, &self.worker.subscriptions);
         Statistics {
             subscriptions: subscriptions.count(),
             views: views.count(),
@@ -189,7 +187,7 @@ impl Engine {
         self.tasks.pipelines.bytes()
     }
 
-    /// The bound on that, which is more than [`Limits::buffer_bytes`] during a large transaction and just after it.
+    /// The bound on that, which is more than `buffer_bytes` during a large transaction and just after it.
     pub fn buffer_limit(&self) -> usize {
         self.tasks.pipelines.limit(self.shared())
     }
@@ -215,9 +213,9 @@ impl Engine {
 
     fn subscribe(&mut self, query: u64, plan: Plan, params: Params) {
         let Engine { writer, worker: Worker { subscriptions, effects, .. }, .. } = self;
-        let shared @ Shared { limits, epoch, catalog, .. } = writer.shared();
-        if subscriptions.count() >= limits.max_subscriptions
-            || subscriptions.constant_bytes() > limits.view_bytes / 2
+        let shared @ Shared { tuning, epoch, catalog, .. } = writer.shared();
+        if subscriptions.count() >= tuning.limits.max_subscriptions
+            || subscriptions.constant_bytes() > tuning.limits.constant_bytes()
         {
             return;
         }
@@ -243,7 +241,8 @@ impl Engine {
 
     fn work(&mut self) {
         let Some(lane) = self.worker.scheduler.begin_turn() else { return };
-        let mut budget = Budget::new(TURN);
+        let turn = self.shared().tuning.turn.get();
+        let mut budget = Budget::new(turn);
         while !budget.is_spent()
             && let Some(task) = self.worker.scheduler.next_task(lane)
         {
@@ -255,14 +254,15 @@ impl Engine {
             }
             self.writer.take_requests(&mut self.worker);
         }
-        let (plans, work) = (&self.writer.shared().plans, budget.used_of(TURN));
+        let (Shared { tuning, plans, .. }, work) = (self.writer.shared(), budget.used_of(turn));
+        tuning.turn.count(budget.is_spent());
         self.worker.counters.work += work as u64;
         self.worker.scheduler.end_turn(lane, work, |plan| plans.subscriptions_of(plan));
     }
 
     fn tick(&mut self) {
-        let Shared { limits, views, .. } = self.shared();
-        if views.bytes() > 2 * limits.view_bytes {
+        let Shared { tuning, views, .. } = self.shared();
+        if views.bytes() > 2 * tuning.limits.view_bytes {
             self.clear(self.shared().frontier(), Ending::ViewsOutgrewMemory);
         }
         let Engine { writer, worker, tasks } = self;
@@ -303,7 +303,7 @@ impl Engine {
         impatient.into_iter().for_each(|waiter| writer.stop_waiting(id, waiter));
         match patient.is_empty() {
             true => writer.end_load(worker, id, false),
-            false => worker.effects.push(worker.reads.retry(read)),
+            false => worker.effects.push(worker.reads.retry(read, &writer.shared().tuning)),
         }
     }
 

@@ -9,7 +9,7 @@ use crate::progress::Span;
 use crate::reach::Reach;
 use crate::scheduler::Task;
 use crate::shared::Shared;
-use crate::worker::{ATTEMPTS, Worker};
+use crate::worker::Worker;
 
 pub struct FirstSync {
     request: RequestId,
@@ -73,7 +73,7 @@ impl FirstSync {
         }
         let held = match &mut self.held {
             Some(held) => held,
-            None if self.attempts == ATTEMPTS => return Err(Reason::TooSlow),
+            None if shared.tuning.attempts.is_reached_by(self.attempts) => return Err(Reason::TooSlow),
             None => match pipelines.hydrate(shared, worker, (asker, self.span), &[id], budget) {
                 Some(reach) => {
                     self.held.insert(Held { reach, held_at: shared.tick, opening: operator.open() })

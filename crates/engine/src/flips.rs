@@ -12,16 +12,11 @@ use sv_query::{EvalError, NullSides, Plan, SelectId, Subqueries};
 use crate::plan::SharedPlan;
 use crate::probe::{NOT_HYDRATED, Probe};
 use crate::progress::Span;
+use crate::tuning::Tuning;
 use crate::views::Supports;
 
-/// No step lists more of views' values than this.
-pub const MOST_VALUES: usize = 1 << 18;
 /// Like a subquery's own failures, it [means](or_perhaps) that any row may have moved.
 const TOO_MANY_VALUES: EvalError = EvalError("a change leads to too many values");
-/// Under `NOT IN`, each has up to 15 left sides with a NULL. For more than this many, the subscription's rows are read.
-const MOST_VALUES_OF_SEVERAL_COLUMNS: usize = 1 << 12;
-/// So many of a subquery's values are asked whether they make it needless to read the rows with a NULL.
-const VALUES_ASKED: usize = 1 << 10;
 
 pub struct Flips<'a> {
     pub plan: &'a SharedPlan,
@@ -89,7 +84,9 @@ impl Flips<'_> {
         sides: &NullSides<'_>,
         limit: usize,
     ) -> Result<Option<Vec<Key>>, EvalError> {
-        let Some(flips) = self.values(select, limit.min(MOST_VALUES_OF_SEVERAL_COLUMNS))? else {
+        let Tuning { values_of_several_columns: most, values_asked, .. } = &*self.plan.tuning;
+        let Some(flips) = self.values(select, limit.min(most.get()))? else {
+            most.count(most.get() <= limit);
             return Ok(None);
         };
         if flips.iter().any(Key::has_null) || !flips.is_empty() && !sides.has_cheap_groups() {
@@ -97,14 +94,14 @@ impl Flips<'_> {
         }
         // A left side with a NULL stays unknown if another value that it might equal was there all along.
         let mut unsettled = BTreeSet::from_iter(flips.iter().flat_map(|value| sides.around(value)));
-        let mut to_ask = VALUES_ASKED + flips.len();
+        let mut to_ask = values_asked.get() + flips.len();
         if !unsettled.is_empty() {
             self.probe.any(select, &mut |value| {
                 if !value.has_null() && flips.binary_search(value).is_err() {
                     sides.around(value).for_each(|left| _ = unsettled.remove(&left));
                 }
                 to_ask -= 1;
-                unsettled.is_empty() || to_ask == 0
+                unsettled.is_empty() || values_asked.count(to_ask == 0)
             })?;
         }
         Ok(unsettled.is_empty().then_some(flips))
@@ -162,7 +159,8 @@ impl Flips<'_> {
                 (Some(keys), Some(path)) => {
                     for key in keys {
                         let view = self.probe.before().view(path, key)?;
-                        if suspects.len() + view.values.len() > MOST_VALUES {
+                        if self.plan.tuning.values_per_step.is_exceeded_by(suspects.len() + view.values.len())
+                        {
                             return Err(TOO_MANY_VALUES);
                         }
                         suspects.extend(view.values_during(span).cloned());

@@ -12,26 +12,6 @@ use crate::probe::NOT_HYDRATED;
 use crate::progress::Progress;
 use crate::subset::SubsetRead;
 
-/// How often the driver must give the engine [`Input::Tick`].
-pub const TICK: Duration = Duration::from_millis(100);
-
-#[derive(Clone, Copy, Debug)]
-pub struct Limits {
-    /// The rows in one page of a first sync or a catch-up.
-    pub page_bytes: usize,
-    /// All views together. At this bound no more are loaded. Their history may take a quarter of it,
-    /// subscriptions' constants half as much again, and the cache of empty groups a thirty-second.
-    pub view_bytes: usize,
-    /// The rows that live delivery has in hand. Past this bound subscriptions fall back to catch-up. A large
-    /// transaction raises it for some seconds, to eight times as much at most.
-    pub buffer_bytes: usize,
-    /// The rows that windows cache. Past this bound they keep fewer, and read the store more often.
-    pub window_bytes: usize,
-    pub max_subscriptions: usize,
-    /// How long views keep their history, and so how long live delivery can wait for the store.
-    pub lease: Duration,
-}
-
 pub enum Input {
     /// Forget everything, and follow the log from here.
     Start(Checkpoint),

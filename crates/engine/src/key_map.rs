@@ -9,6 +9,7 @@ use smallvec::{SmallVec, smallvec};
 use sv_model::Key;
 
 use crate::ids::Map;
+use crate::tuning::Threshold;
 
 const SPLIT_AT: usize = 100_000;
 const PARTS: usize = 256;
@@ -38,11 +39,23 @@ impl<V> KeyMap<V> {
         self.0[part].get_mut(key)
     }
 
+    /// Splits it now if it has reached this size, which may be less than that at which it would split by itself.
+    pub fn split_at(&mut self, keys: &Threshold) {
+        if self.0.len() == 1 && keys.is_reached_by(self.0[0].len()) {
+            self.split();
+        }
+    }
+
+    #[cold]
+    fn split(&mut self) {
+        let whole = std::mem::take(&mut self.0[0]);
+        self.0.resize_with(PARTS, Map::default);
+        whole.into_iter().for_each(|(key, value)| _ = self.entry(key).or_insert(value));
+    }
+
     pub fn entry(&mut self, key: Key) -> Entry<'_, Key, V> {
         if self.0.len() == 1 && self.0[0].len() >= SPLIT_AT {
-            let whole = std::mem::take(&mut self.0[0]);
-            self.0.resize_with(PARTS, Map::default);
-            whole.into_iter().for_each(|(key, value)| _ = self.entry(key).or_insert(value));
+            self.split();
         }
         let part = self.part(key.encoded());
         self.0[part].entry(key)

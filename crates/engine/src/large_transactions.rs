@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use sv_model::{Batch, Change};
 
+use crate::tuning::Threshold;
+
 /// The largest transaction has one row for this many bytes of the buffer. That is 262,144 rows by default.
 const BYTES_PER_ROW: usize = 512;
 /// Its rows have at most two fifths of the buffer's size, which is 51 MiB by default.
@@ -18,8 +20,6 @@ const FIFTHS_FOR_ROWS: usize = 2;
 const MORE_BUFFERS: usize = 7;
 /// A transaction of less than one part in this many of the largest needs no more than half the buffer.
 const SMALLEST_SHARE: usize = 16;
-/// The room lasts this long after the commit, so that clients can read the changes from their tails.
-const LIFETIME: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Default)]
 struct Size {
@@ -66,8 +66,8 @@ impl LargeTransactions {
         }
     }
 
-    pub fn tick(&mut self, now: Duration) {
-        self.committed.retain(|(then, _)| now - *then < LIFETIME);
+    pub fn tick(&mut self, now: Duration, lifetime: &Threshold<Duration>) {
+        self.committed.retain(|(then, _)| !lifetime.is_reached_by(now - *then));
     }
 
     /// The buffer's size, with the room that they have been given.

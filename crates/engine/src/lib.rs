@@ -19,6 +19,7 @@
 //! | | |
 //! |---|---|
 //! | `progress`, `event`, `interface` | The order of a stream, its events, and the engine's inputs and effects. |
+//! | `tuning` | Every limit and threshold. |
 //! | `meter`, `large_transactions` | The memory of the rows that are in hand, and the room for them. |
 //! | `views`, `probe` | Subqueries are answered from shared, multi-version views. |
 //! | `reach`, `routing`, `plans` | The walk from subscriptions to views, and back from rows to subscriptions. |
@@ -82,6 +83,7 @@ mod subset;
 mod tasks;
 mod tournament;
 mod trail;
+mod tuning;
 mod views;
 mod window;
 mod worker;
@@ -91,7 +93,8 @@ pub use engine::Engine;
 pub use event::{Candidate, Event, Operation};
 pub use ids::{Map, ReadId, RequestId, SubscriptionId};
 pub use interface::{
-    Counters, Effect, Ending, Identity, Input, Limits, ReadFailure, ReadRequest, Reason, Statistics, TICK,
+    Counters, Effect, Ending, Identity, Input, ReadFailure, ReadRequest, Reason, Statistics,
 };
 pub use progress::Progress;
 pub use subset::SubsetRead;
+pub use tuning::{Limits, TICK, Threshold, Tuning};

@@ -16,9 +16,6 @@ use crate::ids::ViewId;
 use crate::probe::{Memo, NOT_HYDRATED, Reader};
 use crate::views::{Supports, View, Views};
 
-/// It pauses after about this many groups, which take some milliseconds.
-const GROUPS_PER_TURN: usize = 16_384;
-
 pub struct Listing {
     /// The views must be hydrated from here.
     at: Position,
@@ -99,8 +96,8 @@ impl Listing {
         is_wanted: impl Fn(&Group) -> bool,
         budget: &mut Budget,
     ) -> Result<Option<Vec<Group>>, EvalError> {
-        let mut work = self.unsorted.len();
-        while let Some(&(id, arrangement, select)) = self.views.last().filter(|_| work < GROUPS_PER_TURN) {
+        let (mut work, most) = (self.unsorted.len(), &views.tuning.groups_per_turn);
+        while let Some(&(id, arrangement, select)) = self.views.last().filter(|_| !most.is_reached_by(work)) {
             let view = views.get(id).filter(|view| view.is_hydrated_at(self.at)).ok_or(NOT_HYDRATED)?;
             for (value, supports) in view.values.iter_part(self.parts_done) {
                 work += 1;
@@ -125,11 +122,11 @@ impl Listing {
             self.runs.push(rest);
             return Ok(None);
         }
-        Ok(self.merge(budget))
+        Ok(self.merge(most.get(), budget))
     }
 
-    fn merge(&mut self, budget: &mut Budget) -> Option<Vec<Group>> {
-        for _ in 0..GROUPS_PER_TURN {
+    fn merge(&mut self, most: usize, budget: &mut Budget) -> Option<Vec<Group>> {
+        for _ in 0..most {
             let Some(mut head) = self.heads.peek_mut() else { return Some(std::mem::take(&mut self.merged)) };
             budget.charge(1);
             let group = match self.runs[head.0.1].next() {

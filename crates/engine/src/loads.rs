@@ -9,19 +9,15 @@ use slotmap::SlotMap;
 use sv_model::{Cursor, Group, Item, Position, Priority, Want};
 
 use crate::ids::{LoadId, Map, Set, SubscriptionId, ViewId};
-use crate::interface::{Limits, ReadRequest, Reason};
+use crate::interface::{ReadRequest, Reason};
 use crate::plan::SharedPlan;
 use crate::progress::Span;
 use crate::reach::ViewKey;
 use crate::reads::Answer;
 use crate::scan::grown;
 use crate::scheduler::{Job, Task};
+use crate::tuning::{Limits, Tuning};
 use crate::views::{EarlierChange, Views};
-
-/// A read that meets a locked table is divided into this many, and so is each of those that meets it again.
-pub const PARTS: usize = 32;
-/// No load is divided while this many parts are under way. Each asks the store again several times a second.
-const MOST_PARTS: usize = 256;
 
 /// The task that needs some views, and how their reads are to be made.
 #[derive(Clone, Copy)]
@@ -126,7 +122,7 @@ impl Load {
         &mut self,
         views: &mut Views,
         answer: Answer,
-        limits: &Limits,
+        tuning: &Tuning,
     ) -> Result<Option<Cursor>, Reason> {
         for Item { position, group, xid, old, new } in answer.page.items {
             for &id in &self.views[group as usize] {
@@ -145,12 +141,12 @@ impl Load {
                 }
             }
         }
-        if self.is_of_rows() && views.bytes() > limits.view_bytes {
+        if self.is_of_rows() && views.bytes() > tuning.limits.view_bytes {
             return Err(Reason::NoRoomForViews);
-        } else if self.history_bytes > limits.view_bytes / 4 {
+        } else if self.history_bytes > tuning.limits.history_bytes() {
             return Err(Reason::TooFarBehind);
         }
-        (self.page_bytes, self.has_page) = (grown(self.page_bytes, 1), true);
+        (self.page_bytes, self.has_page) = (grown(tuning, self.page_bytes, 1), true);
         Ok(answer.page.more)
     }
 }
@@ -252,20 +248,21 @@ impl Loads {
 
     /// Divides a load of live delivery or catch-up that has met a locked table, since the store may have the rows
     /// of some of its views. Returns the reads that take the place of its own.
-    pub fn meet_lock(&mut self, id: LoadId) -> Option<Vec<(Task, ReadRequest)>> {
+    pub fn meet_lock(&mut self, id: LoadId, tuning: &Tuning) -> Option<Vec<(Task, ReadRequest)>> {
         self.loads[id].has_met_lock = true;
-        self.divide(id)
+        self.divide(id, tuning)
     }
 
     /// The same for one that may only be slow.
-    pub fn divide(&mut self, id: LoadId) -> Option<Vec<(Task, ReadRequest)>> {
-        let has_room = self.loads.values().filter(|load| load.is_part).count() < MOST_PARTS;
+    pub fn divide(&mut self, id: LoadId, tuning: &Tuning) -> Option<Vec<(Task, ReadRequest)>> {
+        let parts = self.loads.values().filter(|load| load.is_part).count();
         let load = self.loads.get_mut(id)?;
         let is_shared = load.waiters.iter().any(|task| matches!(task.job, Job::Locate | Job::CatchUp(_)));
-        if !has_room || !is_shared || !load.can_be_divided() {
+        if !is_shared || !load.can_be_divided() || tuning.concurrent_parts.is_reached_by(parts) {
             return None;
         }
-        let (share, mut others) = (load.groups.len().div_ceil(PARTS), Vec::new());
+        let (share, mut others) =
+            (load.groups.len().div_ceil(tuning.parts_at_a_lock.cap(load.groups.len())), Vec::new());
         for groups in load.groups[share..].rchunks(share) {
             let views = load.views.split_off(load.views.len() - groups.len());
             let part = Load::new(load.asker, load.lack, (groups.into(), views), load.page_bytes);

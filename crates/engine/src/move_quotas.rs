@@ -12,9 +12,7 @@
 use sv_model::{Edge, Order, OrderedRange};
 
 use crate::margins::rows_outside;
-
-/// A move that is skimmed has the quota of this many transactions.
-const SKIMMED_TRANSACTIONS: usize = 4;
+use crate::plan::SharedPlan;
 
 pub struct MoveQuotas {
     /// The rows that are still wanted for each of the moves that share a read.
@@ -24,12 +22,13 @@ pub struct MoveQuotas {
 
 impl MoveQuotas {
     /// `transactions` says for each move in how many transactions it happened.
-    pub fn new(greatest_limit: usize, transactions: &[usize], may_skim: bool) -> MoveQuotas {
-        let rows = greatest_limit + rows_outside(greatest_limit);
-        let most = if may_skim { SKIMMED_TRANSACTIONS } else { usize::MAX };
+    pub fn new(plan: &SharedPlan, transactions: &[usize], may_skim: bool) -> MoveQuotas {
+        let rows = plan.greatest_limit + rows_outside(&plan.tuning, plan.greatest_limit);
+        let skimmed =
+            |count: &usize| if may_skim { plan.tuning.skimmed_transactions.cap(*count) } else { *count };
         MoveQuotas {
-            rows: transactions.iter().map(|count| most.min(*count).saturating_mul(rows)).collect(),
-            are_skimming: transactions.iter().any(|count| *count > most),
+            rows: transactions.iter().map(|count| skimmed(count).saturating_mul(rows)).collect(),
+            are_skimming: transactions.iter().any(|count| skimmed(count) < *count),
         }
     }
 

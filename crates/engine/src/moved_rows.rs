@@ -93,7 +93,7 @@ impl MovedRows {
             views.extend(changed);
             needs.extend(own.into_iter().map(|need| (need, cause)));
         }
-        let quotas = order.map(|_| MoveQuotas::new(router.plan.greatest_limit, &counts, may_skim));
+        let quotas = order.map(|_| MoveQuotas::new(router.plan, &counts, may_skim));
         needs.sort_by(|(a, _), (b, _)| a.group.cmp(&b.group));
         let groups = needs.chunk_by(|(a, _), (b, _)| a.group == b.group).map(|same| same[0].0.group.clone());
         let scan = match quotas.as_ref().zip(order) {
@@ -203,7 +203,7 @@ impl MovedRows {
             let row = item.new.as_ref().expect("a page of rows has only rows");
             self.consider(router, &asked[item.group as usize], row, None);
         }
-        self.scan.advance(asked, &page);
+        self.scan.advance(asked, &page, &router.plan.tuning);
         if self.quotas.is_some() && page.more.is_some() {
             self.consider_unsent_copies(router, asked, &page, budget);
             self.cut_at_quotas(router, asked, &page);

@@ -21,7 +21,7 @@ use sv_query::{EvalError, Params, Plan, SelectId};
 use crate::budget::{Budget, cheaper_of};
 use crate::bundle::{Bundle, Cut};
 use crate::empty_groups::EmptyGroups;
-use crate::flips::{Flips, MOST_VALUES, Moved, or_perhaps};
+use crate::flips::{Flips, Moved, or_perhaps};
 use crate::group_sizes::GroupSizes;
 use crate::ids::{Map, PathId, Set, SubscriptionId};
 use crate::operator::Operator;
@@ -34,12 +34,6 @@ use crate::views::{Delta, View};
 
 /// Finding a subscription and its constants costs about as much as reading this many rows.
 const READER_COST: usize = 8;
-/// Up to this many readers are asked whether a value really flipped for them before its group is read. Asking
-/// more would cost as much as the read that it might save.
-const READERS_ASKED: usize = 16;
-/// All of a window's groups are listed for a move only if its views have no more values than this. Any other
-/// subscription has the higher bound, since its alternative is many pages of catch-up.
-const MOST_VALUES_OF_A_WINDOW: usize = 1 << 15;
 
 /// A group that must be read.
 #[derive(PartialEq, Eq, Hash)]
@@ -201,7 +195,11 @@ impl<'a> Locator<'a> {
 
     /// Whether the views have too many values to list, or more than the page has groups.
     fn are_too_large(&self, views: impl Iterator<Item = &'a View>) -> bool {
-        views.map(|view| view.values.len()).sum::<usize>() > self.in_order.map_or(MOST_VALUES, <[_]>::len)
+        let values = views.map(|view| view.values.len()).sum();
+        match self.in_order {
+            Some(groups) => values > groups.len(),
+            None => self.router.plan.tuning.values_per_step.is_exceeded_by(values),
+        }
     }
 
     /// The deltas that may have flipped their values for somebody.
@@ -248,7 +246,7 @@ impl<'a> Locator<'a> {
             needs.extend(groups.iter().cloned().map(need));
         }
         if !needs.is_empty()
-            && let Some(readers) = self.router.readers(views, 1, &mut Budget::new(READERS_ASKED))
+            && let Some(readers) = self.router.few_readers(views, &plan.tuning.readers_asked)
         {
             let (term, _) = plan.outer_term(select).expect("the values name rows");
             needs.retain(|Need { group, moved_by, .. }| {
@@ -426,13 +424,15 @@ impl<'a> Locator<'a> {
         if among_all_rows.is_empty() {
             return Ok(());
         }
-        let most = match Operator::of(plan).takes_cuts() {
-            true => MOST_VALUES_OF_A_WINDOW,
-            false => self.in_order.map_or(MOST_VALUES, <[_]>::len),
+        let (bound, page) = match Operator::of(plan).takes_cuts() {
+            true => (&plan.tuning.values_before_cut, None),
+            false => (&plan.tuning.values_per_step, self.in_order),
         };
+        let most = page.map_or(bound.get(), <[_]>::len);
         for (id, reader) in readers {
             let probe = reader.at(position, memo);
             if probe.before().has_more_values_than(most)? || probe.has_more_values_than(most)? {
+                bound.count(page.is_none());
                 let Some(groups) = self.in_order else {
                     unlisted.0.entry(id).or_default().push((position, xid));
                     continue;

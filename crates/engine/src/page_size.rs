@@ -6,23 +6,17 @@ use crate::member::Member;
 use crate::plan::SharedPlan;
 use crate::progress::Progress;
 use crate::scan::grown;
+use crate::tuning::Tuning;
 
 /// A cohort's page is as large as this many of its members' pages, at most.
 const MOST_PAGES: usize = 4;
 /// A candidate takes about this many times the memory of its row.
 const CANDIDATE_OVERHEAD: usize = 4;
 
-/// However small a page is, it keeps several moved rows, since finding even one can take several reads.
-const FEWEST_CANDIDATE_BYTES: usize = 2048;
 /// A view delta takes about this much of a page, as the key of a group that is read.
 const DELTA_BYTES: usize = 32;
-/// Locating this many deltas costs less than the reads that another page would need.
-const FEWEST_DELTAS: usize = 256;
-/// A page has at least this much room for each value in the views that its members reach, up to the second figure.
+/// A page has at least this much room for each value in the views that its members reach.
 const BYTES_PER_VALUE: usize = 64;
-const WIDENED_PAGE_BYTES: usize = 1 << 20;
-/// A page inside a transaction that has changed a view has at most this many groups, since one step may list them.
-const MOST_GROUPS: usize = 1 << 16;
 
 /// How much of the node's memory for catch-up a cohort of this size takes.
 pub fn pages_for(members: usize) -> usize {
@@ -33,25 +27,30 @@ pub fn pages_for(members: usize) -> usize {
 /// room for. It must have room in proportion, or a backlog would take time in the product of the two sizes.
 ///
 /// It also takes several round trips, so small pages grow for a client that stays behind.
-pub fn widened<'m>(page_bytes: usize, values: usize, members: impl Iterator<Item = &'m Member>) -> usize {
+pub fn widened<'m>(
+    tuning: &Tuning,
+    page_bytes: usize,
+    values: usize,
+    members: impl Iterator<Item = &'m Member>,
+) -> usize {
     let earlier_pages = members.map(|member| member.earlier_pages).max().unwrap_or(0);
-    grown(page_bytes, earlier_pages).max(WIDENED_PAGE_BYTES.min(BYTES_PER_VALUE * values))
+    grown(tuning, page_bytes, earlier_pages).max(tuning.widened_page_bytes.cap(BYTES_PER_VALUE * values))
 }
 
-pub fn most_deltas(page_bytes: usize) -> usize {
-    FEWEST_DELTAS.max(page_bytes / DELTA_BYTES)
+pub fn most_deltas(tuning: &Tuning, page_bytes: usize) -> usize {
+    tuning.fewest_deltas.floor(page_bytes / DELTA_BYTES)
 }
 
 /// The memory for moved rows.
-pub fn candidate_bytes(page_bytes: usize) -> usize {
-    FEWEST_CANDIDATE_BYTES.max(CANDIDATE_OVERHEAD.saturating_mul(page_bytes))
+pub fn candidate_bytes(tuning: &Tuning, page_bytes: usize) -> usize {
+    tuning.fewest_candidate_bytes.floor(CANDIDATE_OVERHEAD.saturating_mul(page_bytes))
 }
 
 /// Keeps those of some ascending groups that a page has room for, if it goes on from a cursor. Returns where the page
 /// must end, if that is before its transaction does.
-pub fn keep_groups_from(cursor: &Cursor, groups: &mut Vec<Group>) -> Option<Progress> {
+pub fn keep_groups_from(tuning: &Tuning, cursor: &Cursor, groups: &mut Vec<Group>) -> Option<Progress> {
     groups.drain(..groups.partition_point(|group| *group < cursor.group));
-    let next = groups.drain(groups.len().min(MOST_GROUPS)..).next()?;
+    let next = groups.drain(tuning.groups_per_page.cap(groups.len())..).next()?;
     Some(Progress::Within(start_of_group(cursor.position, next).into()))
 }
 

@@ -9,10 +9,7 @@ use crate::ids::CohortId;
 use crate::interface::ReadFailure;
 use crate::scheduler::{Job, Task};
 use crate::shared::Shared;
-use crate::worker::{LIVE_PATIENCE, Worker};
-
-/// A client's own retry starts after a second, so it is cheaper to wait out a short outage of the store here.
-const SHORT_OUTAGE: Duration = Duration::from_secs(3);
+use crate::worker::Worker;
 
 /// Whether it is no use to try a task's read again. `asker` is the first task to need the read.
 pub fn is_hopeless(task: Task, asker: Task, failure: ReadFailure) -> bool {
@@ -27,35 +24,38 @@ pub fn is_hopeless(task: Task, asker: Task, failure: ReadFailure) -> bool {
     }
 }
 
-/// It counts from the start of the read. A client that has been live here waits out the store, unless another node might
-/// reach it. If it were sent away it would only take the same work to that node, and its views too.
-pub fn patience(
+/// Whether a task goes on waiting, so long after the start of the read. A client that has been live here waits out the
+/// store, unless another node might reach it. If it were sent away it would only take the same work to that node, and its
+/// views too.
+pub fn is_patient(
     shared: &Shared,
     worker: &Worker,
     catch_ups: &CatchUps,
     task: Task,
-    failure: ReadFailure,
-) -> Duration {
-    let lease = shared.limits.lease;
+    (failure, waited): (ReadFailure, Duration),
+) -> bool {
+    let (tuning, lease) = (&shared.tuning, shared.tuning.limits.lease);
+    let is_short = || !tuning.short_outage.is_reached_by(waited);
     match task.job {
-        _ if failure == ReadFailure::Unreachable => SHORT_OUTAGE,
-        // It holds a turn that other first syncs need.
-        Job::FirstSync(_) if failure == ReadFailure::HistoryAway => Duration::from_millis(100),
-        Job::Locate | Job::Move(_) | Job::Deliver { .. } => lease,
-        _ if gives_way(catch_ups, task, failure).is_some() => SHORT_OUTAGE,
-        Job::CatchUp(id) if failure == ReadFailure::Unavailable && catch_ups.was_live(id) => {
-            live_patience(shared, worker)
+        _ if failure == ReadFailure::Unreachable => is_short(),
+        Job::FirstSync(_) if failure == ReadFailure::HistoryAway => {
+            !tuning.history_outage.is_reached_by(waited)
         }
-        Job::CatchUp(id) if catch_ups.priority_of(id) == Some(Priority::Move) => 2 * lease,
-        _ => SHORT_OUTAGE,
+        Job::Locate | Job::Move(_) | Job::Deliver { .. } => waited < lease,
+        _ if gives_way(catch_ups, task, failure).is_some() => is_short(),
+        Job::CatchUp(id) if failure == ReadFailure::Unavailable && catch_ups.was_live(id) => {
+            waited < live_patience(shared, worker)
+        }
+        Job::CatchUp(id) if catch_ups.priority_of(id) == Some(Priority::Move) => waited < 2 * lease,
+        _ => is_short(),
     }
 }
 
 /// For a catch-up of a subscription that was live. Live delivery may have waited for a lease, or not at all. The length
 /// of the outage tells which.
 pub fn live_patience(shared: &Shared, worker: &Worker) -> Duration {
-    let (lease, since) = (shared.limits.lease, worker.reads.unanswered_since);
-    let whole = LIVE_PATIENCE * lease;
+    let (lease, since) = (shared.tuning.limits.lease, worker.reads.unanswered_since);
+    let whole = shared.tuning.limits.live_patience();
     if since.is_some_and(|since| worker.now - since >= whole) { whole - lease } else { whole }
 }
 

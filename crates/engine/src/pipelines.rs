@@ -45,7 +45,7 @@ impl Pipelines {
 
     /// The bound on [`Pipelines::bytes`] just now.
     pub fn limit(&self, shared: &Shared) -> usize {
-        self.large.limit(shared.limits.buffer_bytes)
+        self.large.limit(shared.tuning.limits.buffer_bytes)
     }
 
     pub fn of(&mut self, plan: PlanId) -> &mut Pipeline {
@@ -73,7 +73,7 @@ impl Pipelines {
     ) {
         worker.counters.split_transactions +=
             u64::from(!batch.to.is_whole() && batch.from.position != batch.to.position);
-        self.large.follow(batch, worker.now, shared.limits.buffer_bytes);
+        self.large.follow(batch, worker.now, shared.tuning.limits.buffer_bytes);
         for (plan, _) in self.by_plan.iter().filter(|(_, pipeline)| pipeline.is_waiting()) {
             changed.entry(*plan).or_default();
         }
@@ -94,7 +94,7 @@ impl Pipelines {
             pipeline.deliveries.tick(shared, worker);
             !pipeline.is_idle()
         });
-        self.large.tick(worker.now);
+        self.large.tick(worker.now, &shared.tuning.large_transaction_room);
         self.fit_in_memory(shared, worker);
     }
 

@@ -8,10 +8,12 @@ use sv_model::{Group, Order, Row};
 use sv_query::{AccessPath, Index, Keys, Plan, Select, SelectId, Term};
 
 use crate::ids::{FamilyId, PathId};
+use crate::tuning::Tuning;
 
 /// All subscriptions whose queries differ only in their constants share one of these.
 pub struct SharedPlan {
     pub plan: Arc<Plan>,
+    pub tuning: Arc<Tuning>,
     /// By [`PathId`]: the access paths of every select, and then the paths of routes that are not among those.
     paths: Vec<PathEntry>,
     /// By select, the numbers of its access paths.
@@ -32,7 +34,11 @@ struct PathEntry {
 
 impl SharedPlan {
     /// `family_of` is asked once for each path of each subquery, by the select and the path's place in it.
-    pub fn new(plan: Arc<Plan>, mut family_of: impl FnMut(SelectId, usize) -> FamilyId) -> SharedPlan {
+    pub fn new(
+        plan: Arc<Plan>,
+        tuning: Arc<Tuning>,
+        mut family_of: impl FnMut(SelectId, usize) -> FamilyId,
+    ) -> SharedPlan {
         let (mut paths, mut ranges) = (Vec::new(), Vec::new());
         for (select, Select { paths: own, .. }) in plan.selects.iter().enumerate() {
             ranges.push(paths.len()..paths.len() + own.len());
@@ -59,7 +65,7 @@ impl SharedPlan {
             .map(|route| route.iter().map(&mut number).collect())
             .collect();
         let row_cost = 1 + plan.selects.iter().map(Select::size).sum::<usize>() / 8;
-        SharedPlan { plan, paths, ranges, routes, row_cost, greatest_limit: 0 }
+        SharedPlan { plan, tuning, paths, ranges, routes, row_cost, greatest_limit: 0 }
     }
 
     /// Each of these is a complete way to route a row. The first is also used to sift the log.

@@ -18,10 +18,6 @@ use crate::views::{LongRows, Supports, View, Views};
 /// costs one client a retry, where going on would give it a wrong answer.
 pub const NOT_HYDRATED: EvalError = EvalError("a view is not hydrated at the position");
 
-/// With this few on one side of a join, it is not worth counting the other. Nor is an answer that took this few
-/// steps worth remembering.
-const FEW: usize = 8;
-const MOST_ANSWERS: usize = 1 << 16;
 /// A [memo for a window](Memo::for_window) remembers any answer until it has this many.
 const CHEAP_ANSWERS: usize = 128;
 /// A probe cannot be interrupted, and may test any number of a subquery's rows. It gives up once costly rows have taken
@@ -56,7 +52,7 @@ pub struct Memo {
 impl Memo {
     /// A window may test thousands of rows at one position, and those are of few groups.
     pub fn for_window(limit: usize) -> Memo {
-        Memo { cheap_answers: CHEAP_ANSWERS.min(limit / FEW), ..Memo::default() }
+        Memo { cheap_answers: CHEAP_ANSWERS.min(limit / 8), ..Memo::default() }
     }
 
     /// The work that probes have done since this was last called.
@@ -345,9 +341,9 @@ impl<'a> Probe<'a> {
         }
         let began = self.steps.get();
         let answer = find();
-        if has_room || self.steps.get() - began > FEW {
+        if has_room || self.reader.plan.tuning.few_steps.is_exceeded_by(self.steps.get() - began) {
             let mut answers = self.answers.take();
-            if answers.len() == MOST_ANSWERS {
+            if self.reader.plan.tuning.remembered_answers.is_reached_by(answers.len()) {
                 answers.clear();
             }
             answers.insert(question(), answer);
@@ -390,12 +386,12 @@ impl<'a> Probe<'a> {
         let Reader { views, plan, params } = self.reader;
         let keys = plan.path(path).keys;
         if let Keys::Constant(constant) = keys
-            && params.keys(constant).len() <= FEW
+            && !plan.tuning.few_steps.is_exceeded_by(params.keys(constant).len())
         {
             return any(params.keys(constant), test);
         }
         let holders = views.holders(plan.family(path)).get(value.encoded());
-        if holders.size_hint().0 > FEW {
+        if plan.tuning.few_steps.is_exceeded_by(holders.size_hint().0) {
             let (give_up_at, mut found) = (self.steps.get() + 2 * holders.size_hint().0, false);
             let stopped = self.any_key(keys, &mut |key| {
                 found = test(key)?;

@@ -9,16 +9,15 @@ use sv_model::{Cursor, Group, Page};
 use crate::ids::{Map, ReadId};
 use crate::interface::{Effect, ReadRequest};
 use crate::scheduler::Task;
-
-const FIRST_PAUSE: Duration = Duration::from_millis(20);
-const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+use crate::tuning::Tuning;
 
 pub struct Read {
     pub task: Task,
     pub request: ReadRequest,
     /// When it was first asked for. Retries do not change this.
     pub began: Duration,
-    pause: Duration,
+    /// The pause before its last retry.
+    pause: Option<Duration>,
 }
 
 /// A page that is waiting for its task's turn.
@@ -80,17 +79,18 @@ impl Reads {
 
     pub fn start(&mut self, task: Task, request: ReadRequest, now: Duration) -> Effect {
         assert!(!request.groups.is_empty(), "a read names at least one group");
-        let read = self.reads.insert(Read { task, request: request.clone(), began: now, pause: FIRST_PAUSE });
+        let read = self.reads.insert(Read { task, request: request.clone(), began: now, pause: None });
         let earlier = self.by_task.insert(task, Outstanding::Asked(read));
         assert!(earlier.is_none(), "a task has one read at a time");
         Effect::Read { read, request, delay: Duration::ZERO }
     }
 
     /// Asks again after a pause, which doubles each time. This is the only place where a read is retried.
-    pub fn retry(&mut self, id: ReadId) -> Effect {
+    pub fn retry(&mut self, id: ReadId, tuning: &Tuning) -> Effect {
         let read = &mut self.reads[id];
-        let delay = read.pause;
-        read.pause = LONGEST_PAUSE.min(2 * delay);
+        tuning.first_pause.count(read.pause.is_none());
+        let delay = read.pause.map_or(tuning.first_pause.get(), |last| tuning.longest_pause.cap(2 * last));
+        read.pause = Some(delay);
         Effect::Read { read: id, request: read.request.clone(), delay }
     }
 

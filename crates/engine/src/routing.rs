@@ -20,14 +20,8 @@ use crate::index::Index;
 use crate::meter::Meter;
 use crate::plan::{SharedPlan, groups_in};
 use crate::reach::{Reach, ViewKey, constants};
+use crate::tuning::Threshold;
 use crate::views::{View, Views};
-
-/// A change that has more candidates than this gives them a [`Spread`].
-const MANY_CANDIDATES: usize = 16;
-/// So does one with a row this long, if that saves each subscription from reading an array.
-const LONG_ROW_BYTES: usize = 4096;
-/// Beyond this many candidates for a change, only the first of each format is offered to later plans.
-const MOST_MADE: usize = 32;
 
 /// The candidates that plans have made for one change.
 #[derive(Default)]
@@ -148,6 +142,13 @@ impl<'a> Router<'a> {
         Some(found)
     }
 
+    /// The same, unless the walk finds more than so many.
+    pub fn few_readers(self, views: &[ViewKey], most: &Threshold) -> Option<Vec<SubscriptionId>> {
+        let readers = self.readers(views, 1, &mut Budget::new(most.get()));
+        most.count(readers.is_none());
+        readers
+    }
+
     pub fn all_readers(self, views: &[ViewKey]) -> Vec<SubscriptionId> {
         self.readers(views, 0, &mut Budget::unlimited()).expect("the budget is unlimited")
     }
@@ -216,7 +217,9 @@ impl<'a> Router<'a> {
                 }
             };
             let new = Arc::new(new.with_spread(spread.clone()));
-            if first_alike.is_none() || spread.is_none() && made.0.len() < MOST_MADE {
+            if first_alike.is_none()
+                || spread.is_none() && !self.plan.tuning.shared_candidates.is_reached_by(made.0.len())
+            {
                 made.0.push((plan, new.clone()));
             }
             new
@@ -233,12 +236,18 @@ impl<'a> Router<'a> {
     }
 
     pub fn would_spread(self, rows: [&Option<Row>; 2], candidates: usize) -> bool {
-        let Select { reads, reads_when_reached, .. } = self.plan.outer();
+        let (Select { reads, reads_when_reached, .. }, tuning) = (self.plan.outer(), &self.plan.tuning);
         let saves_reading = || {
             reads_when_reached.len() < reads.len()
-                && rows.into_iter().flatten().any(|row| row.encoded().len() >= LONG_ROW_BYTES)
+                && rows
+                    .into_iter()
+                    .flatten()
+                    .any(|row| tuning.long_row_bytes.is_reached_by(row.encoded().len()))
         };
-        (candidates > MANY_CANDIDATES || candidates > 0 && saves_reading()) && self.plan.can_spread()
+        let is_many = candidates > tuning.many_candidates.get();
+        let would = (is_many || candidates > 0 && saves_reading()) && self.plan.can_spread();
+        tuning.many_candidates.count(would && is_many);
+        would
     }
 
     /// Routes rows by whichever of the plan's routes turns out to be the cheapest for them.

@@ -5,14 +5,11 @@ use std::sync::Arc;
 
 use sv_model::{Cursor, Edge, Group, Key, OrderedRange, Page, Position, Want};
 
-/// No read asks for fewer groups than this, if there are as many left.
-const SMALLEST_WINDOW: usize = 64;
-
-const GROWN_PAGE_BYTES: usize = 64 << 10;
+use crate::tuning::Tuning;
 
 /// The size of a page that follows some others. Small pages double, so that a long read is not all round trips.
-pub fn grown(page_bytes: usize, pages_read: u32) -> usize {
-    page_bytes.max(GROWN_PAGE_BYTES.min(page_bytes << pages_read.min(16)))
+pub fn grown(tuning: &Tuning, page_bytes: usize, pages_read: u32) -> usize {
+    page_bytes.max(tuning.grown_page_bytes.cap(page_bytes << pages_read.min(16)))
 }
 
 /// Each read asks for a window of the groups that are left. The window follows the number of groups that fit in
@@ -65,8 +62,8 @@ impl Scan {
         self.range.clone().map_or(Want::Rows { at: self.at }, |range| Want::Ordered { at: self.at, range })
     }
 
-    pub fn page_bytes(&self, first: usize) -> usize {
-        grown(first, self.pages_read)
+    pub fn page_bytes(&self, tuning: &Tuning) -> usize {
+        grown(tuning, tuning.limits.page_bytes, self.pages_read)
     }
 
     /// The groups and the cursor of the next read, or `None` if the scan is finished.
@@ -76,7 +73,7 @@ impl Scan {
     }
 
     /// Moves past a page of the groups that [`Scan::next_read`] gave.
-    pub fn advance(&mut self, asked: &[Group], Page { items, more, .. }: &Page) {
+    pub fn advance(&mut self, asked: &[Group], Page { items, more, .. }: &Page, tuning: &Tuning) {
         self.pages_read += 1;
         if let (Some(range), Some(_)) = (&mut self.range, more) {
             let last = items.last().and_then(|item| item.new.as_ref()).expect("the page ends with a row");
@@ -89,7 +86,7 @@ impl Scan {
         let done =
             more.as_ref().map_or(asked.len(), |more| asked.partition_point(|group| *group < more.group));
         self.groups.drain(..done);
-        self.window = SMALLEST_WINDOW.max(2 * done);
+        self.window = tuning.fewest_groups.floor(2 * done);
         self.after.clone_from(more);
     }
 

@@ -7,14 +7,14 @@ use sv_model::{Catalog, Epoch, Mark, Position};
 use crate::empty_groups::EmptyGroups;
 use crate::group_sizes::GroupSizes;
 use crate::ids::PlanId;
-use crate::interface::Limits;
 use crate::loads::Loads;
 use crate::plans::Plans;
 use crate::routing::Router;
+use crate::tuning::Tuning;
 use crate::views::{Horizon, Views};
 
 pub struct Shared {
-    pub limits: Limits,
+    pub tuning: Arc<Tuning>,
     /// How many ticks there have been.
     pub tick: u64,
     pub horizon: Horizon,
@@ -30,10 +30,10 @@ pub struct Shared {
 }
 
 impl Shared {
-    pub fn new(limits: Limits) -> Shared {
-        let (tick, horizon, epoch, catalog, views, empty, sizes, plans, loads) = Default::default();
-        let mark = Mark::whole(Position::default());
-        Shared { limits, tick, horizon, epoch, catalog, mark, views, empty, sizes, plans, loads }
+    pub fn new(tuning: Arc<Tuning>) -> Shared {
+        let (tick, horizon, epoch, catalog, empty, sizes, plans, loads) = Default::default();
+        let (mark, views) = (Mark::whole(Position::default()), Views::new(tuning.clone()));
+        Shared { tuning, tick, horizon, epoch, catalog, mark, views, empty, sizes, plans, loads }
     }
 
     pub fn frontier(&self) -> Position {
@@ -46,6 +46,6 @@ impl Shared {
 
     /// Whether the views' history is over its bound in bytes.
     pub fn is_history_full(&self) -> bool {
-        self.views.history_bytes() > self.limits.view_bytes / 4
+        self.views.history_bytes() > self.tuning.limits.history_bytes()
     }
 }

@@ -7,15 +7,13 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 
-use sv_model::{Group, Order, Position, SortKey};
+use sv_model::{Group, Position, SortKey};
 
 use crate::budget::Budget;
 use crate::event::Candidate;
 use crate::ids::{Map, Set};
+use crate::plan::SharedPlan;
 use crate::tournament::Tournament;
-
-/// A transaction with more candidates than this is sorted apart, so that a window can stop part of the way through it.
-const LARGE_TRANSACTION: usize = 64;
 
 /// A candidate under its old key or its new one.
 pub struct Entry {
@@ -52,8 +50,12 @@ pub struct SortedCandidates {
 }
 
 impl SortedCandidates {
-    pub fn new<'c>(order: &Order, candidates: impl Iterator<Item = &'c Arc<Candidate>>) -> SortedCandidates {
-        let mut sorted = SortedCandidates::default();
+    pub fn new<'c>(
+        plan: &SharedPlan,
+        candidates: impl Iterator<Item = &'c Arc<Candidate>>,
+    ) -> SortedCandidates {
+        let (mut sorted, order, large) =
+            (SortedCandidates::default(), plan.order(), &plan.tuning.sorted_apart);
         for candidate in candidates {
             match candidate.sort_keys(order) {
                 Err(_) => sorted.unsortable.push(candidate.clone()),
@@ -67,11 +69,11 @@ impl SortedCandidates {
             }
         }
         sorted.costly.extend(sorted.entries.extract_if(.., |entry| entry.key.is_costly()));
-        if sorted.entries.len() > LARGE_TRANSACTION {
+        if sorted.entries.len() > large.get() {
             let mut counts = Map::<Position, usize>::default();
             sorted.entries.iter().for_each(|entry| *counts.entry(entry.candidate.position).or_default() += 1);
             for Entry { run, candidate, .. } in &mut sorted.entries {
-                *run = Some(candidate.position).filter(|position| counts[position] > LARGE_TRANSACTION);
+                *run = Some(candidate.position).filter(|position| large.is_exceeded_by(counts[position]));
             }
         }
         if sorted.entries.iter().any(|entry| entry.key.is_collated()) {

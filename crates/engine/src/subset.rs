@@ -8,9 +8,7 @@ use sv_query::{EvalError, Seek, Subqueries, SubsetPlan};
 
 use crate::probe::{Probe, Reader};
 use crate::scan::Scan;
-
-/// An ordered read asks for no more rows than this at first, in case the filter passes them all.
-const FIRST_ROWS: u64 = 4096;
+use crate::tuning::Tuning;
 
 #[derive(Clone, Debug)]
 pub struct SubsetRead {
@@ -34,6 +32,7 @@ impl SubsetRead {
         Seek { order, stretches }: &Seek,
         groups: Vec<Group>,
         (at, after): (Position, Option<&Cursor>),
+        tuning: &Tuning,
     ) -> Result<Scan, EvalError> {
         let mut stretches = VecDeque::from(stretches.clone());
         if let Some(reserved) = Edge::reserved_before(order, &stretches[0]) {
@@ -50,7 +49,8 @@ impl SubsetRead {
             stretches[0][0] = start;
         }
         let [from, to] = stretches.pop_front().expect("a seek has a stretch");
-        let range = OrderedRange::new(order.clone(), [from, to], self.wanted.min(FIRST_ROWS) as usize);
+        let rows = tuning.first_subset_rows.cap(self.wanted.try_into().unwrap_or(usize::MAX));
+        let range = OrderedRange::new(order.clone(), [from, to], rows);
         Ok(Scan::ordered(groups, at, range).followed_by(stretches))
     }
 

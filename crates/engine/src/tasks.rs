@@ -1,6 +1,7 @@
 //! The work that a worker has in hand, under its three schedules. Nothing here can change what is shared.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use crate::budget::Budget;
 use crate::catch_up::CatchUps;
@@ -8,15 +9,15 @@ use crate::first_sync::FirstSync;
 use crate::ids::{PlanId, ReadId, RequestId, SubscriptionId};
 use crate::interface::{ReadFailure, Reason};
 use crate::operator::State;
-use crate::patience::{gives_way, is_hopeless, live_patience, patience};
+use crate::patience::{gives_way, is_hopeless, is_patient, live_patience};
 use crate::pipelines::Pipelines;
 use crate::reads::Answer;
 use crate::scheduler::{Job, Task};
 use crate::shared::Shared;
+use crate::tuning::Tuning;
 use crate::window::first_rows::list_page;
 use crate::worker::Worker;
 
-#[derive(Default)]
 pub struct Tasks {
     pub pipelines: Pipelines,
     pub catch_ups: CatchUps,
@@ -24,6 +25,14 @@ pub struct Tasks {
 }
 
 impl Tasks {
+    pub fn new(tuning: Arc<Tuning>) -> Tasks {
+        Tasks {
+            pipelines: Pipelines::default(),
+            catch_ups: CatchUps::new(tuning),
+            first_syncs: BTreeMap::new(),
+        }
+    }
+
     pub fn add_first_sync(&mut self, worker: &mut Worker, request: RequestId, first_sync: FirstSync) {
         worker.scheduler.wake(first_sync.task());
         self.first_syncs.insert(request, first_sync);
@@ -102,7 +111,7 @@ impl Tasks {
         }
         let (patient, _) = self.end_impatient(shared, worker, waiters, id, failure);
         if !patient.is_empty() {
-            worker.effects.push(worker.reads.retry(id));
+            worker.effects.push(worker.reads.retry(id, &shared.tuning));
         }
         match page {
             Some(_) if patient.is_empty() => _ = worker.end_page(task, None),
@@ -133,7 +142,7 @@ impl Tasks {
         failure: ReadFailure,
     ) -> (Vec<Task>, Vec<Task>) {
         let waited = worker.now - worker.reads.get(read).expect("the read is under way").began;
-        let is_patient = |it: &Task| waited < patience(shared, worker, &self.catch_ups, *it, failure);
+        let is_patient = |it: &Task| is_patient(shared, worker, &self.catch_ups, *it, (failure, waited));
         let (patient, impatient): (Vec<_>, Vec<_>) = waiters.into_iter().partition(is_patient);
         let giving_way = Vec::from_iter(impatient.iter().map(|it| gives_way(&self.catch_ups, *it, failure)));
         let live_patience = live_patience(shared, worker);

@@ -1,12 +1,13 @@
 //! The part of the engine's state that belongs to subscriptions, and that live delivery, catch-up and first syncs all
 //! work on. They are given it mutably, beside a [`Shared`] that they can only read.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use sv_model::{Catalog, Page, Position, Priority, Want};
 
 use crate::ids::{Map, ReadId, RequestId, SubscriptionId};
-use crate::interface::{Counters, Effect, Ending, Limits, ReadRequest, Reason};
+use crate::interface::{Counters, Effect, Ending, ReadRequest, Reason};
 use crate::loads::Asker;
 use crate::margins::Windows;
 use crate::probe::Reader;
@@ -17,12 +18,8 @@ use crate::scan::Scan;
 use crate::scheduler::{Job, Scheduler, Task};
 use crate::shared::Shared;
 use crate::subscriptions::{Subscription, Subscriptions, identity, plan_ending};
+use crate::tuning::Tuning;
 use crate::views::Hold;
-
-/// A first sync or a catch-up whose holds have expired this many times is refused.
-pub const ATTEMPTS: usize = 3;
-/// The clients of a live subscription stay for this many leases while the store is away.
-pub const LIVE_PATIENCE: u32 = 3;
 
 pub struct Worker {
     /// The time that came with the current input.
@@ -41,9 +38,9 @@ pub struct Worker {
 }
 
 impl Worker {
-    pub fn new(limits: &Limits) -> Worker {
+    pub fn new(tuning: Arc<Tuning>) -> Worker {
         let (now, subscriptions, reads, scheduler, parked, counters, requests, effects) = Default::default();
-        let windows = Windows::new(limits.window_bytes);
+        let windows = Windows::new(tuning);
         Worker { now, subscriptions, windows, reads, scheduler, parked, counters, requests, effects }
     }
 
@@ -112,7 +109,7 @@ impl Worker {
         let Asker { task, priority, subscription } = asker;
         let Some((groups, after)) = scan.next_read() else { return false };
         self.requests.push(Request::Watch(groups.clone()));
-        let (want, limit_bytes) = (scan.want(), scan.page_bytes(shared.limits.page_bytes));
+        let (want, limit_bytes) = (scan.want(), scan.page_bytes(&shared.tuning));
         self.read(task, ReadRequest { groups, want, after, limit_bytes, priority, asker: subscription });
         true
     }
@@ -177,7 +174,7 @@ impl Worker {
 
     /// Whether live delivery has given a subscription up so lately that its clients may still be catching up.
     pub fn was_live(&self, shared: &Shared, id: SubscriptionId) -> bool {
-        self.fell_behind_within(id, LIVE_PATIENCE * shared.limits.lease)
+        self.fell_behind_within(id, shared.tuning.limits.live_patience())
     }
 
     pub fn fell_behind_within(&self, id: SubscriptionId, time: Duration) -> bool {

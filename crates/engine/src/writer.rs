@@ -23,13 +23,6 @@ use crate::shared::Shared;
 use crate::views::Horizon;
 use crate::worker::Worker;
 
-/// The work of trimming views in one tick.
-const COMPACTION: usize = 50_000;
-/// Every view is checked for being in use once in this many ticks.
-const TICKS_PER_SWEEP: usize = 200;
-/// No load is divided for being slow while the node has this many reads under way.
-const MOST_READS: usize = 64;
-
 /// What a batch has changed, as far as that may concern one plan's subscriptions.
 #[derive(Default)]
 pub struct Changed {
@@ -122,7 +115,7 @@ impl Writer {
         self.ticks.push_back((now, Horizon { position: shared.frontier(), tick: shared.tick }));
         let keep = if shared.is_history_full() { self.ticks.len() / 2 } else { usize::MAX };
         while let Some(&(then, horizon)) = self.ticks.front()
-            && (now - then >= shared.limits.lease || self.ticks.len() > keep)
+            && (now - then >= shared.tuning.limits.lease || self.ticks.len() > keep)
         {
             shared.horizon = horizon;
             self.ticks.pop_front();
@@ -131,13 +124,16 @@ impl Writer {
 
     /// Frees some of what is behind the horizon, or is no longer used. It is called at each tick.
     pub fn trim(&mut self, worker: &mut Worker) {
-        let Shared { limits, horizon, views, plans, empty, loads, .. } = &mut self.shared;
-        views.compact(*horizon, &mut Budget::new(COMPACTION));
-        let share = views.count().div_ceil(TICKS_PER_SWEEP);
+        let Shared { tuning, tick, horizon, views, plans, empty, loads, .. } = &mut self.shared;
+        let mut budget = Budget::new(tuning.compaction.get());
+        views.compact(*horizon, &mut budget);
+        tuning.compaction.count(budget.is_spent());
+        tuning.sweep.count(*tick >= tuning.sweep.ticks());
+        let share = views.count().div_ceil(tuning.sweep.ticks() as usize);
         views.drop_unused(share, |views, view| plans.is_used(views, view));
-        empty.shrink_to(limits.view_bytes / 32);
+        empty.shrink_to(tuning.limits.empty_group_bytes());
         // A load can outlast a lease. The tasks that wait for it walk their views again, which renews their holds.
-        if worker.now - self.holds_renewed > limits.lease / 4 {
+        if worker.now - self.holds_renewed > tuning.limits.lease / 4 {
             self.holds_renewed = worker.now;
             loads.waiters().into_iter().for_each(|task| worker.scheduler.wake(task));
         }
@@ -163,8 +159,8 @@ impl Writer {
                 }
             }
             Request::Divide(id) => {
-                if worker.reads.count() < MOST_READS {
-                    read_parts(worker, shared.loads.divide(id));
+                if !shared.tuning.busy_reads.is_reached_by(worker.reads.count()) {
+                    read_parts(worker, shared.loads.divide(id, &shared.tuning));
                 }
             }
             Request::Watch(groups) => shared.empty.watch(&shared.catalog, &groups, shared.mark.position),
@@ -185,10 +181,10 @@ impl Writer {
     }
 
     fn start_loads(&mut self, worker: &mut Worker, asker: Asker, missing: Vec<ViewKey>, from: Position) {
-        let Shared { limits, mark, views, plans, loads, .. } = &mut self.shared;
+        let Shared { tuning, mark, views, plans, loads, .. } = &mut self.shared;
         assert!(mark.is_whole(), "views begin between transactions");
         let (begun, hastened) =
-            loads.start(views, plans.get(asker.task.plan), missing, (asker, from), limits);
+            loads.start(views, plans.get(asker.task.plan), missing, (asker, from), &tuning.limits);
         begun.into_iter().for_each(|(task, request)| worker.read(task, request));
         for task in hastened {
             if let Some(request) = worker.reads.of(task).map(|read| read.request.clone()) {
@@ -201,11 +197,11 @@ impl Writer {
     /// Takes in a load's page, and asks for the next. After an error the caller must [fail](Writer::fail_load) the load.
     pub fn run_load(&mut self, worker: &mut Worker, task: Task, budget: &mut Budget) -> Result<(), Reason> {
         let Job::Load(id) = task.job else { panic!("it is not the task of a load") };
-        let Shared { loads, views, limits, .. } = &mut self.shared;
+        let Shared { loads, views, tuning, .. } = &mut self.shared;
         let Some(load) = loads.get_mut(id) else { return Ok(()) };
         let answer = worker.reads.take(task).expect("a load is woken by its page");
         budget.charge(4 * answer.page.items.len());
-        match load.take_page(views, answer, limits)? {
+        match load.take_page(views, answer, tuning)? {
             None => {
                 worker.counters.views_extended +=
                     if load.is_of_rows() { 0 } else { load.view_count() as u64 };
@@ -218,7 +214,7 @@ impl Writer {
 
     /// Divides a load that has met a locked table. Returns false if it cannot be divided.
     pub fn meet_lock(&mut self, worker: &mut Worker, id: LoadId) -> bool {
-        read_parts(worker, self.shared.loads.meet_lock(id))
+        read_parts(worker, self.shared.loads.meet_lock(id, &self.shared.tuning))
     }
 
     pub fn stop_waiting(&mut self, id: LoadId, task: Task) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sv_engine::Limits;
+use sv_engine::{Limits, Tuning};
 
 use crate::collations::TextOrderPolicy;
 use crate::scans::ScanPolicy;
@@ -44,35 +44,42 @@ pub struct Config {
     /// After this long without a batch, the node takes itself to be cut off from the log. Its clients stay
     /// while the store hears nothing either, and this much longer.
     pub silence: Duration,
+    /// The engine's thresholds. Its limits are ignored, in favour of those above.
+    pub tuning: Tuning,
 }
 
 impl Default for Config {
     fn default() -> Config {
+        let tuning = Tuning::default();
+        let Limits { page_bytes, view_bytes, buffer_bytes, window_bytes, max_subscriptions, lease } =
+            tuning.limits;
         Config {
-            page_bytes: 1 << 20,
-            view_bytes: 2 << 30,
-            buffer_bytes: 128 << 20,
-            window_bytes: 512 << 20,
+            page_bytes,
+            view_bytes,
+            buffer_bytes,
+            window_bytes,
             max_window_rows: 1000,
-            max_subscriptions: 1_000_000,
+            max_subscriptions,
             recent_commits: 1 << 20,
             scans: ScanPolicy::AllowAll,
             text_order: TextOrderPolicy::Source,
             linger: Duration::from_secs(60),
-            lease: Duration::from_secs(30),
+            lease,
             retention: Duration::from_secs(24 * 3600),
             resume_grace: Duration::from_secs(30),
             resume_bytes: 8 << 20,
             subset_rewind: Duration::from_secs(10),
             silence: Duration::from_secs(6),
+            tuning,
         }
     }
 }
 
 impl Config {
-    pub(crate) fn limits(&self) -> Limits {
+    pub(crate) fn engine_tuning(&self) -> Tuning {
         let Config { page_bytes, view_bytes, buffer_bytes, window_bytes, max_subscriptions, lease, .. } =
             *self;
-        Limits { page_bytes, view_bytes, buffer_bytes, window_bytes, max_subscriptions, lease }
+        let limits = Limits { page_bytes, view_bytes, buffer_bytes, window_bytes, max_subscriptions, lease };
+        self.tuning.clone().with_limits(limits)
     }
 }

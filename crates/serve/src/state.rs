@@ -114,7 +114,7 @@ impl State {
         let (subscriptions, by_name, to_check, requests, last_request, deliveries, tail_bytes) =
             Default::default();
         let (last_events, committed, delays, orders, to_renew, woken) = Default::default();
-        let (engine, started) = (Engine::new(config.limits()), Instant::now());
+        let (engine, started) = (Engine::new(config.engine_tuning()), Instant::now());
         State {
             engine,
             started,

@@ -17,13 +17,6 @@ use crate::scheduler::{Job, Task};
 use crate::shared::Shared;
 use crate::worker::Worker;
 
-/// Those who share a read are looked at whenever it has taken this much longer.
-const PATIENCE: Duration = Duration::from_millis(400);
-/// The most parts for those of a cohort who need some of the read's rows.
-const MOST_PARTS: usize = 16;
-/// Parts may bring the pages of their priority up to this many, which leaves some for other clients.
-const MOST_PAGES: usize = 96;
-
 impl CatchUps {
     /// It is called at each tick.
     pub(super) fn look_for_stalls(&mut self, shared: &Shared, worker: &mut Worker) {
@@ -31,15 +24,16 @@ impl CatchUps {
         if self.running.is_empty() {
             return;
         }
-        let spells = |until: Duration, began| until.saturating_sub(began).as_micros() / PATIENCE.as_micros();
+        let patience = shared.tuning.slow_read.get();
+        let spells = |until: Duration, began| until.saturating_sub(began).as_micros() / patience.as_micros();
         let is_of_changes = |read: &Read| matches!(read.request.want, Want::Changes { .. });
-        if worker.reads.iter().any(|read| is_of_changes(read) && now - read.began >= PATIENCE / 2) {
-            self.store_is_slow_until = now + PATIENCE;
+        if worker.reads.iter().any(|read| is_of_changes(read) && now - read.began >= patience / 2) {
+            self.store_is_slow_until = now + patience;
         }
-        let slow = worker
-            .reads
-            .iter()
-            .filter(|read| !is_of_changes(read) && spells(now, read.began) > spells(before, read.began));
+        let slow = worker.reads.iter().filter(|read| {
+            !is_of_changes(read)
+                && shared.tuning.slow_read.count(spells(now, read.began) > spells(before, read.began))
+        });
         let mut cohorts = std::mem::take(&mut self.awaiting_slow_loads);
         cohorts.retain(|id| self.running.get(*id).is_some_and(|(_, it)| it.reading_since().is_none()));
         for (task, began) in Vec::from_iter(slow.map(|read| (read.task, read.began))) {
@@ -91,10 +85,15 @@ impl CatchUps {
         if class.needs_lock || cohort.subscriptions() == 1 {
             return;
         }
-        let room =
-            MOST_PAGES.saturating_sub(self.queues[&class.queue()].pages - cohort.pages() + *added_pages);
-        let most = if cohort.count() <= room { MOST_PARTS } else { room / pages_for(cohort.count()) };
-        let parts = cohort.parts_by_need(shared, worker, most.clamp(1, MOST_PARTS));
+        let divided_pages = &shared.tuning.divided_pages;
+        let pages = self.queues[&class.queue()].pages - cohort.pages() + *added_pages;
+        let room = divided_pages.get().saturating_sub(pages);
+        let most = if divided_pages.count(cohort.count() > room) {
+            room / pages_for(cohort.count())
+        } else {
+            usize::MAX
+        };
+        let parts = cohort.parts_by_need(shared, worker, most);
         if parts.len() < 2 {
             return;
         }

@@ -11,10 +11,8 @@ use crate::progress::Span;
 use crate::reach::{Reach, ViewKey, roots};
 use crate::routing::Subscribers;
 use crate::shared::Shared;
+use crate::tuning::Tuning;
 use crate::worker::Worker;
-
-/// Parts may read twice as many groups as the whole did, and this many more.
-const SPARE_GROUPS: usize = 1024;
 
 /// Some of a cohort's subscriptions.
 pub type Part = Vec<SubscriptionId>;
@@ -41,7 +39,7 @@ impl Cohort {
                     by_groups.entry(groups).or_default().extend(views);
                 }
                 let needs = by_groups.into_iter().map(|(groups, views)| (groups, router.all_readers(&views)));
-                share_out(&Vec::from_iter(needs), most, 2 * read.request.groups.len() + SPARE_GROUPS)
+                share_out(&shared.tuning, &Vec::from_iter(needs), most, read.request.groups.len())
             }
             _ => Vec::new(),
         };
@@ -71,15 +69,16 @@ impl Cohort {
     }
 }
 
-/// Is given lists of groups, each with those who need it. Makes up to `most` parts, or only one if they would read over
-/// `most_groups` in all.
-fn share_out(needs: &[(Vec<&Group>, Part)], most: usize, most_groups: usize) -> Vec<Part> {
+/// Is given lists of groups, each with those who need it. Makes up to `most` parts, or only one if they would read far
+/// more groups in all than the whole has `asked` for.
+fn share_out(tuning: &Tuning, needs: &[(Vec<&Group>, Part)], most: usize, asked: usize) -> Vec<Part> {
     let mut lists = BTreeMap::<SubscriptionId, Vec<usize>>::new();
     for (list, (_, readers)) in needs.iter().enumerate() {
         readers.iter().for_each(|id| lists.entry(*id).or_default().push(list));
     }
     let mut alike = BTreeMap::<_, Part>::new();
     lists.iter().for_each(|(id, lists)| alike.entry(lists).or_default().push(*id));
+    let most = tuning.cohort_parts.cap(most.min(alike.len())).max(1);
     let mut parts = vec![(Part::new(), BTreeSet::<usize>::new()); most];
     for (number, (lists, ids)) in alike.into_iter().enumerate() {
         parts[number % most].0.extend(ids);
@@ -87,8 +86,9 @@ fn share_out(needs: &[(Vec<&Group>, Part)], most: usize, most_groups: usize) -> 
     }
     let groups =
         |lists: &BTreeSet<usize>| BTreeSet::from_iter(lists.iter().flat_map(|it| &needs[*it].0)).len();
-    match parts.iter().map(|(_, lists)| groups(lists)).sum::<usize>() <= most_groups {
-        true => parts.into_iter().map(|(ids, _)| ids).collect(),
-        false => vec![lists.into_keys().collect()],
+    let groups: usize = parts.iter().map(|(_, lists)| groups(lists)).sum();
+    match tuning.spare_groups.is_exceeded_by(groups.saturating_sub(2 * asked)) {
+        true => vec![lists.into_keys().collect()],
+        false => parts.into_iter().map(|(ids, _)| ids).collect(),
     }
 }

@@ -26,10 +26,6 @@ use crate::scheduler::{Job, Scale, Task};
 use crate::shared::Shared;
 use crate::worker::Worker;
 
-/// A delivery that takes more work than this queues with the storms.
-const SMALL_DELIVERY: usize = 64;
-/// From this scale on, a window looks for [twins](super::twins).
-const STORM: Scale = Scale::Bulk(3);
 /// The work of looking for barriers, and of handing events over.
 const OVERHEAD: usize = 8;
 /// The memory of a routed bundle's place in [`Pending::routed`], with its share of the rest.
@@ -169,7 +165,7 @@ impl Deliveries {
     pub fn tick(&mut self, shared: &Shared, worker: &mut Worker) {
         self.twins.tick(shared, worker);
         self.forget_skipped_if_current();
-        let old = self.fences.tick(shared.tick);
+        let old = self.fences.tick(shared);
         self.post_skipped(
             shared,
             worker,
@@ -231,7 +227,7 @@ impl Deliveries {
     /// all, because it may then watch more.
     fn drop_unwatched(&self, shared: &Shared, worker: &Worker, span: Span, posts: &mut Posts) {
         let operator = self.operator(shared);
-        let (mut concerned, budget) = (Set::default(), &mut Budget::for_sparing());
+        let (mut concerned, budget) = (Set::default(), &mut Budget::new(shared.tuning.sparing_work.get()));
         for (id, bundle) in &*posts {
             let Some(reader) = worker.reader(shared, *id) else {
                 continue;
@@ -243,6 +239,7 @@ impl Deliveries {
                 concerned.insert(*id);
             }
         }
+        shared.tuning.sparing_work.count(budget.is_spent());
         posts.retain(|(id, _)| concerned.contains(id) || self.pending.contains_key(id));
     }
 
@@ -326,7 +323,10 @@ impl Deliveries {
                 if after >= through {
                     return self.blocked.entry(through).or_default().push(id);
                 } else if own != bulk
-                    && reader.plan.cost(ready.map(|(_, it)| it.rows()).sum(), 0) > SMALL_DELIVERY
+                    && shared
+                        .tuning
+                        .small_delivery
+                        .is_exceeded_by(reader.plan.cost(ready.map(|(_, it)| it.rows()).sum(), 0))
                 {
                     return worker.scheduler.wake(bulk);
                 }
@@ -348,7 +348,10 @@ impl Deliveries {
                 let mut advance =
                     advance.expect("only reading a state can fail, and a live subscription has its own");
                 self.routed -= count - pending.routed.len();
-                if let Some(stage) = advance.window().filter(|_| scale >= STORM) {
+                let storm = &shared.tuning.storm_rows;
+                if let Some(stage) =
+                    advance.window().filter(|_| storm.count(scale >= Scale::of_rows(storm.get())))
+                {
                     let undelivered = Span { after: after.max(delivered), ..span };
                     pending.search = Search::new(shared, worker, (own, id), (undelivered, stage), budget);
                 }
@@ -356,7 +359,7 @@ impl Deliveries {
             }
         };
         if let (Some(search), Some(stage)) = (&mut pending.search, advance.window()) {
-            match self.twins.find(search, id, own, shared.tick) {
+            match self.twins.find(search, id, own, shared) {
                 Twin::None => {}
                 Twin::Awaited => return pending.running = Some(Box::new((span, advance))),
                 Twin::Finished(Outcome { events, margin }) => {
@@ -394,14 +397,19 @@ impl Deliveries {
             worker.scheduler.wake(small);
         }
         if watches_more {
-            let reader = worker.reader(shared, id).expect("it was just read");
-            if !planted!("window-widening-unindexed") {
-                self.fences.widen(id, reader);
-            }
-            let skipped = self.fences.skipped_after(reader, span.through);
-            if !planted!("window-later-rows-forgotten") {
-                self.post_after(worker, id, span.through, &skipped);
-            }
+            self.watch_more(shared, worker, id, span.through);
+        }
+    }
+
+    /// Gives a subscription that has begun to watch more the rows after a position that it was spared.
+    fn watch_more(&mut self, shared: &Shared, worker: &mut Worker, id: SubscriptionId, position: Position) {
+        let reader = worker.reader(shared, id).expect("it was just read");
+        if !planted!("window-widening-unindexed") {
+            self.fences.widen(id, reader);
+        }
+        let skipped = self.fences.skipped_after(reader, position);
+        if !planted!("window-later-rows-forgotten") {
+            self.post_after(worker, id, position, &skipped);
         }
     }
 

@@ -24,16 +24,8 @@ use crate::progress::Span;
 use crate::reach::ViewKey;
 use crate::routing::Posts;
 use crate::shared::Shared;
+use crate::tuning::Tuning;
 use crate::worker::Worker;
-
-/// It is cheaper to visit fewer windows than this than to index them.
-pub const FEWEST_WINDOWS: usize = 4;
-/// Fences drift and windows end, which leaves blocks wider than they need be. They are made again after this long.
-const LIFETIME_TICKS: u64 = 100;
-/// The comparisons in a collation that routing, which cannot pause, may spend on sorting windows.
-const SORTING: usize = 1 << 19;
-/// An index takes at most this much for each of the node's subscriptions. Keys that do not fit are routed without it.
-const BYTES_PER_SUBSCRIPTION: usize = 256;
 
 type ByKey<T> = Map<PathId, Map<Key, T>>;
 /// A bundle that some of a key's windows were not given, with the transactions that its rows are from.
@@ -116,14 +108,18 @@ impl FenceIndex {
         bundles: &[(ViewKey, Arc<Bundle>)],
         posts: &mut Posts,
     ) -> usize {
-        let order = shared.plans.get(plan).order();
-        let (mut spared, budget, sorting) = (0, &mut Budget::for_sparing(), &mut Budget::new(SORTING));
+        let Tuning { sparing_work, sorting_work, fence_index_bytes, indexed_windows, .. } = &*shared.tuning;
+        let (mut spared, budget, sorting) =
+            (0, &mut Budget::new(sparing_work.get()), &mut Budget::new(sorting_work.get()));
+        indexed_windows.count(true);
         for (view @ (path, key), bundle) in bundles {
             let mut post =
                 |windows: &[SubscriptionId]| posts.extend(windows.iter().map(|id| (*id, bundle.clone())));
             if !self.readers.get(path).is_some_and(|of_path| of_path.contains_key(key)) {
                 let windows = shared.router(plan).all_readers(std::slice::from_ref(view));
-                if self.meter.bytes() > BYTES_PER_SUBSCRIPTION * worker.subscriptions.count() {
+                if fence_index_bytes
+                    .count(self.meter.bytes() > fence_index_bytes.get() * worker.subscriptions.count())
+                {
                     post(&windows);
                     continue;
                 }
@@ -136,12 +132,13 @@ impl FenceIndex {
                 self.readers.get_mut(path).and_then(|it| it.get_mut(key)).expect("it has been made");
             if !readers.waiting.is_empty() {
                 readers.sort_more(worker, sorting);
+                sorting_work.count(!readers.waiting.is_empty());
             }
             post(&readers.unsorted);
             post(&readers.waiting);
             let before = spared;
             for Block { watched, windows } in &readers.blocks {
-                match bundle.is_watched(order, &watched.start..&watched.end, budget) {
+                match bundle.is_watched(shared.plans.get(plan), &watched.start..&watched.end, budget) {
                     true => post(windows),
                     false => spared += windows.len(),
                 }
@@ -194,10 +191,11 @@ impl FenceIndex {
     }
 
     /// Returns the bundles that were skipped before the last tick, which it no longer remembers.
-    pub fn tick(&mut self, tick: u64) -> Vec<(ViewKey, Vec<Skipped>)> {
-        if tick.is_multiple_of(LIFETIME_TICKS / 10) {
+    pub fn tick(&mut self, shared: &Shared) -> Vec<(ViewKey, Vec<Skipped>)> {
+        let (tick, lifetime) = (shared.tick, &shared.tuning.fence_index_lifetime);
+        if tick.is_multiple_of(lifetime.ticks().div_ceil(10)) {
             self.readers.retain(|_, of_path| {
-                of_path.retain(|_, readers| tick < readers.made_at + LIFETIME_TICKS);
+                of_path.retain(|_, readers| !lifetime.count(tick >= readers.made_at + lifetime.ticks()));
                 !of_path.is_empty()
             });
         }

@@ -40,16 +40,8 @@ use crate::reads::Answer;
 use crate::routing::Made;
 use crate::scheduler::{Job, Task};
 use crate::shared::Shared;
+use crate::tuning::Tuning;
 use crate::worker::Worker;
-
-/// The views that one span changes are divided among at most this many reads. With a read for each view, a large
-/// move does not delay a small one. With too many reads, a change to 10,000 memberships would be slow.
-const READS_PER_SPAN: usize = 8;
-/// With this many reads under way, later spans wait and are merged. A slow store is thus asked less often.
-const CONCURRENT_MOVES: usize = 128;
-/// So does a span that leads to over a tenth of this many groups, while the reads under way have this many. Those who
-/// join a large team meanwhile then share one list of its groups.
-const CONCURRENT_GROUPS: usize = 32_000;
 
 /// Transactions whose changed rows have been routed, but whose moved rows have not been located.
 struct Unlocated {
@@ -225,7 +217,8 @@ impl Pipeline {
         span: Span,
         changes: &[Arc<Candidate>],
     ) {
-        let many = Operator::of(shared.plans.get(self.plan)).order().map(|_| fence_index::FEWEST_WINDOWS);
+        let many =
+            Operator::of(shared.plans.get(self.plan)).order().map(|_| shared.tuning.indexed_windows.get());
         let routed = shared.router(self.plan).route_to_shared_keys(changes, many, &self.meter);
         self.deliveries.post_changed(shared, worker, span, routed);
     }
@@ -285,11 +278,12 @@ impl Pipeline {
         let values =
             || reach.views().filter_map(|(_, id)| shared.views.get(id)).map(|view| view.values.len());
         let reading = self.moves.iter().filter(|(id, _)| !self.locked.contains(id));
-        self.awaits_move = self.moves.len() - self.locked.len() >= CONCURRENT_MOVES
+        let Tuning { concurrent_moves, concurrent_groups, .. } = &*shared.tuning;
+        self.awaits_move = concurrent_moves.is_reached_by(self.moves.len() - self.locked.len())
             || Operator::of(plan).order().is_some()
                 && reach.missing.is_empty()
-                && values().sum::<usize>() > CONCURRENT_GROUPS / 10
-                && reading.map(|(_, (_, rows))| rows.groups()).sum::<usize>() >= CONCURRENT_GROUPS;
+                && values().sum::<usize>() > concurrent_groups.get() / 10
+                && concurrent_groups.is_reached_by(reading.map(|(_, (_, rows))| rows.groups()).sum());
         if reach.missing.is_empty() && !self.awaits_move {
             return Some(reach);
         }
@@ -363,7 +357,8 @@ impl Pipeline {
         located.sort_by_cached_key(|it| {
             (it.needs.len(), it.needs.iter().map(|need| &need.group).min().cloned())
         });
-        let (share, mut started) = (located.len().div_ceil(READS_PER_SPAN), Vec::new());
+        let reads = shared.tuning.reads_per_span.cap(located.len()).max(1);
+        let (share, mut started) = (located.len().div_ceil(reads), Vec::new());
         let writes = Writes::of(if located.is_empty() { &[] } else { changes });
         while !located.is_empty() {
             let own = located.split_off(located.len().saturating_sub(share));
@@ -373,7 +368,7 @@ impl Pipeline {
                 ends,
                 own,
                 (changes, writes.clone()),
-                (shared.limits.buffer_bytes, false),
+                (shared.tuning.limits.buffer_bytes, false),
             );
             rows.views().iter().for_each(|view| self.deliveries.raise(view, span.after));
             started.push(self.moves.insert((span, rows)));
@@ -402,7 +397,7 @@ impl Pipeline {
         if *rows.end() != Progress::Through(span.through) {
             self.abandon_move(shared, worker, id, "out_of_memory");
         } else if !worker.read_next(shared, asker, rows.scan()) {
-            let (span, rows) = self.end_move(worker, id);
+            let (span, rows) = self.end_move(shared, worker, id);
             let (views, posts) = (rows.views(), rows.route(shared.router(self.plan), &self.meter));
             budget.charge(2 * posts.len());
             self.deliveries.lift(worker, &views, span.after);
@@ -410,8 +405,8 @@ impl Pipeline {
         }
     }
 
-    fn end_move(&mut self, worker: &mut Worker, id: MoveId) -> (Span, MovedRows) {
-        if std::mem::take(&mut self.awaits_move) || self.moves.len() >= CONCURRENT_MOVES {
+    fn end_move(&mut self, shared: &Shared, worker: &mut Worker, id: MoveId) -> (Span, MovedRows) {
+        if std::mem::take(&mut self.awaits_move) || self.moves.len() >= shared.tuning.concurrent_moves.get() {
             worker.scheduler.wake(self.asker(Job::Locate).task);
         }
         worker.cancel_read(self.asker(Job::Move(id)).task);
@@ -421,7 +416,7 @@ impl Pipeline {
 
     /// Gives up on a move. The readers of its views will get its rows by catching up, a page at a time.
     pub fn abandon_move(&mut self, shared: &Shared, worker: &mut Worker, id: MoveId, cause: &'static str) {
-        let (span, rows) = self.end_move(worker, id);
+        let (span, rows) = self.end_move(shared, worker, id);
         if planted!("abandoned-move-unnoticed") {
             self.deliveries.lift(worker, &rows.views(), span.after);
             return;

@@ -18,11 +18,6 @@ use crate::shared::Shared;
 use crate::window::stage::WindowStage;
 use crate::worker::Worker;
 
-/// A view with more values than this is not worth listing for each of its readers.
-const MOST_VALUES: usize = 256;
-/// A stage that has fewer rows than this to deal with costs less than the read.
-const FEWEST_ROWS: usize = 128;
-
 /// The first row of some quiet views.
 pub struct FirstQuietRow(SharedPage);
 
@@ -38,28 +33,31 @@ impl FirstQuietRow {
         budget: &mut Budget,
     ) -> Option<FirstQuietRow> {
         let plan = shared.plans.get(task.plan);
-        let (order, arrangement) = (plan.plan.window.as_ref()?, plan.only_index()?.arrangement);
+        let (order, arrangement) = (plan.order(), plan.only_index()?.arrangement);
         // Every row must be reached through this subquery, and no other may keep a change out of the bundles.
         let is_only_way =
             plan.children(Plan::OUTER).count() == 1 && matches!(plan.outer().paths[0].keys, Keys::Values(_));
-        if !is_only_way || !stage.has_rows(order, FEWEST_ROWS) {
+        let fewest_rows = &plan.tuning.rows_to_read_quiet_views;
+        if !fewest_rows.count(is_only_way && stage.has_rows(plan, fewest_rows.get())) {
             return None;
         }
         let groups_of = |(family, key): &(FamilyId, Key)| {
             let view = shared.views.find(*family, key)?;
-            (view.values.len() <= MOST_VALUES && !view.changed_in(span)).then(|| {
-                let present = view.values.iter().filter(|(_, rows)| rows.total().present_at(span.after));
-                let groups = present.map(|(value, _)| Group { arrangement, key: value.clone() });
-                Vec::from_iter(groups.filter(|it| !it.key.has_null()))
-            })
+            (!plan.tuning.quiet_values.is_exceeded_by(view.values.len()) && !view.changed_in(span)).then(
+                || {
+                    let present = view.values.iter().filter(|(_, rows)| rows.total().present_at(span.after));
+                    let groups = present.map(|(value, _)| Group { arrangement, key: value.clone() });
+                    Vec::from_iter(groups.filter(|it| !it.key.has_null()))
+                },
+            )
         };
         let of_each = Vec::from_iter(views.iter().map(groups_of));
         let mut untouched = Set::from_iter(of_each.iter().flatten().flatten());
         budget.charge(2 * untouched.len());
         let mut opened = Set::default();
         for bundle in stage.bundles() {
-            bundle.any_sorted_part(order, &mut opened, &mut |part| {
-                match part.sorted(order).map(|sorted| sorted.groups()) {
+            bundle.any_sorted_part(plan, &mut opened, &mut |part| {
+                match part.sorted(plan).map(|sorted| sorted.groups()) {
                     None => {}
                     Some(few) if few.len() < untouched.len() => {
                         few.iter().for_each(|it| _ = untouched.remove(it))
@@ -88,7 +86,7 @@ impl FirstQuietRow {
         let request = PageRequest { plan: task.plan, groups: Groups::Listed(groups.clone()), at, range };
         Some(FirstQuietRow(worker.windows.pages.find(&request, task).unwrap_or_else(|| {
             let (want, limit_bytes) =
-                (Want::Ordered { at, range: request.range.clone() }, shared.limits.page_bytes);
+                (Want::Ordered { at, range: request.range.clone() }, shared.tuning.limits.page_bytes);
             let (page, task) = worker.windows.pages.start(request, task, None);
             let (after, priority, asker) = (None, Priority::Move, None);
             worker.read(task, ReadRequest { groups, want, after, limit_bytes, priority, asker });

@@ -4,27 +4,16 @@
 //! that meets a lock is divided until only those who need the table wait for it. Where they would still be in the way,
 //! they are left to catch up.
 
-use std::time::Duration;
-
 use sv_model::Position;
 
 use super::{Pipeline, Unlocated};
 use crate::ids::{MoveId, Set};
 use crate::interface::Effect;
-use crate::loads::PARTS;
 use crate::reach::ViewKey;
 use crate::requests::Leaving;
 use crate::scheduler::Job;
 use crate::shared::Shared;
 use crate::worker::Worker;
-
-/// A span holds others up for this many ticks while its views load. Two spans can be ahead of a change.
-const LONGEST_LOAD: u64 = 6;
-/// This many moves may wait for a locked table. Each asks the store again several times a second.
-const LOCKED_MOVES: usize = 64;
-/// For this long after a read has met a lock, a move is also divided if its read takes longer than the second time.
-const LOCK_MEMORY: Duration = Duration::from_secs(3);
-const LONGEST_SHARED_READ: Duration = Duration::from_millis(300);
 
 impl Unlocated {
     /// Those who have been given everything up to this position need nothing from the span.
@@ -38,11 +27,13 @@ impl Pipeline {
     /// It is called at each tick.
     pub fn look_for_stalls(&mut self, shared: &Shared, worker: &mut Worker) {
         // Now and then a read queues for the lock in Postgres, and takes seconds to fail.
-        if self.lock_met.is_some_and(|then| worker.now - then < LOCK_MEMORY) {
+        if self.lock_met.is_some_and(|then| !shared.tuning.lock_memory.is_reached_by(worker.now - then)) {
             for id in Vec::from_iter(self.moves.keys()) {
                 let read = worker.reads.of(self.asker(Job::Move(id)).task);
-                if read.is_some_and(|read| worker.now - read.began > LONGEST_SHARED_READ) {
-                    self.divide(worker, id);
+                if read.is_some_and(|read| {
+                    shared.tuning.longest_shared_read.is_exceeded_by(worker.now - read.began)
+                }) {
+                    self.divide(shared, worker, id);
                 }
             }
         }
@@ -63,7 +54,8 @@ impl Pipeline {
     ) -> bool {
         let first = self.unlocated.front_mut().expect("it is being hydrated");
         let (until, router) = (first.needed_until(), shared.router(self.plan));
-        let is_overdue = shared.tick >= *first.loading_since.get_or_insert(shared.tick) + LONGEST_LOAD;
+        let (since, longest) = (*first.loading_since.get_or_insert(shared.tick), &shared.tuning.longest_load);
+        let is_overdue = longest.count(shared.tick >= since + longest.ticks());
         let is_read = |worker: &Worker, (path, key): &ViewKey| {
             let is_awaiting = |id| worker.subscriptions.awaiting(id, until).is_some();
             shared.router(self.plan).any_reader((*path, key), is_awaiting)
@@ -111,10 +103,10 @@ impl Pipeline {
     /// A move's read has failed on a locked table. Unless this cancels the read, it is to be tried again as it is.
     pub fn meet_lock(&mut self, shared: &Shared, worker: &mut Worker, id: MoveId) {
         self.lock_met = Some(worker.now);
-        if self.divide(worker, id) {
+        if self.divide(shared, worker, id) {
             return;
         }
-        if self.locked.len() >= LOCKED_MOVES && !self.locked.contains(&id) {
+        if !self.locked.contains(&id) && shared.tuning.locked_moves.is_reached_by(self.locked.len()) {
             self.abandon_move(shared, worker, id, "read_failed");
         } else if self.locked.insert(id) && std::mem::take(&mut self.awaits_move) {
             worker.scheduler.wake(self.asker(Job::Locate).task);
@@ -122,9 +114,9 @@ impl Pipeline {
     }
 
     /// Divides a move whose read is under way, unless it is for the readers of the same views.
-    fn divide(&mut self, worker: &mut Worker, id: MoveId) -> bool {
+    fn divide(&mut self, shared: &Shared, worker: &mut Worker, id: MoveId) -> bool {
         let mut parts = vec![id];
-        for _ in 0..PARTS.ilog2() {
+        for _ in 0..shared.tuning.parts_at_a_lock.get().ilog2() {
             for id in parts.clone() {
                 let (span, rows) = &mut self.moves[id];
                 let half = rows.split_off_half().map(|half| (*span, half));

@@ -25,12 +25,6 @@ use crate::shared::Shared;
 use crate::window::stage::WindowStage;
 use crate::worker::Worker;
 
-/// A window that reads more views than this, or has more bytes of constants, is not worth comparing.
-const MOST_VIEWS: usize = 64;
-const MOST_CONSTANT_BYTES: usize = 4096;
-/// A window waits for the first row of its quiet views for this many ticks. It can do without, if the store is away.
-const LONGEST_WAIT: u64 = 8;
-
 /// It stands for the rows of a query at every position from `after` to `through`.
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Likeness {
@@ -46,7 +40,7 @@ impl Likeness {
     /// It is `None` if the window does not read the same views for the whole span.
     fn of(reader: Reader<'_>, span: Span) -> Option<Likeness> {
         let Reader { plan, params, .. } = reader;
-        if params.bytes() > MOST_CONSTANT_BYTES {
+        if plan.tuning.twin_constant_bytes.is_exceeded_by(params.bytes()) {
             return None;
         }
         let is_of_views = |select: &usize| {
@@ -63,14 +57,14 @@ impl Likeness {
                 inner.extend(plan.children(next));
                 let may_differ = probe.any_view(next, &mut |view| {
                     count += 1;
-                    Ok(count > MOST_VIEWS || view.changed_in(span))
+                    Ok(plan.tuning.twin_views.is_exceeded_by(count) || view.changed_in(span))
                 });
                 may_differ.ok().filter(|may_differ| !may_differ)?;
             }
             let mut own = Vec::new();
             let has_too_many = probe.any_view(select, &mut |view| {
                 own.push((view.family, view.key.clone()));
-                Ok(own.len() > MOST_VIEWS)
+                Ok(plan.tuning.twin_views.is_exceeded_by(own.len()))
             });
             has_too_many.ok().filter(|has_too_many| !has_too_many)?;
             own.sort_unstable();
@@ -151,13 +145,14 @@ pub struct Twins {
 }
 
 impl Twins {
-    pub fn find(&mut self, search: &mut Search, id: SubscriptionId, task: Task, tick: u64) -> Twin<'_> {
+    pub fn find(&mut self, search: &mut Search, id: SubscriptionId, task: Task, shared: &Shared) -> Twin<'_> {
+        let (tick, wait) = (shared.tick, &shared.tuning.quiet_wait);
         if search.quiet.as_ref().is_some_and(|(first, _)| !first.is_known()) {
             let deadline = *search.deadline.get_or_insert_with(|| {
-                self.deadlines.push_back((tick + LONGEST_WAIT, task));
-                tick + LONGEST_WAIT
+                self.deadlines.push_back((tick + wait.ticks(), task));
+                tick + wait.ticks()
             });
-            if tick < deadline {
+            if !wait.count(tick >= deadline) {
                 return Twin::Awaited;
             }
             search.count_quiet_views();

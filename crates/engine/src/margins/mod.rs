@@ -18,20 +18,16 @@ use crate::event::{Candidate, Event, Operation};
 use crate::ids::{Map, PlanId, SubscriptionId};
 use crate::key_map::KeyMap;
 use crate::meter::Meter;
+use crate::tuning::Tuning;
 
-/// If memory allows, a window caches all its own rows, and beyond the fence half as many but at least these.
-const FEWEST_ROWS_OUTSIDE: usize = 32;
 /// No margin is deeper than would let this many rows, at 256 bytes each, fit in the bound.
 const BYTES_PER_DEPTH: usize = 16 * 256;
 /// What a cached row takes besides its text and its keys, in its own allocations and in [`PlanCache::rows`].
 const ROW_OVERHEAD: usize = 176;
-const TRIMS_PER_TICK: usize = 2048;
-/// A catch-up's margin is kept for between this many ticks and twice as many, for the client's next page.
-const TICKS_BETWEEN_PAGES: u64 = 20;
 
 /// How many rows a window with this limit would like to have beyond its fence.
-pub fn rows_outside(limit: usize) -> usize {
-    FEWEST_ROWS_OUTSIDE.max(limit / 2)
+pub fn rows_outside(tuning: &Tuning, limit: usize) -> usize {
+    tuning.rows_beyond_fence.floor(limit / 2)
 }
 
 /// A row's place in a window's stream. A transaction's events are simply in the order of their primary keys.
@@ -60,7 +56,7 @@ pub struct Windows {
     /// It counts rows and pages.
     pub meter: Meter,
     margin_bytes: usize,
-    max_bytes: usize,
+    tuning: Arc<Tuning>,
     /// No margin keeps more rows than this on either side of its fence.
     depth: usize,
     /// The margins that may be deeper than that.
@@ -70,9 +66,10 @@ pub struct Windows {
 }
 
 impl Windows {
-    pub fn new(max_bytes: usize) -> Windows {
+    pub fn new(tuning: Arc<Tuning>) -> Windows {
         let (margins, between_pages, plans, pages, meter, margin_bytes, to_trim) = Default::default();
-        let (depth, greatest_depth) = (max_bytes / BYTES_PER_DEPTH, FEWEST_ROWS_OUTSIDE);
+        let (depth, greatest_depth) =
+            (tuning.limits.window_bytes / BYTES_PER_DEPTH, tuning.rows_beyond_fence.get());
         Windows {
             margins,
             between_pages,
@@ -80,7 +77,7 @@ impl Windows {
             pages,
             meter,
             margin_bytes,
-            max_bytes,
+            tuning,
             depth,
             to_trim,
             greatest_depth,
@@ -93,7 +90,7 @@ impl Windows {
 
     /// How many rows beyond its fence a window with this limit may keep now.
     pub fn depth_outside(&self, limit: usize) -> usize {
-        rows_outside(limit).min(self.depth)
+        rows_outside(&self.tuning, limit).min(self.depth)
     }
 
     pub fn margin(&self, id: SubscriptionId) -> Option<&Margin> {
@@ -168,7 +165,9 @@ impl Windows {
 
     pub fn tick(&mut self, tick: u64) {
         self.pages.age();
-        if tick.is_multiple_of(TICKS_BETWEEN_PAGES) || self.bytes() > self.max_bytes {
+        let is_due = tick.is_multiple_of(self.tuning.between_pages.ticks());
+        self.tuning.between_pages.count(is_due && !self.between_pages[1].is_empty());
+        if is_due || self.bytes() > self.tuning.limits.window_bytes {
             self.between_pages = [Map::default(), std::mem::take(&mut self.between_pages[0])];
         }
         for cache in self.plans.values_mut() {
@@ -183,13 +182,15 @@ impl Windows {
 
     /// Trims all margins by a quarter, a share of them in each tick, until they fit. They grow again once there is room.
     fn fit_in_memory(&mut self) {
-        if self.to_trim.is_empty() && self.bytes() > self.max_bytes && self.depth > 0 {
+        if self.to_trim.is_empty() && self.bytes() > self.tuning.limits.window_bytes && self.depth > 0 {
             self.depth = self.depth.min(self.greatest_depth) * 3 / 4;
             self.to_trim = self.margins.keys().collect();
-        } else if self.bytes() < self.max_bytes / 4 * 3 {
-            self.depth = (self.depth + self.depth / 32 + 1).min(self.max_bytes / BYTES_PER_DEPTH);
+        } else if self.bytes() < self.tuning.limits.window_bytes / 4 * 3 {
+            self.depth =
+                (self.depth + self.depth / 32 + 1).min(self.tuning.limits.window_bytes / BYTES_PER_DEPTH);
         }
-        for id in self.to_trim.split_off(self.to_trim.len().saturating_sub(TRIMS_PER_TICK)) {
+        let count = self.tuning.trims_per_tick.cap(self.to_trim.len());
+        for id in self.to_trim.split_off(self.to_trim.len() - count) {
             self.take_margin(id).into_iter().for_each(|margin| self.put_margin(id, margin));
         }
     }

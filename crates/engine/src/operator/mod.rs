@@ -39,7 +39,7 @@ pub enum Operator<'p> {
     /// Sends them all.
     Rows,
     /// Sends the [first of them](crate::window) in an order.
-    Window(&'p Order),
+    Window(&'p SharedPlan),
 }
 
 /// One page of a subscription's result at a position.
@@ -68,7 +68,7 @@ pub struct Stretch {
 
 impl<'p> Operator<'p> {
     pub fn of(plan: &'p SharedPlan) -> Operator<'p> {
-        plan.plan.window.as_ref().map_or(Operator::Rows, Operator::Window)
+        if plan.plan.window.is_some() { Operator::Window(plan) } else { Operator::Rows }
     }
 
     /// Whether it has a [`State`] for each subscription. It must then advance once, over no transactions, as it goes live.
@@ -87,7 +87,7 @@ impl<'p> Operator<'p> {
     pub fn order(self) -> Option<&'p Order> {
         match self {
             Operator::Rows => None,
-            Operator::Window(order) => Some(order),
+            Operator::Window(plan) => Some(plan.order()),
         }
     }
 
@@ -148,10 +148,9 @@ impl<'p> Operator<'p> {
     ) -> bool {
         match self {
             Operator::Rows => true,
-            Operator::Window(order) => worker
-                .windows
-                .margin(id)
-                .is_none_or(|margin| rows.is_watched(order, margin.watched(), budget)),
+            Operator::Window(plan) => {
+                worker.windows.margin(id).is_none_or(|margin| rows.is_watched(plan, margin.watched(), budget))
+            }
         }
     }
 }

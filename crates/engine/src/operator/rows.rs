@@ -17,13 +17,6 @@ use crate::shared::Shared;
 use crate::subset::{SubsetRead, cursor_after};
 use crate::worker::Worker;
 
-/// The first read asks for this many groups, so that a page does not wait for fills that it will not use.
-const FIRST_WINDOW: usize = 512;
-/// A page ends after this fraction of a lease, so that it keeps its progress instead of losing its holds.
-const PAGE_SHARE: u32 = 16;
-/// An ordinary filter takes far less work than this on one of the store's pages.
-const COSTLY_PAGE: usize = 1 << 19;
-
 /// It lists the subscription's groups, and then reads them.
 #[derive(Default)]
 pub struct RowsOpening {
@@ -86,27 +79,33 @@ impl RowsOpening {
             }
         };
         let reader = worker.reader(shared, place.subscription).expect("it was just seen");
-        let is_late = worker.now - reading.began > shared.limits.lease / PAGE_SHARE;
-        let more =
-            match reading.filter(reader, place.subset.as_ref(), at, shared.limits.page_bytes, budget)? {
-                // Otherwise it could take minutes over one of the store's pages, perhaps for a client that has gone.
-                Filtered::Part(Some(cursor)) if reading.work > COSTLY_PAGE && is_late => Some(cursor),
-                Filtered::Part(_) if reading.work > COSTLY_PAGE => {
-                    worker.scheduler.postpone(task);
-                    return Ok(None);
-                }
-                Filtered::Part(_) => {
-                    worker.scheduler.resume(task);
-                    return Ok(None);
-                }
-                Filtered::Enough(cursor) => Some(cursor),
-                Filtered::All if reading.scan.is_finished() => None,
-                Filtered::All if is_late && let Some(cursor) = reading.resume_point() => Some(cursor),
-                Filtered::All => {
-                    worker.read_next(shared, place.asker, &reading.scan);
-                    return Ok(None);
-                }
-            };
+        let is_late = worker.now - reading.began > shared.tuning.limits.page_time();
+        let is_costly = |work| shared.tuning.costly_page.is_exceeded_by(work);
+        let more = match reading.filter(
+            reader,
+            place.subset.as_ref(),
+            at,
+            shared.tuning.limits.page_bytes,
+            budget,
+        )? {
+            // Otherwise it could take minutes over one of the store's pages, perhaps for a client that has gone.
+            Filtered::Part(Some(cursor)) if is_costly(reading.work) && is_late => Some(cursor),
+            Filtered::Part(_) if is_costly(reading.work) => {
+                worker.scheduler.postpone(task);
+                return Ok(None);
+            }
+            Filtered::Part(_) => {
+                worker.scheduler.resume(task);
+                return Ok(None);
+            }
+            Filtered::Enough(cursor) => Some(cursor),
+            Filtered::All if reading.scan.is_finished() => None,
+            Filtered::All if is_late && let Some(cursor) = reading.resume_point() => Some(cursor),
+            Filtered::All => {
+                worker.read_next(shared, place.asker, &reading.scan);
+                return Ok(None);
+            }
+        };
         Ok(Some((std::mem::take(&mut reading.rows), more)))
     }
 
@@ -138,8 +137,13 @@ impl RowsOpening {
             return Ok(None);
         };
         Ok(Some(match subset.and_then(|subset| Some((subset, subset.plan.seek()?))) {
-            Some((subset, seek)) => subset.ordered_scan(seek, groups, (at, place.after.as_ref()))?,
-            None => Scan::new(groups, at, place.after.clone(), FIRST_WINDOW),
+            Some((subset, seek)) => {
+                subset.ordered_scan(seek, groups, (at, place.after.as_ref()), &shared.tuning)?
+            }
+            None => {
+                let window = shared.tuning.first_groups.cap(groups.len());
+                Scan::new(groups, at, place.after.clone(), window)
+            }
         }))
     }
 }
@@ -203,7 +207,7 @@ impl Reading {
         {
             self.sought = Some(cursor(last));
         }
-        self.scan.advance(asked, page);
+        self.scan.advance(asked, page, &reader.plan.tuning);
         (self.answer, self.work) = (None, 0);
         Ok(Filtered::All)
     }

@@ -39,7 +39,7 @@ impl WindowOpening {
             Turn::Waiting => {}
             Turn::Finished => {
                 let (rows, _) = self.0.take().expect("it has just finished").finish();
-                return Ok(Some(page(rows.iter().take(limit), place, shared.limits.page_bytes)));
+                return Ok(Some(page(rows.iter().take(limit), place, shared.tuning.limits.page_bytes)));
             }
         }
         Ok(None)
@@ -56,7 +56,7 @@ pub fn cached(
     let margin = worker.windows.margin(place.subscription)?;
     let is_exact =
         (margin.since <= place.at || planted!("window-synced-from-later-rows")) && place.at <= delivered()?;
-    Some(page(margin.window().filter(|_| is_exact)?, place, shared.limits.page_bytes))
+    Some(page(margin.window().filter(|_| is_exact)?, place, shared.tuning.limits.page_bytes))
 }
 
 /// The page of the window's rows that follows a cursor, and the cursor for the next. One that names none of the rows

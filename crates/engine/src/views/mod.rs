@@ -34,6 +34,7 @@ use crate::index::Index;
 use crate::key_map::Entries;
 use crate::plan::SharedPlan;
 use crate::progress::Span;
+use crate::tuning::Tuning;
 
 /// A change that was read from the store's history, as it affects one view.
 pub struct EarlierChange {
@@ -68,9 +69,14 @@ pub struct Views {
     value_bytes: usize,
     deltas: usize,
     pub long_rows: LongRows,
+    pub tuning: Arc<Tuning>,
 }
 
 impl Views {
+    pub fn new(tuning: Arc<Tuning>) -> Views {
+        Views { tuning, ..Views::default() }
+    }
+
     pub fn frontier(&self) -> Position {
         self.frontier
     }
@@ -110,7 +116,7 @@ impl Views {
 
     /// Finds or makes the families that the plan's subqueries need.
     pub fn attach(&mut self, plan: Arc<Plan>) -> SharedPlan {
-        SharedPlan::new(plan.clone(), |select, place| {
+        SharedPlan::new(plan.clone(), self.tuning.clone(), |select, place| {
             let id = *self.by_name.entry(FamilyName::of(&plan, select, place)).or_insert_with(|| {
                 let id = self.families.insert(Family::new(plan.clone(), select, place));
                 self.by_table.entry(plan.selects[select].table).or_default().push(id);
@@ -164,6 +170,7 @@ impl Views {
                         });
                         for (support, difference) in family::differences(supports) {
                             let rest = view.rest_of(&support);
+                            view.values.split_at(&self.tuning.values_per_part);
                             view.update(id, &mut family.holders, (&support.value, &rest), |it| {
                                 it.append(Position(position.0 + u64::from(planted!("move-late"))), difference)
                             });
@@ -212,6 +219,7 @@ impl Views {
         if let Some(support) = family.support(&view.key, Some(row)) {
             self.value_bytes -= view.bytes;
             let rest = support.rest.map(Arc::new);
+            view.values.split_at(&self.tuning.values_per_part);
             view.update(id, &mut family.holders, (&support.value, &rest), |versions| versions.load());
             self.value_bytes += view.bytes;
         }

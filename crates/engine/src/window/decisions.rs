@@ -15,6 +15,7 @@ use crate::bundle::{Bundle, Cut};
 use crate::evaluation::decide;
 use crate::event::{Candidate, Event, Operation};
 use crate::ids::Set;
+use crate::plan::SharedPlan;
 use crate::probe::{Memo, NOT_HYDRATED, Reader};
 use crate::sorted_candidates::{Entry, SortedCandidates};
 
@@ -49,7 +50,7 @@ pub struct Decisions {
 
 impl Decisions {
     pub fn new(
-        order: &Order,
+        plan: &SharedPlan,
         after: Position,
         bundles: &[Arc<Bundle>],
         (most_events, is_skimmed): (usize, bool),
@@ -57,7 +58,7 @@ impl Decisions {
     ) -> Decisions {
         let (mut todo, mut opened) = (Vec::new(), Set::default());
         for bundle in bundles {
-            bundle.any_sorted_part(order, &mut opened, &mut |part| {
+            bundle.any_sorted_part(plan, &mut opened, &mut |part| {
                 todo.push(part.clone());
                 false
             });
@@ -73,7 +74,6 @@ impl Decisions {
         watched: &Range<&SortKey>,
         budget: &mut Budget,
     ) -> Result<bool, EvalError> {
-        let order = reader.plan.order();
         while let Some(bundle) = self.todo.pop() {
             budget.charge(1);
             if let Bundle::Cuts(cuts) = &*bundle {
@@ -85,7 +85,7 @@ impl Decisions {
                 }
             } else if !self.run_sorted(
                 reader,
-                bundle.sorted(order).expect("it is a sorted part"),
+                bundle.sorted(reader.plan).expect("it is a sorted part"),
                 watched,
                 budget,
             )? {
@@ -147,7 +147,7 @@ impl Decisions {
     fn take(&mut self, reader: Reader<'_>, entry: &Entry, budget: &mut Budget) -> Result<bool, EvalError> {
         let Entry { key, candidate, .. } = entry;
         match self.transactions.get_mut(&candidate.position) {
-            Some(full) if full.events.len() >= self.most_events => {
+            Some(full) if reader.plan.tuning.events_per_row.count(full.events.len() >= self.most_events) => {
                 if !planted!("window-large-transaction-uncut") {
                     full.cut_at(key);
                 }

@@ -26,11 +26,6 @@ use crate::shared::Shared;
 use crate::views::Views;
 use crate::worker::Worker;
 
-/// A view is read by itself if it has more readers than this, or takes more memory than this.
-const MANY_READERS: usize = 16;
-const LARGE_VIEW_BYTES: usize = 64 << 10;
-/// At most this many are, the largest first. All the subscription's other groups share one more read.
-const MOST_SEPARATE_VIEWS: usize = 7;
 /// A window's rows must fit in memory together.
 const MAX_WINDOW_BYTES: usize = 64 << 20;
 
@@ -177,8 +172,10 @@ impl FirstRows {
         let mut divided = Vec::new();
         for (Reverse(bytes), (path, key), arrangement) in views {
             let is_popular =
-                || router.readers(&[(path, key.clone())], 1, &mut Budget::new(MANY_READERS)).is_none();
-            if divided.len() < MOST_SEPARATE_VIEWS && (bytes > LARGE_VIEW_BYTES || is_popular()) {
+                || router.few_readers(&[(path, key.clone())], &plan.tuning.many_readers).is_none();
+            if !plan.tuning.separate_views.is_reached_by(divided.len())
+                && (plan.tuning.large_view_bytes.is_exceeded_by(bytes) || is_popular())
+            {
                 divided.push(Groups::OfView { family: plan.family(path), key, arrangement });
             } else {
                 let view = reader.at(self.at, &mut self.memo).view(path, &key)?;
@@ -220,7 +217,8 @@ impl FirstRows {
             return Ok(Arc::new(Ok(SortedPage::default()).into()));
         }
         let want = Want::Ordered { at: self.at, range: request.range.clone() };
-        let (limit_bytes, is_listed) = (grown(shared.limits.page_bytes, pages_read), groups.is_some());
+        let (limit_bytes, is_listed) =
+            (grown(&shared.tuning, shared.tuning.limits.page_bytes, pages_read), groups.is_some());
         let read = ReadRequest {
             groups: groups.unwrap_or_default(),
             want,

@@ -22,13 +22,12 @@ use crate::ids::{Set, SubscriptionId};
 use crate::interface::Reason;
 use crate::loads::Asker;
 use crate::margins::margin::{Crossings, Inconsistent, Margin};
+use crate::plan::SharedPlan;
 use crate::probe::Memo;
 use crate::progress::Span;
 use crate::shared::Shared;
 use crate::worker::Worker;
 
-/// A transaction is cut once it has had this many events for each row of the margin. They nearly always fill it.
-const EVENTS_PER_ROW: usize = 4;
 /// Each read in one span goes twice as far beyond the fence as the last, this many times over. A queue that is being
 /// drained would otherwise be read once for every few rows.
 const MOST_DOUBLINGS: u32 = 8;
@@ -126,12 +125,12 @@ impl WindowStage {
     }
 
     /// Whether it is likely to deal with so many rows: it watches them in its bundles, or a cut may have it read them.
-    pub fn has_rows(&self, order: &Order, count: usize) -> bool {
+    pub fn has_rows(&self, plan: &SharedPlan, count: usize) -> bool {
         let (watched, mut opened, mut found) = (self.margin.watched(), Set::default(), 0);
-        let budget = &mut Budget::for_sparing();
+        let budget = &mut Budget::new(plan.tuning.sparing_work.get());
         let mut reaches_count = |part: &Arc<Bundle>| {
-            found += match part.sorted(order) {
-                None => self.margin.limit() * usize::from(part.is_watched(order, watched.clone(), budget)),
+            found += match part.sorted(plan) {
+                None => self.margin.limit() * usize::from(part.is_watched(plan, watched.clone(), budget)),
                 Some(sorted) => {
                     let next = |place: &usize| sorted.seek(place + 1, &watched);
                     std::iter::successors(sorted.seek(0, &watched), next).take(count).count()
@@ -142,10 +141,7 @@ impl WindowStage {
             found >= count
         };
         self.margin.limit() >= count
-            && self
-                .bundles
-                .iter()
-                .any(|bundle| bundle.any_sorted_part(order, &mut opened, &mut reaches_count))
+            && self.bundles.iter().any(|bundle| bundle.any_sorted_part(plan, &mut opened, &mut reaches_count))
     }
 
     pub fn bundles(&self) -> &[Arc<Bundle>] {
@@ -183,11 +179,11 @@ impl WindowStage {
             } else {
                 match &mut self.todo {
                     Todo::Undecided => {
-                        let order = reader.plan.order();
                         let limit = self.margin.limit();
-                        let most_events = EVENTS_PER_ROW * (limit + worker.windows.depth_outside(limit));
+                        let most_events = shared.tuning.events_per_row.get()
+                            * (limit + worker.windows.depth_outside(limit));
                         self.todo = Todo::Deciding(Decisions::new(
-                            order,
+                            reader.plan,
                             self.span.after,
                             &self.bundles,
                             (most_events, self.is_skimmed),

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sv_engine::{Effect, Engine, Input, Limits, ReadId, ReadRequest, RequestId, SubscriptionId};
+use sv_engine::{Effect, Engine, Input, Limits, ReadId, ReadRequest, RequestId, SubscriptionId, Tuning};
 use sv_model::Batch;
 use sv_query::Query;
 
@@ -37,9 +37,13 @@ pub struct Node {
 
 impl Node {
     pub fn new(database: Database, limits: Limits) -> Node {
+        Node::tuned(database, Tuning::default().with_limits(limits))
+    }
+
+    pub fn tuned(database: Database, tuning: Tuning) -> Node {
         let (now, log, reads, effects, turns, requests) = Default::default();
         let mut node =
-            Node { database, engine: Engine::new(limits), now, log, reads, effects, turns, requests };
+            Node { database, engine: Engine::new(tuning), now, log, reads, effects, turns, requests };
         node.step(Input::Start(node.database.checkpoint()));
         node
     }

@@ -3,13 +3,15 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use rand::prelude::*;
 use sv_engine::{
-    Effect, Event, Input, Limits, Operation, Progress, ReadFailure, Reason, RequestId, SubscriptionId,
+    Effect, Event, Input, Limits, Operation, Progress, ReadFailure, Reason, RequestId, SubscriptionId, TICK,
+    Threshold, Tuning,
 };
-use sv_model::{Cursor, Position};
+use sv_model::{Cursor, Position, Want};
 
 use crate::database::{Database, Values, Write, values};
 use crate::node::{LIMITS, Node};
@@ -46,6 +48,8 @@ enum Client {
 struct Run {
     rng: StdRng,
     node: Node,
+    /// A clone of the engine's, which counts the thresholds that it reaches.
+    tuning: Tuning,
     domain: i64,
     predicates: Vec<(usize, Predicate)>,
     /// The order of each predicate, if the run is of windows.
@@ -55,8 +59,10 @@ struct Run {
     /// Each with its subscription, and whether it is waiting for an answer.
     clients: Vec<(usize, Client, bool)>,
     requests: HashMap<RequestId, usize>,
-    /// Whether half of the reads meet a locked table.
-    has_locks: bool,
+    /// Half of the reads meet this.
+    frequent_failure: Option<ReadFailure>,
+    /// Whether reads of rows are seldom answered, and clients all ask at once.
+    has_slow_rows: bool,
     /// How many times as many writes each transaction has.
     scale: usize,
 }
@@ -104,7 +110,53 @@ impl Run {
         run
     }
 
+    /// Windows for which any delivery may count as a storm.
+    fn of_storms(seed: u64) -> Run {
+        let run = Run::tuned(seed, true, 11..24, |tuning| {
+            (tuning.storm_rows, tuning.small_delivery) = (Threshold::new(1), Threshold::new(0));
+            tuning.rows_to_read_quiet_views = Threshold::new(1);
+            if seed.is_multiple_of(3) {
+                (tuning.quiet_values, tuning.twin_views) = (Threshold::new(1), Threshold::new(2));
+            }
+        });
+        run.with_teams()
+    }
+
+    /// Gives every query the form of a user's teams' projects, so that users have overlapping needs.
+    fn with_teams(mut self) -> Run {
+        for (table, predicate) in &mut self.predicates {
+            let teams = Predicate::In(Inner::random(&mut self.rng, 1, Predicate::Equals(1, 2)));
+            *predicate = Predicate::In(Inner::random(&mut self.rng, 1, teams));
+            self.node.arrange(TABLES[*table], &predicate.sql(TABLES[*table], &[0, 1, 2]));
+        }
+        self
+    }
+
+    /// The store is away for half of the reads, and there is little room for those who wait for it.
+    fn of_outages(seed: u64) -> Run {
+        let run = Run::tuned(seed, seed % 2 == 1, 9..14, |tuning| {
+            (tuning.busy_pages, tuning.outage_pages) = (Threshold::new(0), Threshold::new(1));
+            tuning.attempts = Threshold::new(1);
+        });
+        Run { frequent_failure: Some(ReadFailure::Unavailable), ..run }
+    }
+
+    /// The store is quick with changes and slow with rows, so that cohorts are divided by what their members need.
+    fn of_slow_rows(seed: u64) -> Run {
+        let run = Run::tuned(seed, false, 9..14, |tuning| {
+            let Tuning { cohort_members, concurrent_pages, divided_pages, .. } = Tuning::default();
+            (tuning.cohort_members, tuning.concurrent_pages) = (cohort_members, concurrent_pages);
+            tuning.divided_pages = divided_pages;
+            tuning.cohort_parts = Threshold::new(1 + seed as usize / 8 % 2);
+        });
+        Run { has_slow_rows: true, ..run.with_teams() }
+    }
+
     fn with_buffer(seed: u64, has_windows: bool, buffer_bits: Range<i32>) -> Run {
+        Run::tuned(seed, has_windows, buffer_bits, |_| {})
+    }
+
+    fn tuned(seed: u64, has_windows: bool, buffer_bits: Range<i32>, adjust: impl FnOnce(&mut Tuning)) -> Run {
         let mut rng = StdRng::seed_from_u64(seed);
         let limits = Limits {
             page_bytes: 1 << rng.random_range(3..12),
@@ -113,7 +165,10 @@ impl Run {
             window_bytes: if has_windows { 1 << rng.random_range(10..19) } else { 0 },
             ..LIMITS
         };
-        let mut node = Node::new(Database::new(&TABLES.map(|name| (name, &COLUMNS[..]))), limits);
+        let mut dice = StdRng::seed_from_u64(!seed);
+        let mut tuning = Tuning::shrunk(|bound| dice.random_range(0..bound)).with_limits(limits);
+        adjust(&mut tuning);
+        let mut node = Node::tuned(Database::new(&TABLES.map(|name| (name, &COLUMNS[..]))), tuning.clone());
         let predicates: Vec<_> = (0..rng.random_range(1..4))
             .map(|_| match rng.random_range(0..6) {
                 depth @ 1..5 => (rng.random_range(0..3), chain(&mut rng, depth)),
@@ -130,6 +185,7 @@ impl Run {
         Run {
             rng,
             node,
+            tuning,
             domain,
             predicates,
             orders,
@@ -137,7 +193,8 @@ impl Run {
             subscriptions,
             clients,
             requests,
-            has_locks: false,
+            frequent_failure: None,
+            has_slow_rows: false,
             scale: 1,
         }
     }
@@ -311,7 +368,11 @@ impl Run {
                     *self.tail_of(subscription) = Some((since, since, Vec::new()))
                 }
                 Effect::FellBehind { subscription, cause } => {
-                    assert!(["out_of_memory", "too_slow", "read_failed"].contains(&cause), "{cause}");
+                    let lists_few = cause == "too_many_groups" && self.tuning.values_per_step.get() <= 64;
+                    assert!(
+                        lists_few || ["out_of_memory", "too_slow", "read_failed"].contains(&cause),
+                        "{cause}"
+                    );
                     *self.tail_of(subscription) = None;
                 }
                 Effect::Deliver { subscription, through, events } => {
@@ -373,11 +434,23 @@ impl Run {
                 self.commit(count * self.scale);
             }
             (1, _) => self.node.follow(self.rng.random_range(1..5)),
-            (2, Some(read)) if self.has_locks && self.rng.random() => {
+            (2, Some(read))
+                if let Some(failure) = self.frequent_failure
+                    && self.rng.random() =>
+            {
                 let (read, _) = self.node.reads.remove(read);
-                self.node.step(Input::ReadFailed { read, failure: ReadFailure::Locked });
+                self.node.step(Input::ReadFailed { read, failure });
+            }
+            (2, Some(read)) if self.has_slow_rows => {
+                let changes =
+                    self.node.reads.iter().position(|(_, it)| matches!(it.want, Want::Changes { .. }));
+                changes
+                    .or(self.rng.random_ratio(1, 4).then_some(read))
+                    .into_iter()
+                    .for_each(|it| self.node.answer(it));
             }
             (2, Some(read)) => self.node.answer(read),
+            (4, _) if self.has_slow_rows => (0..self.clients.len()).for_each(|number| self.poll(number)),
             (3, _) => self.node.step(Input::Work),
             (4, _) if !self.clients.is_empty() => {
                 let number = self.rng.random_range(0..self.clients.len());
@@ -413,6 +486,11 @@ impl Run {
         let is_current =
             |client: &Client| matches!(client, Client::Following { progress, .. } if *progress == end);
         for _ in 0..10_000 {
+            // Only a cohort that is far behind waits for time to pass. Ticks could hide any other task that nobody wakes.
+            if self.tuning.short_lag.get() <= 64 && self.node.engine.statistics().catching_up > 0 {
+                self.node.now += TICK;
+                self.node.step(Input::Tick);
+            }
             self.node.settle();
             self.take_effects();
             if self.clients.iter().all(|(_, client, _)| is_current(client)) {
@@ -447,7 +525,7 @@ fn a_window_is_right_if_pages_end_among_the_copies_of_a_row() {
 
 #[test]
 fn every_state_is_right_if_reads_meet_locked_tables() {
-    run_seeds(|seed| Run { has_locks: true, ..Run::new(seed, seed % 2 == 1) });
+    run_seeds(|seed| Run { frequent_failure: Some(ReadFailure::Locked), ..Run::new(seed, seed % 2 == 1) });
 }
 
 /// With few clients, all of a plan's subscriptions often fall behind in one transaction.
@@ -461,20 +539,50 @@ fn every_state_is_right_under_not_in_with_several_columns() {
     run_seeds(Run::of_negated_rows);
 }
 
-fn run_seeds(begin: fn(u64) -> Run) {
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "a release does not count")]
+fn every_state_is_right_on_both_sides_of_every_threshold() {
+    let reached = run_seeds(|seed| match seed % 8 {
+        0 => Run::of_negated_rows(seed / 8),
+        1 => Run { frequent_failure: Some(ReadFailure::Locked), ..Run::new(seed, seed % 16 == 1) },
+        2 => Run::of_outages(seed / 8),
+        3 => Run::of_slow_rows(seed),
+        4 | 5 => Run::of_storms(seed),
+        _ => Run::new(seed, seed % 2 == 1),
+    });
+    println!("seeds that reached each threshold: {reached:?}");
+    // The first needs a cohort of three parts with the same groups. The rest need subsets, arrays or a collation.
+    let others = ["spare_groups", "first_subset_rows", "long_row_bytes", "many_candidates", "sorting_work"];
+    let unreached = reached.into_iter().filter(|(name, seeds)| *seeds == 0 && !others.contains(name));
+    assert_eq!(Vec::from_iter(unreached), []);
+}
+
+/// Returns the number of seeds that reached each threshold.
+fn run_seeds(begin: fn(u64) -> Run) -> BTreeMap<&'static str, usize> {
     let setting = |name, default: u64| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     let seeds = setting("SEED", 0)..setting("SEED", 0) + setting("SEEDS", 400);
+    let reached = Mutex::new(BTreeMap::new());
+    let run_seed = |seed| {
+        let run = begin(seed);
+        let tuning = run.tuning.clone();
+        run.run();
+        let mut reached = reached.lock().unwrap();
+        tuning
+            .times_reached()
+            .for_each(|(name, times)| *reached.entry(name).or_default() += usize::from(times > 0));
+    };
     std::thread::scope(|scope| {
         for thread in 0..8 {
             let seeds = seeds.clone().skip(thread).step_by(8);
             scope.spawn(move || {
                 for seed in seeds {
                     assert!(
-                        std::panic::catch_unwind(|| begin(seed).run()).is_ok(),
+                        std::panic::catch_unwind(|| run_seed(seed)).is_ok(),
                         "run again with SEED={seed} SEEDS=1"
                     );
                 }
             });
         }
     });
+    reached.into_inner().unwrap()
 }
