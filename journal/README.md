@@ -15,6 +15,10 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [Writes that are open across a change to a type](open-writes.md): a change's own place in the log says that its text may be old, so nothing has to be locked.
 - [Migrations that are undone](names.md): each table remembers where its names last changed, and a plan remembers which it looked up, so it is never planned again.
 - [Which commits a read has seen](snapshots.md): a streamed commit is in doubt until a snapshot sees it, and the slot stays behind every doubt.
+- [Postgres 19, and tables that are not streamed](postgres-19.md): a catalog row and a WAL flag changed their meanings, so an unknown major version is refused.
+- [Upgrades of Postgres](postgres-upgrades.md): installed SQL asks for the version when it runs, and the publication is repaired before anything can refuse.
+- [Putting a replica identity back](replica-identity.md): the record is a trigger on the table, and admitting a table no longer touches it.
+- [Safe defaults for the source](source-defaults.md): a temporary slot for `dev`, no unbounded slot, and no clear-text password to a stranger.
 
 ## Ingest and the log
 
