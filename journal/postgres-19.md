@@ -16,9 +16,9 @@ With only the version test of the notices removed, 365 of the 377 tests of the s
 | 1 | `standard_conforming_strings` cannot be turned off. |
 | 2 | Two known issues did not happen: 19 has fixed [the crash at a pending partition](bugs/pending-partition-crashes-postgres.md). |
 | 6 | `pg_dump` 18 refuses a server of 19. No registry that the testbed uses has a newer one, so those tests stop at 18. |
-| 1 | A table left after a `VACUUM FULL` of the whole database. It did not happen in later runs, and the cause was not found. |
+| 1 | A table left after a `VACUUM FULL` of the whole database. It did not happen in 16 more runs on each of 18 and 19, and the cause was not found. |
 
-The first row is why a major version that we have not tested is refused, and not warned of. Nothing in Postgres's release notes would have told us.
+The first row is why a major version that we have not tested is refused, and not warned of.
 
 ## Asking Postgres
 

@@ -27,3 +27,9 @@ No code of ours runs in that time: the event triggers are restored last, and Pos
 ## Not tested
 
 `pg_upgrade` to 19, and a dump of 19, for lack of those programs. Dumps of 15 to 18 are restored into 19.
+
+## Code for earlier builds
+
+The engine asked for logical messages in the first session after a build from before version 27 of the SQL, whose anchor could be a transaction of nothing else. No such build is released, so that is deleted.
+The last release is in that state only for a moment after replacing such a build. If it is upgraded just then, the proof of continuity fails at worst, and clients refetch.
+`a_message_just_after_an_upgrade_does_not_cost_the_slot` went with it, and the test of when messages are streamed now says that they never are.

@@ -366,11 +366,10 @@ BEGIN
 END $$;
 
 -- Returns `catalog_check::Beginning`. A leader calls it before it decodes anything.
-CREATE OR REPLACE FUNCTION @name@.begin_checks(is_earlier_build bool DEFAULT true) RETURNS json LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION @name@.begin_checks() RETURNS json LANGUAGE plpgsql AS $$
 DECLARE
   passed int8;
 BEGIN
-  IF is_earlier_build THEN UPDATE @name@.settings SET ignores_messages = NULL WHERE ignores_messages; END IF;
   PERFORM FROM @name@.judged FOR SHARE;
   -- See `note_cleared`. The lock also keeps out a former leader's late call, which could put back a value that is unset below.
   LOCK @name@.lives IN SHARE ROW EXCLUSIVE MODE;

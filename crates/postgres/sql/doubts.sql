@@ -30,7 +30,7 @@ END $$;
 -- As `begin_checks`, for a leader that goes on keeping `cleared`.
 CREATE OR REPLACE FUNCTION @name@.begin_polling() RETURNS json LANGUAGE plpgsql AS $$
 DECLARE
-  beginning json := @name@.begin_checks(false);
+  beginning json := @name@.begin_checks();
 BEGIN
   PERFORM setval('@name@.cleared', (beginning ->> 'cleared')::int8);
   RETURN beginning;

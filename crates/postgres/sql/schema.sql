@@ -26,11 +26,7 @@ DO $$ BEGIN
   PERFORM set_config('@name@.quiet', md5(secret || pg_current_xact_id()), true) FROM @name@.settings;
 END $$;
 -- `channel` is the value that `events_publication_version` had when the history began.
-ALTER TABLE @name@.settings ADD IF NOT EXISTS channel text;
--- Any role can write a logical message that the walsender fails on, so the engine does not ask for them. Earlier builds
--- did, and a leader must be sent its predecessor's anchor, so this is NULL from when one of those leads until `detours.rs` sets it.
-ALTER TABLE @name@.settings ADD IF NOT EXISTS ignores_messages bool;
-ALTER TABLE @name@.settings ALTER ignores_messages SET DEFAULT true;
+ALTER TABLE @name@.settings ADD IF NOT EXISTS channel text, DROP IF EXISTS ignores_messages;
 
 -- One row for each member of each followed table. Only a root has a `stamp`, which is the value that
 -- `continuity_stamp` had when it joined.

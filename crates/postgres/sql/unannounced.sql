@@ -209,8 +209,7 @@ END $$;
 -- and so begins an epoch.
 CREATE OR REPLACE FUNCTION @name@.begin_new_history() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  UPDATE @name@.settings SET secret = gen_random_uuid()::text || gen_random_uuid(), channel = @name@.events_publication_version(),
-    ignores_messages = true;
+  UPDATE @name@.settings SET secret = gen_random_uuid()::text || gen_random_uuid(), channel = @name@.events_publication_version();
   DELETE FROM @name@.followed;
   DELETE FROM @name@.watched;
   DELETE FROM @name@.inferred;

@@ -105,7 +105,7 @@ pub struct Passed {
 
 pub async fn begin(session: &SessionState) -> Result<Beginning> {
     match session.acquired.detection {
-        Detection::Notices => call(session, "SELECT @name@.begin_checks(false)", &[]).await,
+        Detection::Notices => call(session, "SELECT @name@.begin_checks()", &[]).await,
         _ => call(session, "SELECT @name@.begin_polling()", &[]).await,
     }
 }

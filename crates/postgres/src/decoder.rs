@@ -279,7 +279,7 @@ impl Decoder {
 
     /// `lsn` is the place in the log of the record that the message came from.
     pub fn decode(&mut self, output: Output<'_>, lsn: Position, events: &mut Vec<SourceEvent>) -> Result<()> {
-        if matches!(output, Output::Message | Output::Other) {
+        if matches!(output, Output::Other) {
             return Ok(());
         }
         let (is_unprepared, last_announced) =
@@ -311,7 +311,7 @@ impl Decoder {
             Output::Truncate(tables) => {
                 tables.into_iter().for_each(|table| self.state(CatalogEvent::Truncated(table), events));
             }
-            Output::Change(..) | Output::Message | Output::Other => {}
+            Output::Change(..) | Output::Other => {}
         }
         Ok(())
     }

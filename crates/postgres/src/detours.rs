@@ -11,22 +11,16 @@ use crate::error::{Error, Result};
 use crate::session::SessionState;
 
 const INTERVAL: Duration = Duration::from_millis(500);
-/// A session that no longer needs messages ignores them for this long, so that it does not end in the midst of an upgrade.
-const LINGER: Duration = Duration::from_secs(300);
 
 /// The slot moves only behind a transaction, so this commits one.
 const HAS_PASSED: &str = "SELECT to_json(EXISTS (SELECT FROM pg_replication_slots \
     WHERE slot_name = $1 AND confirmed_flush_lsn - '0/0' > $2)) FROM @name@.write_watermark()";
-const IGNORE_MESSAGES: &str = "WITH done AS (UPDATE @name@.settings SET ignores_messages = true) \
-    SELECT NULL FROM @name@.require_slot($1, $2)";
 
 /// What is asked of `pgoutput`.
 #[derive(Clone, Copy, Default)]
 pub struct Options {
     /// Whether large transactions are sent while they are open.
     pub streaming: bool,
-    /// Earlier builds asked for logical messages, so the anchor that one has left may be a transaction of nothing else.
-    pub messages: bool,
     /// Whether the stream comes from a copy of the slot, so that it can [skip](crate::skipping) a transaction.
     pub skipping: bool,
 }
@@ -47,18 +41,6 @@ pub fn outlast_open_transactions(session: Arc<SessionState>, linger: Duration) {
                 None => sleep(INTERVAL).await,
             }
         }
-    });
-}
-
-/// Records that no leader needs messages any more. That is so once the slot has passed `end`, since the anchor is after
-/// the slot, and the stream gives no transaction of messages alone after `end`.
-pub fn outlast_messages(session: Arc<SessionState>, end: Position) {
-    spawn(session, move |session| async move {
-        pass(&session, end).await?;
-        let slot = [&*session.acquired.slot, &session.acquired.walsender];
-        session.call::<()>(Priority::Move, IGNORE_MESSAGES, &slot).await?;
-        sleep(LINGER).await;
-        Ok(())
     });
 }
 

@@ -17,9 +17,6 @@ pub enum Output<'a> {
     Relation(Announcement),
     Change(TableId, RawChange<'a>),
     Truncate(Vec<TableId>),
-    /// A logical message. Any role can write these, so they are never read. They are asked for only just after
-    /// an earlier build has led, which wrote its watermarks as messages.
-    Message,
     Other,
 }
 
@@ -95,7 +92,6 @@ impl Output<'_> {
                 let (count, _options) = (reader.u32()?, reader.u8()?);
                 Output::Truncate((0..count).map(|_| reader.u32().map(TableId)).collect::<Result<_>>()?)
             }
-            b'M' => Output::Message,
             _ => Output::Other,
         })
     }

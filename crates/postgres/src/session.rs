@@ -60,8 +60,6 @@ pub struct AcquiredSlot {
     pub installation: Installation,
     pub money: MoneyLocale,
     pub detection: Detection,
-    /// Set if an earlier build may have been the last to lead. No such leader has broadcast anything after this position.
-    pub messages_end: Option<Position>,
     /// Whether streaming is off because the stream has failed on a transaction that was still open, or that it must skip.
     pub avoids_open_transactions: bool,
 }

@@ -180,11 +180,6 @@ impl PostgresSource {
         );
         monitor::spawn(control, session.clone());
         promotion::spawn(session.clone());
-        session
-            .acquired
-            .messages_end
-            .into_iter()
-            .for_each(|end| detours::outlast_messages(session.clone(), end));
         if session.acquired.avoids_open_transactions {
             let linger = self.stuck.is_only_in_doubt().then_some(self.config.linger_after_doubt);
             detours::outlast_open_transactions(session.clone(), linger.unwrap_or_default());
@@ -260,23 +255,19 @@ impl PostgresSource {
         *self.reached.lock() = Some((address.clone(), is_unused));
         // With another secret the catalog events in the log do not count, so that is another history too.
         let about = "SELECT pg_backend_pid(), (SELECT oid FROM pg_database WHERE datname = current_database()), \
-            left(md5(secret), 16), (ignores_messages IS NOT TRUE)::text FROM @name@.settings";
-        let [walsender, database, secret_hash, messages] =
-            first_row(&mut replication, &self.target.sql(about)).await?;
+            left(md5(secret), 16) FROM @name@.settings";
+        let [walsender, database, secret_hash] = first_row(&mut replication, &self.target.sql(about)).await?;
         let money = MoneyLocale::pin(&mut replication).await?;
         deepen_stack(&mut replication).await?;
-        let wanted = Options {
-            streaming: !self.has_spool_failed.load(Ordering::Relaxed),
-            messages: messages == "true",
-            skipping: false,
-        };
-        let Options { streaming, messages, skipping } = self.stuck.choose(wanted);
+        let wanted = Options { streaming: !self.has_spool_failed.load(Ordering::Relaxed), skipping: false };
+        let Options { streaming, skipping } = self.stuck.choose(wanted);
         if streaming {
             let [_] = first_row(&mut replication, SMALL_BLOCKS).await?;
         }
         let detection = Detection::choose(&mut replication, control, &self.target).await?;
+        // Logical messages are not asked for, since any role can write one that the walsender fails on.
         let options = self.target.sql(&format!(
-            "proto_version '2', streaming '{streaming}', publication_names '@name@,@name@_facts', messages '{messages}'"
+            "proto_version '2', streaming '{streaming}', publication_names '@name@,@name@_facts'"
         ));
         let slot = inspected.slot_name.clone();
         if self.target.slot == SlotPolicy::Temporary {
@@ -312,10 +303,6 @@ impl PostgresSource {
             self.stuck.note(&error, server.started_at, start);
             return Err(error);
         }
-        let messages_end = match wanted.messages {
-            true => Some(control.json("SELECT to_json(pg_current_wal_insert_lsn() - '0/0')", &[]).await?),
-            false => None,
-        };
         // Without failover slots, a slot on a promoted standby is a new one, or a copy that may have missed changes.
         let timeline =
             if inspected.has_failover_slots() { String::new() } else { format!("timeline {timeline} ") };
@@ -331,7 +318,6 @@ impl PostgresSource {
             installation,
             money,
             detection,
-            messages_end,
             avoids_open_transactions: wanted.streaming && !streaming || skipping,
         };
         if !skipping {

@@ -76,7 +76,6 @@ pub fn spawn(
             announced: HashMap::default(),
             decoded: Decoded::default(),
             commits: Vec::new(),
-            withheld: None,
         };
         let error = tokio::select! {
             Err(error) = shared.during(stream.run()) => error,
@@ -118,8 +117,6 @@ struct Stream<'a> {
     /// What has been decoded and not yet handed on, and the commits in it.
     decoded: Decoded,
     commits: Vec<(Position, Xid)>,
-    /// A transaction that has had only messages so far, and that a leader which asks for none may not be sent.
-    withheld: Option<Anchor>,
 }
 
 /// Why decoding has stopped before the end of what has arrived.
@@ -173,9 +170,6 @@ impl Stream<'_> {
 
     /// Ends the open transaction as if it had truncated every table that it wrote to from this change on.
     async fn skip(&mut self, change: Position, decoder: &mut Decoder) -> Result<()> {
-        if let Some(anchor) = self.withheld.take() {
-            decoder.begin(anchor, &mut self.decoded.events);
-        }
         let anchor = decoder.transaction().ok_or_else(|| Error::CannotSkip("it had not begun".into()))?;
         if let Err(too_many) =
             self.holder.as_mut().expect("only a copy is skipped in").count_skip(anchor.position)
@@ -274,8 +268,6 @@ impl Stream<'_> {
     /// Decodes all that has arrived, unless it must stop sooner.
     fn decode(&mut self, decoder: &mut Decoder, notices: &mut CatalogNotices<'_>) -> Result<Option<Stop>> {
         let events = &mut self.decoded.events;
-        let is_past_messages =
-            |position| self.session.acquired.messages_end.is_some_and(|end| position > end);
         let mut tell_time = |sent: i64, events: &mut Vec<SourceEvent>| {
             if sent.abs_diff(self.told_micros) >= CLOCK_TICK_MICROS {
                 self.told_micros = sent;
@@ -310,15 +302,7 @@ impl Stream<'_> {
                         tell_time(sent, events);
                     }
                     match frame {
-                        Frame::Whole(Output::Begin(anchor)) if is_past_messages(anchor.position) => {
-                            self.withheld = Some(anchor)
-                        }
-                        Frame::Whole(Output::Message | Output::Other) => {}
-                        Frame::Whole(Output::Commit) if self.withheld.is_some() => self.withheld = None,
                         Frame::Whole(output) => {
-                            if let Some(anchor) = self.withheld.take() {
-                                decoder.decode(Output::Begin(anchor), lsn, events)?;
-                            }
                             if let (Output::Commit, Some(begun)) = (&output, decoder.transaction()) {
                                 self.commits.push((begun.position, begun.xid));
                                 self.position = begun.position;
@@ -340,7 +324,6 @@ impl Stream<'_> {
                                         || self.announced.get(&table).map(guess).unwrap_or_default();
                                     self.spools.push_change(origin, (table, change, tuples), key_columns)?;
                                 }
-                                Output::Message if is_past_messages(lsn) => {}
                                 output => {
                                     if let Output::Relation(announcement) = output {
                                         self.announced.insert(announcement.table, announcement);
@@ -365,7 +348,7 @@ impl Stream<'_> {
                     // commit.
                     let complete = Position(body.u64()?).before();
                     let sent = *self.sent_micros.insert(body.u64()? as i64);
-                    if decoder.transaction().is_none() && self.withheld.is_none() {
+                    if decoder.transaction().is_none() {
                         tell_time(sent, events);
                         self.position = self.position.max(decoder.limit_progress(complete));
                         events.push(SourceEvent::Progress(self.position));

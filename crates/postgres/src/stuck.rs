@@ -107,10 +107,8 @@ impl Stuck {
         let is_doubt = matches!(streaming_error, Error::BlocksInDoubt(_));
         failures.is_in_doubt |= is_doubt;
         let is_of_blocks = is_doubt || context.contains("stream_") || is_unknown_file(streaming_error);
-        // A message is not needed, and an open transaction may never commit. No language translates a callback's name.
-        if options.messages && context.contains("message") {
-            return failures.blamed.messages = true;
-        } else if options.streaming && is_of_blocks {
+        // An open transaction may never commit. No language translates a callback's name.
+        if options.streaming && is_of_blocks {
             return failures.blamed.streaming = true;
         } else if unprintable_change(streaming_error).is_some() {
             return failures.blamed.skipping = true;
@@ -124,12 +122,8 @@ impl Stuck {
 
     /// The options for the next session: those `wanted`, less any that the stream has failed on.
     pub fn choose(&self, wanted: Options) -> Options {
-        let Options { streaming, messages, skipping } = self.failures.lock().blamed;
-        let chosen = Options {
-            streaming: wanted.streaming && !streaming && !skipping,
-            messages: wanted.messages && !messages,
-            skipping,
-        };
+        let Options { streaming, skipping } = self.failures.lock().blamed;
+        let chosen = Options { streaming: wanted.streaming && !streaming && !skipping, skipping };
         *self.options.lock() = chosen;
         chosen
     }

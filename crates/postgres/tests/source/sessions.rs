@@ -126,9 +126,8 @@ async fn two_leaders_that_begin_together_neither_lose_nor_revive_what_was_cleare
     former
         .batch_execute(&format!("BEGIN; LOCK sharedview.lives IN ROW EXCLUSIVE MODE; {keep}; COMMIT"))
         .await?;
-    former.batch_execute("BEGIN; SELECT sharedview.begin_checks(false)").await?;
-    let begin =
-        async { Ok(next.query_one("SELECT sharedview.begin_checks(false) ->> 'cleared'", &[]).await?) };
+    former.batch_execute("BEGIN; SELECT sharedview.begin_checks()").await?;
+    let begin = async { Ok(next.query_one("SELECT sharedview.begin_checks() ->> 'cleared'", &[]).await?) };
     let finish = async {
         let has_begun = "SELECT count(*) = 1 FROM pg_stat_activity WHERE query LIKE '%>> _cleared_' \
             AND wait_event_type = 'Lock'";
