@@ -41,6 +41,8 @@ Signed handles differ between clients, so a cache can no longer merge their long
 We expected to delete `max_offset_age`, and did not. A seal says where a stream began, and not that its user has had access ever since. One who has left can replay their own stream, and one whose claim is taken away and given back can read what happened in between.
 That setting still bounds both, and ignoring it would have weakened a restriction that an operator chose.
 
+A stream begins where its node is, which is behind Postgres by that node's lag. A token does not say when its claim was granted, so nothing could close those moments.
+
 ## Tests
 
 `newcomers.rs` tries feeds, pages, subsets and channels, with a token, a proxy and a ticket. One older test, of a group that is too large, had a third user resume with the second one's handle, to get a fresh budget. That is now refused.

@@ -21,7 +21,7 @@ The narrow rules come from a limit of the planner: a subquery may use an outer c
 1. A named shape may not use an outer column unqualified. So its author hears of the danger before any migration.
 2. Where there is a secret, no filter may have an equality between two columns of one inner table, if the outer table has one side's names too. That is what a capture leaves behind. Between two joined tables it would close a cycle, which is refused anyway.
 
-A proxy's filter gets only the second rule, because the first would break proxies that work today and that Postgres itself accepts. So a proxy's filter can still change its meaning, if one migration adds the inner column and a later one drops the outer, and nobody notices the 400s between them.
+A proxy's filter gets only the second rule, because the first would break proxies that work today and that Postgres itself accepts. A migration that moves the column from one table to the other would get past it, so a name that the outer table has lost counts too. The catalog forgets such names at a `TRUNCATE` or a new epoch, so that case is still open if nobody mends the filter before then.
 With `--insecure` neither applies, and names mean what they do in Postgres. No rule can notice two columns or tables that swap names, since that is also how a column is replaced on purpose.
 
 ## A forgotten policy

@@ -20,10 +20,11 @@ const blocks = (language) => [...page.matchAll(new RegExp(`\`\`\`${language}\n([
 const sql = (input) => execFileSync('psql', ['-XqAt', '-v', 'ON_ERROR_STOP=1', adminUrl], { input, encoding: 'utf8' })
 const tables = [...blocks('toml').matchAll(/\[shapes\.(\w+)\]/g)].map((heading) => heading[1])
 
-// The mistake that the page warns of.
+// The mistake that the page warns of. The engine would refuse it, if it did not say that it is public.
 const LEAKY = `[shapes.leaky]
 table = "comments"
-where = "EXISTS (SELECT 1 FROM documents d WHERE d.id = comments.document_id)"`
+where = "EXISTS (SELECT 1 FROM documents d WHERE d.id = comments.document_id)"
+public = true`
 
 // The last user's token has no optional claims.
 const users = [

@@ -72,7 +72,7 @@ impl<'a> Names<'a> {
     fn check(&mut self, node: &'a Node) -> Checked<()> {
         match node {
             Node::Column(names) if self.is_named && self.inner(names).is_none() => {
-                let Some(outer) = self.outer(names) else { return Ok(()) };
+                let Some(outer) = self.outer(names).filter(|outer| outer.has(names)) else { return Ok(()) };
                 let name = &names[0];
                 return Err(format!(
                     "qualify \"{name}\" as \"{}\".\"{name}\": in a subquery, a new column of that name would change its meaning",
@@ -115,7 +115,7 @@ impl<'a> Names<'a> {
         if side.iter().all(|names| self.outer(names).is_some()) && side.iter().chain(&other).all(is_inner) {
             let (name, outer, inner) = (&names[0], outer.name, inner.name);
             return Err(format!(
-                "qualify \"{name}\" as \"{outer}\".\"{name}\" or \"{inner}\".\"{name}\": both tables have such a column, \
+                "qualify \"{name}\" as \"{outer}\".\"{name}\" or \"{inner}\".\"{name}\": both tables have or had such a column, \
                  and a migration may have changed which is meant"
             ));
         }
@@ -127,10 +127,12 @@ impl<'a> Names<'a> {
         self.scopes.last()?.iter().copied().find(|relation| relation.has(names))
     }
 
-    /// The relation of an enclosing select that has the column, if its name is not qualified.
+    /// The relation of an enclosing select that has the column, if its name is not qualified. One that has lost it counts
+    /// too, since a migration can move a column from the outer table to the inner.
     fn outer(&self, names: &[String]) -> Option<Relation<'a>> {
         let mut enclosing = self.scopes.iter().rev().skip(1).flatten().copied();
-        enclosing.find(|relation| names.len() == 1 && relation.has(names))
+        let has_lost = |relation: &Relation| relation.table.name_changes.columns.contains_key(&names[0]);
+        enclosing.find(|relation| names.len() == 1 && (relation.has(names) || has_lost(relation)))
     }
 }
 

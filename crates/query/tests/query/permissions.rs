@@ -1,6 +1,6 @@
 //! A filter that is a permission keeps its meaning through a migration, or is refused.
 
-use sv_model::Catalog;
+use sv_model::{Catalog, Position};
 use sv_query::{Permission, Shape};
 
 use crate::schema::{self, altered, shape};
@@ -21,6 +21,9 @@ fn is_refused(catalog: &Catalog, permission: Permission, filter: &str, advice: &
 #[test]
 fn an_outer_column_that_a_new_one_could_capture_is_refused() {
     let (before, after) = (catalog(&["project int4"]), catalog(&["project int4", "project_id int4"]));
+    let moved = altered(&after, 1, |tasks| {
+        tasks.name_changes.columns.insert(tasks.columns.remove(1).name, Position(9));
+    });
     for filter in [
         "EXISTS (SELECT FROM members WHERE project = project_id AND member = $1)",
         "NOT EXISTS (SELECT FROM members m WHERE project_id = m.project AND member = $1)",
@@ -34,6 +37,7 @@ fn an_outer_column_that_a_new_one_could_capture_is_refused() {
         };
         assert_eq!(refusals(&before), [false, false, true], "{filter}");
         assert_eq!(refusals(&after), [false, true, true], "{filter}");
+        assert_eq!(refusals(&moved), [false, true, true], "{filter}");
     }
 }
 
