@@ -25,6 +25,8 @@ It is made only where the node chooses a position, and checked in the one functi
 - **The query's hash has only 64 bits,** so a client that chooses a parameter could find two queries that share one. The signing key therefore depends on the whole filter and its values.
 - **Handles are compared without their seals.** Otherwise a new handle could differ from the expired one only by a seal that it has yet to be given, and turn out the same on an idle database. Electric's client would take that for a stale cache.
 - **A first subset's start was put ten seconds back** for any client that named an expired handle, which was a leak of its own. It now goes back no further than that handle's seal. That is far enough: the request that names the handle was sent after the handle was issued, and before any of its stream's subsets was read.
+- **We had reasoned that a client always adopts a handle together with its offset, and were wrong.** We ran the tests of Electric's clients with seals forced on, and `subset-rules.mjs` made one refetch more. A late offer's 409 replaces the handle and leaves the earlier offset.
+  A subset now takes the seal of its expired handle in that case. If another stream has replaced that too, the client refetches.
 
 ## Proxies, and the upgrade
 

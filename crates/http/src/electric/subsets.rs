@@ -20,7 +20,7 @@ use hyper::header::HeaderValue;
 use parking_lot::Mutex;
 use sv_model::Position;
 use sv_query::{QueryError, ReplicaMode, Shape};
-use sv_serve::{Handle, Received, Refusal, Resumption, Subscription, SubsetReader, admit};
+use sv_serve::{Handle, Received, Refusal, Resumption, Seal, Subscription, SubsetReader, admit};
 use tokio::time::{Instant, timeout_at};
 
 use crate::access::holder::sealed;
@@ -105,6 +105,7 @@ impl SubsetAnswer<'_> {
         let step = self.step();
         match step {
             Some(Step::Settle(handle, start)) => {
+                let handle = self.reaching_back(handle, Position::default());
                 return Err(Problem::RefetchWith(None, handle::text_with_note(handle, start)));
             }
             // Another request of this client may have been given a start by a node that is ahead of this one.
@@ -141,7 +142,7 @@ impl SubsetAnswer<'_> {
             let head = subscription.head().max(reader.since());
             if let Some(Step::Offer { round, follows_another }) = step {
                 let at = match follows_another {
-                    true => self.rewound(&subscription).await?,
+                    true => self.rewound(&subscription, handle).await?,
                     false => subscription.head(),
                 };
                 let (handle, start) = (sealed(holder, handle, at), Start::Offered(at, round, rand::random()));
@@ -153,6 +154,7 @@ impl SubsetAnswer<'_> {
             let offset = SubsetOffset::new(Position::default(), None, rand::random());
             return self.read(subscription, reader, head, [value(NO_START), value(offset)]).await;
         };
+        let given = self.reaching_back(given, after);
         admission.check_offset(&subscription, (given, after), ahead, (holder, self.grant)).await?;
         let at = match step {
             Some(Step::ReadAhead(..)) => subscription.head(),
@@ -163,6 +165,7 @@ impl SubsetAnswer<'_> {
         // Any handle or mark in this reply would replace that of a reply which it overtakes.
         if (self.continuation.due, step, at) == (Due::Untold, None, after)
             && given.takes_upserts == self.takes_upserts()
+            && Some(given) == client.handle
         {
             let offset = SubsetOffset::new(after, None, rand::random()).only_under(given);
             return self.read(subscription, reader, at, [UNCHANGED, value(offset)]).await;
@@ -175,19 +178,30 @@ impl SubsetAnswer<'_> {
 
     /// A start that is some seconds back, but not before the expired handle shows that its client had this shape. That
     /// handle was issued before any of this stream's subsets was read, so its start is early enough.
-    async fn rewound(&self, subscription: &Subscription) -> Result<Position, Refusal> {
-        let Some(holder) = &self.continuation.holder else {
+    async fn rewound(&self, subscription: &Subscription, handle: Handle) -> Result<Position, Refusal> {
+        if self.continuation.holder.is_none() {
             return subscription.await_position_ago(self.shapes.rewind).await;
-        };
-        let (own, head) = (subscription.identity(), subscription.head());
-        let expired = self
-            .request
-            .expired
-            .filter(|it| (it.identity.epoch, it.identity.query) == (own.epoch, own.query));
-        Ok(match expired.and_then(|it| holder.start(it).ok()) {
-            Some(start) => subscription.await_position_ago(self.shapes.rewind).await?.max(start.min(head)),
+        }
+        let head = subscription.head();
+        Ok(match self.expired_seal(handle) {
+            Some(seal) => {
+                subscription.await_position_ago(self.shapes.rewind).await?.max(seal.start.min(head))
+            }
             None => head,
         })
+    }
+
+    /// The seal of the client's expired handle, if it is good for this one too.
+    fn expired_seal(&self, handle: Handle) -> Option<Seal> {
+        let seal = self.request.expired?.seal;
+        self.continuation.holder?.start(Handle { seal, ..handle }).ok().and(seal)
+    }
+
+    /// An offer that comes late replaces the client's handle, and leaves it the earlier start of another offer. That
+    /// offer is then its expired handle, whose seal this takes if its own begins after `needed`.
+    fn reaching_back(&self, handle: Handle, needed: Position) -> Handle {
+        let is_better = |other: &Seal| handle.seal.is_some_and(|own| own.start > needed.max(other.start));
+        Handle { seal: self.expired_seal(handle).filter(is_better).or(handle.seal), ..handle }
     }
 
     /// A client that will have every row from its stream does not adopt this reply's offset. During a first sync it

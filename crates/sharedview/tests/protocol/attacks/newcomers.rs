@@ -163,3 +163,26 @@ async fn a_member_resumes_across_a_restart_and_with_a_new_token_or_ticket() {
         assert_eq!(owner.channel(&before, None).await.changes().await.rows(), [(0, vec![2])], "{way:?}");
     }
 }
+
+/// Electric's client takes the handle of a 409, and keeps the offset that another subset has given it meanwhile.
+#[tokio::test]
+async fn an_offer_that_comes_late_costs_no_refetch() {
+    let (world, _file) = world_with(SHAPES, DOCS, &FLAGS).await;
+    let member = Member::new(&world, Way::Token, "owner");
+    let subset =
+        async |more: String| member.get(&format!("log=changes_only&subset__where=true&{more}")).await;
+    let answer = async |to: &Page, expired: &str, offset: &str| {
+        subset(format!("offset={offset}&handle={}&expired_handle={expired}", to.header("electric-handle")))
+            .await
+    };
+    let offer = subset("offset=now".into()).await;
+    let (confirmed, first) = (answer(&offer, "", "now").await, offer.header("electric-handle"));
+    let rows = answer(&confirmed, first, "now").await;
+    delete_the_salaries(&world, Way::Token).await;
+    let late = subset("offset=now".into()).await;
+    let settled = answer(&late, first, "now").await;
+    for (last, expired) in [(&late, first), (&settled, late.header("electric-handle"))] {
+        let reply = answer(last, expired, rows.header("electric-offset")).await;
+        assert_eq!(ids(&member.get(&format!("log=changes_only&{}", reply.place())).await.messages()), [2]);
+    }
+}
