@@ -65,13 +65,12 @@ The first line differs only by the machine's load, so about half of the gain in 
 
 ## Where the old package's tests went
 
-All of `tests/clients/package*.mjs` and `channel*.mjs` were deleted, with their drivers in `cluster/channels.rs`. [The adapters' entry](adapters.md) has the parts that concern React, TanStack DB and PGlite.
+All of `tests/clients/package*.mjs` and `channel*.mjs` were deleted, with their drivers in `cluster/channels.rs`. The parts that concern React, TanStack DB and PGlite are in `test/pglite.test.ts` and `test/live/adapters*.test.ts`.
 
 | old scenario | now |
 |---|---|
-| `channel.mjs`: late joins, windows, cut responses, the fall back to POST, shapes that come and go, killed and silent nodes, a `TRUNCATE` that refetches one table | `live/faults.test.ts`. It no longer races a limit of 25 s for a silent node. `network.test.ts` checks the 6 s on a virtual clock. |
+| `channel.mjs`: late joins, windows, cut responses, the fall back to POST, shapes that come and go, killed and silent nodes, a `TRUNCATE` that refetches one table | `live/faults.test.ts`, with the plain Electric streams that must also outlive the silent node |
 | The same: tokens that expire, a proxy that refuses, a proxy that is down | `live/access.test.ts` |
-| The same: six plain Electric streams recover from a silent node behind HAProxy | Dropped with the script. It concerned the balancer, and not the package. |
 | `channel-browser.mjs`, `channel-page.mjs` | `live/browser.test.ts`, with the same workload and control. The client does not pause in a hidden page, so the page is frozen instead. |
 | `package.mjs`: another user's token, numbers that are equal as doubles, a renewed token, other claims, a POST refused for expired tokens | `network.test.ts` |
 | The same: an unreadable frame, a frame slower than a heartbeat, a resume with no member left, one shape too many, a shape too long for a frame | `network.test.ts` |

@@ -134,8 +134,10 @@ export class Connection {
   }
 
   #lose(refusal?: QueryError) {
+    // A browser does not say why a WebSocket was refused.
+    const error = refusal ?? (this.#silence === 0 && new QueryError(`could not open ${this.#options.url}`, 503))
     this.retry()
-    if (refusal) this.#events.rejected(refusal)
+    if (error) this.#events.rejected(error)
   }
 
   #receive(frame: NodeFrame) {

@@ -372,6 +372,7 @@ export class Core {
     for (const { query, stage } of this.#onChannel()) {
       if (isForShapes) this.#refetch(query)
       else if (stage === "joining" && !isTransient(error.status)) this.#fail(query, error)
+      else if (stage === "joining") query.error = error
     }
   }
 

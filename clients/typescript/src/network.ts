@@ -34,6 +34,8 @@ export class Network {
   readonly #url: string
   readonly #secret?: string
   readonly #fetch: Fetch
+  /** The app's own `fetch` may take a relative URL where there is no page. */
+  readonly #hasOwnFetch: boolean
   readonly #core: Core
   readonly #dispatch: (event: Event) => void
   readonly #connection: Connection
@@ -50,6 +52,7 @@ export class Network {
     this.#secret = options.secret
     // A browser's `fetch` refuses to be called as a method of anything else.
     this.#fetch = (url, init) => fetch(url, init)
+    this.#hasOwnFetch = options.fetch !== undefined
     this.#core = core
     this.#dispatch = dispatch
     this.token = new Token(options.token, {
@@ -183,6 +186,7 @@ export class Network {
     }
     if (ended.signal.aborted) return
     const url = withParameters((isProxied(query) ? "" : this.#url) + this.#pathOf(query), place)
+    if (!this.#hasOwnFetch && !resolve(url)) return refusal(id, 400, `${urlOf(query)} is not a whole URL`)
     const answer = await ask(this.#fetch, { id, query, url, init, patience, signal: ended.signal })
     if (answer.hasTimedOut) life.patience *= 2
     life.retryAfter = answer.retryAfter
@@ -220,15 +224,17 @@ export class Network {
   }
 }
 
-function engineUrl(given: unknown): string {
-  const advice = "`url` must be the engine's address, such as https://sync.example.com, with no /v1/… and no ?…"
-  let url: URL
+function resolve(given: string): string | undefined {
   try {
-    url = new URL(given as string, globalThis.location?.href)
+    const { protocol, href } = new URL(given, globalThis.location?.href)
+    return /^https?:$/.test(protocol) ? href : undefined
   } catch {
-    throw new TypeError(advice)
+    return undefined
   }
-  const isPlain = /^https?:$/.test(url.protocol) && !/[?#]|\/v1\/(shapes?|channel)\b/.test(url.href)
-  if (given === undefined || !isPlain) throw new TypeError(advice)
-  return url.href.replace(/\/$/, "")
+}
+
+function engineUrl(given: string | undefined): string {
+  const url = given === undefined ? undefined : resolve(given)
+  if (url && !/[?#]|\/v1\/(shapes?|channel)\b/.test(url)) return url.replace(/\/$/, "")
+  throw new TypeError("`url` must be the engine's address, such as https://sync.example.com, with no /v1/… and no ?…")
 }

@@ -28,6 +28,9 @@ export class Token {
   #sent?: string
   #isDue = false
   #call?: Promise<void>
+  #calls = 0
+  /** The calls up to this number are older than an answer or a `refresh`. */
+  #superseded = 0
   #calledAt = 0
   #noticedAt = 0
   #timer?: Timer
@@ -41,17 +44,25 @@ export class Token {
 
   /** Asks the app, or shares a call that is under way. It rejects if the app's function does. */
   update(): Promise<void> {
-    return this.#call && Date.now() - this.#calledAt < SHARING_TIME ? this.#call : this.refresh()
+    return this.#call && Date.now() - this.#calledAt < SHARING_TIME ? this.#call : this.#begin()
   }
 
   /** Asks the app. The answer to any earlier call is ignored, since it may be the former user's. */
   refresh(): Promise<void> {
+    this.#superseded = this.#calls
+    return this.#begin()
+  }
+
+  #begin(): Promise<void> {
+    const number = ++this.#calls
     const finish = (action: () => void) => {
-      if (this.#call !== call) return this.#call
-      this.#call = undefined
+      if (number === this.#calls) this.#call = undefined
+      if (number <= this.#superseded) return this.#call
+      this.#superseded = number
       action()
     }
-    const call: Promise<void> = this.#ask().then(
+    this.#calledAt = Date.now()
+    this.#call = this.#ask().then(
       (text) => finish(() => this.#take(text)),
       (error) =>
         finish(() => {
@@ -60,8 +71,7 @@ export class Token {
           throw error
         }),
     )
-    ;[this.#call, this.#calledAt] = [call, Date.now()]
-    return call
+    return this.#call
   }
 
   /** Notices a change of user or of claims at once, if the app's function answers at once and so is cheap to call. */

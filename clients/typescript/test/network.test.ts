@@ -277,3 +277,24 @@ story("a token function that fails is reported, and only delays", async (world) 
   isOffline = false
   await world.agrees(10_000)
 })
+
+story("a slow token arrives although it has been asked for again", async (world) => {
+  world.start({ token: () => new Promise((answer) => setTimeout(() => answer(tokenOf("ada")), 7000)) })
+  world.open("mine")
+  for (const name of ["others", "least"]) {
+    await world.run(5500)
+    world.open(name)
+  }
+  assert(world.firstSyncs > 0, "each call has made the one before it void")
+  await world.agrees(120_000)
+})
+
+story("a query says why it is loading if the channel cannot be opened", async (world) => {
+  const query = world.open("mine")
+  for (let tenths = 0; tenths < 20; tenths++, await world.clock.pass(100)) {
+    for (const request of [...world.engine.requests]) request.answer()
+    linkOf(world)?.cut()
+  }
+  assert.match(`${query.status} ${query.error}`, /^loading.*could not open/)
+  await world.agrees(10_000)
+})

@@ -163,5 +163,6 @@ test("a mistake in the options is refused at once", async () => {
     [[null], /a shape's name/],
   ]
   for (const [given, message] of mistakes) assert.throws(() => Reflect.apply(client.query, client, given), message)
+  await assert.rejects(client.query({ url: "/api/tasks" }).ready, /not a whole URL/)
   await client.close()
 })

@@ -4,6 +4,7 @@
 import assert from "node:assert/strict"
 import { after, test } from "node:test"
 import { setTimeout as sleep } from "node:timers/promises"
+import { Shape, ShapeStream } from "@electric-sql/client"
 import WebSocket from "ws"
 import { type Client, type ClientOptions, createClient, DeltaSum, type Query } from "../../src/index.js"
 import { MemoryStore, resultsIn, seeded } from "../helpers.js"
@@ -213,6 +214,8 @@ const apps = (["websocket", "sse"] as const).flatMap((transport) => [
 // Its proxy cannot upgrade.
 apps.push(new App("falling back", bySecret, { secret }, (address) => address.replace(/^ws(.*)channel$/, "ws$1absent")))
 after(() => Promise.all(apps.map(({ client }) => client.close())))
+// Electric's client leaves a timer of a minute behind.
+after(() => void setTimeout(() => process.exit(), 2000).unref())
 
 test("while responses and links are cut, queries come and go, and clients are reopened", async () => {
   await disturb(write(150), [cut, cut, reopen, toggle])
@@ -261,7 +264,7 @@ test("a serve node and a store node that are killed cost no refetch", async () =
   assert.deepEqual(await firstSyncsOf(() => Promise.all([write(60), write(10).then(kill)])), [])
 })
 
-test("nor does a node that falls silent, behind a balancer that notices nothing", async () => {
+test("nor does a node that falls silent, behind a balancer that notices nothing", async (t) => {
   let isSilent = false
   for (const transport of ["websocket", "sse"] as const) {
     const route = (address: string) => {
@@ -270,12 +273,22 @@ test("nor does a node that falls silent, behind a balancer that notices nothing"
     }
     apps.push(new App(`alone over ${transport}`, bySecret, { secret, transport }, route))
   }
-  await allCatchUp()
+  // Electric's client has no channel, and relies on HAProxy to notice. That sends some of these to each node.
+  const params = { ...SHAPES.boards, secret }
+  const plain = [0, 1, 2, 3, 4, 5].map((number) => {
+    const options = { url: `${url}/v1/shape`, params, liveSse: number % 3 > 0, signal: t.signal, onError: () => ({}) }
+    return new Shape(new ShapeStream(options))
+  })
+  const arePlainCurrent = () => plain.every(({ currentRows }) => oracle.isLatest("boards", currentRows))
+  await Promise.all([allCatchUp(), until("the plain clients are live", arePlainCurrent).then(() => sleep(300))])
+  const silentSince = performance.now()
   const silence = () => {
     isSilent = process.kill(serves[1]!.pid, "SIGSTOP")
-    return write(10)
+    return write(10).then(() => until("the plain clients catch up", arePlainCurrent))
   }
   const refetched = await firstSyncsOf(silence)
+  // The promise is 10 s. A plain client that is left to itself takes 45 s or for ever, so this tells them apart.
+  assert(performance.now() - silentSince < 25_000)
   // A ticket that expires while its proxy waits for the silent node may be refetched.
   assert.deepEqual(
     refetched.filter((address) => !address.startsWith(proxy)),
