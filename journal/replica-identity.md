@@ -21,6 +21,7 @@ Its function is built in, so a dump of one table restores anywhere.
 ## When to put it back
 
 Always in the trigger would take an exclusive lock in migrations that need none, and a table that only leaves for a moment would need another to come back. So the triggers do it only when updates would otherwise fail, and the monitor does the rest, with a `lock_timeout` of 10 ms.
+Its first version, in `df6bb214`, asked whether the table was unfit once for each partition, which is quadratic. A test now counts those calls.
 
 Putting it back can itself break updates. A publication that was made meanwhile may have a row filter that only `FULL` covers, or the table may have lost its key. Then `FULL` stays.
 `EXPLAIN UPDATE` would have had Postgres judge that, but planning runs the owner's functions, so the catalog is read.

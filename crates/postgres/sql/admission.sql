@@ -22,20 +22,22 @@ CREATE OR REPLACE FUNCTION @name@.may_installer_prepare(relation oid) RETURNS bo
   SELECT pg_has_role(nspowner, relowner, 'USAGE') FROM pg_namespace, pg_class c WHERE nspname = '@name@' AND c.oid = relation
 $$;
 
--- Admits the table whose row type the argument has, as in `admit(NULL::public.tasks)`. A name inside a string could not be
--- escaped so as to stay on one line of the doctor's script.
-CREATE OR REPLACE FUNCTION @name@.admit(sample anyelement) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  admitting oid := (SELECT typrelid FROM pg_type WHERE oid = pg_typeof(sample));
+CREATE OR REPLACE FUNCTION @name@.admit_relation(admitting regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF @name@.may_installer_prepare(admitting) IS NOT TRUE THEN
-    RAISE WARNING '% is not admitted, since it is not a table that the owner of the schema @name@ may alter', pg_typeof(sample);
+    RAISE WARNING '% is not admitted, since it is not a table that the owner of the schema @name@ may alter', admitting;
     RETURN;
   END IF;
   INSERT INTO @name@.admitted SELECT admitting, nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
     WHERE c.oid = admitting;
   UPDATE @name@.admitted SET written_by = xmin WHERE written_by IS NULL;
 END $$;
+
+-- Admits the table whose row type the argument has, as in `admit(NULL::public.tasks)`. A name inside a string could not be
+-- escaped so as to stay on one line of the doctor's script. Postgres compiles this anew for each type, so it is short.
+CREATE OR REPLACE FUNCTION @name@.admit(sample anyelement) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+  SELECT @name@.admit_relation(typrelid) FROM pg_type WHERE oid = pg_typeof(sample)
+$$;
 
 -- `prepare`, with the installer's rights. So a role that owns nothing can also bring a table back after any migration.
 CREATE OR REPLACE FUNCTION @name@.prepare_admitted(root oid, relation oid, patience text) RETURNS void

@@ -167,11 +167,16 @@ DECLARE
   is_complete bool := true;
 BEGIN
   IF unused = '{}' THEN RETURN true; END IF;
+  -- What is dear is asked once for each table, and not for each partition.
+  unused := ARRAY(SELECT unnest(relations) FROM (SELECT coalesce(pg_partition_root(relation)::oid, relation), array_agg(relation)
+      FROM unnest(unused) relation GROUP BY 1 OFFSET 0) tables(root, relations)
+    WHERE CASE WHEN root IN (SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
+        WHERE pubname = '@name@' AND NOT puballtables) THEN false
+      WHEN root IN (SELECT w.root FROM @name@.withdrawn w) THEN @name@.why_unsupported(root) IS NOT NULL ELSE true END);
   FOR due IN SELECT relation, root FROM @name@.former_identities(unused) JOIN pg_class c ON c.oid = relation,
         coalesce(pg_partition_root(relation)::oid, relation) root
       WHERE NOT is_ours AND NOT is_needed_by_others AND pg_has_role(relowner, 'USAGE') AND has_schema_privilege(relnamespace, 'USAGE')
       ORDER BY random() LOOP
-    CONTINUE WHEN CASE WHEN due.root IN (SELECT root FROM @name@.withdrawn) THEN @name@.why_unsupported(due.root) IS NULL END;
     attempts := attempts + 1;
     IF attempts > 20 THEN RETURN false; END IF;
     BEGIN

@@ -12,6 +12,9 @@ use crate::installation::{Condition, SchemaState, administrator_script, admissio
 use crate::neighbours;
 use crate::setup::Server;
 
+/// As `is_admitted` in `sql/admission.sql` for a table that is not published, but as a set that Postgres builds once.
+const IS_ADMITTED: &str = "(c.oid IN (SELECT relation FROM @name@.admissions() UNION ALL SELECT root FROM @name@.withdrawn) IS TRUE)";
+
 #[derive(Default)]
 pub struct TableFindings {
     /// Their SQL is for an administrator.
@@ -28,8 +31,7 @@ pub async fn examine(
     target: &Target,
     is_on_its_own: bool,
 ) -> Result<TableFindings> {
-    let is_admitted =
-        if installation.schema == SchemaState::Current { "@name@.is_admitted(c.oid)" } else { "false" };
+    let is_admitted = if installation.schema == SchemaState::Current { IS_ADMITTED } else { "false" };
     let sql = include_str!("../sql/doctor.sql").replace("@is_admitted@", is_admitted);
     let problems: Vec<TableProblem> = match connection.json(&target.sql(&sql), &[]).await {
         // The check of sessions says who has the lock.

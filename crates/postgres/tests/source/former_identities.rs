@@ -11,6 +11,7 @@ on_each_version!(
     a_migration_that_is_harmless_without_the_engine_is_harmless_with_it,
     an_identity_that_nobody_needs_any_more_is_put_back,
     uninstalling_puts_each_identity_back,
+    a_table_that_has_only_left_keeps_its_identity_at_no_cost_for_each_partition,
     an_identity_stays_while_another_engine_or_publication_needs_it,
 );
 
@@ -126,4 +127,25 @@ async fn an_identity_stays_while_another_engine_or_publication_needs_it(
     postgres.execute("UPDATE t SET tenant = 1; DROP PUBLICATION theirs").await?;
     uninstall(&configs[1]).await?;
     until_identities(&postgres, "d").await
+}
+
+async fn a_table_that_has_only_left_keeps_its_identity_at_no_cost_for_each_partition(
+    options: PostgresOptions,
+) -> Result<()> {
+    let schema = "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id); DO $$ BEGIN FOR n IN 1..20 LOOP
+        EXECUTE format('CREATE TABLE t%s PARTITION OF t FOR VALUES IN (%1$s)', n); END LOOP; END $$";
+    let (postgres, mut follower) = start(options, schema).await?;
+    follower.join("t").await?;
+    postgres.execute("ALTER TABLE t DROP CONSTRAINT t_pkey; ALTER TABLE t ADD PRIMARY KEY (id)").await?;
+    assert_eq!(follower.news().await?, ["left"]);
+    let client = postgres.connect().await?;
+    client
+        .batch_execute("BEGIN; SET LOCAL track_functions = pl; SELECT sharedview.put_back_identities()")
+        .await?;
+    let outcome =
+        "SELECT calls, (SELECT count(*) FROM pg_class WHERE relname ~ '^t[0-9]*$' AND relreplident = 'f')
+        FROM pg_stat_xact_user_functions WHERE funcname = 'why_unsupported'";
+    let outcome = client.query_one(outcome, &[]).await?;
+    assert_eq!((outcome.get::<_, i64>(0), outcome.get::<_, i64>(1)), (1, 21));
+    Ok(())
 }
