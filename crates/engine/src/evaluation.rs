@@ -155,8 +155,7 @@ impl Evaluation {
                 };
                 last_move =
                     (moves_whole_groups && candidate.is_moved).then_some((candidate.position, operation));
-                self.events
-                    .extend(operation.map(|operation| Event { operation, candidate: candidate.clone() }));
+                self.events.extend(operation.map(|operation| Event::of_row(operation, candidate)));
             }
             self.todo.pop();
         }

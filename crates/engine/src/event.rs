@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use sv_model::{Cursor, EvalError, Group, Key, Position, Row, SortKey, Xid, planted};
 use sv_query::RowMemo;
 
+use crate::encodings::{Encoding, Encodings};
 use crate::progress::{Order, Progress};
 
 /// What a candidate's and its rows' allocations take, besides their contents.
@@ -20,14 +21,39 @@ pub enum Operation {
     Delete,
 }
 
+/// One of the sets of rows that a subscription's result is made of, numbered within its plan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Relation(pub u16);
+
+impl Relation {
+    /// The rows of the table that the query names. So far no plan has any others.
+    pub const OUTER: Relation = Relation(0);
+}
+
 /// An insert sends the candidate's `after`, a delete sends its `before`, and an update is made from both.
 #[derive(Clone, Debug)]
 pub struct Event {
     pub operation: Operation,
+    pub relation: Relation,
+    /// What it adds to the number of times that the row is in its relation. A client has the row while that is positive.
+    pub weight: i32,
     pub candidate: Arc<Candidate>,
 }
 
+/// Every delivery has a list of events, so all else must fit beside the pointer.
+const _: () = assert!(size_of::<Event>() <= 16);
+
 impl Event {
+    /// An event for the outer relation, which has a row once or not at all.
+    pub(crate) fn of_row(operation: Operation, candidate: &Arc<Candidate>) -> Event {
+        let weight = match operation {
+            Operation::Insert => 1,
+            Operation::Update => 0,
+            Operation::Delete => -1,
+        };
+        Event { operation, relation: Relation::OUTER, weight, candidate: candidate.clone() }
+    }
+
     /// Whether a client that has come so far has been given the event.
     pub fn is_within(&self, progress: &Progress) -> bool {
         progress.includes(self.candidate.order())
@@ -56,8 +82,10 @@ impl Event {
     }
 
     pub(crate) fn are_same(ours: &[Event], theirs: &[Event]) -> bool {
-        let is_same =
-            |(a, b): (&Event, &Event)| a.operation == b.operation && Arc::ptr_eq(&a.candidate, &b.candidate);
+        let is_same = |(a, b): (&Event, &Event)| {
+            Arc::ptr_eq(&a.candidate, &b.candidate)
+                && (a.operation, a.relation, a.weight) == (b.operation, b.relation, b.weight)
+        };
         ours.len() == theirs.len() && ours.iter().zip(theirs).all(is_same)
     }
 
@@ -74,10 +102,11 @@ impl Event {
             + memos.map(RowMemo::take_new_bytes).sum::<usize>()
     }
 
-    /// The protocol encodes the event once for all the clients of its plan's [format](sv_query::Plan::format), and keeps
-    /// the result here.
-    pub fn encoded(&self) -> &OnceLock<Box<[u8]>> {
-        &self.candidate.encoder().encoded[self.operation as usize]
+    /// A protocol encodes the event once for all the clients of its plan's [format](sv_query::Plan::format), and keeps
+    /// the result here. That must leave out the relation and the weight, which those clients need not have in common.
+    #[inline]
+    pub fn encoded(&self, encoding: Encoding) -> &OnceLock<Box<[u8]>> {
+        self.candidate.encoder().encoded.place(encoding, self.operation as u8)
     }
 }
 
@@ -107,8 +136,7 @@ pub struct Candidate {
     /// For a row that was only moved, the two are the same.
     pub before: Option<Row>,
     pub after: Option<Row>,
-    /// By `Operation as usize`.
-    encoded: [OnceLock<Box<[u8]>>; 3],
+    encoded: Encodings,
     /// A row that is in several groups of the plan's access paths has a candidate for each.
     pub(crate) group: Group,
     pub(crate) primary_key: Key,

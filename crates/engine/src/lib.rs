@@ -41,6 +41,7 @@ mod catch_up;
 mod changed_rows;
 mod cohort;
 mod empty_groups;
+mod encodings;
 mod engine;
 mod evaluation;
 mod event;
@@ -89,8 +90,9 @@ mod window;
 mod worker;
 mod writer;
 
+pub use encodings::Encoding;
 pub use engine::Engine;
-pub use event::{Candidate, Event, Operation};
+pub use event::{Candidate, Event, Operation, Relation};
 pub use ids::{Map, ReadId, RequestId, SubscriptionId};
 pub use interface::{
     Counters, Effect, Ending, Identity, Input, ReadFailure, ReadRequest, Reason, Statistics,

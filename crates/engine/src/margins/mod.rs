@@ -156,7 +156,7 @@ impl Windows {
         let candidates = &mut self.plans.entry(plan).or_default().candidates;
         let candidate =
             candidates.entry((position, primary_key.clone(), operation)).or_insert_with(|| new().into());
-        Event { operation, candidate: candidate.clone() }
+        Event::of_row(operation, candidate)
     }
 
     pub fn close(&mut self, plan: PlanId) {

@@ -189,7 +189,7 @@ impl Decisions {
             }
             Err(_) => {}
         }
-        transaction.events.push(Event { operation, candidate: candidate.clone() });
+        transaction.events.push(Event::of_row(operation, candidate));
         Ok(())
     }
 

@@ -250,7 +250,7 @@ impl WindowStage {
         let (_, crossings) = self.unsettled.as_mut().expect("the fence settles afterwards");
         // All removals come first, since one row may take the key that another has just given up.
         while *steps < 2 * events.len() {
-            let (is_removal, Event { operation, candidate }) =
+            let (is_removal, Event { operation, candidate, .. }) =
                 (*steps < events.len(), &events[*steps % events.len()]);
             *steps += 1;
             if *operation == if is_removal { Operation::Insert } else { Operation::Delete } {

@@ -5,7 +5,8 @@ use std::ptr;
 use std::time::Duration;
 
 use sv_engine::{
-    Candidate, Effect, Event, Input, Limits, Progress, ReadFailure, ReadRequest, RequestId, SubscriptionId,
+    Candidate, Effect, Encoding, Event, Input, Limits, Progress, ReadFailure, ReadRequest, RequestId,
+    SubscriptionId,
 };
 use sv_model::{Group, Position, Priority, TableId, Want};
 
@@ -371,8 +372,9 @@ fn a_change_is_kept_and_encoded_once_for_all_plans_and_counts_until_the_last_has
         Effect::Deliver { events, .. } => &events[..],
         _ => &[],
     });
-    let places =
-        |it: &Event| (it.candidate.after.as_ref().unwrap().encoded().as_ptr(), ptr::from_ref(it.encoded()));
+    let places = |it: &Event| {
+        (it.candidate.after.as_ref().unwrap().encoded().as_ptr(), ptr::from_ref(it.encoded(Encoding(0))))
+    };
     assert_eq!((events.clone().count(), BTreeSet::from_iter(events.map(places)).len()), (400, 100));
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand::prelude::*;
-use sv_engine::{Effect, Input, Limits, Operation, Progress, SubscriptionId};
+use sv_engine::{Effect, Encoding, Input, Limits, Operation, Progress, SubscriptionId};
 use sv_model::{Change, Position, Row, TableId};
 
 use crate::database::Database;
@@ -252,7 +252,7 @@ fn members_who_resume_together_across_a_row_need_one_page_and_share_its_encoding
     assert_eq!(given.values().filter(|it| **it == [Operation::Insert]).count(), 100);
     assert!(pages == 1 && node.turns < 60, "it took {pages} pages and {} turns", node.turns);
     let encodings = node.effects.iter().filter_map(|effect| match effect {
-        Effect::CaughtUp { events, .. } => Some(std::ptr::from_ref(events[0].encoded())),
+        Effect::CaughtUp { events, .. } => Some(std::ptr::from_ref(events[0].encoded(Encoding(0)))),
         _ => None,
     });
     assert_eq!(BTreeSet::from_iter(encodings).len(), 1);

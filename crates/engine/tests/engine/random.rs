@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use rand::prelude::*;
 use sv_engine::{
-    Effect, Event, Input, Limits, Operation, Progress, ReadFailure, Reason, RequestId, SubscriptionId, TICK,
-    Threshold, Tuning,
+    Effect, Event, Input, Limits, Operation, Progress, ReadFailure, Reason, Relation, RequestId,
+    SubscriptionId, TICK, Threshold, Tuning,
 };
 use sv_model::{Cursor, Position, Want};
 
@@ -325,12 +325,16 @@ impl Run {
         );
         for at in positions {
             let mut told = Vec::new();
-            while let Some(Event { operation, candidate }) =
+            while let Some(Event { operation, relation, weight, candidate }) =
                 events.next_if(|event| event.candidate.position == at)
             {
                 let before = candidate.before.as_ref().filter(|_| operation != Operation::Insert).map(values);
                 let after = candidate.after.as_ref().filter(|_| operation != Operation::Delete).map(values);
                 let id = after.as_ref().or(before.as_ref()).unwrap()[0].unwrap();
+                assert_eq!(
+                    (relation, weight),
+                    (Relation::OUTER, i32::from(after.is_some()) - i32::from(before.is_some()))
+                );
                 assert!(before != after && u64::from(candidate.xid) == at.0);
                 assert_eq!(rows.remove(&id), before, "{operation:?} at {at} in {}", self.sql(subscription));
                 rows.extend(after.map(|row| (id, row)));

@@ -1,7 +1,7 @@
 //! Which subscriptions share a plan, and what different plans share.
 
 use rand::prelude::*;
-use sv_engine::{Effect, Input};
+use sv_engine::{Effect, Encoding, Input};
 use sv_query::{Query, ReplicaMode, Shape};
 
 use crate::database::{Database, shape, values};
@@ -62,7 +62,7 @@ fn transcripts(shapes: &[Shape]) -> Vec<Vec<String>> {
             let rows = [&it.before, &it.after].map(|row| row.as_ref().map(values));
             let message =
                 format!("{:?} of {rows:?} at {}: {columns:?}, {replica:?}", event.operation, it.position);
-            let encoded = event.encoded().get_or_init(|| message.into_bytes().into());
+            let encoded = event.encoded(Encoding(0)).get_or_init(|| message.into_bytes().into());
             told[place].push(String::from_utf8_lossy(encoded).into_owned());
         }
     }

@@ -45,7 +45,7 @@ fn first_rows(database: &Database, (user, limit): (i64, usize)) -> BTreeSet<Valu
     tasks.into_iter().take(limit).collect()
 }
 
-fn message(Event { operation, candidate }: &Event) -> (Position, Option<Values>, Option<Values>) {
+fn message(Event { operation, candidate, .. }: &Event) -> (Position, Option<Values>, Option<Values>) {
     let before = candidate.before.as_ref().filter(|_| *operation != Operation::Insert);
     let after = candidate.after.as_ref().filter(|_| *operation != Operation::Delete);
     (candidate.position, before.map(values), after.map(values))

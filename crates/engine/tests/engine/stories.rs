@@ -75,7 +75,7 @@ fn writes(line: &str) -> Vec<Write> {
 }
 
 fn describe(events: &[Event]) -> String {
-    counted(events.iter().map(|Event { operation, candidate }| {
+    counted(events.iter().map(|Event { operation, candidate, .. }| {
         let row = if *operation == Operation::Delete { &candidate.before } else { &candidate.after };
         let id = values(row.as_ref().unwrap())[0].unwrap();
         format!("{} {id} at {}", format!("{operation:?}").to_lowercase(), candidate.position)

@@ -111,7 +111,7 @@ impl Framer {
         };
         self.begin_message();
         let upsert = (self.dialect.takes_upserts && event.operation == Operation::Update)
-            .then(|| Event { operation: Operation::Insert, candidate: event.candidate.clone() });
+            .then(|| Event { operation: Operation::Insert, ..event.clone() });
         let event = upsert.as_ref().unwrap_or(event);
         let mut change = message::change(&self.plan, event);
         if change.len() > LONG_CHANGE_BYTES {
@@ -229,7 +229,7 @@ struct Encoded(Event);
 
 impl AsRef<[u8]> for Encoded {
     fn as_ref(&self) -> &[u8] {
-        self.0.encoded().get().expect("it has been encoded")
+        self.0.encoded(message::ELECTRIC).get().expect("it has been encoded")
     }
 }
 

@@ -7,8 +7,10 @@ use base64::{Engine, alphabet};
 use smallvec::SmallVec;
 use sv_model::{Cell, Row, Slot};
 use sv_query::{Plan, ReplicaMode};
-use sv_serve::{Event, Operation};
+use sv_serve::{Encoding, Event, Operation};
 
+/// Where an event keeps its message in Electric's format.
+pub const ELECTRIC: Encoding = Encoding(0);
 const LSN: &[u8] = br#","lsn":""#;
 
 /// Its alphabet is in the order of ASCII, so texts compare as the bytes that they encode do.
@@ -35,7 +37,7 @@ pub fn write_row(out: &mut Vec<u8>, plan: &Plan, row: &Row) {
 
 /// The message for a change. The first client that needs it encodes it, and the others reuse that.
 pub fn change<'a>(plan: &Plan, event: &'a Event) -> &'a [u8] {
-    event.encoded().get_or_init(|| encode_change(plan, event).into())
+    event.encoded(ELECTRIC).get_or_init(|| encode_change(plan, event).into())
 }
 
 /// Appends a message of [`change`], with another number as its `lsn`.
@@ -48,7 +50,7 @@ pub fn write_with_lsn(out: &mut Vec<u8>, change: &[u8], lsn: u64) {
     out.extend_from_slice(&change[start + digits..]);
 }
 
-fn encode_change(plan: &Plan, Event { operation, candidate }: &Event) -> Vec<u8> {
+fn encode_change(plan: &Plan, Event { operation, candidate, .. }: &Event) -> Vec<u8> {
     let (before, after) = (Cells::of(candidate.before.as_ref()), Cells::of(candidate.after.as_ref()));
     let full = plan.replica == ReplicaMode::Full;
     let always = |slot| full || plan.table.primary_key.contains(&slot);

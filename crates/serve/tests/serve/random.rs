@@ -67,7 +67,7 @@ impl Client {
         let mut events = events.iter().peekable();
         let positions: Vec<_> = self.run.states.lock().range(..=through).map(|(at, _)| *at).collect();
         for at in positions.into_iter().filter(|at| *at > from) {
-            while let Some(Event { operation, candidate }) =
+            while let Some(Event { operation, candidate, .. }) =
                 events.next_if(|event| event.candidate.position == at)
             {
                 assert_eq!(u64::from(candidate.xid), at.0);
