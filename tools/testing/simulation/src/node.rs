@@ -84,7 +84,8 @@ impl Machine {
             let started = StoreNode::start(config, Arc::new(disk), log, cluster.clone(), cluster.clone());
             store = Some(Arc::new(started.await.expect("only an operator's mistake stops a store")));
         }
-        let config = self.serve_config.unwrap_or_else(|| serve_config(random, retention));
+        let config =
+            self.serve_config.unwrap_or_else(|| serve_config(random, retention, port.world.draw_tuning()));
         let serve = self.serves.then(|| Serve::start(config, log.clone(), cluster.clone(), cluster));
         let copy = store.clone().map(|store| store as Arc<dyn StoreCopy>);
         let node =
@@ -134,7 +135,7 @@ fn store_config(random: &mut StdRng, retention: Duration) -> sv_store::Config {
     }
 }
 
-fn serve_config(random: &mut StdRng, retention: Duration) -> sv_serve::Config {
+fn serve_config(random: &mut StdRng, retention: Duration, tuning: sv_serve::Tuning) -> sv_serve::Config {
     sv_serve::Config {
         page_bytes: sized(random, 5, 12),
         buffer_bytes: sized(random, 13, 24),
@@ -143,6 +144,7 @@ fn serve_config(random: &mut StdRng, retention: Duration) -> sv_serve::Config {
         lease: Duration::from_secs(sized(random, 0, 3) as u64),
         retention,
         recent_commits: sized(random, 2, 12),
+        tuning,
         ..Default::default()
     }
 }

@@ -47,6 +47,9 @@ pub fn observe(seed: u64, play: impl FnOnce(&Arc<World>)) -> Outcome {
     metrics::with_local_recorder(&counters, || {
         _ = catch_unwind(AssertUnwindSafe(|| play(&world)));
         world.tick();
+        for (name, times) in world.thresholds_reached() {
+            metrics::counter!("simulation_thresholds_reached", "name" => name).increment(times);
+        }
     });
     let violation = take_panic().or(world.violation.lock().take());
     Outcome { violation, digest: world.digest(), counts: counters.counts() }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use rand::prelude::*;
 use sv_fixtures::MemoryLog;
+use sv_serve::Tuning;
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -56,6 +57,8 @@ pub struct World {
     pub revisions_left: Mutex<usize>,
     /// In half of the seeds they do not, so that a restore must be noticed in some other way.
     pub clients_keep_witnesses: bool,
+    /// Every tuning that an engine has been given, and the dice for the next. No other draw depends on those.
+    tunings: Mutex<(Vec<Tuning>, StdRng)>,
 }
 
 impl World {
@@ -76,6 +79,7 @@ impl World {
             salvage: Mutex::default(),
             revisions_left: Mutex::new(if seed % 2 == 1 { 14 } else { 0 }),
             clients_keep_witnesses: seed % 4 >= 2,
+            tunings: Mutex::new((Vec::new(), StdRng::seed_from_u64(!seed))),
         })
     }
 
@@ -89,6 +93,17 @@ impl World {
         self.database.lock().now = self.now();
         self.cancellations.carry_out();
         self.bus.lock().deliver(self.now());
+    }
+
+    /// Each boot has thresholds of its own, so a client resumes on a node that pages and cuts in other places.
+    pub fn draw_tuning(&self) -> Tuning {
+        let (drawn, dice) = &mut *self.tunings.lock();
+        drawn.push_mut(Tuning::shrunk(|bound| dice.random_range(0..bound))).clone()
+    }
+
+    /// How often the engines have reached each of their thresholds.
+    pub fn thresholds_reached(&self) -> Vec<(&'static str, u64)> {
+        self.tunings.lock().0.iter().flat_map(Tuning::times_reached).collect()
     }
 
     pub fn dice(&self) -> StdRng {
