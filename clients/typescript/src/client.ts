@@ -32,6 +32,8 @@ export class LiveClient implements Client {
   readonly #closed = new AbortController()
   readonly #restored: Promise<void>
   #saver?: Saver
+  /** The client goes on without a store that it could not read, so nothing is ever saved. */
+  #loadFailure?: { error: unknown }
   #hold?: Timer
   #heldSince?: number
   #isStepping = false
@@ -92,6 +94,7 @@ export class LiveClient implements Client {
 
   async saved(): Promise<void> {
     await this.#restored
+    if (this.#loadFailure) throw this.#loadFailure.error
     await this.#saver?.flush()
   }
 
@@ -111,6 +114,7 @@ export class LiveClient implements Client {
       saved = await store.load()
       this.#saver = new Saver(store, this.#report)
     } catch (error) {
+      this.#loadFailure = { error }
       this.#report(error)
     }
     if (saved) {

@@ -167,6 +167,7 @@ function createBatcher(): (steps: (() => unknown)[]) => void {
     if (isRunning) return
     isRunning = true
     while (waiting.length > 0) {
+      const [first] = waiting
       try {
         target.begin()
         target.write({ type: count === 0 ? "insert" : "update", value: { count: ++count } })
@@ -174,8 +175,10 @@ function createBatcher(): (steps: (() => unknown)[]) => void {
       } catch (error) {
         errors.push(error)
       }
+      if (waiting[0] === first) break
     }
     isRunning = false
     for (const error of errors.splice(0)) console.error(error)
+    if (waiting.splice(0).length > 0) throw new Error("this version of TanStack DB cannot commit collections together")
   }
 }

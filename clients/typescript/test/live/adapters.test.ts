@@ -278,4 +278,11 @@ test("PGlite holds every common type as Postgres does", async (t) => {
   query.close()
   await client.saved()
   assert.deepEqual([(await db.query(`TABLE ${table}`)).rows, link.errors], [[], []])
+
+  // An app that waits for its tables must not take those of a store that could not be opened for current.
+  await client.close()
+  await db.exec("UPDATE sharedview.state SET format = 2")
+  const later = link.connect({ store: pgliteStore(db) })
+  t.after(() => later.close())
+  await assert.rejects(later.saved(), /format 2/)
 })
