@@ -98,7 +98,7 @@ That is a loss in one case. The sampled check reached back 1.8 hours at any load
 - `protocol/witnesses.rs` forks a real Postgres and a real node from copies of their disks, and sets the one sequence that RAM would have kept. A bare offset from the undone future is then served, which shows that nothing else notices.
   A long poll, a catch-up, a page, a joining shape, a resumed channel and a stream's cursor are all refused, before and after a restart, and those from before the snapshot are all served.
 - In half of the simulation's seeds, clients bring witnesses, and a restore may leave no other trace. The other half bring none, or a witness would hide bugs in the incarnations. Every seed compares each witness with the database's.
-  The planted bug `witness-not-compared` gives a wrong state in one seed in 50.
+  The planted bug `witness-not-compared` gives a wrong state in one seed in 50. Seeds 0 to 3,599 passed without it, with 113 such restores and 30,000 reads of the store.
 - The store's model checks the times after every read, under all its faults. `commit_times.rs` in the tests of `store` and `cluster`, and `witnesses.rs` in those of `serve`, have the cases.
 - By hand, a data directory, offsets, both kinds of cursor and a `check` from `2b732361` were all served after a clean stop and after `kill -9`.
 
