@@ -14,6 +14,7 @@ if [ ! -e "$source/ready" ]; then
     git archive $RELEASE | tar --touch -xf - -C "$source"
     git archive $PLAYER $simulation | tar --touch -xf - -C "$source" --exclude=node.rs
     sed -i /row_security/d "$source/$simulation/src/database.rs"
+    sed -i "1i #![allow(unused)]" "$source/$simulation/src/lib.rs"
     touch "$source/ready"
 fi
 cp -rp $simulation/src/streams/workload "$source/$simulation/src/streams"

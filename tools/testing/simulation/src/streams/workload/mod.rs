@@ -36,8 +36,13 @@ pub enum Step {
 impl Workload {
     pub fn new(seed: u64) -> Workload {
         let dice = &mut Dice(seed);
-        let mut tables = Tables::new(dice);
-        let (first_tables, queries) = (tables.all.clone(), queries::draw(dice, tables.domain));
+        // A node spares windows the changes that are far beyond them only if many share a key that has many rows.
+        let is_crowded = seed % 5 == 4;
+        let mut tables = Tables::new(dice, is_crowded);
+        let (first_tables, queries) = (
+            tables.all.clone(),
+            if is_crowded { queries::crowd(dice) } else { queries::draw(dice, tables.domain) },
+        );
         let (act_count, mut acts) = (dice.pick(&[1, 1, 2, 3]), Vec::new());
         // Most queries begin together, and the others meet views and plans that have a past.
         let (early, mut late): (Vec<_>, Vec<_>) = (0..queries.len()).partition(|_| !dice.one_in(3));

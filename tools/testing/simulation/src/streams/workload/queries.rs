@@ -71,6 +71,15 @@ pub fn draw(dice: &mut Dice, domain: usize) -> Vec<Query> {
     queries
 }
 
+/// The first tasks of each user's team.
+pub fn crowd(dice: &mut Dice) -> Vec<Query> {
+    let query = |user| {
+        let filter = Some(format!("a IN (SELECT a FROM t1 WHERE id = {user})"));
+        Query { table: 0, filter, columns: None, window: Some(("n".into(), dice.pick(&[1, 1, 2, 5]))) }
+    };
+    (0..16).map(query).collect()
+}
+
 fn order(dice: &mut Dice, listed: Option<&[usize]>) -> String {
     let is_listed = |place: &usize| listed.is_none_or(|listed| listed.contains(place));
     let mut sortable = Vec::from_iter([0, 2, 3, 4, 5, 5, 5, 6, 9].into_iter().filter(is_listed));

@@ -23,6 +23,7 @@ pub const COLUMNS: [(&str, &str); 10] = [
 const ID: usize = 0;
 const PART: usize = 1;
 const A: usize = 2;
+const N: usize = 5;
 
 #[derive(Clone, Debug)]
 pub struct Table {
@@ -66,13 +67,15 @@ pub struct Tables {
     sizes: [usize; 3],
     /// One value in this many is NULL. One NULL empties a `NOT IN`, so some workloads have hardly any.
     nulls: usize,
+    is_crowded: bool,
     changes: Vec<Change>,
 }
 
 impl Tables {
-    pub fn new(dice: &mut Dice) -> Tables {
+    pub fn new(dice: &mut Dice, is_crowded: bool) -> Tables {
         let sizes = [dice.pick(&[8, 30, 100, 250]), dice.pick(&[4, 12, 30]), dice.pick(&[6, 20, 60])];
         let (domain, nulls) = (dice.pick(&[3, 5, 5, 9, 20]), dice.pick(&[5, 12, 200]));
+        let (sizes, domain) = if is_crowded { ([300, 16, 2], 2) } else { (sizes, domain) };
         let mut table = |number| {
             let mut column = |(name, ty): (&str, _)| {
                 let (is_indexed, distinct) = (!dice.one_in(4), dice.pick(&[3, 50, 50, 1000]));
@@ -81,8 +84,14 @@ impl Tables {
             let primary_key = if number == 2 { vec![PART, ID] } else { vec![ID] };
             Table { number, columns: COLUMNS.map(&mut column).into(), primary_key, rows: BTreeMap::new() }
         };
-        let mut tables =
-            Tables { all: [0, 1, 2].map(&mut table).into(), domain, sizes, nulls, changes: vec![] };
+        let mut tables = Tables {
+            all: [0, 1, 2].map(&mut table).into(),
+            domain,
+            sizes,
+            nulls,
+            is_crowded,
+            changes: vec![],
+        };
         (0..3).for_each(|table| tables.fill(dice, table));
         tables.changes.clear();
         tables
@@ -142,11 +151,37 @@ impl Tables {
 
     /// It may write a row many times, and change primary keys or swap them.
     pub fn transaction(&mut self, dice: &mut Dice) -> Vec<Change> {
+        if self.is_crowded && !dice.one_in(4) {
+            self.reorder(dice);
+            return std::mem::take(&mut self.changes);
+        }
         for _ in 0..dice.pick(&[1, 1, 1, 1, 1, 1, 1, 1, 2, 2, 2, 3, 3, 8, 8, 40]) {
             let table = dice.below(3);
             if dice.one_in(60) { self.write_many(dice, table) } else { self.write_one(dice, table) }
         }
         std::mem::take(&mut self.changes)
+    }
+
+    /// Sends a few tasks to any place in the order of `n`, or all of the first to its end.
+    fn reorder(&mut self, dice: &mut Dice) {
+        let place = |row: &Row| row[N].as_ref()?.split('.').next()?.parse::<usize>().ok();
+        let mut tasks =
+            Vec::from_iter(self.all[0].rows.iter().filter_map(|(id, row)| Some((place(row)?, *id))));
+        tasks.sort_unstable();
+        let (Some(&(first, _)), Some(&(last, _))) = (tasks.first(), tasks.last()) else {
+            return self.fill(dice, 0);
+        };
+        if dice.one_in(6) {
+            tasks.truncate(dice.pick(&[20, 70, 100, 140]));
+            tasks
+                .into_iter()
+                .for_each(|(_, id)| self.set(0, id, N, Some((last + dice.below(100)).to_string())));
+        } else {
+            for _ in 0..=dice.below(4) {
+                let (id, place) = (dice.pick(&tasks).1, first + dice.below(last - first + 1));
+                self.set(0, id, N, Some(place.to_string()));
+            }
+        }
     }
 
     fn write_one(&mut self, dice: &mut Dice, table: usize) {
