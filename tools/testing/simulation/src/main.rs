@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use clap::builder::PossibleValuesParser;
 use clap::{Parser, Subcommand, ValueEnum};
 use sv_simulation::overload::Overload;
-use sv_simulation::planted::{bugs, switch_on};
+use sv_simulation::planted::{Bug, bugs, switch_on};
 use sv_simulation::{Round, round, run, streams};
 use tracing_subscriber::EnvFilter;
 
@@ -21,8 +21,9 @@ struct Arguments {
     /// Stop once this many seeds have failed.
     #[arg(long, default_value_t = 10)]
     failures: usize,
-    #[arg(long, value_enum, default_value_t = Scenario::Faults)]
-    scenario: Scenario,
+    /// By default it is faults, or for a planted bug the one that catches it soonest.
+    #[arg(long, value_enum)]
+    scenario: Option<Scenario>,
     /// In an overload, lifts the bounds past which a late subscription is left to catch up.
     #[arg(long)]
     unbounded: bool,
@@ -76,17 +77,23 @@ fn main() -> ExitCode {
         tracing_subscriber::fmt().with_env_filter(filter).without_time().with_ansi(false).init();
     }
     let overload = |it: Overload, seed| if unbounded { it.unbounded() } else { it }.run(seed);
-    let run = |seed| match scenario {
+    let run = |seed| match scenario.unwrap_or(Scenario::Faults) {
         Scenario::Faults => run(seed),
         Scenario::Streams => streams::check(seed),
         Scenario::Burst => overload(Overload::BURST, seed),
         Scenario::SlowServe => overload(Overload::SLOW_SERVE, seed),
         Scenario::SlowStores => overload(Overload::SLOW_STORES, seed),
     };
-    let (range, round) = (seed..seed + seeds, |seeds| round(run, seeds, threads, failures));
+    let range = seed..seed + seeds;
     let has_passed = match command {
-        None => report(&round(range), scenario == Scenario::Faults && seeds >= WHOLE_ROUND),
-        Some(Command::Planted { names }) => hunt(&names, range, round),
+        None => {
+            let is_whole = scenario.is_none_or(|it| it == Scenario::Faults) && seeds >= WHOLE_ROUND;
+            report(&round(run, range, threads, failures), is_whole)
+        }
+        Some(Command::Planted { names }) => hunt(&names, range, |bug, seeds| match scenario {
+            Some(_) => round(run, seeds, threads, failures),
+            None => round(bug.scenario, seeds, threads, failures),
+        }),
         Some(Command::Transcript) => print(streams::transcript(seed)),
         Some(Command::Record) => print(record(threads)),
     };
@@ -127,10 +134,10 @@ fn report(round: &Round, is_whole: bool) -> bool {
     round.violations.is_empty() && untaken.is_empty()
 }
 
-fn hunt(names: &[String], seeds: Range<u64>, round: impl Fn(Range<u64>) -> Round) -> bool {
+fn hunt(names: &[String], seeds: Range<u64>, round: impl Fn(&Bug, Range<u64>) -> Round) -> bool {
     let mut survivors = 0;
     for bug in bugs().filter(|bug| names.is_empty() || names.iter().any(|name| name == bug.name)) {
-        let catches = bug.hunt(seeds.clone(), &round);
+        let catches = Vec::from_iter(bug.hunt(seeds.clone(), |seeds| round(&bug, seeds)));
         let Some(((first, violation), (last, _))) = catches.first().zip(catches.last()) else {
             println!("{:<34} survives", bug.name);
             survivors += 1;

@@ -3,29 +3,41 @@
 use std::ops::Range;
 
 use crate::round::Round;
+use crate::run::{Outcome, run};
+use crate::streams;
 
 pub struct Bug {
     pub name: &'static str,
-    /// About one seed in this many catches it. Which seeds do changes with every commit, and this hardly does.
+    /// The scenario that catches it soonest.
+    pub scenario: fn(u64) -> Outcome,
+    /// About one seed in this many does. Which seeds do changes with every commit, and this hardly does.
     pub rarity: u64,
 }
 
 pub fn bugs() -> impl Iterator<Item = Bug> {
     include_str!("../planted.tsv").lines().skip(1).map(|line| {
-        let mut fields = line.split('\t');
-        let (name, rarity) = (fields.next(), fields.next().and_then(|it| it.parse().ok()));
-        name.zip(rarity).map(|(name, rarity)| Bug { name, rarity }).expect("a line has a name and a number")
+        let (name, scenario, rarity): (_, fn(u64) -> Outcome, _) = match Vec::from_iter(line.split('\t'))[..]
+        {
+            [name, "faults", rarity, _] => (name, run, rarity),
+            [name, "streams", rarity, _] => (name, streams::check, rarity),
+            _ => panic!("planted.tsv has a malformed line: {line}"),
+        };
+        Bug { name, scenario, rarity: rarity.parse().expect("a rarity is a number") }
     })
 }
 
 impl Bug {
     /// The seeds that fail with the bug and pass without it, each with its violation. The bug is meanwhile on for the
     /// whole process.
-    pub fn hunt(&self, seeds: Range<u64>, round: impl Fn(Range<u64>) -> Round) -> Vec<(u64, String)> {
+    pub fn hunt(
+        &self,
+        seeds: Range<u64>,
+        round: impl Fn(Range<u64>) -> Round,
+    ) -> impl Iterator<Item = (u64, String)> {
         switch_on(Some(self.name));
         let failures = round(seeds).violations.into_iter();
         switch_on(None);
-        failures.filter(|(seed, _)| round(*seed..seed + 1).violations.is_empty()).collect()
+        failures.filter(move |(seed, _)| round(*seed..seed + 1).violations.is_empty())
     }
 }
 

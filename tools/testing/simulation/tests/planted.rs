@@ -1,14 +1,15 @@
 //! `make planted` hunts the rare bugs too. A bug is on for the whole process, so this file has only one test.
 
-use sv_simulation::planted::bugs;
-use sv_simulation::{round, run};
+use sv_simulation::planted::{Bug, bugs};
+use sv_simulation::round;
 
-/// The rarest bug that is hunted here.
-const RARITY: u64 = 25;
+/// The rarest bug that is hunted here. By chance, one would outlast the seeds once in 10¹³ commits.
+const RARITY: u64 = 10;
+const SEEDS: u64 = 300;
 
 #[test]
 fn the_common_planted_bugs_are_caught() {
-    let common = bugs().filter(|bug| bug.rarity <= RARITY);
-    let survivors = common.filter(|bug| bug.hunt(0..20 * RARITY, |seeds| round(run, seeds, 4, 1)).is_empty());
+    let is_caught = |bug: &Bug| bug.hunt(0..SEEDS, |seeds| round(bug.scenario, seeds, 4, 1)).next().is_some();
+    let survivors = bugs().filter(|bug| bug.rarity <= RARITY && !is_caught(bug));
     assert_eq!(Vec::from_iter(survivors.map(|bug| bug.name)), [""; 0]);
 }
