@@ -13,11 +13,12 @@ use sv_ports::NodeId;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-use super::reader::Reader;
+use super::reader::{Reader, Readers};
 use super::script::STRIDE;
 use super::workload::{Act, Step, Workload};
 use crate::node::Machine;
 use crate::process::Running;
+use crate::run::RECOVERY;
 use crate::world::{Place, World};
 
 /// Faults begin once every shard has two copies.
@@ -39,15 +40,16 @@ pub fn play(world: &Arc<World>, workload: Workload) -> Option<String> {
         machines.push(Machine { number, id, ingests, disk, serves, retention: None, serve_config: None });
     }
     let balancer = machines.iter().filter(|it| it.serves).map(|it| Place::Node(it.number)).collect();
+    let all = Arc::new(Readers { balancer, last_served: Default::default() });
     let mut running = Vec::from_iter(machines.iter().map(|machine| machine.boot(world)));
     running.push(Running::start(world, Place::Clients));
-    let conductor = running.last()?.process.handle.spawn(conduct(world.clone(), balancer, workload));
+    let conductor = running.last()?.process.handle.spawn(conduct(world.clone(), all.clone(), workload));
     let (faults, mut order) = (*[0.0, 0.002, 0.008].choose(&mut random)?, Vec::from_iter(0..running.len()));
     while !conductor.is_finished() && world.violation.lock().is_none() {
         world.tick();
         order.shuffle(&mut random);
         order.iter().for_each(|process| running[*process].step(world.now()));
-        if world.now() > PATIENCE {
+        if world.now() > PATIENCE.min(*all.last_served.lock() + RECOVERY) {
             world.violate("NoRecovery: the clients never came to the end of the log".into());
         } else if world.now() > FIRST_FAULT && random.random_bool(faults) {
             let [node, other] = [(); 2].map(|()| random.random_range(0..machines.len()));
@@ -72,7 +74,7 @@ pub fn play(world: &Arc<World>, workload: Workload) -> Option<String> {
     conductor.now_or_never()?.ok()?.map_err(|violation| world.violate(violation)).ok()
 }
 
-async fn conduct(world: Arc<World>, balancer: Arc<[Place]>, workload: Workload) -> Result<String, String> {
+async fn conduct(world: Arc<World>, all: Arc<Readers>, workload: Workload) -> Result<String, String> {
     let Workload { tables, queries, acts } = workload;
     let (mut random, mut readers) = (world.dice(), BTreeMap::<usize, Reader>::new());
     let mut last = world.database.lock().apply(&[]);
@@ -89,9 +91,8 @@ async fn conduct(world: Arc<World>, balancer: Arc<[Place]>, workload: Workload) 
             match step {
                 Step::Commit(changes) => last = world.database.lock().apply(&changes),
                 Step::Open(numbers) => {
-                    let reader = |it: usize| {
-                        (it, Reader::new(&world, &balancer, &queries[it], &tables[queries[it].table]))
-                    };
+                    let reader =
+                        |it: usize| (it, Reader::new(&world, &all, &queries[it], &tables[queries[it].table]));
                     following.extend(start(numbers.into_iter().map(reader).collect(), last, end).await?);
                 }
             }

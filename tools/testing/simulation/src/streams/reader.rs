@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, try_join};
 use futures::{FutureExt, StreamExt, stream};
 use metrics::counter;
+use parking_lot::Mutex;
 use rand::prelude::*;
 use sv_model::{Position, Row, Slot};
 use sv_query::{Shape, Window};
@@ -20,10 +21,17 @@ use crate::front::{Offset, Refetched, Response, answer, first_page_again};
 use crate::process::call;
 use crate::world::{Place, World};
 
+/// What the readers of a run share.
+pub struct Readers {
+    pub balancer: Vec<Place>,
+    /// When one of them last had a response.
+    pub last_served: Mutex<Duration>,
+}
+
 #[derive(Clone)]
 pub struct Reader {
     world: Arc<World>,
-    balancer: Arc<[Place]>,
+    all: Arc<Readers>,
     shape: Arc<Shape>,
     listed: Option<Vec<usize>>,
     offset: Option<Offset>,
@@ -48,7 +56,7 @@ impl From<Stop> for String {
 }
 
 impl Reader {
-    pub fn new(world: &Arc<World>, balancer: &Arc<[Place]>, query: &Query, table: &Table) -> Reader {
+    pub fn new(world: &Arc<World>, all: &Arc<Readers>, query: &Query, table: &Table) -> Reader {
         let Query { filter, columns, window, .. } = query.clone();
         let names =
             |places: &Vec<usize>| Vec::from_iter(places.iter().map(|it| &*table.columns[*it].name)).join(",");
@@ -57,7 +65,7 @@ impl Reader {
         let (table, names) = (format!("t{}", table.number), columns.as_ref().map(names));
         Reader {
             world: world.clone(),
-            balancer: balancer.clone(),
+            all: all.clone(),
             shape: Shape { table, filter, columns: names, window, ..Shape::default() }.into(),
             listed: columns,
             offset: None,
@@ -139,7 +147,7 @@ impl Reader {
     }
 
     async fn request(&mut self, count: usize) -> Result<(), Stop> {
-        let place = *self.balancer.choose(&mut *self.world.random()).expect("some node serves");
+        let place = *self.all.balancer.choose(&mut *self.world.random()).expect("some node serves");
         let process = self.world.process(place).expect("it has been booted");
         let Reader { shape, offset, lacks_first_page, refetched, .. } = self;
         let (shape, offset, again, refetched) =
@@ -183,6 +191,7 @@ impl Reader {
                     return Err(Stop::Violation(format!("Protocol: {refusal}, for {}", self.lines[0])));
                 }
             }
+            *self.all.last_served.lock() = self.world.now();
         }
         Ok(())
     }
