@@ -36,4 +36,4 @@ The remaining 13 are in channels, restores, omitted columns and durability, and 
 The first workloads missed three bugs in the index of windows' fences, and took 37 to 262 seeds for three more. A node spared a window a change in only 7 seeds of 100, since a window caches 32 rows beyond its fence and few keys had more.
 So one workload in five became a crowd: 16 windows over two teams of about 100 tasks, whose first rows are often sent to the end. All six are now caught, five of them within 25 seeds. The other 800 digests stayed the same.
 
-The splits of the engine into a writer, a worker and operators were made under this test.
+The engine gave the same digests after it was split into a writer, a worker and operators, and with its thresholds drawn from each seed.
