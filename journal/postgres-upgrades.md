@@ -26,7 +26,7 @@ No code of ours runs in that time: the event triggers are restored last, and Pos
 
 ## Not tested
 
-`pg_upgrade` to 19, and a dump of 19, for lack of those programs. Dumps of 15 to 18 are restored into 19.
+`pg_upgrade` to 19, and a dump of 19, for lack of those programs. Dumps of 15 to 18 were restored into 19, and `pg_upgrade` was run from 15, 16 and 17 to 18.
 
 ## Code for earlier builds
 
