@@ -373,28 +373,26 @@ impl<'a> Probe<'a> {
         value: &Key,
         test: Test<'_, Supports>,
     ) -> Result<bool, EvalError> {
-        any(self.reader.plan.paths_of(select), |path| {
-            self.any_holder(path, value, &mut |key| {
-                self.view(path, key)?.values.get(value.encoded()).map_or(Ok(false), &mut *test)
-            })
-        })
+        any(self.reader.plan.paths_of(select), |path| self.any_holder(path, value, test))
     }
 
-    /// Whether the key of any view that may have the value passes the test. It works from the smaller side: the views
-    /// that this subscription reaches, or those that have the value.
-    fn any_holder(&self, path: PathId, value: &Key, test: Test<'_, Key>) -> Result<bool, EvalError> {
+    /// The same for the views of one path. It works from the smaller side: the views that this subscription reaches, or
+    /// those that have the value.
+    fn any_holder(&self, path: PathId, value: &Key, test: Test<'_, Supports>) -> Result<bool, EvalError> {
+        let mut test_key =
+            |key: &Key| self.view(path, key)?.values.get(value.encoded()).map_or(Ok(false), &mut *test);
         let Reader { views, plan, params } = self.reader;
         let keys = plan.path(path).keys;
         if let Keys::Constant(constant) = keys
             && !plan.tuning.few_steps.is_exceeded_by(params.keys(constant).len())
         {
-            return any(params.keys(constant), test);
+            return any(params.keys(constant), test_key);
         }
         let holders = views.holders(plan.family(path)).get(value.encoded());
         if plan.tuning.few_steps.is_exceeded_by(holders.size_hint().0) {
             let (give_up_at, mut found) = (self.steps.get() + 2 * holders.size_hint().0, false);
             let stopped = self.any_key(keys, &mut |key| {
-                found = test(key)?;
+                found = test_key(key)?;
                 Ok(found || self.steps.get() > give_up_at)
             })?;
             if found || !stopped {
@@ -402,13 +400,15 @@ impl<'a> Probe<'a> {
             }
         }
         // The holders are the views that have had the value at any time. Most can be ruled out without recursion.
-        let may_have = |view: &&View| {
+        any(holders.filter_map(|id| views.get(id)), |view| {
             self.step();
-            view.values.get(value.encoded()).is_some_and(|it| it.total().present_at(self.position))
-                || !view.is_hydrated_at(self.position)
-        };
-        any(holders.filter_map(|id| views.get(id)).filter(may_have), |view| {
-            Ok(self.reaches(keys, &view.key)? && test(&view.key)?)
+            let supports = view.values.get(value.encoded()).filter(|it| it.total().present_at(self.position));
+            let is_hydrated = view.is_hydrated_at(self.position);
+            if is_hydrated && supports.is_none() || !self.reaches(keys, &view.key)? {
+                return Ok(false);
+            }
+            self.step();
+            test(supports.filter(|_| is_hydrated).ok_or(NOT_HYDRATED)?)
         })
     }
 }
