@@ -85,7 +85,8 @@ impl Basis {
     }
 }
 
-/// Each amount has its value, what it is in proportion to, and the least with which the engine still makes progress.
+/// Each amount has its value, what it is in proportion to, and the least with which the engine still makes progress. For
+/// pages, that means that a client which is behind gains on the log.
 macro_rules! tuning {
     (
         amounts { $($(#[$about_amount:meta])* $amount:ident: $scale:ident($value:expr) >= $least:literal,)* }
@@ -184,7 +185,7 @@ tuning! {
         /// No later read of a scan asks for fewer groups than this, if as many are left.
         fewest_groups: fixed(64) >= 1,
         /// Small pages double up to this size, so that a long read is not all round trips.
-        grown_page_bytes: fixed(64 << 10) >= 0,
+        grown_page_bytes: fixed(64 << 10) >= 1024,
         /// A subset's ordered read asks for no more rows than this at first, in case the filter passes them all.
         first_subset_rows: fixed(4096) >= 1,
         /// A first sync or a catch-up whose holds have expired this many times is refused.
@@ -209,7 +210,7 @@ tuning! {
 
         cohort_members: fixed(1024) >= 1,
         /// The pages that cohorts of one priority may be reading at once.
-        concurrent_pages: memory(128) >= 1,
+        concurrent_pages: memory(128) >= 4,
         /// The parts of slow cohorts may bring those up to this many, which leaves some for other clients.
         divided_pages: memory(96) >= 1,
         /// The pages of those who gave way. A read can take seconds to fail, so they must leave turns at the store for resumes.
@@ -219,9 +220,9 @@ tuning! {
         /// Clients within this many bytes of the log's end are all about as far behind.
         short_lag: fixed(16 << 20) >= 1,
         /// However small a page is, it keeps this much of moved rows, since finding even one can take several reads.
-        fewest_candidate_bytes: fixed(2048) >= 0,
+        fewest_candidate_bytes: fixed(2048) >= 1024,
         /// A page covers at least this many changes to views. Locating them costs less than the reads of another page.
-        fewest_deltas: fixed(256) >= 0,
+        fewest_deltas: fixed(256) >= 8,
         /// A page grows with the views that its members reach, up to this size.
         widened_page_bytes: fixed(1 << 20) >= 0,
         /// A page inside a transaction that has changed a view has at most this many groups, since one step lists them.
