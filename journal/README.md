@@ -46,6 +46,10 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 ## Serving
 
 - [The layers of `http`](http-layers.md): two protocols on one gate and one admission, with no circles.
+- [One writer, and workers that only read](writer-and-workers.md): a task leaves requests for the owner of the views, and what still keeps workers on one thread.
+- [Operators](operators.md): plain rows and windows behind one type, and events with a relation, a weight and several encodings.
+- [One tuning](tuning.md): every threshold counts when it is reached, and random tests shrink them until they are.
+- [Reads, pages, events and plans](seams.md): the types that filtered reads, folds and related rows will have.
 - [Tails and feeds](tail-and-feeds.md): the interface at which workers and edges will be cut.
 - [Filters](filters.md): evaluated exactly as in Postgres, on rows that stay text, or else refused.
 - [Spellings](spellings.md): our own lexer follows Postgres's rules, and a test enumerates what can be written.
