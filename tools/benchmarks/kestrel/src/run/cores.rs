@@ -4,6 +4,8 @@ use anyhow::{Result, ensure};
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
 
+use crate::model::profile::Mix;
+
 /// A smaller machine cannot spare cores for the clients alone.
 const FEWEST_TO_DIVIDE: usize = 16;
 
@@ -18,15 +20,17 @@ pub struct Cores {
 }
 
 impl Cores {
-    pub fn divide(engine: Option<usize>, clients: Option<usize>) -> Result<Cores> {
+    pub fn divide(engine: Option<usize>, clients: Option<usize>, mix: Mix) -> Result<Cores> {
         let allowed = sched_getaffinity(Pid::from_raw(0))?;
         let all = Vec::from_iter((0..CpuSet::count()).filter(|core| allowed.is_set(*core) == Ok(true)));
-        Cores::among(all, engine, clients)
+        Cores::among(all, engine, clients, mix)
     }
 
     /// Real clients have processors of their own. These would otherwise queue behind hundreds of Postgres's backends.
-    fn among(all: Vec<usize>, engine: Option<usize>, clients: Option<usize>) -> Result<Cores> {
-        let for_clients = clients.unwrap_or(if all.len() >= FEWEST_TO_DIVIDE { all.len() / 5 } else { 0 });
+    fn among(all: Vec<usize>, engine: Option<usize>, clients: Option<usize>, mix: Mix) -> Result<Cores> {
+        // Under the rough mix, the engine and Postgres use two thirds of the `machine` profile's cores on average.
+        let share = if mix == Mix::default() { all.len().div_ceil(3) } else { all.len() / 5 };
+        let for_clients = clients.unwrap_or(if all.len() >= FEWEST_TO_DIVIDE { share } else { 0 });
         let for_engine = engine.unwrap_or(0);
         ensure!(
             all.len() > for_engine + for_clients,
@@ -62,11 +66,11 @@ mod tests {
     #[test]
     fn a_part_without_cores_of_its_own_shares_the_sources() {
         let divided = |count, engine, clients| {
-            let cores = Cores::among((0..count).collect(), engine, clients).ok()?;
+            let cores = Cores::among((0..count).collect(), engine, clients, Mix::default()).ok()?;
             Some([cores.engine, cores.source, cores.clients].map(|part| part[0]..part[part.len() - 1] + 1))
         };
-        assert_eq!(divided(32, None, None), Some([0..26, 0..26, 26..32]));
-        assert_eq!(divided(32, Some(7), None), Some([0..7, 7..26, 26..32]));
+        assert_eq!(divided(32, None, None), Some([0..21, 0..21, 21..32]));
+        assert_eq!(divided(32, Some(7), None), Some([0..7, 7..21, 21..32]));
         assert_eq!(divided(8, Some(7), None), Some([0..7, 7..8, 7..8]));
         assert_eq!(divided(7, Some(7), None), None);
     }

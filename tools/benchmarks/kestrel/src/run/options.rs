@@ -41,7 +41,7 @@ pub struct Options {
     /// All clients arrive at once, instead of a few hundred at a time.
     #[arg(long)]
     pub cold_start: bool,
-    /// Keep so many cores for the clients alone. The default is a fifth of them, if there are at least 16.
+    /// Keep so many cores for the clients alone. On 16 or more, the default is a third, or a fifth in a rough mix.
     #[arg(long)]
     pub client_cores: Option<usize>,
     #[arg(long, default_value_t = 8)]
