@@ -3,6 +3,7 @@
 //!
 //! The rules read only the query and the present catalog. So they hold on a node that starts after the migration.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -40,7 +41,7 @@ impl Permission {
         match self {
             Permission::None => Ok(()),
             _ => Names { tables, is_named: self != Permission::ByProxy, scopes: vec![vec![outer]] }
-                .check(filter),
+                .check(filter).map(drop),
         }
         .map_err(QueryError::about("where"))
     }
@@ -60,6 +61,18 @@ impl Relation<'_> {
     }
 }
 
+/// A column's name, and the relation that it means now.
+#[derive(Clone, Copy)]
+struct Binding<'a> {
+    names: &'a [String],
+    /// An index of [`Names::scopes`].
+    depth: usize,
+    relation: &'a str,
+}
+
+/// The columns that each side of an `=` reads.
+type Equality<'a> = [Vec<Binding<'a>>; 2];
+
 /// Finds a name in a subquery that a new column could capture from the outer query, or may have captured.
 struct Names<'a> {
     tables: &'a [Arc<Table>],
@@ -69,78 +82,96 @@ struct Names<'a> {
 }
 
 impl<'a> Names<'a> {
-    fn check(&mut self, node: &'a Node) -> Checked<()> {
+    /// Returns the columns of the enclosing selects that the node reads.
+    fn check(&mut self, node: &'a Node) -> Checked<Vec<Binding<'a>>> {
         match node {
-            Node::Column(names) if self.is_named && self.inner(names).is_none() => {
-                let Some(outer) = self.outer(names).filter(|outer| outer.has(names)) else { return Ok(()) };
-                let name = &names[0];
-                return Err(format!(
-                    "qualify \"{name}\" as \"{}\".\"{name}\": in a subquery, a new column of that name would change its meaning",
-                    outer.name
-                ));
-            }
-            Node::Call(operator, sides) if let ("=", [a, b]) = (&**operator, &sides[..]) => {
-                self.check_equality(a, b).and(self.check_equality(b, a))?
-            }
-            Node::Subquery(subquery) | Node::Scalar(subquery) => return self.check_subquery(subquery),
-            _ => {}
+            Node::Column(names) => match self.bind(names) {
+                Some(Binding { names: [name], depth, relation })
+                    if self.is_named && depth + 1 < self.scopes.len() =>
+                {
+                    Err(format!(
+                        "qualify \"{name}\" as \"{relation}\".\"{name}\": in a subquery, a new column of that name would change its meaning"
+                    ))
+                }
+                binding => Ok(Vec::from_iter(binding)),
+            },
+            Node::Subquery(subquery) | Node::Scalar(subquery) => self.check_subquery(subquery),
+            _ => self.check_all(operands(node)),
         }
-        operands(node).into_iter().try_for_each(|operand| self.check(operand))
     }
 
-    fn check_subquery(&mut self, subquery: &'a SubquerySyntax) -> Checked<()> {
-        subquery.left.iter().try_for_each(|node| self.check(node))?;
+    fn check_all(&mut self, nodes: impl IntoIterator<Item = &'a Node>) -> Checked<Vec<Binding<'a>>> {
+        Ok(nodes.into_iter().map(|node| self.check(node)).collect::<Checked<Vec<_>>>()?.concat())
+    }
+
+    fn check_subquery(&mut self, subquery: &'a SubquerySyntax) -> Checked<Vec<Binding<'a>>> {
+        let (mut read, mut equalities) = (self.check_all(&subquery.left)?, Vec::new());
         let relations = Vec::from_iter(subquery.from.iter().map(|(place, alias)| {
             let table = &*self.tables[*place];
             Relation { name: alias.as_deref().unwrap_or(&table.name.name), table }
         }));
-        let output = subquery.output.iter().map(|node| (0..relations.len(), node));
-        for (visible, node) in
-            output.chain(subquery.conditions.iter().map(|(range, node)| (range.clone(), node)))
-        {
-            self.scopes.push(relations[visible].to_vec());
-            self.check(node)?;
-            self.scopes.pop();
+        let depth = self.scopes.len();
+        self.scopes.push(relations.clone());
+        read.extend(self.check_all(&subquery.output)?);
+        for (visible, condition) in &subquery.conditions {
+            self.scopes[depth] = relations[visible.clone()].to_vec();
+            for term in terms(condition) {
+                match term {
+                    Node::Call(operator, sides) if let ("=", [a, b]) = (&**operator, &sides[..]) => {
+                        let sides = [self.check(a)?, self.check(b)?];
+                        read.extend(sides.iter().flatten());
+                        equalities.push(sides);
+                    }
+                    _ => read.extend(self.check(term)?),
+                }
+            }
+        }
+        self.scopes.pop();
+        self.check_equalities(&equalities)?;
+        read.retain(|binding| binding.depth < depth);
+        Ok(read)
+    }
+
+    /// A subquery can use outer columns only as one side of an equality with a column of its own, and its tables must be
+    /// joined without that. So a capture leaves an equality within one table, or a second one between two. The outer
+    /// table may have lost the column too, so it does not matter whether it has one of that name.
+    fn check_equalities(&self, equalities: &[Equality<'a>]) -> Checked<()> {
+        let depth = self.scopes.len();
+        let relation = |side: &[Binding<'a>]| {
+            let first = side.first()?.relation;
+            side.iter().all(|it| (it.depth, it.relation) == (depth, first)).then_some(first)
+        };
+        let pair = |[a, b]: &Equality<'a>| relation(a).zip(relation(b)).map(|(a, b)| (a.min(b), a.max(b)));
+        let mut counts = BTreeMap::new();
+        equalities.iter().filter_map(pair).for_each(|pair| *counts.entry(pair).or_insert(0) += 1);
+        let is_spare = |it: &&Equality<'a>| pair(it).is_some_and(|(a, b)| a == b || counts[&(a, b)] > 1);
+        for [a, b] in equalities.iter().filter(is_spare) {
+            for (side, other) in [(a, b), (b, a)] {
+                if other.len() == 1 && side.iter().all(|it| it.names.len() == 1) {
+                    let (name, inner) = (&side[0].names[0], side[0].relation);
+                    return Err(format!(
+                        "qualify \"{name}\" with its table, on both sides of the `=`. It now means \"{inner}\".\"{name}\", \
+                         but before a migration it may have meant a column of the outer table"
+                    ));
+                }
+            }
         }
         Ok(())
     }
 
-    /// A subquery can use an outer column only in an equality with one of its own. If that name is captured, the
-    /// equality compares two columns of one row. Between two joined tables it would close a cycle, which is refused.
-    fn check_equality(&self, side: &Node, other: &Node) -> Checked<()> {
-        let [side, other] = [side, other].map(columns);
-        let (Some(names), false) = (side.first(), other.is_empty()) else { return Ok(()) };
-        let (Some(inner), Some(outer)) = (self.inner(names), self.outer(names)) else { return Ok(()) };
-        let is_inner = |names: &&[String]| self.inner(names).is_some_and(|it| it.name == inner.name);
-        if side.iter().all(|names| self.outer(names).is_some()) && side.iter().chain(&other).all(is_inner) {
-            let (name, outer, inner) = (&names[0], outer.name, inner.name);
-            return Err(format!(
-                "qualify \"{name}\" as \"{outer}\".\"{name}\" or \"{inner}\".\"{name}\": both tables have or had such a column, \
-                 and a migration may have changed which is meant"
-            ));
-        }
-        Ok(())
-    }
-
-    /// The relation of the innermost select that has the column.
-    fn inner(&self, names: &[String]) -> Option<Relation<'a>> {
-        self.scopes.last()?.iter().copied().find(|relation| relation.has(names))
-    }
-
-    /// The relation of an enclosing select that has the column, if its name is not qualified. One that has lost it counts
-    /// too, since a migration can move a column from the outer table to the inner.
-    fn outer(&self, names: &[String]) -> Option<Relation<'a>> {
-        let mut enclosing = self.scopes.iter().rev().skip(1).flatten().copied();
-        let has_lost = |relation: &Relation| relation.table.name_changes.columns.contains_key(&names[0]);
-        enclosing.find(|relation| names.len() == 1 && (relation.has(names) || has_lost(relation)))
+    /// The innermost relation that has the column.
+    fn bind(&self, names: &'a [String]) -> Option<Binding<'a>> {
+        self.scopes.iter().enumerate().rev().find_map(|(depth, relations)| {
+            Some(Binding { names, depth, relation: relations.iter().find(|it| it.has(names))?.name })
+        })
     }
 }
 
-/// The names of the columns that an expression reads outside any subquery.
-fn columns(node: &Node) -> Vec<&[String]> {
-    match node {
-        Node::Column(names) => vec![names],
-        _ => operands(node).into_iter().flat_map(columns).collect(),
+/// The parts of a condition that are under nothing but `AND`.
+fn terms(condition: &Node) -> Vec<&Node> {
+    match condition {
+        Node::And(all) => all.iter().flat_map(terms).collect(),
+        _ => vec![condition],
     }
 }
 
