@@ -54,20 +54,30 @@ fn meant<'a>(name: &str, known: &'a BTreeSet<String>) -> Option<&'a str> {
         return None;
     }
     let slips = |own: &str| strsim::osa_distance(&words(&name).concat(), &words(own).concat());
+    let given = after_prefix(&name);
     let is_near = |own: &&str| {
         let rest = own.strip_prefix(PREFIX).unwrap_or(own);
+        // A longer name, such as one that ends in `_FILE`, may be what a script makes the real variable from.
+        let is_unset = || std::env::var_os(own).is_none();
         slips(own) <= if rest.len() < 8 { 1 } else { 2 }
-            || name.strip_prefix(PREFIX).is_some_and(|given| has_words_of(given, rest))
+            || is_made_of(&given, &words(rest))
+            || is_made_of(&words(rest), &given) && is_unset()
     };
     known.iter().map(String::as_str).filter(is_near).min_by_key(|own| slips(own))
 }
 
-/// Whether `given` is made of two or more of the other's words, in any order or form: `ALLOWED_TABLES` of `ALLOW_TABLE`,
-/// or `NAMED_SHAPES` of `NAMED_SHAPES_ONLY`.
-fn has_words_of(given: &str, own: &str) -> bool {
-    let (given, own) = (words(given), words(own));
-    let is_own = |word: &&str| own.iter().any(|own| own.starts_with(word) || word.starts_with(own));
-    given.len() >= 2 && given.iter().all(|word| word.len() > 1 && is_own(word))
+/// The words after the program's name, which may have a slip or an underscore in it. There are none without that name.
+fn after_prefix(name: &str) -> Vec<&str> {
+    let mut words = words(name);
+    let is_prefix = |count: &usize| strsim::osa_distance(&words[..*count].concat(), "SHAREDVIEW") <= 1;
+    words.split_off((1..words.len()).find(is_prefix).unwrap_or(words.len()))
+}
+
+/// Whether `part` has two or more words, all among the others in some form: `ALLOWED_TABLES` is made of `ALLOW_TABLE`,
+/// and `NAMED_SHAPES` of `NAMED_SHAPES_ONLY`.
+fn is_made_of(part: &[&str], whole: &[&str]) -> bool {
+    let is_alike = |a: &str, b: &str| a.len().min(b.len()) > 1 && (a.starts_with(b) || b.starts_with(a));
+    part.len() >= 2 && part.iter().all(|word| whole.iter().any(|other| is_alike(word, other)))
 }
 
 fn words(name: &str) -> Vec<&str> {

@@ -64,11 +64,26 @@ fn a_variable_that_is_nearly_a_real_one_is_refused() {
         ("SHAREDVIEW_ONLY_NAMED_SHAPES", "NAMED_SHAPES_ONLY"),
         ("SHAREDVIEW_JWT_ISS", "JWT_ISSUER"),
         ("SHAREDVIEW_CHANNEL_ORIGINS", "CHANNEL_ORIGIN"),
+        ("SHARED_VIEW_ALLOWED_TABLES", "ALLOW_TABLE"),
+        ("SHAREVIEW_ALLOWED_TABLES", "ALLOW_TABLE"),
+        ("SHAREDVIEW_ALLOW_TABLE_LIST", "ALLOW_TABLE"),
+        ("SHAREDVIEW_ALLOWED_TABLE_NAMES", "ALLOW_TABLE"),
+        ("SHAREDVIEW_PEER_SECRET_FILE", "PEER_SECRET"),
+        ("SHAREDVIEW_TLS_CERT_FILE", "TLS_CERTIFICATE"),
     ] {
         let said = said_with(given, "a-value");
         assert!(said.contains(&format!("{given}: did you mean SHAREDVIEW_{meant}?")), "{said}");
         assert!(!said.contains("a-value"), "{said}");
     }
+}
+
+/// A container's entry point often reads such a file into the real variable.
+#[test]
+fn a_longer_name_is_allowed_beside_the_real_one() {
+    let mut serve = Command::new(env!("CARGO_BIN_EXE_sharedview"));
+    serve.arg("serve").envs([("SHAREDVIEW_JWT_ISSUER_FILE", "a-file"), ("SHAREDVIEW_JWT_ISSUER", "a-value")]);
+    let said = String::from_utf8(serve.output().unwrap().stderr).unwrap();
+    assert!(said.contains("give --secret"), "{said}");
 }
 
 #[test]
