@@ -109,6 +109,7 @@ async fn upgrade_a_cluster(
 
     come_back(&stage.scene, absent, from).await?;
     assert_eq!(total(&stage.cluster().store, FILLS).await?, 0.0, "the stores have lost rows");
+    stage.flows().await?;
     assert_eq!(stage.judge().await?.refetches, 0);
     Ok(())
 }
