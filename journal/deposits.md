@@ -21,6 +21,8 @@ A user is refused only above a whole budget. So one who has spent nothing can lo
 
 **It bounds how often a read goes unreported, and not its size.** A lost read of 2 GiB costs 8 MiB of the default budget. A user cannot make store nodes fail, so we left that.
 
+A second reader agreed, with one reservation: the unreported bytes are still not known, so the new test asks less than the expected failure did. The permissions page says so.
+
 ## What went wrong
 
 The first version also deleted the code that takes a charge from a page, whose comment says that it is for earlier builds. Three tests failed, because the model cluster's store nodes charge that way. It stayed.

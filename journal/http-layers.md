@@ -30,3 +30,9 @@ Parsing a subset's parts later than before changed which error a misspelt `subse
 |---|---|
 | `lifts::a_client_that_lifts_checkpoints_itself_is_sent_lifted_changes_on_a_channel` | It went with `lifts`. The test that a lifted handle must refetch on a channel stays. |
 | `provisional::a_shape_that_joins_a_channel_with_it_is_sent_whole_rows` | It has the same workload, and now asserts the 400. |
+
+## A URL that is too long
+
+Hyper answers a URL of over 65,534 bytes by itself, with no body and no CORS headers, and has no hook for that. A browser reports a network error, which clients retry for ever.
+A lower limit of our own would not help, since longer URLs would still reach hyper's. Rewriting hyper's response on its way out would depend on its wording, and could not let a preflight pass. So a wrapper fails hyper's read once a request's line is too long, and we answer on the bare socket.
+It does not watch a request that follows a body, or one whose line arrives in a single read. Hyper then answers and closes the connection, and the retry gets our answer. HTTP/2 has no such place to step in.

@@ -32,3 +32,4 @@ What had to stay, although its comments speak of earlier builds: everything that
 
 - The old build was compiled without optimisation, as its predecessors had been. `2b732361` then overflows a thread's stack as it starts.
 - `cluster`'s stand-in for a store put its charges in the page, as only old builds did. So three tests of charges had been passing through the code for old builds, and not the code that real stores use. They now use the tab, and still pass.
+- A second reader found that the cluster's upgrade tests no longer made a first sync on the new build, because it might have spoilt the count of rows read again. They now make one, and a move, after that count. The other changed tests were as strict as before for the code that remains.

@@ -45,6 +45,25 @@ That setting still bounds both, and ignoring it would have weakened a restrictio
 
 A stream begins where its node is, which is behind Postgres by that node's lag. A token does not say when its claim was granted, so nothing could close those moments.
 
+## Second reading
+
+A reader who had not written it found no way past a seal, and no needless refetch.
+
+| guess | how it was tried | outcome |
+|---|---|---|
+| Electric's client loops or refetches when a 200 gives it a signed handle for an unsigned one. | Six real clients, by long poll and SSE, through a proxy with a secret, a ticket or a token, across the upgrade from `2b732361`. | Only the two with tokens refetched, once. A client that slept through it, and one between two pages, went on. |
+| A restart of the node, or a restart or crash of Postgres, loses the seal. | The same clients. | No refetch. |
+| The unsigned handle of a 409 costs a second refetch. | The same clients, with a `TRUNCATE` and a new column. | One each. |
+| A client adds `shared_cache_secret` to a request that its proxy passes on. | Requests with it, empty too. | A 400, as a repeated secret. |
+| The signature leaves out the incarnation, so a seal can be taken across a restore. | By reading. | It can, but it then covers only commits that were made after it was issued. |
+| A channel's renewal keeps a stream for another user. | By reading. | The holder is compared, and the shape is admitted again. |
+| A new member sees the node's lag. | We stopped the walsender, deleted a row, and then added the member. | **True for a claim.** False for a subquery, since the query at that position has no such team. |
+
+We did not close the lag. Each first sync would have to ask Postgres where its log ends and wait for the node to get there, so none could start during a backlog or while Postgres is down. Comparing a token's `iat` with commit times would rest on two clocks, and do nothing for a proxy.
+Nor can the gap after the upgrade be closed without a refetch, since a forged unsigned handle is the same bytes as a real one.
+
+The test of a group that is too large, below, is still strict. With the search for other access paths taken out of `Admission::meter`, it fails.
+
 ## Tests
 
 `newcomers.rs` tries feeds, pages, subsets and channels, with a token, a proxy and a ticket. One older test, of a group that is too large, had a third user resume with the second one's handle, to get a fresh budget. That is now refused.

@@ -41,7 +41,8 @@ impl Permission {
         match self {
             Permission::None => Ok(()),
             _ => Names { tables, is_named: self != Permission::ByProxy, scopes: vec![vec![outer]] }
-                .check(filter).map(drop),
+                .check(filter)
+                .map(drop),
         }
         .map_err(QueryError::about("where"))
     }
