@@ -101,6 +101,9 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [Everyday operations](everyday-operations.md): migrations are judged by answers that the source writes into its own log, since a replay is fooled as the engine was.
 - [The fault campaign](faults.md): its counts, and what it found.
 - [The simulation](simulation.md): a paused runtime for each process, so that a kill and a pause are real. The bugs that it found.
+- [Recorded streams](recorded-streams.md): every build must give the release's events, and what it took to make a workload independent of the engine.
+- [Work takes time in the simulation](virtual-time.md): an overload that outlasts its cause, with controls. Removing the bounds is not the whole cure.
+- [Planted bugs are switches](planted-bugs.md): a release has none, and CI searches for seeds instead of listing them.
 - [Checking under load](kestrel-checking.md): how the load generator checks 150,000 clients without slowing the run.
 - [Levelling off](levelling-off.md): two runs of half an hour, in which cores, memory and disk stop growing, and what became of their p99.
 - [Measuring cliffs](measuring-cliffs.md): a sweep over sizes and a rougher load, both of which fail the old evaluator.
