@@ -13,7 +13,8 @@ The switch is one atomic for the process and not for a thread, so that it will r
 ## No known seeds
 
 The plan was to list a seed that catches each bug. But a seed replays only on one commit: `overrun-unproven` was caught first by seed 9, and an hour later by seed 40. Such a list would fail CI whenever the engine's timing changed, just as the patches did.
-So the list says how rare a catch is, and CI searches. It hunts the bugs that one seed in three catches. With one in ten, the test had not ended after four minutes on three busy cores. That was partly because a stuck client was given 600 virtual seconds, which is now 60 without a response.
+So the list says how rare a catch is, and CI searches. It hunts the bugs that one seed in three catches. With one in ten, the test had not ended after four minutes on three busy cores. I blamed the 600 virtual seconds that a stuck client was given, and made that 60 without a response. It was not enough: with `move-late`, one seed of streams ran for over 20 s, while others failed at once.
+A round waits for every seed that has begun, so CI now hunts on one thread. A bound on the work of a seed would be the better cure.
 The figures come from one to three catches each, and can be off by a factor of five: `undone-rows-kept` measured 36 and then 202.
 
 ## Tests that changed
