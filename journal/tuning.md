@@ -24,7 +24,7 @@ Five are not reached there. `first_subset_rows`, `many_candidates`, `long_row_by
 I expected a wrong answer, and found none: in 5,000 more seeds of the random test, in 1,300 of the simulation, or against the streams of `2b732361`.
 
 - **Three floors are what makes a client gain on the log.** Simulation seeds 830 and 1111, at `3b0065da`, drew pages of one row that could not grow, with one to three of them at a time. Their clients moved on, with right answers, but had not caught up after 60 s.
-  I had given `grown_page_bytes`, `fewest_candidate_bytes` and `fewest_deltas` a least value of zero, and `concurrent_pages` one. They are now 1,024, 1,024, 8 and 4, and a smaller tuning is refused. That narrows what is drawn. The 5,000 seeds above ran before it.
+  I had given `grown_page_bytes`, `fewest_candidate_bytes` and `fewest_deltas` a least value of zero, and `concurrent_pages` one. They are now 1,024, 1,024, 8 and 4, and a smaller tuning is refused. That narrows what is drawn. The seeds above ran before it. After it, simulation seeds 700 to 1999 all passed.
 - **A cohort that is far behind needs a tick,** since it waits a moment for the members of the last. The random test had never been 16 MiB behind, and ended with no ticks at all.
 
 ## Tests that changed
