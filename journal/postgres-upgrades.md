@@ -33,3 +33,13 @@ No code of ours runs in that time: the event triggers are restored last, and Pos
 The engine asked for logical messages in the first session after a build from before version 27 of the SQL, whose anchor could be a transaction of nothing else. No such build is released, so that is deleted.
 The last release is in that state only for a moment after replacing such a build. If it is upgraded just then, the proof of continuity fails at worst, and clients refetch.
 `a_message_just_after_an_upgrade_does_not_cost_the_slot` went with it, and the test of when messages are streamed now says that they never are.
+
+## Second reading
+
+The last release's schema was upgraded to this one under writes, logical messages and a loop of DDL, for each of the three kinds of role, once after a kill. No client refetched, so the guess that its anchor would begin an epoch was wrong.
+A database that it had synced on 15 also worked after `pg_upgrade` to 18.
+
+**The schema's upgrade deadlocked with the DDL.** It locked `settings` and then each other table as it came to it, while a trigger that had read `watched` waited for `settings`. The engine was the victim in that run, and either can be.
+It now takes all its tables first, waiting 50 ms at a time, for up to 8 s.
+
+If the engine refuses to start, it repairs the publication only under a schema of its own version. So whoever upgrades Postgres and the engine at once must clear that refusal before the application can update a table with a generated column.

@@ -11,6 +11,27 @@ DO $$ BEGIN
   IF to_regnamespace('@name@') IS NULL THEN CREATE SCHEMA @name@; END IF;
 END $$;
 
+-- An upgrade alters each of our tables, and the triggers take those in any order. So it takes them all first, and gives way
+-- before Postgres would look for a deadlock.
+DO $$
+DECLARE
+  patience text := current_setting('lock_timeout');
+  ours text := (SELECT string_agg(oid::regclass::text, ', ') FROM pg_class WHERE relnamespace = '@name@'::regnamespace AND relkind = 'r');
+BEGIN
+  IF ours IS NULL THEN RETURN; END IF;
+  SET LOCAL lock_timeout = '50ms';
+  FOR attempt IN REVERSE 80..1 LOOP
+    BEGIN
+      EXECUTE 'LOCK ' || ours;
+      EXIT;
+    EXCEPTION WHEN lock_not_available THEN
+      IF attempt = 1 THEN RAISE; END IF;
+    END;
+    PERFORM pg_sleep(0.05);
+  END LOOP;
+  PERFORM set_config('lock_timeout', patience, true);
+END $$;
+
 -- This table has one row. `secret` is a random name for the database's history, and is part of the source's identity,
 -- so a new one makes every client refetch. Despite its name, reading it gives no power.
 CREATE TABLE IF NOT EXISTS @name@.settings (secret text NOT NULL, version int NOT NULL);

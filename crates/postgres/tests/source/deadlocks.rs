@@ -11,6 +11,7 @@ on_each_version!(
     a_trigger_that_waits_for_another_migration_causes_no_deadlock,
     a_command_on_one_partition_keeps_no_lock_on_its_table,
     a_column_list_holds_up_neither_its_migration_nor_the_application,
+    an_upgrade_of_the_schema_gives_way_to_a_trigger,
 );
 
 async fn a_trigger_that_waits_for_another_migration_causes_no_deadlock(
@@ -95,6 +96,21 @@ async fn a_column_list_holds_up_neither_its_migration_nor_the_application(
         postgres.execute("DROP PUBLICATION other").await?;
     }
     Ok(())
+}
+
+/// The triggers take the engine's tables in no fixed order. The session here stands for one that is halfway through.
+async fn an_upgrade_of_the_schema_gives_way_to_a_trigger(options: PostgresOptions) -> Result<()> {
+    let (postgres, mut follower) = start(options, "").await?;
+    follower.news().await?;
+    follower.stop(&postgres).await?;
+    postgres.execute("COMMENT ON SCHEMA sharedview IS 'version 31, checksum 0'").await?;
+    let (trigger, url) = (postgres.connect().await?, postgres.url());
+    trigger.batch_execute("SET deadlock_timeout = '500ms'; BEGIN; TABLE sharedview.watched").await?;
+    let finish = async {
+        until(&postgres, "SELECT bool_or(NOT granted) FROM pg_locks").await?;
+        Ok(trigger.batch_execute("TABLE sharedview.settings; COMMIT").await?)
+    };
+    tokio::try_join!(Follower::open(&url, Catalog::default()), finish).map(drop)
 }
 
 /// A provider's administrator may make event triggers, but may not write to the catalog.
