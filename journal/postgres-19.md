@@ -57,3 +57,12 @@ Beside somebody else's such publication, a join waits while any link is pending.
   `known_issue_a_table_is_refused_during_a_concurrent_detach_if_all_tables_are_published` is deleted, since that table is now always refused. The test of a slot that keeps crashing turns the option on while the engine is down.
 - The two tests of a table that was unlogged for a while no longer follow their partitioned bystander under `FOR ALL TABLES` before 19.
 - The two tests of a new partition with a deferrable key and no event triggers became one, in which the table is refused and withdrawn. `a_deferrable_key_never_gets_a_second_row_without_event_triggers` gives the deferrable key to the partitions, and not to their table.
+
+## Second reading
+
+Nothing broke, with event triggers or without.
+
+- A plain and a partitioned table were excepted for 0 to 400 ms at a time, 120 times, under writers whose invariant any lost change breaks, and with vacuums of `pg_publication_rel`. None of 1,400 states was wrong, and no other table refetched.
+- `REPACK` in each form, `ON CONFLICT DO SELECT`, `SET EXPRESSION` and a new column of a constrained domain left clients exact. Without event triggers, `REPACK` of a partitioned table costs its clients a refetch.
+- 19.0 has no `MERGE PARTITIONS`, `SPLIT PARTITION`, `FOR PORTION OF` or property graphs, though its drafts did.
+- By reading, `effective_wal_level` cannot fall under the engine, which requires `wal_level = logical` itself.

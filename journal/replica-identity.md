@@ -49,3 +49,26 @@ The calls are in one statement that first checks who owns the schema. `psql` goe
 Installing again drops the partitions' triggers, so it now locks our own tables first, and waits only 500 ms for the application's.
 
 The script also grants `SET` on `max_stack_depth`, and makes room for a spare slot and walsenders, which skipping a value needs. So the known issue of a deep value now revokes that grant first.
+
+## Second reading
+
+A reader who wrote none of this ran the program against servers of 15, 17, 18 and 19. Three guesses were right, and each made the application's updates fail.
+
+| guess | what happened | the cure |
+|---|---|---|
+| The trigger misses its lock, and "the monitor tries again" is not always so. | Updates failed **for ever** if the table had left but was still published, or if the engine's role owned nothing. With event triggers the monitor looked only at followed tables, and with its own rights. | It now looks at every table that has `FULL` and a column list or a generated column, first with the installer's rights. Calling `keep_all_writable` on everything would have done work for each published table every second. |
+| Autovacuum holds that lock. | The trigger's `lock_timeout` and Postgres's `deadlock_timeout` are both 1 s, so autovacuum was never told to give way. Updates failed until it had finished. | A superuser's trigger lowers `deadlock_timeout` for that one lock. |
+| A table that the last release altered has no record. | It got `DEFAULT`, which its publication's row filter did not allow. So the first cure reached no table that was already synced. The same went for an index that had been replaced under another name. | Without a record, or its index, a unique index is chosen that has the filters' columns and none that a list leaves out. |
+
+Wrong guesses:
+
+- **A table that rejoins as its identity is put back loses a change.** Two writers kept an invariant that any lost change breaks, while a plain and a partitioned table were dropped from the publication or given a column list 50 to 70 times in 45 s. Clients checked 6,000 states, with one engine, with two, and without event triggers. None was wrong, and no other table refetched.
+- **A writer with a stale cache fails at the write to the catalog.** Three writers made 10,000 transactions across 25 such writes, with no error.
+- **An `uninstall` that a lock stops halfway cannot be finished.** The second run put back the last identity.
+- **The doctor's script waits for a locked table, or trips over a name.** It does neither. Run a second time it installs the schema afresh, so clients refetch, as in the last release.
+
+Left as it is:
+
+- **The deadlock on a hosted server.** The migration's next update needs the new identity, and there only `ALTER TABLE` can set it. To lift the column list until the commit, in place of that, would send the subscriber the columns that it hides.
+- **A partition that brings its own deferrable key,** without event triggers. Refusing a table whose key is deferrable does not cover it, so it is a known issue again.
+- An owner that has revoked `TRIGGER` from itself can no longer prepare its table. The 400 gives the statements.

@@ -32,9 +32,14 @@ END $$;
 --
 -- This lock is enough to keep other commands off those rows. Each writer takes in the new identity together with the publication.
 CREATE OR REPLACE FUNCTION @name@.set_identity_in_catalog(relation oid, identity "char", identity_index oid) RETURNS bool LANGUAGE plpgsql AS $$
+DECLARE
+  usual text := current_setting('deadlock_timeout');
 BEGIN
   IF NOT has_table_privilege('pg_class', 'UPDATE') THEN RETURN false; END IF;
+  -- Autovacuum gives way only after this long, which is by default longer than we wait.
+  SET LOCAL deadlock_timeout = '50ms';
   EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', relation::regclass);
+  PERFORM set_config('deadlock_timeout', usual, true);
   UPDATE pg_index SET indisreplident = true WHERE indexrelid = identity_index;
   UPDATE pg_class SET relreplident = identity WHERE oid = relation;
   RETURN true;
@@ -43,7 +48,7 @@ EXCEPTION WHEN serialization_failure THEN
 END $$;
 
 -- Makes a table leave if it has `partial_publications`.
--- If leaving our own publication is not enough, it gets its former identity, or the default if that is not on record.
+-- If leaving our own publication is not enough, it gets its former identity.
 CREATE OR REPLACE FUNCTION @name@.keep_writable(root oid) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   members oid[];
@@ -63,12 +68,9 @@ BEGIN
   IF root = ANY (members) THEN PERFORM @name@.stop_following(root); ELSE PERFORM @name@.make_leave(root); END IF;
   IF @name@.partial_publications(root) = '{}' THEN RETURN; END IF;
   locked := ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock' AND locktype = 'relation');
-  FOR due IN SELECT oid, coalesce(former, 'd') AS former, former_index,
-        coalesce(restoring || '; ' || forgetting, format('ALTER TABLE %s REPLICA IDENTITY DEFAULT', oid::regclass)) AS statement
-      FROM pg_class LEFT JOIN @name@.former_identities(members) ON relation = oid
-      WHERE oid = ANY (members) AND oid IN (SELECT unnest(@name@.attached_members(root))) AND relreplident = 'f' ORDER BY oid <> root, oid LOOP
-    CONTINUE WHEN CASE WHEN due.oid <> ALL (locked) THEN @name@.set_identity_in_catalog(due.oid, due.former, due.former_index) END;
-    PERFORM @name@.run_without_triggers(ARRAY[due.statement]);
+  FOR due IN SELECT * FROM @name@.former_identities(members) WHERE restoring IS NOT NULL ORDER BY relation <> root, relation LOOP
+    CONTINUE WHEN CASE WHEN due.relation <> ALL (locked) THEN @name@.set_identity_in_catalog(due.relation, due.former, due.former_index) END;
+    PERFORM @name@.run_without_triggers(array_remove(ARRAY[due.restoring, due.forgetting], NULL));
   END LOOP;
   IF NOT FOUND THEN RETURN; END IF;
   RAISE WARNING '@name@ has stopped syncing %, and has put back its replica identity', root::regclass
@@ -138,6 +140,27 @@ BEGIN
   RETURN is_complete;
 END $$;
 
+-- `keep_all_writable` for the tables that the triggers have missed, for want of a lock or while they were off. It looks only at
+-- those that have a column list or a generated column, since the monitor can call it every second.
+CREATE OR REPLACE FUNCTION @name@.keep_missed_writable() RETURNS bool LANGUAGE plpgsql SET lock_timeout = '500ms' AS $$
+DECLARE
+  missed oid[] := ARRAY(SELECT root FROM (SELECT DISTINCT coalesce(pg_partition_root(relation)::oid, relation) FROM (
+        SELECT unnest(@name@.members(prrelid)) FROM pg_publication_rel WHERE prattrs IS NOT NULL
+        UNION SELECT adrelid FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+          WHERE attgenerated <> '' AND current_setting('server_version_num')::int >= 180000
+      ) it(relation) JOIN pg_class c ON c.oid = relation WHERE relreplident = 'f' AND pg_has_role(relowner, 'USAGE') OFFSET 0) it(root)
+    WHERE @name@.partial_publications(root) <> '{}');
+BEGIN
+  IF missed = '{}' THEN RETURN true; END IF;
+  PERFORM @name@.record_unannounced_migration(ARRAY(SELECT member FROM @name@.followed WHERE member = ANY (missed)));
+  RETURN @name@.keep_all_writable(missed);
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.keep_missed_writable_as_installer() RETURNS bool LANGUAGE sql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
+  SELECT @name@.keep_missed_writable()
+$$;
+
 -- A trigger that gives up in `exclude_joins_of_keys` has had its `keep_all_writable` undone, and will announce no table.
 -- Its failure must be on record, so that a table which leaves here is put in doubt.
 CREATE OR REPLACE FUNCTION @name@.keep_writable_after_failure(relations oid[], publication bool) RETURNS void LANGUAGE plpgsql AS $$
@@ -183,7 +206,7 @@ BEGIN
       -- The first lock keeps a join from publishing the table meanwhile.
       EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE; LOCK ONLY %s', due.root::regclass, due.relation::regclass);
       PERFORM @name@.run_and_account(relation, array_remove(ARRAY[restoring, forgetting], NULL))
-        FROM @name@.former_identities(ARRAY[due.relation]) WHERE NOT is_ours AND NOT is_needed_by_others;
+        FROM @name@.former_identities(ARRAY[due.relation]) WHERE forgetting IS NOT NULL AND NOT is_ours AND NOT is_needed_by_others;
     EXCEPTION WHEN OTHERS THEN
       is_complete := false;
     END;

@@ -172,13 +172,13 @@ impl Monitor<'_> {
         Ok(())
     }
 
-    /// Does what the event triggers would, if there are none. Returns false if a table was locked.
+    /// Does what the event triggers have missed, or what they would do if there are none. Returns false if a table was locked.
     async fn keep_tables_writable(&mut self) -> Result<bool> {
-        if self.session.acquired.installation.watchers.is_some() {
-            return Ok(true);
-        }
-        let sql = self.session.target.sql("SELECT to_json(@name@.keep_all_writable(NULL))");
-        answered(self.connection.json(&sql, &[])).await
+        let sql = match self.session.acquired.installation.watchers {
+            Some(_) => "SELECT to_json(@name@.keep_missed_writable_as_installer() AND @name@.keep_missed_writable())",
+            None => "SELECT to_json(@name@.keep_all_writable(NULL))",
+        };
+        answered(self.connection.json(&self.session.target.sql(sql), &[])).await
     }
 
     /// Returns false if some are left. A join gives a table its identity before it publishes it, so this waits for those.

@@ -3,9 +3,9 @@
 use anyhow::Result;
 use sv_model::Catalog;
 use sv_postgres::{Config, install_sql, uninstall};
-use sv_testbed::{Postgres, PostgresOptions};
+use sv_testbed::{Postgres, PostgresOptions, eventually};
 
-use crate::follower::{Follower, ROLES, Role, refusal, set_up, start, until};
+use crate::follower::{Follower, LIMIT, ROLES, Role, refusal, set_up, start, until};
 
 on_each_version!(
     a_migration_that_is_harmless_without_the_engine_is_harmless_with_it,
@@ -13,6 +13,9 @@ on_each_version!(
     uninstalling_puts_each_identity_back,
     a_table_that_has_only_left_keeps_its_identity_at_no_cost_for_each_partition,
     an_identity_stays_while_another_engine_or_publication_needs_it,
+    updates_work_again_once_the_lock_that_kept_the_trigger_out_has_gone,
+    autovacuum_does_not_keep_the_trigger_out,
+    an_index_that_is_not_on_record_is_found_by_the_row_filter_that_needs_it,
 );
 
 const TABLE: &str =
@@ -147,5 +150,66 @@ async fn a_table_that_has_only_left_keeps_its_identity_at_no_cost_for_each_parti
         FROM pg_stat_xact_user_functions WHERE funcname = 'why_unsupported'";
     let outcome = client.query_one(outcome, &[]).await?;
     assert_eq!((outcome.get::<_, i64>(0), outcome.get::<_, i64>(1)), (1, 21));
+    Ok(())
+}
+
+/// Publishing a partitioned table does not lock its partitions, so the command itself waits for nothing.
+const PARTED: &str = "CREATE TABLE t (id int PRIMARY KEY, n int, note text) PARTITION BY LIST (id);
+    CREATE TABLE part PARTITION OF t DEFAULT; INSERT INTO t SELECT generate_series(1, 50000)";
+const LISTED: &str = "CREATE PUBLICATION theirs FOR TABLE t (id, n) WITH (publish_via_partition_root)";
+const UPDATE: &str = "UPDATE t SET n = 1 WHERE id = 1";
+
+async fn updates_work_again_once_the_lock_that_kept_the_trigger_out_has_gone(
+    options: PostgresOptions,
+) -> Result<()> {
+    for (role, has_left) in [(Role::Superuser, true), (Role::Admitted, false)] {
+        let postgres = Postgres::start_with(options.clone()).await?;
+        let url = set_up(&postgres, role, PARTED).await?;
+        let mut follower = Follower::open(&url, Catalog::default()).await?;
+        follower.join("t").await?;
+        if has_left {
+            postgres.execute("ALTER TABLE part DISABLE TRIGGER ALL").await?;
+            assert_eq!(follower.news().await?, ["left"]);
+        }
+        let indexing = postgres.connect().await?;
+        indexing.batch_execute("BEGIN; LOCK part IN SHARE UPDATE EXCLUSIVE MODE").await?;
+        postgres.execute(LISTED).await?;
+        indexing.batch_execute("COMMIT").await?;
+        follower.news().await?;
+        eventually("an update", LIMIT, || postgres.execute(UPDATE)).await?;
+        follower.news().await?;
+        assert!(follower.catalog.tables.is_empty());
+    }
+    Ok(())
+}
+
+async fn autovacuum_does_not_keep_the_trigger_out(options: PostgresOptions) -> Result<()> {
+    let schema = format!("{PARTED}; ALTER TABLE part SET (autovacuum_enabled = off)");
+    let (postgres, mut follower) = start(options.set("autovacuum_naptime", 1), &schema).await?;
+    follower.join("t").await?;
+    let slow = "autovacuum_enabled, autovacuum_vacuum_cost_delay = 100, autovacuum_vacuum_cost_limit = 1";
+    postgres.execute(&format!("ALTER TABLE part SET ({slow})")).await?;
+    until(&postgres, "SELECT count(*) = 1 FROM pg_stat_progress_vacuum WHERE relid = 'part'::regclass").await?;
+    postgres.execute(&format!("{LISTED}; {UPDATE}")).await
+}
+
+/// The last release kept no record, and a record can lose track of its index.
+async fn an_index_that_is_not_on_record_is_found_by_the_row_filter_that_needs_it(
+    options: PostgresOptions,
+) -> Result<()> {
+    let (postgres, mut follower) = start(options, "").await?;
+    for loss in [
+        "DROP TRIGGER sharedview_replica_identity ON t",
+        r#"CREATE UNIQUE INDEX ON t (id, tenant); DROP INDEX "by %s é""#,
+    ] {
+        let filtered = "CREATE PUBLICATION theirs FOR TABLE t WHERE (tenant = 1)";
+        let unfit = "ALTER TABLE t ADD code serial UNIQUE; CREATE UNIQUE INDEX ON t (tenant, code)";
+        postgres.execute(&format!("{TABLE}; {unfit}; {BY_INDEX}; {filtered}")).await?;
+        follower.join("t").await?;
+        postgres.execute(loss).await?;
+        postgres.execute("ALTER PUBLICATION theirs SET TABLE t (id, tenant, note) WHERE (tenant = 1)").await?;
+        postgres.execute("UPDATE t SET tenant = 1; DROP PUBLICATION theirs; DROP TABLE t").await?;
+        assert_eq!(follower.news().await?.last().unwrap(), "left");
+    }
     Ok(())
 }

@@ -51,3 +51,17 @@ async fn without_event_triggers_a_table_whose_new_partitions_would_have_no_ident
     assert!(refusal(follower.opened.session.join(name("places")).await).contains("NOT DEFERRABLE"));
     postgres.execute(&format!("SET ROLE app; {NEW_PARTITION}; UPDATE places SET n = 1")).await
 }
+
+/// Postgres lets a partition's share of a key be deferrable though its table's is not, so no refusal can foresee this.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "does not have a replica identity")]
+async fn known_issue_without_event_triggers_a_partition_that_brings_no_identity_cannot_be_updated_at_once() {
+    let postgres = Postgres::start().await.unwrap();
+    let table = "CREATE TABLE t (id int PRIMARY KEY, n int) PARTITION BY LIST (id)";
+    let url = set_up(&postgres, Role::Owner, table).await.unwrap();
+    let mut follower = Follower::open(&url, Catalog::default()).await.unwrap();
+    follower.join("t").await.unwrap();
+    let attach = "SET ROLE app; CREATE TABLE part (id int PRIMARY KEY DEFERRABLE, n int);
+        ALTER TABLE t ATTACH PARTITION part DEFAULT; UPDATE part SET n = 1";
+    postgres.execute(attach).await.unwrap();
+}
