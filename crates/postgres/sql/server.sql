@@ -58,6 +58,7 @@ SELECT json_build_object(
   'slot', (SELECT json_build_object(
       'is_ours', coalesce(datoid = db.oid AND plugin = 'pgoutput', false),
       'holder', active_pid,
+      'is_temporary', temporary,
       -- A walsender that is blocked in sending a notice hears nothing, so `wal_sender_timeout` cannot tell a paused leader
       -- from a busy one. The session that polls survey.sql can.
       'is_abandoned', (SELECT bool_and(state_change < now() - interval '15 s') IS TRUE FROM pg_locks JOIN pg_stat_activity USING (pid)

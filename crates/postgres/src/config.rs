@@ -45,7 +45,8 @@ pub enum SlotPolicy {
     Bounded,
     /// The operator watches it.
     Unbounded,
-    /// Postgres drops the slot when its connection ends, however that happens. Clients then refetch.
+    /// Postgres drops a slot that the engine makes when its connection ends, however that happens. Clients then refetch.
+    /// A permanent one that exists goes on, since it may be another process's.
     Temporary,
 }
 

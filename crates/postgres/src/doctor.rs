@@ -54,6 +54,7 @@ pub async fn doctor(config: &Config) -> Result<Vec<Finding>, IngestError> {
     let server = Server::inspect(&mut connection, &target).await?;
     let installation = Condition::inspect(&mut connection, &server, &target).await?;
     let mut findings = examine(&server, &installation, &target);
+    findings.extend(examine_rival(&server, target.slot));
     let is_on_its_own =
         !server.is_superuser && server.may_install() && (server.owns_tables || server.provider.is_some());
     let tables =
@@ -85,6 +86,16 @@ pub async fn doctor(config: &Config) -> Result<Vec<Finding>, IngestError> {
     findings.iter_mut().for_each(|finding| finding.problem = one_line(&finding.problem));
     findings.sort_by_key(|finding| finding.severity);
     Ok(findings)
+}
+
+/// Finds a running engine from which `dev` would take over at its next restart, and so keep it from serving.
+fn examine_rival(server: &Server, policy: SlotPolicy) -> Option<Finding> {
+    let is_in_use = server.slot.as_ref().is_some_and(|slot| !slot.is_temporary && slot.holder.is_some());
+    (policy == SlotPolicy::Temporary && is_in_use).then(|| Finding {
+        severity: Severity::Error,
+        problem: format!("another engine is reading the slot {}", server.slot_name),
+        fix: "-- stop it, or give `dev` another --name".into(),
+    })
 }
 
 /// Finds what the engine lacks to get past a value that Postgres cannot stream. Any writer could then make every
@@ -312,13 +323,14 @@ fn examine_slot(server: &Server, policy: SlotPolicy, findings: &mut Findings) {
         ),
         _ => {}
     }
-    if server.slot_wal_is_limited || policy == SlotPolicy::Temporary {
+    let needs_slot = server.slot.as_ref().is_none_or(|slot| slot.is_lost || slot.is_temporary);
+    if server.slot_wal_is_limited || policy == SlotPolicy::Temporary && needs_slot {
         return;
     }
     let problem = "max_slot_wal_keep_size is unset, so the slot can fill the disk while the engine is down";
     let fix = "ALTER SYSTEM SET max_slot_wal_keep_size = '50GB'; /* or what the disk can spare */\n\
         SELECT pg_reload_conf();";
-    match policy == SlotPolicy::Bounded && server.slot.is_none() {
+    match policy == SlotPolicy::Bounded && needs_slot {
         true => findings.error(format!("{problem}, and the engine makes none without --unbounded-slot"), fix),
         false => findings.warning(problem, fix),
     }

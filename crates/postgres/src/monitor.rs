@@ -175,7 +175,9 @@ impl Monitor<'_> {
     /// Does what the event triggers have missed, or what they would do if there are none. Returns false if a table was locked.
     async fn keep_tables_writable(&mut self) -> Result<bool> {
         let sql = match self.session.acquired.installation.watchers {
-            Some(_) => "SELECT to_json(@name@.keep_missed_writable_as_installer() AND @name@.keep_missed_writable())",
+            Some(_) => {
+                "SELECT to_json(@name@.keep_missed_writable_as_installer() AND @name@.keep_missed_writable())"
+            }
             None => "SELECT to_json(@name@.keep_all_writable(NULL))",
         };
         answered(self.connection.json(&self.session.target.sql(sql), &[])).await

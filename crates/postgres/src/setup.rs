@@ -79,6 +79,7 @@ pub struct Schema {
 pub struct Slot {
     pub is_ours: bool,
     pub holder: Option<u32>,
+    pub is_temporary: bool,
     /// Whether the holder's ingester has been paused or cut off for 15 seconds.
     pub is_abandoned: bool,
     /// The confirmed position, or `None` while the slot is being made.

@@ -154,14 +154,16 @@ impl PostgresSource {
             SchemaState::Current => answered(preparing).await?,
             _ => timeout(INSTALL_TIMEOUT, preparing).await.map_err(|_| Error::Timeout)??,
         };
-        if answered(Server::inspect(&mut control, &self.target)).await?.slot.is_none() {
+        let lacks_slot = answered(Server::inspect(&mut control, &self.target)).await?.slot.is_none();
+        let makes_temporary = lacks_slot && self.target.slot == SlotPolicy::Temporary;
+        if lacks_slot {
             *self.stage.lock() = Stage::CreatingSlot;
-            if self.target.slot != SlotPolicy::Temporary {
+            if !makes_temporary {
                 setup::create_slot(&mut control, &server).await?;
             }
         }
         let (replication, holder, acquired) =
-            answered(self.start(address, &mut control, &server, installation)).await?;
+            answered(self.start(address, &mut control, &server, installation, makes_temporary)).await?;
 
         *self.own_walsender.lock() = Some(acquired.walsender.clone());
         let (identity, start, server) = (acquired.identity.clone(), acquired.start, acquired.primary.server);
@@ -221,9 +223,7 @@ impl PostgresSource {
         }
         findings.iter().for_each(|warning| tracing::warn!("{}", summary(warning)));
         self.stuck.note_recovery(server.last_recovery.as_deref());
-        if self.target.slot == SlotPolicy::Temporary {
-            setup::drop_slot(control, &server.slot_name).await?;
-        } else if found.schema == SchemaState::Current
+        if found.schema == SchemaState::Current
             && stuck::drop_given_up_slot(control, &server.slot_name, &self.target).await?
         {
             tracing::warn!(slot = server.slot_name, "replacing a slot that a leader has given up");
@@ -246,6 +246,7 @@ impl PostgresSource {
         control: &mut Connection,
         inspected: &Server,
         installation: Installation,
+        makes_temporary: bool,
     ) -> Result<(Connection, Option<Holder>, AcquiredSlot)> {
         let mut replication = Connection::open_for_replication(address).await?;
         let [system, timeline] = first_row(&mut replication, "IDENTIFY_SYSTEM").await?;
@@ -270,7 +271,7 @@ impl PostgresSource {
             "proto_version '2', streaming '{streaming}', publication_names '@name@,@name@_facts'"
         ));
         let slot = inspected.slot_name.clone();
-        if self.target.slot == SlotPolicy::Temporary {
+        if makes_temporary {
             // This comes last, since Postgres drops such a slot at any error of its connection.
             let create =
                 format!("CREATE_REPLICATION_SLOT \"{slot}\" TEMPORARY LOGICAL pgoutput (SNAPSHOT 'nothing')");

@@ -43,7 +43,7 @@ pub fn run(mut arguments: ServeArguments) -> Result<()> {
     }
     serve::run(&arguments)?;
     eprintln!(
-        "The replication slot has been dropped. The engine's schema and triggers stay. To remove them:\n  \
+        "The engine's schema and triggers stay, and so does its replication slot unless `dev` made it. To remove them:\n  \
          sharedview uninstall --name {} --database-url \"$DATABASE_URL\"",
         source.name
     );

@@ -189,7 +189,8 @@ async fn autovacuum_does_not_keep_the_trigger_out(options: PostgresOptions) -> R
     follower.join("t").await?;
     let slow = "autovacuum_enabled, autovacuum_vacuum_cost_delay = 100, autovacuum_vacuum_cost_limit = 1";
     postgres.execute(&format!("ALTER TABLE part SET ({slow})")).await?;
-    until(&postgres, "SELECT count(*) = 1 FROM pg_stat_progress_vacuum WHERE relid = 'part'::regclass").await?;
+    until(&postgres, "SELECT count(*) = 1 FROM pg_stat_progress_vacuum WHERE relid = 'part'::regclass")
+        .await?;
     postgres.execute(&format!("{LISTED}; {UPDATE}")).await
 }
 
@@ -207,7 +208,9 @@ async fn an_index_that_is_not_on_record_is_found_by_the_row_filter_that_needs_it
         postgres.execute(&format!("{TABLE}; {unfit}; {BY_INDEX}; {filtered}")).await?;
         follower.join("t").await?;
         postgres.execute(loss).await?;
-        postgres.execute("ALTER PUBLICATION theirs SET TABLE t (id, tenant, note) WHERE (tenant = 1)").await?;
+        postgres
+            .execute("ALTER PUBLICATION theirs SET TABLE t (id, tenant, note) WHERE (tenant = 1)")
+            .await?;
         postgres.execute("UPDATE t SET tenant = 1; DROP PUBLICATION theirs; DROP TABLE t").await?;
         assert_eq!(follower.news().await?.last().unwrap(), "left");
     }

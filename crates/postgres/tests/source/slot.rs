@@ -5,7 +5,7 @@ use std::cell::Cell;
 use anyhow::{Result, ensure};
 use sv_model::Catalog;
 use sv_ports::{IngestError, Source};
-use sv_postgres::{Config, PostgresSource};
+use sv_postgres::{Config, PostgresSource, SlotPolicy};
 use sv_testbed::{Link, Postgres, PostgresOptions, Proxy};
 
 use crate::follower::{Follower, LIMIT, name, refusal, start, until};
@@ -16,6 +16,7 @@ on_each_version!(
     a_holder_that_has_stopped_reading_can_be_evicted,
     the_stream_resumes_exactly_after_what_was_acknowledged,
     a_slot_that_cannot_go_on_is_replaced,
+    a_lost_slot_is_replaced_by_an_unbounded_one_only_if_that_is_allowed,
     a_slot_is_replaced_once_however_many_have_failed_on_it,
     a_slot_is_replaced_though_each_session_fails_before_it_reads_why,
     a_value_that_cannot_be_streamed_costs_the_slot_only_if_it_commits,
@@ -418,4 +419,20 @@ async fn even_if_it_is_made_while_the_engine_connects(options: PostgresOptions) 
     postgres.execute("COMMIT PREPARED 'first'").await?;
     assert_eq!(follower.news().await?, ["> 1|~"]);
     Ok(())
+}
+
+/// To lift the limit is the first thing that an operator tries after losing a slot to it.
+async fn a_lost_slot_is_replaced_by_an_unbounded_one_only_if_that_is_allowed(
+    options: PostgresOptions,
+) -> Result<()> {
+    let (mut postgres, follower) = start(options.set("max_slot_wal_keep_size", 0), "").await?;
+    follower.stop(&postgres).await?;
+    postgres.execute("SELECT pg_switch_wal(); SELECT lo_create(0), pg_switch_wal(); CHECKPOINT").await?;
+    until(&postgres, "SELECT wal_status = 'lost' FROM pg_replication_slots").await?;
+    postgres.set("max_slot_wal_keep_size", -1);
+    postgres.restart().await?;
+    let config = Config::new(postgres.url());
+    assert!(refusal(PostgresSource::new(config.clone())?.open(false).await).contains("--unbounded-slot"));
+    let allowed = PostgresSource::new(Config { slot: SlotPolicy::Unbounded, ..config })?;
+    Follower::take(&allowed, Catalog::default()).await?.news().await.map(drop)
 }

@@ -71,9 +71,7 @@ async fn dev_leaves_no_slot_even_if_it_is_killed() -> Result<()> {
     let postgres = Postgres::start_with(PostgresOptions::default().set("max_slot_wal_keep_size", -1)).await?;
     let (folder, database) = (Scratch::new("dev")?, postgres.connect().await?);
     postgres.execute(TASKS).await?;
-    let left_over = "SELECT pg_create_logical_replication_slot('sharedview_' || oid, 'pgoutput')
-        FROM pg_database WHERE datname = current_database()";
-    for (before, rows) in [("", &[1, 2][..]), ("DELETE FROM tasks WHERE id = 2", &[1]), (left_over, &[1])] {
+    for (before, rows) in [("", &[1, 2][..]), ("DELETE FROM tasks WHERE id = 2", &[1])] {
         postgres.execute(before).await?;
         let (dev, client) =
             start(Command::new(env!("CARGO_BIN_EXE_sharedview")).arg("dev"), &postgres, &folder).await?;
@@ -86,6 +84,49 @@ async fn dev_leaves_no_slot_even_if_it_is_killed() -> Result<()> {
         .await?;
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn dev_neither_waits_for_the_slot_of_a_running_serve_nor_drops_that_of_a_stopped_one() -> Result<()> {
+    let (postgres, folder) = (Postgres::start().await?, Scratch::new("dev")?);
+    postgres.execute(TASKS).await?;
+    let (url, database) = (postgres.url(), postgres.connect().await?);
+    let until_slot = async |is_active: bool| {
+        let slot = "SELECT FROM pg_replication_slots WHERE active = $1 AND NOT temporary";
+        let is_so = async || {
+            ensure!(database.query(slot, &[&is_active]).await?.len() == 1);
+            Ok(())
+        };
+        eventually("the slot", PATIENCE, is_so).await
+    };
+    let (port, log) = (free_port()?, folder.join("serve.log"));
+    let mut serve = Command::new(env!("CARGO_BIN_EXE_sharedview"));
+    serve.args(["serve", "--insecure", "--database-url", &url, "--listen", &format!("127.0.0.1:{port}")]);
+    let serve = Process::spawn(serve.current_dir(folder.path()), &log)?;
+    let is_ready = async || {
+        ensure!(fs::read_to_string(&log)?.contains("listening"));
+        ensure!(Client::new(port).get("/v1/health").await.status == 200);
+        Ok(())
+    };
+    eventually("serve to be ready", PATIENCE, is_ready).await?;
+    let mut dev = Command::new(env!("CARGO_BIN_EXE_sharedview"));
+    let refusal = start(dev.args(["dev", "--data-dir", "other"]), &postgres, &folder);
+    let is_refused = async || {
+        ensure!(fs::read_to_string(folder.join("dev.log"))?.contains("give `dev` another --name"));
+        Ok(())
+    };
+    tokio::select! {
+        refused = eventually("a refusal", PATIENCE, is_refused) => refused?,
+        started = refusal => panic!("{:?}", started.map(drop)),
+    }
+
+    drop(serve);
+    until_slot(false).await?;
+    let (dev, client) =
+        start(Command::new(env!("CARGO_BIN_EXE_sharedview")).arg("dev"), &postgres, &folder).await?;
+    assert_eq!(ids(&client.get("/v1/shape?table=tasks&offset=-1").await.messages()), [1, 2]);
+    drop(dev);
+    until_slot(false).await
 }
 
 #[tokio::test]
