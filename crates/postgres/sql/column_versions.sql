@@ -26,10 +26,20 @@ CREATE OR REPLACE FUNCTION @name@.is_kept_since(replacer xid8) RETURNS bool LANG
   SELECT EXISTS (SELECT FROM @name@.own_slot() WHERE @name@.full_xid(catalog_xmin, pg_snapshot_xmax(pg_current_snapshot())) <= replacer)
 $$;
 
+-- At least how many versions of the row have been replaced since the `earlier` entry. Only that entry's page is searched, since
+-- a version in another could be an older one.
+CREATE OR REPLACE FUNCTION @name@.count_replaced_since(entry jsonb, earlier jsonb) RETURNS int LANGUAGE plpgsql AS $$
+BEGIN
+  IF entry -> 'file' <> earlier -> 'file' THEN RETURN (entry -> 'made' <> earlier -> 'made')::int; END IF;
+  RETURN (SELECT count(*) FROM @name@.attribute_versions(ARRAY[(earlier ->> 'place')::tid])
+    WHERE latest = (entry ->> 'place')::tid AND place <> ALL ((earlier ->> 'others')::tid[] || latest));
+END $$;
+
 -- Adds to a column's new `entry` what can be proved of its older versions, since hidden ones can take the place of any that
 -- Postgres removes. All but `loose` of them were replaced no earlier than the transaction `since`. The places `first` include
 -- the one that the row's index entry leads to. Postgres empties that before any other, and cannot use it again.
 -- They are dropped if the row may have had another entry unseen: `is_passed` says that the slot has passed a write since `earlier`.
+-- `held` counts versions that were replaced no earlier than `since`, including those in pages that the row has left.
 CREATE OR REPLACE FUNCTION @name@.with_proofs(entry jsonb, earlier jsonb, is_new_column bool) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   others tid[] := entry ->> 'others';
@@ -38,7 +48,8 @@ DECLARE
   first tid[] := earlier ->> 'first';
 BEGIN
   IF is_new_column THEN
-    RETURN entry || jsonb_build_object('since', pg_current_xact_id()::text, 'loose', 0, 'first', (others || place)::text);
+    RETURN entry || jsonb_build_object('since', pg_current_xact_id()::text, 'loose', 0, 'first', (others || place)::text,
+      'held', CASE WHEN (entry ->> 'moves')::int > 0 THEN cardinality(array_positions(@name@.all_replaced_attributes(), place)) END);
   END IF;
   IF earlier ->> 'timeline' <> @name@.current_timeline() OR (earlier ->> 'is_passed')::bool THEN first := NULL; END IF;
   -- If the row has a new index entry, the old one's place can be used again.
@@ -47,7 +58,8 @@ BEGIN
   RETURN entry || jsonb_build_object('first', CASE WHEN is_same_file THEN first::text
       WHEN entry -> 'made' = earlier -> 'made' THEN ARRAY[place]::text END)
     || CASE WHEN (is_same_file OR first IS NOT NULL) AND @name@.is_kept_since((earlier ->> 'since')::xid8)
-      THEN jsonb_build_object('since', earlier -> 'since', 'loose', earlier -> 'loose')
+      THEN jsonb_build_object('since', earlier -> 'since', 'loose', earlier -> 'loose', 'held', @name@.count_replaced_since(entry, earlier)
+        + greatest((earlier ->> 'held')::int, cardinality((earlier ->> 'others')::tid[]) - (earlier ->> 'loose')::int, 0))
       ELSE jsonb_build_object('loose', greatest(cardinality(others) + (entry ->> 'moves')::int - 1, 0), 'since',
         least(@name@.full_xid((entry ->> 'made')::xid, pg_current_xact_id()), pg_current_xact_id())::text) END;
 END $$;
@@ -117,7 +129,7 @@ DECLARE
   loose int;
 BEGIN
   FOR known IN SELECT rewritten.*, proofs.* FROM @name@.rewritten_columns(parent) rewritten JOIN @name@.followed ON member = parent,
-        jsonb_to_record(column_versions -> number::text) proofs(since xid8, loose int, first tid[], timeline text)
+        jsonb_to_record(column_versions -> number::text) proofs(since xid8, loose int, held int, first tid[], timeline text)
       WHERE @name@.transaction_status(writer) = 'committed' LOOP
     IF known.timeline <> @name@.current_timeline() OR @name@.checked_writer(parent, known.number, known.made::text)::xid <> known.writer THEN
       RETURN true;
@@ -136,7 +148,8 @@ BEGIN
       -- Places say nothing once pg_attribute has been rewritten, so the versions can only be counted.
       replaced := coalesce(replaced, @name@.all_replaced_attributes());
       IF replaced IS NULL OR greatest(cardinality(array_positions(replaced, known.visible)), moves)
-          > 2 + greatest(greatest(cardinality(known.others), known.moves) - loose, 0) THEN
+          > 2 + greatest(greatest(cardinality(known.others), known.moves) - loose, 0,
+            CASE WHEN @name@.is_kept_since(known.since) THEN known.held END) THEN
         RETURN true;
       END IF;
     END IF;

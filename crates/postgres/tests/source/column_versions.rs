@@ -14,6 +14,7 @@ on_each_version!(
     nor_do_they_once_the_row_has_another_index_entry,
     nor_if_it_got_that_while_its_table_had_left,
     a_vacuum_alone_costs_nothing,
+    versions_on_both_sides_of_a_page_boundary_are_counted_exactly,
 );
 
 const DEFAULTED: &str = "ALTER TABLE s.t ADD b timestamp DEFAULT '2000-01-01'";
@@ -157,6 +158,42 @@ async fn a_vacuum_alone_costs_nothing(options: PostgresOptions) -> Result<()> {
         let mut follower = follow_after(&world, migration).await?;
         release_old_versions(&world, &mut follower).await?;
         assert_eq!(unattended(&world, follower, &[vacuum, WITNESS]).await?, ["> 1"], "{vacuum}");
+    }
+    Ok(())
+}
+
+/// Fills the last page of `pg_attribute` until it has room for `#` more plain rows.
+const LEAVE_ROOM: &str = "CREATE TABLE s.padding (); DO $$ DECLARE item int; previous int; capacity int; BEGIN
+    FOR n IN 1..200 LOOP
+      EXECUTE format('ALTER TABLE s.padding ADD c%s int', n);
+      item := (SELECT (ctid::text::point)[1] FROM pg_attribute WHERE attrelid = 's.padding'::regclass AND attnum = n);
+      IF item = 1 THEN capacity := previous; END IF;
+      IF item = capacity - # THEN RETURN; END IF;
+      previous := item;
+    END LOOP;
+    RAISE 'the page was not filled';
+  END $$";
+
+/// An undone rename leaves just two versions, so counting one old version too many would hide it.
+async fn versions_on_both_sides_of_a_page_boundary_are_counted_exactly(
+    options: PostgresOptions,
+) -> Result<()> {
+    let world = start(options).await?;
+    let client = world.postgres.connect().await?;
+    let has_moved = "SELECT sharedview.count_column_moves('s.t'::regclass, 6) > 0";
+    for room in 1..=3 {
+        let padding = LEAVE_ROOM.replace('#', &room.to_string());
+        let migration = format!("{padding}; {DEFAULTED} NOT NULL; ALTER TABLE s.t ALTER b DROP DEFAULT");
+        for hidden in ["", &world.switched_off(RENAMES)] {
+            let follower = follow_after(&world, &migration).await?;
+            assert!(client.query_one(has_moved, &[]).await?.get::<_, bool>(0), "room for {room}");
+            let steps = [hidden, "VACUUM FULL pg_attribute, s.t", WITNESS];
+            let news = unattended(&world, follower, &steps).await?;
+            match hidden {
+                "" => assert_eq!(news, ["> 1"], "room for {room}"),
+                _ => assert_eq!(news[..2], ["left", "> 1"], "room for {room}"),
+            }
+        }
     }
     Ok(())
 }
