@@ -4,12 +4,13 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use serde_json::json;
+use serde_json::{Value, json};
 use sv_testbed::{
-    Balancer, Cluster, ClusterOptions, EngineOptions, Node, Postgres, PostgresOptions, Process, Scratch,
-    eventually, free_port, install, libraries,
+    Balancer, Cluster, ClusterOptions, Engine, EngineOptions, Node, Postgres, PostgresOptions, Process,
+    Scratch, eventually, free_port, install, libraries,
 };
 
 use super::small;
@@ -59,16 +60,70 @@ async fn run(name: &str, browser: Option<Command>) -> Result<()> {
         "serves": describe(&cluster.serve), "stores": describe(&cluster.store),
         "browser": browser.as_ref().and_then(|browser| browser.get_program().to_str()),
     });
-    let mut node = Command::new("node");
-    node.current_dir(&package).env("SETTING", setting.to_string());
-    node.args(["--import", "tsx", "--test-reporter", "spec", &format!("test/live/{name}.test.ts")]);
+    let mut node = node(&package, name, &setting);
     node.envs(browser.iter().flat_map(Command::get_envs).filter_map(|(name, value)| Some((name, value?))));
-    let mut tests = Process::spawn(&mut node, &folder.join("log"))?;
+    finish(Process::spawn(&mut node, &folder.join("log"))?, &folder).await
+}
+
+fn node(package: &Path, name: &str, setting: &Value) -> Command {
+    let mut node = Command::new("node");
+    node.current_dir(package).env("SETTING", setting.to_string());
+    node.args(["--import", "tsx", "--test-reporter", "spec", &format!("test/live/{name}.test.ts")]);
+    node
+}
+
+async fn finish(mut tests: Process, folder: &Scratch) -> Result<()> {
     let ended = || std::future::ready(tests.exit_status().context("they have not ended"));
     let status = eventually("the tests", 4 * PATIENCE, ended).await;
     println!("{}", fs::read_to_string(folder.join("log"))?);
     ensure!(status?.success(), "the tests failed");
     Ok(())
+}
+
+fn copy(from: &Path, to: &Path) -> Result<()> {
+    _ = fs::remove_dir_all(to);
+    ensure!(Command::new("cp").arg("-pR").arg(from).arg(to).status()?.success());
+    Ok(())
+}
+
+/// The tests ask for a snapshot or a restore by making a file of that name. A restore with memory is imitated as in
+/// `protocol/witnesses.rs`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_client_keeps_what_a_restore_has_undone() -> Result<()> {
+    let (mut postgres, folder) = (Postgres::start().await?, Scratch::new("client")?);
+    let package = copy_package(folder.path())?;
+    let options = small().engine.flag("--secret", SECRET).flag("--database-url", postgres.url());
+    let mut engine = Engine::start_with(options).await?;
+    let setting = json!({ "url": engine.url(), "databaseUrl": postgres.url(), "secret": SECRET });
+    let mut tests = Process::spawn(&mut node(&package, "restores", &setting), &folder.join("log"))?;
+    let (saved_engine, saved_postgres) = (folder.join("engine"), folder.join("postgres"));
+    while tests.exit_status().is_none() {
+        let actions = ["snapshot", "restore", "restore-with-memory"];
+        let Some(action) = actions.into_iter().find(|name| package.join(name).exists()) else {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            continue;
+        };
+        if action == "snapshot" {
+            engine.stop().await?;
+            postgres.pause();
+            copy(&engine.data_dir(), &saved_engine)?;
+            copy(postgres.data_dir(), &saved_postgres)?;
+            postgres.resume();
+        } else {
+            engine.kill();
+            postgres.crash();
+            copy(&saved_engine, &engine.data_dir())?;
+            copy(&saved_postgres, postgres.data_dir())?;
+            postgres.restart().await?;
+            postgres.execute(&fs::read_to_string(package.join(format!("{action}.sql")))?).await?;
+        }
+        if action == "restore-with-memory" {
+            postgres.execute("SELECT setval('sharedview.vouched', sharedview.head())").await?;
+        }
+        engine.restart().await?;
+        fs::remove_file(package.join(action))?;
+    }
+    finish(tests, &folder).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
