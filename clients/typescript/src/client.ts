@@ -35,6 +35,7 @@ export class LiveClient implements Client {
   /** The client goes on without a store that it could not read, so nothing is ever saved. */
   #loadFailure?: { error: unknown }
   #hold?: Timer
+  #held: QueryKey[] = []
   #heldSince?: number
   #isStepping = false
 
@@ -61,6 +62,7 @@ export class LiveClient implements Client {
     this.#uses.set(key, { count: use.count + 1 })
     const query = new LiveQuery(this.#host, key, raw, patience)
     this.#queries.add(query)
+    this.#setHold(this.#held)
     this.#dispatch({ type: "open", query: key })
     return query as Query as Query<T>
   }
@@ -88,8 +90,8 @@ export class LiveClient implements Client {
 
   async refresh(): Promise<void> {
     await this.#network.token.refresh()
-    this.#dispatch({ type: "retry", onlyDenied: false })
-    await this.#network.renewTickets()
+    this.#dispatch({ type: "refresh" })
+    await this.#network.refreshTickets()
   }
 
   async saved(): Promise<void> {
@@ -125,6 +127,7 @@ export class LiveClient implements Client {
 
   #release(query: LiveQuery) {
     this.#queries.delete(query)
+    this.#setHold(this.#held)
     if (--this.#uses.get(query.key)!.count === 0) this.#closeIn(query.key, this.#options.keep ?? 0)
   }
 
@@ -154,6 +157,8 @@ export class LiveClient implements Client {
   }
 
   #step(event: Event) {
+    // A listener has closed the query and opened it again, and the new one may have been seen to be ready.
+    if (event.type === "close" && this.#uses.has(event.query)) return
     const effects = this.#core.step(event)
     if (event.type === "restore") {
       this.#network.resume()
@@ -176,7 +181,9 @@ export class LiveClient implements Client {
   /** The time counts from when publishing stopped, or queries that refetch in turn could stop it for ever. */
   #setHold(keys: QueryKey[]) {
     clearTimeout(this.#hold)
+    this.#held = keys
     this.#heldSince = keys.length > 0 ? (this.#heldSince ?? Date.now()) : undefined
+    if (keys.length === 0 || this.#closed.signal.aborted) return
     const asked = new Map<QueryKey, number>()
     for (const { key, patience } of this.#queries) asked.set(key, Math.max(patience, asked.get(key) ?? 0))
     const patienceOf = (key: QueryKey) => asked.get(key) ?? this.#patience

@@ -13,7 +13,7 @@ import { QueryError, type Status } from "./api.js"
 import type { Column, Delta, QueryKey, ResumeToken, RowKey, SavedQuery, Table } from "./delta.js"
 import { isPersonal, isProxied } from "./keys.js"
 import type { CheckpointFrame, Cursor, EndedFrame, Message, NodeFrame, Schema } from "./protocol.js"
-import { describe, isTransient, MAX_SHAPES } from "./protocol.js"
+import { describe, isTransient, MAX_SHAPES, refusesOffset } from "./protocol.js"
 import { type Advance, type Edit, State } from "./state.js"
 
 /** A whole response to a `fetch` effect. */
@@ -32,8 +32,10 @@ export type Event =
   | { type: "restore"; saved: Delta | undefined }
   | { type: "open" | "close"; query: QueryKey }
   | { type: "user"; user: string }
-  /** Queries that have failed try again, or only those that were denied access. */
-  | { type: "retry"; onlyDenied: boolean }
+  /** There is a new token, so queries that were denied access try again. */
+  | { type: "retry" }
+  /** The app says that its user may have changed. */
+  | { type: "refresh" }
   | { type: "page"; id: number; page: Page }
   /** What a request got in place of a page. The status is 503 if there was no response. */
   | ({ type: "refused" } & Refusal)
@@ -122,7 +124,7 @@ export class Core {
   step(event: Event): Effect[] {
     this.#handle(event)
     // The commonest events change nothing that can be seen.
-    const isSilent = ["heartbeat", "opened", "page", "changes"].includes(event.type) && this.#effects.length === 0
+    const isSilent = ["opened", "page", "changes"].includes(event.type) && this.#effects.length === 0
     if (!isSilent) this.#publish()
     return this.#effects.splice(0)
   }
@@ -152,7 +154,9 @@ export class Core {
     else if (event.type === "open") this.#open(event.query)
     else if (event.type === "close") this.#close(event.query)
     else if (event.type === "user") this.#changeUser(event.user)
-    else if (event.type === "retry") this.#retry(event.onlyDenied)
+    else if (event.type === "retry") this.#restart(({ life, error }) => !life && isDenial(error?.status))
+    else if (event.type === "refresh") this.#refresh()
+    else if (event.type === "heartbeat") this.#isCurrent = false
     else if (event.type === "page" && life) this.#takePage(life, event.page)
     else if (event.type === "changes" && life) this.#keepAside(life, event.messages)
     else if (event.type === "checkpoint") this.#accept(event)
@@ -208,18 +212,23 @@ export class Core {
   #changeUser(user: string) {
     const isChange = user !== this.#user && this.#user !== undefined
     this.#user = user
-    for (const query of isChange ? this.#queries.values() : []) {
-      if (!isPersonal(query.key)) continue
-      this.#withdrawn.add(query.key)
-      Object.assign(query, { failures: 0, error: undefined, wasUnauthorized: false })
-      this.#begin(query)
-    }
+    if (isChange) this.#restart(({ key }) => isPersonal(key))
   }
 
-  #retry(onlyDenied: boolean) {
+  /**
+   * A proxy may know its user by a cookie. A member's next ticket shows whether that has changed, but a first sync that is
+   * under way would bring the former user's rows with the former user's ticket.
+   */
+  #refresh() {
+    this.#restart(({ key, life }) => !life || (isProxied(key) && !isAtCursor(life)))
+  }
+
+  /** Withdraws some queries, and begins them as if they were new. */
+  #restart(isChosen: (query: QueryRecord) => boolean) {
     for (const query of this.#queries.values()) {
-      if (query.life || (onlyDenied && !isDenial(query.error?.status))) continue
-      Object.assign(query, { failures: 0, error: undefined })
+      if (!isChosen(query)) continue
+      this.#withdrawn.add(query.key)
+      Object.assign(query, { failures: 0, error: undefined, wasUnauthorized: false })
       this.#begin(query)
     }
   }
@@ -321,7 +330,8 @@ export class Core {
     const isEnded = type === "ended"
     const wasMember = life.stage === "member"
     if (isEnded) life.stage = wasMember ? "out" : "fetching"
-    if (status === 409) {
+    // A node takes an offset that is far beyond the end of the log for a mistake, but ours came from a node.
+    if (status === 409 || ((isEnded || life.offset !== "-1") && refusesOffset(status, body))) {
       if (headers["sharedview-refetch-reason"] === "other_query") this.#doubtUser(query)
       this.#refetch(query, headers["electric-handle"])
     } else if (!isTransient(status) && (status !== 401 || (!isEnded && query.wasUnauthorized))) {

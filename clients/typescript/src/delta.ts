@@ -120,7 +120,12 @@ export class DeltaSum implements Delta {
     for (const [key, query] of next.queries) put(this.queries, key, query)
     for (const [query, changes] of next.members) {
       const members = this.members.get(query) ?? new Map()
-      for (const [key, sortKey] of changes) put(members, key, sortKey)
+      for (const [key, sortKey] of changes) {
+        // No query had a row that has come since the first state, so its leaving needs no record.
+        if (sortKey === null && !this.rows.get(key)?.before && (this.rows.has(key) || next.rows.has(key))) {
+          members.delete(key)
+        } else put(members, key, sortKey)
+      }
       if (members.size > 0) this.members.set(query, members)
       else this.members.delete(query)
     }

@@ -26,6 +26,8 @@ interface Requests {
   /** When the ticket should be renewed, by the wall clock, which goes on while a device sleeps. */
   renewAt: number
   renewal?: Promise<void>
+  /** How often the app has said that its user may have changed. An answer from before the last time is dropped. */
+  refreshes: number
   timer?: Timer
 }
 
@@ -58,7 +60,7 @@ export class Network {
     this.token = new Token(options.token, {
       user: (user) => dispatch({ type: "user", user }),
       changed: (token) => this.#sendToken(token),
-      renewed: () => dispatch({ type: "retry", onlyDenied: true }),
+      renewed: () => dispatch({ type: "retry" }),
       error: report,
     })
     this.#connection = new Connection(
@@ -96,7 +98,7 @@ export class Network {
     } else if (effect.type === "reconnect") {
       this.#connection.retry()
     } else if (effect.type === "renew") {
-      void this.renewTickets(effect.id)
+      for (const life of this.#ticketed()) if (life.id === (effect.id ?? life.id)) void this.#renew(life)
     }
   }
 
@@ -107,9 +109,10 @@ export class Network {
     if (entries.length > 0) this.#connection.start()
   }
 
-  async renewTickets(id?: number) {
-    const entries = this.#core.opening().entries.filter((it) => isProxied(it.query) && it.id === (id ?? it.id))
-    await Promise.all(entries.map((entry) => this.#renew(this.#requestsOf(entry))))
+  async refreshTickets() {
+    const lives = this.#ticketed()
+    for (const life of lives) [life.renewal, life.refreshes] = [undefined, life.refreshes + 1]
+    await Promise.all(lives.map((life) => this.#renew(life)))
   }
 
   close() {
@@ -126,9 +129,14 @@ export class Network {
       ended: new AbortController(),
       patience: REQUEST_PATIENCE,
       renewAt: 0,
+      refreshes: 0,
     }
     this.#lives.set(id, life)
     return life
+  }
+
+  #ticketed(): Requests[] {
+    return [...this.#lives.values()].filter(({ id, query }) => isProxied(query) && this.#core.isOnChannel(id))
   }
 
   #forget(id: number) {
@@ -155,9 +163,7 @@ export class Network {
   async #prepare() {
     const { entries } = this.#core.opening()
     if (entries.some(({ query }) => isPersonal(query))) await this.token.update()
-    const due = [...this.#lives.values()].filter(({ id, query, renewAt }) => {
-      return isProxied(query) && renewAt <= Date.now() && this.#core.isOnChannel(id)
-    })
+    const due = this.#ticketed().filter(({ renewAt }) => renewAt <= Date.now())
     if (due.length === 0) return
     await Promise.race([Promise.all(due.map((life) => this.#renew(life))), sleep(TICKET_PATIENCE, this.#closed.signal)])
   }
@@ -171,9 +177,9 @@ export class Network {
     if (answer) this.#dispatch(answer.event)
   }
 
-  /** Returns nothing if the life has ended before the request could be made. */
+  /** Returns nothing if the life has ended before the request could be made, or if the app has refreshed since. */
   async #ask(life: Requests, place: Record<string, string | undefined>, isRetry: boolean): Promise<Answer | undefined> {
-    const { id, query, patience, ended } = life
+    const { id, query, patience, ended, refreshes } = life
     const init: RequestInit = isRetry ? { cache: "reload" } : {}
     if (isPersonal(query)) {
       const waiting = new AbortController()
@@ -188,6 +194,7 @@ export class Network {
     const url = withParameters((isProxied(query) ? "" : this.#url) + this.#pathOf(query), place)
     if (!this.#hasOwnFetch && !resolve(url)) return refusal(id, 400, `${urlOf(query)} is not a whole URL`)
     const answer = await ask(this.#fetch, { id, query, url, init, patience, signal: ended.signal })
+    if (refreshes !== life.refreshes) return
     if (answer.hasTimedOut) life.patience *= 2
     life.retryAfter = answer.retryAfter
     if (answer.ticket && isProxied(query)) {
@@ -209,8 +216,8 @@ export class Network {
   #renew(life: Requests, failures = 0): Promise<void> {
     life.renewAt = 0
     life.renewal ??= this.#ask(life, { offset: "now" }, false).then((answer) => {
-      life.renewal = undefined
       if (!answer || life.ended.signal.aborted) return
+      life.renewal = undefined
       const { event, ticket } = answer
       if (event.type === "page") {
         if (this.#core.isOnChannel(life.id)) this.#connection.send({ type: "token", token: ticket!, ids: [life.id] })

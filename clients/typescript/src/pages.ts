@@ -35,11 +35,9 @@ export async function ask(fetch: Fetch, { id, query, url, init, patience, signal
   let timer: Timer | undefined
   const expectMore = () => {
     clearTimeout(timer)
-    timer = setTimeout(abort, patience)
+    if (!request.signal.aborted) timer = setTimeout(abort, patience)
   }
-  signal.addEventListener("abort", abort)
-  expectMore()
-  try {
+  const read = async () => {
     const response = await fetch(url, { ...init, signal: request.signal })
     let text = ""
     await readText(response, (more) => {
@@ -47,10 +45,18 @@ export async function ask(fetch: Fetch, { id, query, url, init, patience, signal
       expectMore()
     })
     return interpret(id, query, response, text)
+  }
+  // Node 20 never finishes reading a body that is aborted while it is being inflated.
+  const aborted = new Promise<never>((_, reject) => request.signal.addEventListener("abort", () => reject("silence")))
+  signal.addEventListener("abort", abort)
+  expectMore()
+  try {
+    return await Promise.race([read(), aborted])
   } catch (error) {
     // The changes since the last page are more than a string can hold. A new first sync comes in pages.
     if (error instanceof RangeError) return refusal(id, 409, undefined)
-    return { ...refusal(id, 503, `no whole response: ${error}`), hasTimedOut: request.signal.aborted }
+    const cause = error instanceof Error && error.cause ? ` (${error.cause})` : ""
+    return { ...refusal(id, 503, `no whole response: ${error}${cause}`), hasTimedOut: request.signal.aborted }
   } finally {
     clearTimeout(timer)
     signal.removeEventListener("abort", abort)

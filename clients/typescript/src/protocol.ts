@@ -63,6 +63,9 @@ export const MAX_SHAPES = 1000
 /** Whether the same request may succeed later, or on another node. */
 export const isTransient = (status: number): boolean => status === 408 || status === 429 || status >= 500
 
+export const refusesOffset = (status: number, body: unknown): boolean =>
+  status === 400 && (body as { errors?: { offset?: unknown } } | undefined)?.errors?.offset !== undefined
+
 /** The text of an error's body, which may be a proxy's. */
 export function describe(status: number, body: unknown): string {
   const { message, errors } = (body ?? {}) as { message?: unknown; errors?: object }

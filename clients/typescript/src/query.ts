@@ -26,21 +26,26 @@ export class LiveQuery implements Query {
   #told: unknown[]
   #waiting?: { promise: Promise<void>; resolve(): void; reject(error: unknown): void; outcome?: string }
   #closed?: Snapshot
+  /** Why an equal query had failed. Opening this one tries again, but in a listener only once that has returned. */
+  readonly #formerError?: Error
 
   constructor(host: Host, key: QueryKey, isRaw: boolean, patience: number) {
     this.patience = patience
     this.key = key
     this.#host = host
     this.#isRaw = isRaw
+    if (host.core.status(key) === "error") this.#formerError = host.core.error(key)
     this.#told = this.#summary()
   }
 
   get status() {
-    return this.#closed?.status ?? this.#host.core.status(this.key)
+    const status = this.#closed?.status ?? this.#host.core.status(this.key)
+    return status === "error" && !this.error ? "loading" : status
   }
 
   get error() {
-    return this.#closed?.error ?? this.#host.core.error(this.key)
+    const error = this.#closed?.error ?? this.#host.core.error(this.key)
+    return error === this.#formerError ? undefined : error
   }
 
   get rows(): readonly Row[] {

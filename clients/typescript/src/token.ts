@@ -15,7 +15,7 @@ export interface TokenEvents {
   user(user: string): void
   /** The channel's shapes need this token. */
   changed(token: string): void
-  /** A token that came by itself, and not for a request, differs from the one before it. */
+  /** There is a token that may be let in where the former was not. */
   renewed(): void
   error(error: unknown): void
 }
@@ -34,6 +34,8 @@ export class Token {
   #calledAt = 0
   #noticedAt = 0
   #timer?: Timer
+  #announcing?: Timer
+  #announcedAt = -Infinity
   #isSynchronous = false
   #isClosed = false
 
@@ -89,6 +91,7 @@ export class Token {
   close() {
     this.#isClosed = true
     clearTimeout(this.#timer)
+    clearTimeout(this.#announcing)
   }
 
   /** A function that signs a token for each call may put other claims in each. */
@@ -107,25 +110,35 @@ export class Token {
 
   #take(given: string | null | undefined) {
     const text = given || undefined
+    const former = this.text
     this.text = text
     this.#events.user(userOf(text))
     const isWanted = text !== this.#sent && (this.#isDue || rightsOf(text) !== rightsOf(this.#sent))
     if (isWanted) [this.#sent, this.#isDue] = [text, false]
     if (isWanted && text) this.#events.changed(text)
+    if (former && text !== former && (isWanted || expiryOf(former) <= Date.now())) this.#announce()
     if (isWanted || !this.#timer) this.#schedule()
+  }
+
+  /** A query that tries again asks for a token, and each may be new, so this is done seldom. */
+  #announce() {
+    if (this.#announcing || this.#isClosed) return
+    const time = Math.min(Math.max(this.#announcedAt + POLL_TIME - Date.now(), 0), POLL_TIME)
+    this.#announcing = setTimeout(() => {
+      ;[this.#announcing, this.#announcedAt] = [undefined, Date.now()]
+      this.#events.renewed()
+    }, time)
   }
 
   #schedule() {
     clearTimeout(this.#timer)
     if (this.#isClosed || typeof this.#source !== "function") return
-    const left = (claimsOf(this.#sent)?.exp ?? 0) * 1000 - Date.now()
+    const left = expiryOf(this.#sent) - Date.now()
     const time = left > 0 ? Math.min(Math.max(left / 2, MIN_RENEWAL_TIME), MAX_RENEWAL_TIME) : POLL_TIME
-    this.#timer = setTimeout(async () => {
-      const former = this.text
+    this.#timer = setTimeout(() => {
       this.#isDue = true
       this.#schedule()
-      await this.update().catch(() => {})
-      if (this.text !== former) this.#events.renewed()
+      this.update().catch(() => {})
     }, time)
   }
 }
@@ -139,6 +152,8 @@ function claimsOf(token: string | null | undefined): { sub?: unknown; iss?: unkn
     return undefined
   }
 }
+
+const expiryOf = (token: string | undefined) => (claimsOf(token)?.exp ?? 0) * 1000
 
 /** All tokens that are not JWTs name one user. The engine tells those apart, as it does tokens with other claims. */
 function userOf(token: string | null | undefined): string {

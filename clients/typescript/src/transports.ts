@@ -18,6 +18,9 @@ export interface LinkEvents {
   end(refusal?: QueryError): void
 }
 
+/** A wrapper of a WebSocket may lack this constant. */
+const OPEN = 1
+
 export function openWebSocket(Socket: typeof WebSocket, url: string, first: OpenFrame[], events: LinkEvents): Link {
   const socket = new Socket(url.replace(/^http/, "ws"))
   const unsent: ClientFrame[] = [...first]
@@ -37,7 +40,7 @@ export function openWebSocket(Socket: typeof WebSocket, url: string, first: Open
   return {
     send(frame) {
       unsent.push(frame)
-      if (socket.readyState === socket.OPEN) flush()
+      if (socket.readyState === OPEN) flush()
       return true
     },
     close() {

@@ -31,6 +31,11 @@ test("a whole state keeps no trace of what has gone", () => {
   assert.deepEqual([sum.rows.size, sum.queries.size, sum.members.size], [0, 0, 0])
 })
 
+test("a sum that waits for a store does not grow with rows that come and go", () => {
+  const sum = new DeltaSum(step(2, undefined, one)).add(step(3, one))
+  assert.deepEqual([sum.rows.size, sum.members.size], [0, 0])
+})
+
 test("a sum refuses a gap", () => {
   assert.throws(() => new DeltaSum(step(1, undefined, one)).add(step(3, one, two)), /cannot follow/)
 })

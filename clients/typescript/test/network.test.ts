@@ -1,7 +1,7 @@
 // Links, requests and credentials, against a model of the engine.
 
 import assert from "node:assert/strict"
-import { HEARTBEAT, type Link, TICKET_LIFETIME } from "./model/engine.js"
+import { HEARTBEAT, type Link, PROXY, TICKET_LIFETIME } from "./model/engine.js"
 import { story } from "./model/story.js"
 import { tokenOf, type World } from "./model/world.js"
 
@@ -297,4 +297,124 @@ story("a query says why it is loading if the channel cannot be opened", async (w
   }
   assert.match(`${query.status} ${query.error}`, /^loading.*could not open/)
   await world.agrees(10_000)
+})
+
+/** A proxy that knows its user by a cookie, so that no token tells the client of another. */
+function startWithCookie(world: World) {
+  const session = { user: "ada" }
+  const fetch = (url: string, init: RequestInit) =>
+    world.engine.fetch(url, { ...init, headers: { authorization: `Bearer ${tokenOf(session.user)}` } })
+  const client = world.start({ fetch, token: undefined, store: undefined })
+  const [query, owners] = [client.query({ url: `${PROXY}/mine` }), new Set<unknown>()]
+  world.database.commit(({ a }) => {
+    a.rows.clear()
+    for (const [id, owner] of ["ada", "ben"].entries()) a.rows.set(`${id}`, { id: `${id}`, owner, n: "0", note: null })
+  })
+  /** Returns whose rows the query shows from the moment that it has none of the former user's. */
+  async function changeUser() {
+    session.user = "ben"
+    void client.refresh()
+    await world.clock.pass(0)
+    query.subscribe(({ rows }) => rows.map(({ owner }) => owners.add(owner)))
+    await world.run(3000)
+    return [...owners]
+  }
+  return { query, changeUser }
+}
+
+for (const stage of ["being fetched", "joining"]) {
+  story(`a proxy's rows that are ${stage} when its user changes are never shown`, async (world) => {
+    const { changeUser } = startWithCookie(world)
+    await world.clock.pass(0)
+    if (stage === "joining") world.engine.requests[0]!.answer()
+    await world.clock.pass(0)
+    assert.deepEqual(await changeUser(), ["ben"])
+  })
+}
+
+story("a ticket that is on its way when the proxy's user changes is not taken for the new user's", async (world) => {
+  const { query, changeUser } = startWithCookie(world)
+  await world.run()
+  await world.run(TICKET_LIFETIME / 2 + 1000, () => true)
+  assert.equal(world.engine.requests.length, 1)
+  await changeUser()
+  assert.deepEqual(query.rows[0]?.owner, "ben")
+})
+
+for (const kind of ["checkpoint", "request"]) {
+  story(`a query that was denied tries again with a token that came for a ${kind}`, async (world) => {
+    let token = tokenOf("ada")
+    world.start({ token: () => (kind === "request" ? Promise.resolve(token) : token) })
+    await follow(world, "mine")
+    const denied = world.open("others")
+    await world.clock.pass(0)
+    world.engine.requests[0]!.answer(new Response("", { status: 403 }))
+    await world.run()
+    assert.equal(denied.status, "error")
+    token = tokenOf("ada", { role: "admin" })
+    if (kind === "request") world.open("least")
+    await world.agrees()
+  })
+}
+
+story("denied queries are retried seldom, although each token has other claims", async (world) => {
+  let nonce = 0
+  const fetch = async () => new Response("", { status: 403 })
+  world.start({ fetch, token: () => tokenOf("ada", { nonce: nonce++ }) })
+  for (const name of ["mine", "others"]) {
+    world.open(name)
+    await world.run(30_000)
+  }
+  assert(nonce < 20, `${nonce} tokens`)
+})
+
+story("a query is behind while its node can send only heartbeats", async (world) => {
+  const [query] = await follow(world, "mine")
+  const link = linkOf(world)
+  link.outgoing.push({ type: "heartbeat" })
+  link.deliver()
+  await world.clock.pass(0)
+  assert.equal(query!.status, "behind")
+  await world.agrees()
+})
+
+story("a response that hangs is given up, although the runtime ignores the abort", async (world) => {
+  world.open("mine")
+  await world.clock.pass(0)
+  const [first] = world.engine.requests
+  first!.answer(new Response(new ReadableStream(), first!.response))
+  await world.agrees(15_000)
+})
+
+story("a request that fails says why", async (world) => {
+  const failure = new TypeError("fetch failed", { cause: new Error("Headers Overflow Error") })
+  world.start({ fetch: () => Promise.reject(failure) })
+  const query = world.open("mine")
+  await world.clock.pass(0)
+  assert.match(query.error!.message, /fetch failed.*Headers Overflow/)
+})
+
+story(
+  "a WebSocket need not have the constants of its states",
+  async (world) => {
+    function WebSocket(url: string) {
+      const socket = new world.engine.WebSocket(url) as { readyState: number }
+      queueMicrotask(() => (socket.readyState = 1))
+      return Object.assign(socket, { OPEN: undefined })
+    }
+    world.start({ WebSocket: WebSocket as never })
+    await follow(world, "mine")
+    await follow(world, "others")
+  },
+  { transport: "websocket" },
+)
+
+story("a member whose offset is refused is refetched, as after a restore that undid gigabytes", async (world) => {
+  const [query] = await follow(world, "mine")
+  const link = linkOf(world)
+  const [id] = link.members.keys()
+  link.members.clear()
+  link.outgoing.push({ type: "ended", id: id!, status: 400, headers: {}, body: { errors: { offset: ["too far"] } } })
+  query!.subscribe(({ status }) => assert.notEqual(status, "error"))
+  await world.agrees()
 })

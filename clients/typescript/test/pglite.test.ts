@@ -211,3 +211,14 @@ test("rows that come and go do not fill the disk", async () => {
   }
   assert(sizes[23]! < sizes[7]! * 1.5, `${sizes}`)
 })
+
+test("a new primary key leaves no row that the old one named", async () => {
+  const { store, history } = await open("CREATE TABLE a (id int, code int)")
+  const first = history.to({ a: [{ id: "1", code: "2" }] })
+  await store.write(first)
+  // The new row has the old one's key, by another column.
+  const table = { schema: "public", name: "a", primaryKey: ["code"] }
+  const change = { table, before: { id: "1", code: "2" }, after: { id: "3", code: "1" } }
+  await store.write({ ...history.to({ a: [change.after] }), rows: new Map([["a/1", change]]) })
+  assert.equal(await rows("a"), "(3,1)")
+})

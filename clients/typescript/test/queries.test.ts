@@ -142,6 +142,48 @@ story(
   { patience: Infinity },
 )
 
+story("a query that a listener closes and opens again has its rows when it is ready", async (world) => {
+  const query = world.open("least")
+  await world.agrees()
+  let rows: readonly unknown[] | undefined
+  const stop = world.client.onCheckpoint(async () => {
+    stop()
+    world.close(query)
+    const again = world.open("least")
+    await again.ready
+    rows = again.rows
+  })
+  await world.agrees()
+  assert.deepEqual([rows?.length, world.firstSyncs], [3, 1])
+})
+
+story("a query that a listener opens after an equal one has failed does not have that error", async (world) => {
+  const failed = world.open("mine")
+  const again = new Promise<void>((resolve) =>
+    failed.subscribe(() => {
+      world.close(failed)
+      resolve(world.open("mine").ready)
+    }),
+  ).catch((error: unknown) => error)
+  await world.clock.pass(0)
+  world.engine.requests[0]!.answer(new Response("", { status: 404 }))
+  await world.agrees()
+  assert.equal(await again, undefined)
+})
+
+story("a query that is opened or closed during a refetch changes how long the others wait", async (world) => {
+  const [hasty] = [world.open("mine"), world.open("others")]
+  await world.agrees()
+  world.truncate("a")
+  await world.run(1000, isOf("mine"))
+  const patient = world.open("mine", { patience: Infinity })
+  await world.run(3000, isOf("mine"))
+  assert.equal(patient.status, "behind")
+  world.close(patient)
+  await world.run(100, isOf("mine"))
+  assert.equal(hasty.status, "loading")
+})
+
 test("a mistake in the options is refused at once", async () => {
   for (const url of [
     undefined,

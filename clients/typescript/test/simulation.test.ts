@@ -98,7 +98,7 @@ const MUTANTS: Record<string, Patch[]> = {
   "rule 5: the others go on while a query that is shown is refetched": [["core.ts", " && lagging.length === 0", ""]],
   "what was kept aside survives a disconnection": [["core.ts", "      life.aside = []\n", ""]],
   "a row keeps the columns of a query that has let go of it": [["state.ts", "row.text = withoutOrphans(row)", ";"]],
-  "another user is shown the former's rows": [["core.ts", "if (!isPersonal(query.key)) continue", "continue"]],
+  "another user is shown the former's rows": [["core.ts", "if (isChange)", "if (false)"]],
 }
 
 for (const [name, patches] of Object.entries(MUTANTS)) {

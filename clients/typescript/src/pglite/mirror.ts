@@ -66,6 +66,7 @@ export class Mirror {
       layouts[id] = { table, layout: local?.layout ?? null }
       if (!local) continue
       if (!(id in known)) await this.#refuseOtherRows(local, 0)
+      if (id in known) await this.#removeNamesakes(local, known[id]!.table, some)
       await this.#replace(local, some)
       if (!(id in known) || known[id]!.layout === local.layout) continue
       whole ??= byTable(await everything())
@@ -103,6 +104,14 @@ export class Mirror {
         await this.transaction.query(sql, batch)
       }
     }
+  }
+
+  /** Under a new primary key, a row can have the `RowKey` that another had. That other is found by the `former` key. */
+  async #removeNamesakes(local: LocalTable, former: Table, changes: RowChange[]): Promise<void> {
+    const replaced = changes
+      .filter(({ table, before, after }) => before && after && table.primaryKey.some((it) => before[it] !== after[it]))
+      .map(({ before }) => ({ table: former, before }))
+    if (replaced.length > 0 && former.primaryKey.every((it) => local.types.has(it))) await this.#remove(local, replaced)
   }
 
   /** The changes have one primary key. Returns the values that they would not restore, by the index of the change. */
