@@ -114,6 +114,8 @@ export interface Client {
   onCheckpoint(listener: (checkpoint: Checkpoint) => void): () => void
   /** A store's saved state is the first delta, whose `after` is 0. Each later one follows the one before it. */
   onDelta(listener: (delta: Delta) => void): () => void
+  /** It is called when `close` has emptied the queries. Their own listeners are not. */
+  onClose(listener: () => void): () => void
   /** The whole state, as a delta whose `after` is 0. */
   state(): Delta
   /** A row with the parsed columns of all the queries that hold it. */

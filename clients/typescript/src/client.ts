@@ -28,6 +28,7 @@ export class LiveClient implements Client {
   readonly #uses = new Map<QueryKey, { count: number; closing?: Timer }>()
   readonly #deltaListeners = new Set<(delta: Delta) => void>()
   readonly #checkpointListeners = new Set<(checkpoint: Checkpoint) => void>()
+  readonly #closeListeners = new Set<(nothing: undefined) => void>()
   readonly #events: Event[] = []
   readonly #closed = new AbortController()
   readonly #restored: Promise<void>
@@ -80,6 +81,10 @@ export class LiveClient implements Client {
     return listen(this.#deltaListeners, listener)
   }
 
+  onClose(listener: () => void): () => void {
+    return listen(this.#closeListeners, listener)
+  }
+
   state(): Delta {
     return this.#core.state.whole()
   }
@@ -106,6 +111,10 @@ export class LiveClient implements Client {
     clearTimeout(this.#hold)
     for (const query of this.#queries) query.close()
     for (const { closing } of this.#uses.values()) clearTimeout(closing)
+    for (const listener of this.#closeListeners) {
+      this.#closeListeners.delete(listener)
+      this.#guard(() => listener(undefined))
+    }
     await this.#restored
     await this.#saver?.close()
   }

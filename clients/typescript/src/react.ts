@@ -57,14 +57,14 @@ function keepNumbersApart(_: string, value: unknown): unknown {
 }
 
 /** The query is opened by subscribing, and never by rendering, since React may throw a render away. */
-function subscriber({ open }: Session, key: string, begin: () => Query) {
+function subscriber({ client, open }: Session, key: string, begin: () => Query) {
   return (listener: () => void) => {
     const entry = open.get(key) ?? { query: begin(), users: 0 }
     open.set(key, entry)
     entry.users++
-    const unsubscribe = entry.query.subscribe(listener)
+    const removers = [entry.query.subscribe(listener), client.onClose(listener)]
     return () => {
-      unsubscribe()
+      for (const remove of removers) remove()
       // StrictMode subscribes again at once, and so does a component that replaces this one. Neither should refetch.
       queueMicrotask(() => {
         if (--entry.users > 0) return

@@ -31,7 +31,7 @@ export function sharedviewCollectionOptions<T extends object = Row, TKey extends
   const open = () =>
     typeof what === "string" ? client.query<T>(what, { params, patience }) : client.query<T>({ ...what, patience })
   const sync: SyncConfig<T, TKey>["sync"] = (target) => {
-    const group = groups.get(client) ?? new Group()
+    const group = groups.get(client) ?? new Group(client)
     groups.set(client, group)
     return group.add(new Copy(open(), target, options.getKey))
   }
@@ -108,6 +108,10 @@ const groups = new WeakMap<Client, Group>()
 class Group {
   readonly #copies = new Set<AnyCopy>()
   readonly #together = createBatcher()
+
+  constructor(client: Client) {
+    client.onClose(() => this.#update())
+  }
 
   /** Returns the function that ends it. */
   add(copy: AnyCopy): () => void {

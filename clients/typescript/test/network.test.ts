@@ -1,7 +1,7 @@
 // Links, requests and credentials, against a model of the engine.
 
 import assert from "node:assert/strict"
-import { HEARTBEAT, type Link, PROXY, TICKET_LIFETIME } from "./model/engine.js"
+import { ENGINE, HEARTBEAT, type Link, PROXY, TICKET_LIFETIME } from "./model/engine.js"
 import { story } from "./model/story.js"
 import { tokenOf, type World } from "./model/world.js"
 
@@ -418,3 +418,26 @@ story("a member whose offset is refused is refetched, as after a restore that un
   query!.subscribe(({ status }) => assert.notEqual(status, "error"))
   await world.agrees()
 })
+
+story(
+  "a transaction that no string can hold arrives whole",
+  async (world) => {
+    await world.client.close()
+    const { fetch } = world.engine
+    const client = world.create({ url: ENGINE, fetch, transport: "sse", token: tokenOf("ada") })
+    const query = client.query("mine")
+    await world.run()
+    const [link, sizes, before] = [linkOf(world), [] as number[], query.rows.length]
+    query.subscribe(({ rows }) => sizes.push(rows.length - before))
+    const [[id], note] = [link.members.keys(), JSON.stringify("\x01".repeat(1_000_000))]
+    for (let row = 0; row < 100; row++) {
+      const message = `{"key":"${row}","value":{"note":${note}},"headers":{"relation":["public","a"]}}`
+      link.write(`{"type":"changes","id":${id},"messages":[${message}]}`)
+      await world.clock.pass(0)
+    }
+    await world.run(100)
+    await client.close()
+    assert.deepEqual(sizes, [100])
+  },
+  { transport: "sse" },
+)

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict"
 import { before, describe, type TestContext, test } from "node:test"
+import { setImmediate } from "node:timers/promises"
 import { PGlite } from "@electric-sql/pglite"
 import { createElement } from "react"
 import { renderToString } from "react-dom/server"
@@ -58,6 +59,17 @@ describe("React", () => {
     page.render(board(null, "in its place"))
     await until("it is closed", () => openQueries(client) === 0)
     assert.deepEqual([page.element.textContent, link.firstSyncs], ["null loading ", 2])
+    page.unmount()
+  })
+
+  test("the rows go when the client is closed", async (t) => {
+    const { client } = connect(t)
+    const page = mount(client)
+    page.render(board(0))
+    await until("it has them", () => page.element.textContent === "0 live 0,4")
+    await client.close()
+    await setImmediate()
+    assert.equal(page.element.textContent, "0 error ")
     page.unmount()
   })
 
@@ -179,6 +191,14 @@ for (const [version, db] of Object.entries(tanstacks)) {
       user = "1"
       await client.refresh()
       await is("ready 0,2")
+    })
+
+    test("the rows go when the client is closed", async (t) => {
+      const { client } = connect(t)
+      const boards = collection(client, "boards")
+      await boards.preload()
+      await client.close()
+      assert.deepEqual([boards.status, boards.size], ["error", 0])
     })
 
     test("a collection that is cleaned up, while it loads or after a refusal, holds up no other", async (t) => {

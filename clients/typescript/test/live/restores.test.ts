@@ -8,7 +8,6 @@ import { type ClientOptions, createClient, type Query } from "../../src/index.js
 import { MemoryStore, resultsIn } from "../helpers.js"
 import { setting, source, textOf, until } from "./support.js"
 
-const TABLES = ["a", "b"]
 // Each snapshot and restore ends the pool's sessions.
 source.on("error", () => {})
 
@@ -19,8 +18,6 @@ async function ask(action: string, sql = "") {
   await until(`the ${action} is done`, () => !existsSync(action))
 }
 
-const change = (id: number, text: string) =>
-  TABLES.map((it) => `UPDATE ${it} SET v = '${text}' WHERE id = ${id};`).join("")
 const fillLog = (bytes: number) => `SELECT pg_logical_emit_message(true, 'filler', repeat('x', ${bytes}));`
 
 // Only a witness shows a restore with memory. The new log may end before the clients' positions, or after them.
@@ -30,14 +27,13 @@ for (const [restore, isLonger] of [
   ["restore-with-memory", false],
 ] as const) {
   test(`no client keeps an undone row after a ${restore}, whose log is ${isLonger ? "longer" : "shorter"}`, async (t) => {
-    for (const table of TABLES) {
-      await source.query(`CREATE TABLE IF NOT EXISTS ${table} (id int PRIMARY KEY, v text); DELETE FROM ${table};
-        INSERT INTO ${table} SELECT n, md5(n::text) FROM generate_series(1, 200) n`)
-    }
+    const tables = ["a", "b"].map((it) => `"${it} ${restore} ${isLonger}"`)
+    const each = (sql: (table: string) => string) => tables.map((it) => `${sql(it)};`).join("")
+    const change = (id: number, text: string) => each((it) => `UPDATE ${it} SET v = '${text}' WHERE id = ${id}`)
     const [truths, wrong] = [new Set<string>(), [] as string[]]
     let latest = ""
     async function commit(sql: string) {
-      const results = [await source.query(`${sql}; TABLE a`)].flat()
+      const results = [await source.query(`${sql}; TABLE ${tables[0]}`)].flat()
       latest = textOf(results.at(-1)!.rows)
       truths.add(latest)
     }
@@ -58,7 +54,7 @@ for (const [restore, isLonger] of [
       const client = createClient({ url, secret, WebSocket, fetch: gated, raw: true, ...options })
       t.after(() => client.close())
       client.onDelta(() => shown.push([who, Array.from(resultsIn(client.state()).values(), (rows) => textOf(rows))]))
-      const open = () => TABLES.map((table) => client.query({ table }))
+      const open = () => tables.map((table) => client.query({ table }))
       return { who, client, seen, open, queries: open() }
     }
     async function save() {
@@ -70,7 +66,8 @@ for (const [restore, isLonger] of [
       return store
     }
 
-    await commit("")
+    const rows = "SELECT n, md5(n::text) FROM generate_series(1, 200) n"
+    await commit(each((it) => `CREATE TABLE ${it} (id int PRIMARY KEY, v text); INSERT INTO ${it} ${rows}`))
     const early = await save()
     await ask("snapshot")
     const members = (["websocket", "sse"] as const).map((transport) => connect(transport, { transport }))
