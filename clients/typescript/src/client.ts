@@ -123,7 +123,7 @@ export class LiveClient implements Client {
     let saved: Delta | undefined
     try {
       saved = await store.load()
-      this.#saver = new Saver(store, this.#report)
+      this.#saver = new Saver(store, saved, this.#report)
     } catch (error) {
       this.#loadFailure = { error }
       this.#report(error)

@@ -11,9 +11,14 @@ export class Saver {
   #retry?: Timer
   #failures = 0
   #isClosed = false
+  /** What the store had when it was read. It is kept only until a write has succeeded. */
+  #loaded?: { state: Delta | undefined }
+  /** How far the store's numbers are ahead of the client's. */
+  #lead = 0
 
-  constructor(store: Store, report: (error: unknown) => void) {
+  constructor(store: Store, loaded: Delta | undefined, report: (error: unknown) => void) {
     this.#store = store
+    this.#loaded = { state: loaded }
     this.#report = report
   }
 
@@ -38,7 +43,7 @@ export class Saver {
     clearTimeout(this.#retry)
     this.#waiting = this.#retry = undefined
     if (!delta) return
-    const writing = Promise.resolve().then(() => this.#store.write(delta))
+    const writing = Promise.resolve().then(() => this.#send(delta))
     this.#writing = writing
     writing.then(
       () => {
@@ -53,5 +58,36 @@ export class Saver {
       },
     )
     return writing
+  }
+
+  /**
+   * An earlier client may have written since the store was read, as one does while it closes. The later client then
+   * replaces all that the store has, and the earlier one is shut out by the number.
+   */
+  async #send(delta: Delta) {
+    try {
+      await this.#store.write({ ...delta, after: delta.after + this.#lead, seq: delta.seq + this.#lead })
+    } catch (error) {
+      const loaded = this.#loaded
+      const saved = loaded && (await this.#store.load().catch(() => undefined))
+      if (!loaded || !saved || saved.seq === delta.after || this.#isClosed) throw error
+      const whole = loaded.state ? new DeltaSum(loaded.state).add(delta) : delta
+      await this.#store.write(new DeltaSum(erasureOf(saved)).add({ ...whole, after: saved.seq, seq: saved.seq + 1 }))
+      this.#lead = saved.seq + 1 - delta.seq
+    }
+    this.#loaded = undefined
+  }
+}
+
+/** Removes all of a whole state, and keeps its number. */
+function erasureOf({ seq, resume, rows, queries, members }: Delta): Delta {
+  const nulls = (keys: Iterable<string>) => new Map(Array.from(keys, (key) => [key, null]))
+  return {
+    after: seq,
+    seq,
+    resume,
+    rows: new Map(Array.from(rows, ([key, { table, after }]) => [key, { table, before: after }])),
+    queries: nulls(queries.keys()),
+    members: new Map(Array.from(members, ([query, keys]) => [query, nulls(keys.keys())])),
   }
 }

@@ -2,8 +2,10 @@
 
 import assert from "node:assert/strict"
 import type { Delta } from "../src/index.js"
+import { resultsIn } from "./helpers.js"
+import { ENGINE } from "./model/engine.js"
 import { story } from "./model/story.js"
-import type { World } from "./model/world.js"
+import { tokenOf, type World } from "./model/world.js"
 
 const ONCE = { transport: "websocket" } as const
 
@@ -116,6 +118,54 @@ story(
     world.open("mine")
     await world.agrees()
     assert.deepEqual(reported, ["blocked"])
+  },
+  ONCE,
+)
+
+for (const user of ["ada", "ben"]) {
+  story(
+    `a client of ${user}'s takes over a store that a closing client of ada's writes after it has been read`,
+    async (world) => {
+      const { store } = world
+      world.open("mine")
+      world.open("least")
+      await world.agrees()
+      let release = () => {}
+      store.before = () => new Promise<void>((resolve) => (release = resolve))
+      for (let commits = 0; commits < 3; commits++) await world.agrees()
+      world.user = user
+      const client = world.start({ store })
+      store.before = () => {}
+      release()
+      world.open("others")
+      for (let commits = 0; commits < 3; commits++) await world.agrees()
+      await client.saved()
+      assert.deepEqual(
+        [store.saved!.resume, resultsIn(store.saved!)],
+        [client.state().resume, resultsIn(client.state())],
+      )
+    },
+    ONCE,
+  )
+}
+
+story(
+  "of two clients that run on one store, the later keeps it",
+  async (world) => {
+    const [{ store }, { fetch, WebSocket }, reports] = [world, world.engine, [] as unknown[]]
+    await world.client.close()
+    const start = (name: string) => {
+      const onError = () => reports.push(name)
+      const client = world.create({ url: ENGINE, fetch, WebSocket, token: tokenOf("ada"), store, onError })
+      return { client, key: client.query(name).key }
+    }
+    const earlier = start("mine")
+    await world.run()
+    const later = start("others")
+    for (let commits = 0; commits < 10; commits++) await world.agrees()
+    assert.deepEqual([store.saved!.resume, reports], [later.client.state().resume, ["mine"]])
+    assert(store.saved!.queries.has(later.key))
+    await Promise.all([earlier.client.close(), later.client.close()])
   },
   ONCE,
 )

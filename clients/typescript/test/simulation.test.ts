@@ -74,7 +74,7 @@ const MUTANTS: Record<string, Patch[]> = {
     ["client.ts", "if (this.#isStepping) return", ""],
   ],
   "rule 4: a store is given the cursor apart from the rows": [
-    ["saver.ts", "this.#store.write(delta)", "this.#store.write({ ...delta, resume: this.former ?? delta.resume })"],
+    ["saver.ts", "this.#send(delta)", "this.#send({ ...delta, resume: this.former ?? delta.resume })"],
     [
       "saver.ts",
       "this.#writing = writing",
