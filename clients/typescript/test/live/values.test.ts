@@ -53,6 +53,16 @@ test("values are parsed by their column's type, or left as Postgres's text", asy
   assert.deepEqual(found.rows, [{ id: expected.id, 'a "b"': null }])
 })
 
+test("an app's own type is not taken for the built-in one of its name", async () => {
+  await source.query(`
+    CREATE TYPE public.bool AS ENUM ('t', 'maybe'); CREATE TYPE public.json AS (a int);
+    CREATE TABLE namesakes (id int PRIMARY KEY, answers public.bool[], pair public.json);
+    INSERT INTO namesakes VALUES (1, '{t,maybe}', ROW(1))`)
+  const query = client.query({ table: "namesakes" })
+  await query.ready
+  assert.deepEqual(query.rows, [{ id: 1, answers: ["t", "maybe"], pair: "(1)" }])
+})
+
 const TEXTS = [
   "",
   " ",
@@ -145,6 +155,21 @@ test("a window's rows are in Postgres's order after every commit, and after a re
   await oracle.commit("UPDATE sorted SET mood = 'sad' WHERE id % 7 = 0; UPDATE sorted SET mood = 'lost' WHERE id = 49")
   await follow("reopened")
   assert.equal(oracle.judge().size, 2)
+})
+
+test("sort keys have the bytes that stores have saved", async () => {
+  await source.query(`
+    CREATE TABLE pinned (id int PRIMARY KEY, plain text, exact numeric, real float8, day date, span interval);
+    INSERT INTO pinned VALUES (1, 'Ärger 日本 😀', -9.5, 0.1, '2024-02-29', '1 mon 2 days')`)
+  const orders = ['plain COLLATE "C" DESC, exact, real, day, span', "plain COLLATE sharedview.unicode"]
+  const windows = orders.map((orderBy) => client.query({ table: "pinned", orderBy, limit: 1 }))
+  await Promise.all(windows.map(({ ready }) => ready))
+  const keys = windows.map(({ key }) => [...client.state().members.get(key)!.values()][0]!.replace(/^\w+\./, ""))
+  // If a new library or encoding changes these, raise `SortKey::VERSION`, or old and new keys would be compared.
+  assert.deepEqual(keys, [
+    "TnlvXNWOXRwNO3cNMpDT1q/bTzxyzgNzmjy6DvaNaNaNaNe5/V7twAF..6M0Uvfg..0/.E",
+    "U0hBBnBB/Dcm9DcojUEBH3k/FNMB.RkC..11V57bNL6UtdSZtdmg6D0Ta6..UE2",
+  ])
 })
 
 test("a window whose collation has no exact sort keys is refused", async () => {

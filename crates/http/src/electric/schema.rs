@@ -12,7 +12,7 @@ use crate::stream::message::sent_columns;
 pub fn schema(plan: &Plan, at_head: bool) -> String {
     let mut columns = Map::new();
     for column in sent_columns(plan) {
-        let mut attributes = json!({ "type": column.ty.name });
+        let mut attributes = json!({ "type": name_of(&column.ty) });
         if column.ty.dimensions > 0 {
             attributes["dims"] = column.ty.dimensions.into();
         }
@@ -29,6 +29,13 @@ pub fn schema(plan: &Plan, at_head: bool) -> String {
         columns.insert(column.name.clone(), attributes);
     }
     ascii(&Value::Object(columns).to_string())
+}
+
+/// Clients choose a parser by this name, so an application's own type must not pass for one that they parse.
+fn name_of(ty: &Type) -> String {
+    let parsed = ["bool", "int2", "int4", "int8", "oid", "float4", "float8", "json", "jsonb"];
+    let is_namesake = ty.kind != TypeKind::Builtin && parsed.contains(&&*ty.name);
+    format!("{}{}", if is_namesake { "user." } else { "" }, ty.name)
 }
 
 fn describe_modifier(ty: &Type, attributes: &mut Value) {
