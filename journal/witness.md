@@ -60,9 +60,34 @@ We stopped there. The least that a witness can cost is one lock and one hash, wh
 - **A store that starts exactly at an arrangement's first commit lacks that commit's time.** We first counted that as missing history. A node whose peer was down then waited for it for ever, which an old test of salvage showed. It now looks in the saved log, and waits for nobody.
 - **Ascending keys were the first plan.** The disk's interface scans only forwards, so each record would have had to repeat the commit before it, and imports would have had to mend that. With descending keys an import is a union of sets.
 
+## A second reading
+
+A reader who wrote none of it guessed at how it gives a wrong answer or a needless refetch. A script kept every offset that a cluster gave, and asked for each again on every serve node after each fault. It also sent each with one bit of its witness changed, which always got a 409.
+
+| guess | outcome |
+|---|---|
+| Two leaders log different commits, since Postgres skips an empty transaction unless it streams it. | Wrong. The source drops a streamed one that has nothing left. Tried with a large write to another table, and with one rolled back to a savepoint. |
+| Equal times, or times that go back, confuse the index. | Wrong. It is ordered by position. Tried through a replication origin, with 1990, 2100 and one time twice. |
+| An idle position loses its commit, across empty blocks or once retention has passed. | Wrong. Tried with `pg_switch_wal()`, and with 12 s of quiet at a retention of 4 s. |
+| Times are lost in a handover, a salvage, a change of leader or a crash. | Wrong, for each store emptied in turn, all at once, `kill -9` of everything, and a crash of Postgres. |
+| Offsets of `2b732361` are refused after the upgrade. | Wrong, under the same faults. |
+| A lifted offset, a cached page or a shape that joins again loses its witness. | We found no way, by reading. |
+| **History from before the upgrade waits for every store node.** | **Right.** |
+| **A channel does not outlast the store for the promised 90 s.** | **Right.** |
+
+**History from before the upgrade** has no times, and only all nodes together could say so. With one of three stores killed or paused, a page of a first sync from before the upgrade took 5.3 and 5.7 s, where 3 s is allowed. The others then say that they are copying, so a large store would have held such clients up for its whole handover.
+
+Now a node that has the history at a position, but not its times, answers at once, and the position goes out without a witness. It can be sure, since times are copied before history.
+That answer is only for a witness that is to be *given*. One that a client has *brought* still waits for every node, since stores stop at different marks, and the one that is down may have given it.
+We weighed a short timeout in the serve node instead. It would have cost that wait on every page, and left out witnesses whenever a store was slow.
+
+**A channel whose member waits for a move** repeats its checkpoint at every heartbeat. Once the node had forgotten that position, the channel asked the store for its witness, and was closed 10 s later if the store was away. At 25,000 commits a second that is after 52 s.
+A test with a memory of ten commits showed it. The channel now keeps its last checkpoint's witness, for 24 bytes.
+
 ## What is left
 
 - A store whose history was salvaged from the very start of the saved log has no time before that log's first commit. A client between the two refetches with `retention`.
+- While no store answers, a long poll that has waited for a move for a million commits gets a 503, since its witness cannot be checked.
 - The offset of a subset's reply has no witness, until the stream's next response.
 
 ## Event streams

@@ -91,10 +91,13 @@ impl Read {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct CommitsRead {
     pub history: SourceHistory,
-    /// The read fails unless the store knows the last commit at or before this position.
+    /// The answer has the last commit at or before this position, unless that is optional.
     pub at: Position,
     /// The reader has followed the log this far. It is in the same block as `at`, and not before it.
     pub through: Position,
+    /// A node that has the history at `at` without its times, as after an upgrade, then answers with the later ones.
+    /// Otherwise only all nodes together can say that they are gone, which waits for any that is down or copying.
+    pub is_optional: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]

@@ -17,6 +17,7 @@ use crate::resume;
 use crate::snapshot::Snapshot;
 use crate::state::{State, SyncPage};
 use crate::tail::Chunk;
+use crate::witnesses::Purpose;
 
 #[derive(Clone)]
 pub struct Subscription(pub(crate) Client);
@@ -91,10 +92,15 @@ impl Subscription {
     /// What a client must be given with a position, and bring back. It is `None` for history from before the commits'
     /// times were kept. It waits for the store if the position is older than this node remembers.
     pub async fn witness(&self, position: Position) -> Result<Option<Witness>, Refusal> {
+        self.find_witness(position, Purpose::Give).await
+    }
+
+    async fn find_witness(&self, position: Position, purpose: Purpose) -> Result<Option<Witness>, Refusal> {
         let Client { node, shared, .. } = &self.0;
         let witness = match node.witnesses.in_memory(position) {
             None => {
-                Box::pin(node.hearing.unless_let_go(node.witnesses.find(self.history(), position))).await?
+                Box::pin(node.hearing.unless_let_go(node.witnesses.find(self.history(), position, purpose)))
+                    .await?
             }
             known => known,
         };
@@ -110,7 +116,7 @@ impl Subscription {
     /// Orders a refetch unless this history has the witness that the client brought with its offset, if it brought one.
     pub async fn confirm(&self, offset: Position, brought: Option<Witness>) -> Result<(), Refusal> {
         let Some(brought) = brought.filter(|_| !planted!("witness-not-compared")) else { return Ok(()) };
-        match self.witness(offset).await? {
+        match self.find_witness(offset, Purpose::Compare).await? {
             Some(own) if own == brought => Ok(()),
             Some(_) => Err(Refusal::Refetch("restored")),
             None => Err(Refusal::Refetch("retention")),

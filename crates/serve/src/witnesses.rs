@@ -24,7 +24,15 @@ pub(crate) struct Witnesses {
     store: Arc<dyn Store>,
     known: Arc<RwLock<Known>>,
     /// By [`Known::starts`] and [`CommitsRead::through`].
-    reads: SingleFlight<(u64, Position), Answer>,
+    reads: SingleFlight<(u64, Position, Purpose), Answer>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Purpose {
+    /// It goes out with a position. History from before the times were kept is sent without.
+    Give,
+    /// A client has brought one, and must refetch if no store has it.
+    Compare,
 }
 
 /// The position that a read was made for, and what the store answered.
@@ -121,11 +129,16 @@ impl Witnesses {
     }
 
     /// It is `None` if the time of the commit is gone for good, or was never kept. The node must have reached the position.
-    pub async fn find(&self, history: SourceHistory, position: Position) -> Result<Option<Witness>, Refusal> {
+    pub async fn find(
+        &self,
+        history: SourceHistory,
+        position: Position,
+        purpose: Purpose,
+    ) -> Result<Option<Witness>, Refusal> {
         let mut refusal = Refusal::unavailable("the store is unavailable");
         let retries = async {
             loop {
-                match self.attempt(history, position).await {
+                match self.attempt(history, position, purpose).await {
                     Ok(witness) => return Some(witness),
                     Err(StoreError::TooOld) => return None,
                     Err(error) => refusal = error.into(),
@@ -136,7 +149,12 @@ impl Witnesses {
         timeout(PATIENCE, retries).await.map_err(|_| refusal)
     }
 
-    async fn attempt(&self, history: SourceHistory, position: Position) -> Result<Witness, StoreError> {
+    async fn attempt(
+        &self,
+        history: SourceHistory,
+        position: Position,
+        purpose: Purpose,
+    ) -> Result<Witness, StoreError> {
         loop {
             let (starts, (at, through)) = {
                 let known = self.known.read();
@@ -149,7 +167,8 @@ impl Witnesses {
             let (store, known) = (self.store.clone(), self.known.clone());
             let read = async move {
                 metrics::counter!("sharedview_witness_reads_total").increment(1);
-                let block = store.commit_times(CommitsRead { history, at, through }).await.map(Arc::new);
+                let read = CommitsRead { history, at, through, is_optional: purpose == Purpose::Give };
+                let block = store.commit_times(read).await.map(Arc::new);
                 if let Ok(block) = &block
                     && let mut known = known.write()
                     && known.starts == starts
@@ -159,7 +178,7 @@ impl Witnesses {
                 (at, block)
             };
             // The store's times may begin inside the block, between this position and the one that the read was for.
-            match self.reads.share((starts, through), read).await? {
+            match self.reads.share((starts, through, purpose), read).await? {
                 (_, Ok(block)) if let Some(commit) = block.last_through(at) => return Ok(commit.witness()),
                 (read_at, Ok(_)) if read_at == at => return Err(StoreError::TooOld),
                 (read_at, Err(error)) if read_at >= at || error != StoreError::TooOld => return Err(error),

@@ -7,7 +7,7 @@ use tokio::time::Instant;
 use crate::placement::{SECOND, World};
 
 fn read() -> CommitsRead {
-    CommitsRead { history: Default::default(), at: Position(1), through: Position(1) }
+    CommitsRead { history: Default::default(), at: Position(1), through: Position(1), is_optional: false }
 }
 
 #[tokio::test(start_paused = true)]

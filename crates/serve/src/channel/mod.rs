@@ -31,6 +31,7 @@ use crate::refusal::Refusal;
 use crate::serve::Serve;
 use crate::shared::Wakeup;
 use crate::state::State;
+use crate::witnesses::Purpose;
 
 /// What a channel's client is to be told next.
 pub enum Update<Error> {
@@ -60,6 +61,8 @@ pub struct Channel<S: ChannelShape> {
     starts: u64,
     /// The search for the witness of a checkpoint that is older than the node remembers. Nothing is sent meanwhile.
     old_witness: Option<Box<(Position, MaybeDone<WitnessRead>)>>,
+    /// That of the last checkpoint. A member that waits for the store can stay there for longer than the node remembers.
+    last_witness: Option<(Position, Witness)>,
     /// In the order of their ids.
     slots: Vec<Slot<S>>,
     /// It is set whenever a shape may have advanced.
@@ -91,6 +94,7 @@ impl<S: ChannelShape> Channel<S> {
         Ok(Channel {
             starts: serve.node().witnesses.starts(),
             old_witness: None,
+            last_witness: None,
             serve,
             history,
             slots,
@@ -250,7 +254,8 @@ impl<S: ChannelShape> Channel<S> {
 
     /// Is pending while the store is asked, and the channel is woken when it has answered.
     fn witness(&mut self, position: Position) -> Poll<Option<Witness>> {
-        if let Some(witness) = self.serve.node().witnesses.in_memory(position) {
+        let last = self.last_witness.filter(|(at, _)| *at == position).map(|(_, witness)| witness);
+        if let Some(witness) = last.or_else(|| self.serve.node().witnesses.in_memory(position)) {
             self.old_witness = None;
             return Poll::Ready(Some(witness));
         }
@@ -259,7 +264,7 @@ impl<S: ChannelShape> Channel<S> {
             Some((_, MaybeDone::Future(_))) => {}
             _ => {
                 let (node, history) = (self.serve.node().clone(), self.history);
-                let read = async move { node.witnesses.find(history, position).await };
+                let read = async move { node.witnesses.find(history, position, Purpose::Give).await };
                 self.old_witness = Some(Box::new((position, maybe_done(read.boxed()))));
                 self.wakeup.set();
             }
@@ -327,6 +332,7 @@ impl<S: ChannelShape> Channel<S> {
         }
         let checkpoint = position.map(|position| {
             (self.floor, self.owes_checkpoint) = (position, false);
+            self.last_witness = witness.map(|witness| (position, witness));
             let joined = self.slots.iter_mut().filter_map(|slot| slot.pass_checkpoint(position)).collect();
             self.was_behind = self.is_behind();
             Checkpoint { position, witness, joined, is_behind: self.was_behind }

@@ -9,7 +9,7 @@ use sv_serve::{Channel, Config, Refusal, Serve, Subscription};
 use tokio::time::{sleep, timeout};
 
 use crate::channels::{checkpoint, synced, tasks};
-use crate::stories::{TASKS, kestrel, put};
+use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, put, visible_to};
 use crate::world::{World, shape};
 
 const FILTER: &str = "project = 1";
@@ -90,6 +90,24 @@ async fn only_a_witness_that_differs_or_is_gone_for_good_is_a_refetch() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn history_from_before_the_times_were_kept_does_not_wait_for_a_store_that_is_away() {
+    let world = kestrel();
+    let client = synced(&world.serve(Config::default()).await, FILTER).await;
+    let commits = Vec::from_iter((1..20).map(|id| world.commit([put(TASKS, id, 1, 1)])));
+    let serve = world.serve(Config { page_bytes: 1, ..Config::default() }).await;
+    let subscription = subscribe(&serve).await;
+    let witness = world.0.lock().commits.last_through(commits[0]).unwrap().witness();
+    world.0.lock().commits.0.retain(|commit| commit.position >= commits[18]);
+    world.0.lock().one_store_is_away = true;
+    assert_eq!(subscription.witness(commits[0]).await, Ok(None));
+    let mut channel = Channel::open(&serve).unwrap();
+    channel.resume(0, tasks(&serve, FILTER), client);
+    assert_eq!(checkpoint(&mut channel).await.witness, None);
+    // That store may have given this one.
+    assert!(matches!(subscription.confirm(commits[0], Some(witness)).await, Err(Refusal::Unavailable(_))));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_checkpoint_that_is_older_than_the_node_remembers_waits_for_its_witness() {
     let world = kestrel();
     let client = synced(&world.serve(Config::default()).await, FILTER).await;
@@ -101,6 +119,27 @@ async fn a_checkpoint_that_is_older_than_the_node_remembers_waits_for_its_witnes
     assert!(first.position < commits[10] && first.is_behind);
     let commit = world.0.lock().commits.last_through(first.position).unwrap();
     assert_eq!(first.witness, Some(commit.witness()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_channel_that_waits_for_a_move_stays_open_once_the_node_has_forgotten_its_position() {
+    let (world, filter) = (kestrel(), visible_to(0));
+    world.commit([put(MEMBERS, 1, 1, 0), put(TASKS, 1, 7, 0)]);
+    let serve = world.serve(Config { recent_commits: 10, ..Config::default() }).await;
+    let mut channel = Channel::open(&serve).unwrap();
+    channel.resume(0, tasks(&serve, &filter), synced(&serve, &filter).await);
+    checkpoint(&mut channel).await;
+    world.0.lock().store_is_away = true;
+    let moved = world.commit([put(TEAM_PROJECTS, 1, 1, 7)]);
+    for second in 0..85 {
+        world.commit([]);
+        channel.request_checkpoint();
+        while let Ok(update) = timeout(SECOND, channel.next()).await {
+            assert!(update.is_ok(), "it was closed after {second} s");
+        }
+    }
+    world.0.lock().store_is_away = false;
+    while checkpoint(&mut channel).await.position < moved {}
 }
 
 /// The log that follows may be of another future, and only the client has the witness that shows it.

@@ -35,6 +35,8 @@ pub struct Inner {
     /// Those that the store has.
     pub commits: CommitTimes,
     pub store_is_away: bool,
+    /// It might have the times of commits that the others lack.
+    pub one_store_is_away: bool,
     /// Only changes can be read. Any other read takes this long to fail.
     pub rows_are_away: Option<Duration>,
     /// Why they are, unless the database is down.
@@ -211,7 +213,9 @@ impl Store for World {
         if inner.store_is_away {
             return Err(StoreError::Unavailable(Outage::Peer("away".into())));
         }
-        inner.commits.last_through(read.at).ok_or(StoreError::TooOld)?;
+        if inner.commits.last_through(read.at).is_none() && !read.is_optional {
+            return Err(if inner.one_store_is_away { StoreError::Awaited } else { StoreError::TooOld });
+        }
         let before = inner.commits.last_through(CommitTimes::block_start(read.through));
         let span = before.unwrap_or_default().position..=read.through;
         Ok(CommitTimes(inner.commits.0.iter().filter(|it| span.contains(&it.position)).copied().collect()))

@@ -221,16 +221,19 @@ impl Replica {
     /// Answers a read whose position has arrived.
     pub fn commit_times(
         &self,
-        CommitsRead { at, through, .. }: CommitsRead,
+        CommitsRead { at, through, is_optional, .. }: CommitsRead,
     ) -> Result<CommitTimes, ReplicaError> {
         // This comes first, since a copy that completes during the read may bring the commit.
         let complete = self.coverage().shards(|range| range.complete);
+        // Times are copied before history, so a node that has only the history is not about to get them.
+        let has_history = at >= self.floor() && !self.coverage().shards(|range| range.since <= at).is_empty();
+        let has_only_history = has_history && at < self.commits.after();
         let start = CommitTimes::block_start(through);
         let is_enough =
             |newest_first: &[_]| newest_first.last().is_some_and(|it: &CommitTime| it.position <= start);
         let CommitTimes(mut commits) = self.commits.read_back(through, is_enough)?.commits;
         commits.drain(..commits.partition_point(|commit| commit.position <= start).saturating_sub(1));
-        if commits.first().is_some_and(|first| first.position <= at) {
+        if commits.first().is_some_and(|first| first.position <= at) || is_optional && has_only_history {
             return Ok(CommitTimes(commits));
         }
         let is_copying = complete.is_empty() || complete != self.coverage().kept();

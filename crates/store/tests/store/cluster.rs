@@ -218,13 +218,21 @@ impl Cluster {
         self.check(index, groups, Want::Changes { after, through: self.database.head_now() }).await
     }
 
-    /// Asks one node for the times of the commits around a position, and compares them with the reference's.
-    pub async fn check_commit_times(&self, index: usize, at: Position) -> Result<(), StoreError> {
+    pub fn commits_read(&self, at: Position) -> CommitsRead {
         let history = SourceHistory { epoch: self.database.state.lock().epoch, ..Default::default() };
         let through = CommitTimes::block_end(at).min(self.database.head_now());
-        let read = CommitsRead { history, at, through };
+        CommitsRead { history, at, through, is_optional: false }
+    }
+
+    pub async fn commit_times(&self, index: usize, read: CommitsRead) -> Result<CommitTimes, StoreError> {
         let commits = self.call(index, async |node| node.commit_times(read).await).await;
-        let CommitTimes(commits) = commits.unwrap_or(Err(Outage::Peer("down".into()).into()))?;
+        commits.unwrap_or(Err(Outage::Peer("down".into()).into()))
+    }
+
+    /// Asks one node for the times of the commits around a position, and compares them with the reference's.
+    pub async fn check_commit_times(&self, index: usize, at: Position) -> Result<(), StoreError> {
+        let read @ CommitsRead { through, .. } = self.commits_read(at);
+        let CommitTimes(commits) = self.commit_times(index, read).await?;
         let (state, span) = (self.database.state.lock(), commits[0].position..=through);
         let all = state.commits.iter().map(|commit| CommitTime::of(&commit.transaction));
         assert_eq!(commits, Vec::from_iter(all.filter(|commit| span.contains(&commit.position))));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use sv_fixtures::MemoryDisk;
 use sv_model::Position;
-use sv_ports::{ShardSet, StoreError};
+use sv_ports::{CommitsRead, ShardSet, StoreError};
 use sv_store::{Config, Disk};
 use tokio::time::sleep;
 
@@ -58,6 +58,8 @@ async fn they_are_awaited_and_then_taken_from_the_saved_log_if_no_peer_has_them(
     cluster.start(0).await;
     sleep(SECOND).await;
     assert_eq!(cluster.check_commit_times(0, positions[9]).await, Err(StoreError::Awaited));
+    let optional = CommitsRead { is_optional: true, ..cluster.commits_read(positions[9]) };
+    assert_eq!(cluster.commit_times(0, optional).await, Err(StoreError::Awaited));
     cluster.database.state.lock().salvage_from = Some(START);
     cluster.settle(0).await;
     check_all(&cluster, 0, &positions).await;
@@ -126,4 +128,7 @@ async fn a_disk_from_before_they_were_kept_has_its_history_and_the_time_of_its_l
     assert_eq!(cluster.check_changes(0, &by_a(1..2), START).await, Ok(3));
     assert_eq!(cluster.check_commit_times(0, older).await, Err(StoreError::TooOld));
     check_all(&cluster, 0, &[last, newer]).await;
+    // A refusal would have the reader wait for every other node.
+    let optional = CommitsRead { is_optional: true, ..cluster.commits_read(older) };
+    assert_eq!(cluster.commit_times(0, optional).await.map(|times| times.last_through(older)), Ok(None));
 }
