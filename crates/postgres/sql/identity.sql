@@ -26,11 +26,20 @@ BEGIN
     WHERE prrelid = ANY (members) AND prattrs IS NOT NULL AND (pubupdate OR pubdelete));
 END $$;
 
+-- Whether anybody but an engine may decode this transaction. A slot that is made later begins after the updates that overlap its
+-- commit. From Postgres 16 a standby can have logical slots, which do not show here.
+CREATE OR REPLACE FUNCTION @name@.may_have_other_subscribers() RETURNS bool LANGUAGE sql AS $$
+  SELECT EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database() AND NOT starts_with(slot_name, 'sharedview'))
+    OR current_setting('server_version_num')::int >= 160000 AND (EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical')
+      OR EXISTS (SELECT pid FROM pg_stat_get_wal_senders() WHERE state IN ('catchup', 'streaming') EXCEPT SELECT active_pid FROM pg_replication_slots))
+$$;
+
 -- Writes the two catalog rows that ALTER TABLE ... REPLICA IDENTITY would, and returns false if it may not. A trigger keeps its
 -- locks until the migration commits, and that command's stops even readers, so it could close a cycle with the application.
 -- Nor can the change wait for the commit, since the migration may update the table first.
 --
--- This lock is enough to keep other commands off those rows. Each writer takes in the new identity together with the publication.
+-- The weaker lock keeps other commands off those rows. But an update that is running at the commit can begin under one identity
+-- and end under the other, and is then logged without its old key. So writers are kept out if a subscriber could receive that.
 CREATE OR REPLACE FUNCTION @name@.set_identity_in_catalog(relation oid, identity "char", identity_index oid) RETURNS bool LANGUAGE plpgsql AS $$
 DECLARE
   usual text := current_setting('deadlock_timeout');
@@ -38,7 +47,8 @@ BEGIN
   IF NOT has_table_privilege('pg_class', 'UPDATE') THEN RETURN false; END IF;
   -- Autovacuum gives way only after this long, which is by default longer than we wait.
   SET LOCAL deadlock_timeout = '50ms';
-  EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', relation::regclass);
+  EXECUTE format('LOCK ONLY %s IN SHARE %s EXCLUSIVE MODE', relation::regclass,
+    CASE WHEN @name@.may_have_other_subscribers() THEN 'ROW' ELSE 'UPDATE' END);
   PERFORM set_config('deadlock_timeout', usual, true);
   UPDATE pg_index SET indisreplident = true WHERE indexrelid = identity_index;
   UPDATE pg_class SET relreplident = identity WHERE oid = relation;

@@ -40,6 +40,7 @@ mod misleading;
 mod one_tables_trouble;
 mod ordinary_commands;
 mod other_histories;
+mod other_subscribers;
 mod others_objects;
 mod overtaken;
 mod partitioned_reads;
