@@ -16,7 +16,7 @@ With only the version test of the notices removed, 365 of the 377 tests of the s
 | 1 | `standard_conforming_strings` cannot be turned off. |
 | 2 | Two known issues did not happen: 19 has fixed [the crash at a pending partition](bugs/pending-partition-crashes-postgres.md). |
 | 6 | `pg_dump` 18 refuses a server of 19. No registry that the testbed uses has a newer one, so those tests stop at 18. |
-| 1 | A table left after a `VACUUM FULL` of the whole database. That is not peculiar to 19: `what_fires_no_trigger_or_fires_them_twice_is_not_taken_for_it` later failed in the same way on 18, also in a full run on a busy machine. Alone it passed 16 times on each. It costs a refetch, and the cause was not found. |
+| 1 | A table left after a `VACUUM FULL` of the whole database. That is not peculiar to 19: `what_fires_no_trigger_or_fires_them_twice_is_not_taken_for_it` later failed in the same way on 18, also in a full run on a busy machine. Alone it passed 16 times on each. It costs a refetch, and [the cause](bugs/vacuum-taken-for-a-migration.md#a-row-whose-versions-span-two-pages) was found later. |
 
 The first row is why a major version that we have not tested is refused, and not warned of.
 

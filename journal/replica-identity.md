@@ -37,8 +37,28 @@ A migration that gives a synced table a column list made the trigger run `ALTER 
 | Turn the other publication's updates off until the commit | Its subscribers would lose them. |
 | **Update `pg_class` and `pg_index`, under `SHARE UPDATE EXCLUSIVE`** | Chosen. They are the rows that the command writes, and Postgres sends the same invalidation. |
 
-Writing to a catalog is a liberty, so it is taken only here, and only if the transaction lacks the exclusive lock. By reading, one race is left: an update that changes the key and a TOASTed value at the instant of that commit could be logged without its old key.
-The table has left by then, so that could reach only another subscriber. It was not reproduced. A provider's administrator may not write to the catalog, so there the known issue stands, as `known_issue_on_a_hosted_server_a_column_list_keeps_its_table_from_being_read`.
+Writing to a catalog is a liberty, so it is taken only here, and only if the transaction lacks the exclusive lock. A provider's administrator may not write to the catalog, so there the known issue stands, as `known_issue_on_a_hosted_server_a_column_list_keeps_its_table_from_being_read`.
+
+### The weak lock lost another subscriber's old key
+
+The author read one race in it, and took it to last an instant. It lasts as long as an update waits for a row lock, and a second reader reproduced it at the first try on 15, 18 and 19, and on standbys of 18 and 19.
+`heap_update` first asks which columns are the identity, and under `FULL` gets none. It then waits, the migration commits, and opening the TOAST table takes in the invalidation. The identity is now the key, but no column of it seems to have changed,
+so the old key is not logged. A subscriber cannot find the row. Our own clients were safe, since the table has left by then.
+
+| option | verdict |
+|---|---|
+| Go back to `ALTER TABLE` | Safe, but any reader can deadlock again, and a long one makes the trigger give up. |
+| Always lock writers out | Safe. It brings the deadlock back for databases in which nobody could receive the update. |
+| Lock them out only if the table has a TOAST table | It rests on where Postgres happens to take in invalidations, and spares few tables. |
+| Lock them out at the commit, and go back to `FULL` if that times out | No deadlock and no race. But the application's updates then fail until the monitor comes, in every database. Not built. |
+| **Lock them out if somebody else may decode** | Chosen: a logical slot that is not an engine's, or from Postgres 16 a standby, whose slots the primary cannot see. |
+
+A slot that is made after that question is safe, since it begins only when the migration has ended, and then every transaction that was running. That was read, and not tested.
+**One case is open:** a standby with a logical slot, which has no physical slot and is disconnected at that moment. Postgres warns that such a standby can lose its logical slots anyway.
+The cost is that a database with subscribers or standbys can deadlock with a writer again, as `known_issue_beside_another_subscriber_a_column_list_holds_up_writers` shows.
+
+Nothing else did harm. `so_do_the_migrations_own_updates` passed under the weak lock too. It decodes a migration's own updates around a savepoint that is rolled back, at `READ COMMITTED` and `SERIALIZABLE`, committed and prepared, beside a vacuum of the table and of both catalogs.
+I expected a vacuum's write in place to be lost, but either lock keeps vacuums of that table out. A writer that has yet to take in the invalidation logs the whole old row, which by reading is harmless.
 
 ## Admission
 

@@ -38,3 +38,30 @@ Nothing broke. A hidden `ALTER COLUMN … TYPE … USING` that leaves the vacuum
 - when a second leader decoded the same commits.
 
 **Only read:** subqueries, which see the same departure as after any other doubt, and publications `FOR ALL TABLES`.
+
+## A row whose versions span two pages
+
+`what_fires_no_trigger_or_fires_them_twice_is_not_taken_for_it` sometimes failed on a busy machine: a table left after a `VACUUM FULL` of the whole database.
+I first suspected the count of dead files, while `pg_class` and `pg_type` are rewritten, and then the limit of 128 pages. Logging each reason for a doubt, with 15 copies of the test on five cores, showed neither. All four failures were alike.
+
+A new column's catalog row had three old versions at the end of one page, and its visible version in the next. Only that page is searched, so the engine knew of one old version, by its index entry.
+A rewrite of `pg_attribute` shows them all. With the vacuum's own write that made four, which is what a hidden change and its undoing would leave.
+Timing only decided whether the monitor remembered the new places between the rewrites of the catalog and of the table.
+
+| failures | Postgres 15 | 18 | 19 |
+|---|--:|--:|--:|
+| `2b732361` | 0 of 20 | 0 of 20 | not supported |
+| before the fix | 0 of 15 | 4 of 15 | 0 of 15 |
+| `09dcffff` | 0 of 20 | 0 of 20 | 0 of 20 |
+
+The count was the same at `2b732361`. Where the boundary falls depends on how many columns were made before, so any change to our own tables can move it under this test, and one had. Users were as likely to meet it before.
+
+| option | verdict |
+|---|---|
+| Allow more versions | It would miss an undone rename, which leaves just two. |
+| Add the other pages' versions to `others` | Once the slot has passed them they have no proof, and would put the table in doubt at a plain `VACUUM FULL` of itself. |
+| Search the whole catalog whenever a row has moved | Up to 38,000 calls of `currtid2` for each such column, under the migration's locks. |
+| **Keep a count, `held`** | Chosen. The catalog is searched only if the row moves in the command that adds the column. Later commands add what they replace in the row's last known page. |
+
+The count is a lower bound, and is used only while the slot keeps all of those versions. It can still be too low, and cost a refetch, if two commands each move the row and then write it again.
+`versions_on_both_sides_of_a_page_boundary_are_counted_exactly` puts the boundary after the first, second and third version. On 15, 18 and 19 it fails without the fix, and also if the count is one too high.

@@ -191,7 +191,7 @@ async fn versions_on_both_sides_of_a_page_boundary_are_counted_exactly(
             let news = unattended(&world, follower, &steps).await?;
             match hidden {
                 "" => assert_eq!(news, ["> 1"], "room for {room}"),
-                _ => assert_eq!(news[..2], ["left", "> 1"], "room for {room}"),
+                _ => assert!(news[0] == "left" && news[1] == "> 1", "room for {room}: {news:?}"),
             }
         }
     }
