@@ -56,3 +56,23 @@ In the order in which I would do it.
 
 The seams cost up to 2%. The last column is an unrelated saving that the profile showed: a probe found a view among a value's holders, and then looked the view and the value up again. Moves of plain rows are still 1% dearer than they were.
 A plain delivery takes about 9,000 instructions here, with two subqueries and one commit to a batch. Most of that is the two probes, which the twenty members of a team each repeat.
+
+## Second reading
+
+A model that wrote none of it read the engine's diff from `2b732361`, and found no difference that a client could see. Every guess was wrong. All but the last were settled by reading, and have no new test.
+
+| guess | why not |
+|---|---|
+| A trim or a batch comes between a request and the writer. | Requests are taken after each task, at the end of each step, before `trim`, and as a plan closes. |
+| A `Hold` or a `Divide` names a view or a load that an earlier `Leave` has just ended. | Both ignore one that has gone. |
+| A `Load` arrives for a plan that has ended. | A plan ends only in `Engine::end`, when no `Load` is queued. With N workers it can. |
+| `stop_waiting` panics, since impatient waiters are now failed before it. | Their `Leave` is deferred, so they still wait. It would panic if requests were taken in between. |
+| A second plan in one batch goes wrong, since the views that the first asked for have not begun. | A view that is absent and one that is not loaded are both missing. |
+| A cohort of plain rows drops members, now that it shares the windows' test for those ahead of the page. | They are passed over, as `answer` did. |
+| A default differs from its constant, or `<` became `<=`. | All agree, as do the times in ticks, the pauses of retries, and `storm_rows` with `Scale::Bulk(3)`. |
+| A subset's cursor has lost a cell, and a client has stored one. | It never leaves the request that made it. |
+| Two messages share a place in `Encodings`. | The tag has the encoding and the operation, and is never zero. There is one encoding so far. |
+| A planted switch changes a normal build, by the precedence of `&&`. | Those in the engine, and those of `1a019518`, reduce to the old expression. |
+| `Tuning::check` panics on flags that used to work. | It looks at no limit, and so not at the lease. The random test passed 54 seeds of rows and 54 of windows with pages, buffer and windows' memory at 1 byte, 1 PiB or as drawn, in every combination. |
+
+Two things do differ, and only in when a slow load is divided. `busy_reads` is now compared after the tick's cohorts have cancelled their reads. And a waiter that left earlier in the same tick still counts as sharing the load.

@@ -99,4 +99,4 @@ pub use interface::{
 };
 pub use progress::Progress;
 pub use subset::SubsetRead;
-pub use tuning::{Limits, TICK, Threshold, Tuning};
+pub use tuning::{Limits, Pace, TICK, Threshold, Tuning};

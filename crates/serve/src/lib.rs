@@ -66,5 +66,5 @@ pub use stalls::Stall;
 pub use state::SyncPage;
 pub use subscription::Subscription;
 pub use subset::SubsetReader;
-pub use sv_engine::{Candidate, Encoding, Event, Identity, Operation, Relation, Tuning};
+pub use sv_engine::{Candidate, Encoding, Event, Identity, Operation, Pace, Relation, Tuning};
 pub use tail::Chunk;

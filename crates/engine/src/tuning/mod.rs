@@ -59,6 +59,15 @@ impl Limits {
     }
 }
 
+/// How quickly a [shrunk](Tuning::shrunk) tuning must let a client catch up.
+#[derive(Clone, Copy)]
+pub enum Pace {
+    /// Pages may have one row, and be read one at a time. It is for tests that have no time limit.
+    Any,
+    /// Quickly enough to gain on the log.
+    Gaining,
+}
+
 /// Scales the values in the table below, which are those for [`DEADLINE`] and [`MEMORY_BYTES`].
 struct Basis {
     deadline: Duration,
@@ -85,11 +94,14 @@ impl Basis {
     }
 }
 
-/// Each amount has its value, what it is in proportion to, and the least with which the engine still makes progress. For
-/// pages, that means that a client which is behind gains on the log.
+/// Each amount has its value, what it is in proportion to, and the least with which the engine still makes progress. Some
+/// need more for [`Pace::Gaining`].
 macro_rules! tuning {
     (
-        amounts { $($(#[$about_amount:meta])* $amount:ident: $scale:ident($value:expr) >= $least:literal,)* }
+        amounts {$(
+            $(#[$about_amount:meta])*
+            $amount:ident: $scale:ident($value:expr) >= $least:literal $(or to gain $gaining:literal)?,
+        )*}
         milliseconds { $($(#[$about_time:meta])* $time:ident: $milliseconds:literal,)* }
     ) => {
         #[derive(Clone, Debug)]
@@ -105,14 +117,17 @@ macro_rules! tuning {
                 Tuning {
                     limits,
                     deadline: basis.deadline,
-                    $($amount: Threshold::new(basis.$scale($value).max($least)),)*
+                    $($amount: Threshold::new(basis.$scale($value).max($least)$(.max($gaining))?),)*
                     $($time: Threshold::new(basis.time($milliseconds)),)*
                 }
             }
 
-            /// Each amount, with its least value.
-            fn amounts(&mut self) -> impl Iterator<Item = (&mut usize, usize)> {
-                [$((&mut self.$amount.value, $least),)*].into_iter()
+            /// Each amount, with its least value for a pace.
+            fn amounts(&mut self, pace: Pace) -> impl Iterator<Item = (&mut usize, usize)> {
+                [$((&mut self.$amount.value, match pace {
+                    $(Pace::Gaining => $gaining,)?
+                    _ => $least,
+                }),)*].into_iter()
             }
 
             /// The name of each threshold, and how often the engines with a clone of this tuning have reached it. A release
@@ -185,7 +200,7 @@ tuning! {
         /// No later read of a scan asks for fewer groups than this, if as many are left.
         fewest_groups: fixed(64) >= 1,
         /// Small pages double up to this size, so that a long read is not all round trips.
-        grown_page_bytes: fixed(64 << 10) >= 1024,
+        grown_page_bytes: fixed(64 << 10) >= 0 or to gain 1024,
         /// A subset's ordered read asks for no more rows than this at first, in case the filter passes them all.
         first_subset_rows: fixed(4096) >= 1,
         /// A first sync or a catch-up whose holds have expired this many times is refused.
@@ -210,7 +225,7 @@ tuning! {
 
         cohort_members: fixed(1024) >= 1,
         /// The pages that cohorts of one priority may be reading at once.
-        concurrent_pages: memory(128) >= 4,
+        concurrent_pages: memory(128) >= 1 or to gain 4,
         /// The parts of slow cohorts may bring those up to this many, which leaves some for other clients.
         divided_pages: memory(96) >= 1,
         /// The pages of those who gave way. A read can take seconds to fail, so they must leave turns at the store for resumes.
@@ -220,9 +235,9 @@ tuning! {
         /// Clients within this many bytes of the log's end are all about as far behind.
         short_lag: fixed(16 << 20) >= 1,
         /// However small a page is, it keeps this much of moved rows, since finding even one can take several reads.
-        fewest_candidate_bytes: fixed(2048) >= 1024,
+        fewest_candidate_bytes: fixed(2048) >= 0 or to gain 1024,
         /// A page covers at least this many changes to views. Locating them costs less than the reads of another page.
-        fewest_deltas: fixed(256) >= 8,
+        fewest_deltas: fixed(256) >= 0 or to gain 8,
         /// A page grows with the views that its members reach, up to this size.
         widened_page_bytes: fixed(1 << 20) >= 0,
         /// A page inside a transaction that has changed a view has at most this many groups, since one step lists them.
@@ -339,11 +354,11 @@ impl Tuning {
 
     /// A tuning for a random test, with the default limits. `below(n)` must return a random number under `n`. It shrinks
     /// nothing, a few of the amounts, half or nearly all, since one that is tiny can keep another from being reached.
-    pub fn shrunk(mut below: impl FnMut(usize) -> usize) -> Tuning {
+    pub fn shrunk(pace: Pace, mut below: impl FnMut(usize) -> usize) -> Tuning {
         let (eighths, default) = ([0, 1, 4, 7][below(4)], Tuning::default());
         let deadline = if eighths == 0 { DEADLINE } else { TICK * (4 << below(3)) };
         let mut tuning = Tuning::new(deadline, MEMORY_BYTES).with_limits(default.limits);
-        for (value, least) in tuning.amounts() {
+        for (value, least) in tuning.amounts(pace) {
             if below(8) < eighths {
                 let bits = below(7);
                 *value = (least + below(1 << bits)).min(*value);
@@ -371,7 +386,10 @@ impl Tuning {
     /// Panics unless the parts fit together.
     pub(crate) fn check(&self) {
         let mut copy = self.clone();
-        assert!(copy.amounts().all(|(value, least)| *value >= least), "an amount is too small for progress");
+        assert!(
+            copy.amounts(Pace::Any).all(|(value, least)| *value >= least),
+            "an amount is too small for progress"
+        );
         assert!(
             copy.ordered_amounts().into_iter().all(|(smaller, larger)| *smaller <= larger),
             "a part is larger than its whole"

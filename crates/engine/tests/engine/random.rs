@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::prelude::*;
 use sv_engine::{
-    Effect, Event, Input, Limits, Operation, Progress, ReadFailure, Reason, Relation, RequestId,
+    Effect, Event, Input, Limits, Operation, Pace, Progress, ReadFailure, Reason, Relation, RequestId,
     SubscriptionId, TICK, Threshold, Tuning,
 };
 use sv_model::{Cursor, Position, Want};
@@ -166,7 +166,7 @@ impl Run {
             ..LIMITS
         };
         let mut dice = StdRng::seed_from_u64(!seed);
-        let mut tuning = Tuning::shrunk(|bound| dice.random_range(0..bound)).with_limits(limits);
+        let mut tuning = Tuning::shrunk(Pace::Any, |bound| dice.random_range(0..bound)).with_limits(limits);
         adjust(&mut tuning);
         let mut node = Node::tuned(Database::new(&TABLES.map(|name| (name, &COLUMNS[..]))), tuning.clone());
         let predicates: Vec<_> = (0..rng.random_range(1..4))
@@ -372,7 +372,10 @@ impl Run {
                     *self.tail_of(subscription) = Some((since, since, Vec::new()))
                 }
                 Effect::FellBehind { subscription, cause } => {
-                    let lists_few = cause == "too_many_groups" && self.tuning.values_per_step.get() <= 64;
+                    // A window that has too many groups to list is read afresh, and stays live.
+                    let lists_few = cause == "too_many_groups"
+                        && self.tuning.values_per_step.get() <= 64
+                        && self.orders.is_empty();
                     assert!(
                         lists_few || ["out_of_memory", "too_slow", "read_failed"].contains(&cause),
                         "{cause}"

@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use rand::prelude::*;
 use sv_fixtures::MemoryLog;
-use sv_serve::Tuning;
+use sv_serve::{Pace, Tuning};
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -98,7 +98,7 @@ impl World {
     /// Each boot has thresholds of its own, so a client resumes on a node that pages and cuts in other places.
     pub fn draw_tuning(&self) -> Tuning {
         let (drawn, dice) = &mut *self.tunings.lock();
-        drawn.push_mut(Tuning::shrunk(|bound| dice.random_range(0..bound))).clone()
+        drawn.push_mut(Tuning::shrunk(Pace::Gaining, |bound| dice.random_range(0..bound))).clone()
     }
 
     /// How often the engines have reached each of their thresholds.
