@@ -80,6 +80,8 @@ A reader who wrote none of this ran the program against servers of 15, 17, 18 an
 | Autovacuum holds that lock. | The trigger's `lock_timeout` and Postgres's `deadlock_timeout` are both 1 s, so autovacuum was never told to give way. Updates failed until it had finished. | A superuser's trigger lowers `deadlock_timeout` for that one lock. |
 | A table that the last release altered has no record. | It got `DEFAULT`, which its publication's row filter did not allow. So the first cure reached no table that was already synced. The same went for an index that had been replaced under another name. | Without a record, or its index, a unique index is chosen that has the filters' columns and none that a list leaves out. |
 
+The monitor's first search, in `3e2a2538`, began from the columns and took 34 ms in a database of 10,000 tables. It now begins from the tables that have `FULL`, and takes 8 ms on a busy machine.
+
 Wrong guesses:
 
 - **A table that rejoins as its identity is put back loses a change.** Two writers kept an invariant that any lost change breaks, while a plain and a partitioned table were dropped from the publication or given a column list 50 to 70 times in 45 s. Clients checked 6,000 states, with one engine, with two, and without event triggers. None was wrong, and no other table refetched.

@@ -152,13 +152,13 @@ END $$;
 
 -- `keep_all_writable` for the tables that the triggers have missed, for want of a lock or while they were off. It looks only at
 -- those that have a column list or a generated column, since the monitor can call it every second.
-CREATE OR REPLACE FUNCTION @name@.keep_missed_writable() RETURNS bool LANGUAGE plpgsql SET lock_timeout = '500ms' AS $$
+CREATE OR REPLACE FUNCTION @name@.keep_missed_writable() RETURNS bool LANGUAGE plpgsql SET lock_timeout = '500ms' SET jit = off AS $$
 DECLARE
-  missed oid[] := ARRAY(SELECT root FROM (SELECT DISTINCT coalesce(pg_partition_root(relation)::oid, relation) FROM (
-        SELECT unnest(@name@.members(prrelid)) FROM pg_publication_rel WHERE prattrs IS NOT NULL
-        UNION SELECT adrelid FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
-          WHERE attgenerated <> '' AND current_setting('server_version_num')::int >= 180000
-      ) it(relation) JOIN pg_class c ON c.oid = relation WHERE relreplident = 'f' AND pg_has_role(relowner, 'USAGE') OFFSET 0) it(root)
+  missed oid[] := ARRAY(SELECT root FROM (SELECT DISTINCT coalesce(pg_partition_root(c.oid)::oid, c.oid) FROM pg_class c
+      WHERE CASE WHEN relreplident <> 'f' OR NOT pg_has_role(relowner, 'USAGE') THEN false
+        WHEN c.oid IN (SELECT unnest(@name@.members(prrelid)) FROM pg_publication_rel WHERE prattrs IS NOT NULL) THEN true
+        WHEN current_setting('server_version_num')::int < 180000 THEN false
+        ELSE EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND attgenerated <> '' OFFSET 0) END OFFSET 0) it(root)
     WHERE @name@.partial_publications(root) <> '{}');
 BEGIN
   IF missed = '{}' THEN RETURN true; END IF;

@@ -15,6 +15,7 @@ on_each_version!(
     an_identity_stays_while_another_engine_or_publication_needs_it,
     updates_work_again_once_the_lock_that_kept_the_trigger_out_has_gone,
     autovacuum_does_not_keep_the_trigger_out,
+    the_search_for_what_the_trigger_missed_reads_no_column_of_other_tables,
     an_index_that_is_not_on_record_is_found_by_the_row_filter_that_needs_it,
 );
 
@@ -180,6 +181,26 @@ async fn updates_work_again_once_the_lock_that_kept_the_trigger_out_has_gone(
         follower.news().await?;
         assert!(follower.catalog.tables.is_empty());
     }
+    Ok(())
+}
+
+async fn the_search_for_what_the_trigger_missed_reads_no_column_of_other_tables(
+    options: PostgresOptions,
+) -> Result<()> {
+    let others = "DO $$ BEGIN FOR n IN 1..300 LOOP
+        EXECUTE format('CREATE TABLE other%s (n int DEFAULT 1)', n); END LOOP; END $$; ANALYZE";
+    let (postgres, mut follower) = start(options, &format!("{TABLE}; {others}")).await?;
+    follower.join("t").await?;
+    let client = postgres.connect().await?;
+    let search = "SELECT sharedview.keep_missed_writable()";
+    let reads = "SELECT sum(seq_tup_read + idx_tup_fetch)::int8 FROM pg_stat_xact_sys_tables
+        WHERE relname IN ('pg_attribute', 'pg_attrdef')";
+    // The first calls fill the session's caches.
+    client.batch_execute(&format!("BEGIN; {search}; {reads}")).await?;
+    let before: i64 = client.query_one(reads, &[]).await?.get(0);
+    client.batch_execute(search).await?;
+    let read = client.query_one(reads, &[]).await?.get::<_, i64>(0) - before;
+    assert!(read < 100, "{read}");
     Ok(())
 }
 
