@@ -13,5 +13,5 @@ make bench PROFILE=machine ARGS='--clients 14000 --subscriptions 4000 --rows 300
     --engine ../baseline/target/release/sharedview'       # and again without --engine
 ```
 
-[docs/performance.md](../docs/performance.md#against-the-baseline) has every run. In short, `56f640a` does the same work on 2.1–2.3 cores where the baseline takes
+[docs/performance.md](earlier-runs.md#against-the-baseline) has every run. In short, `56f640a` does the same work on 2.1–2.3 cores where the baseline takes
 3.3–3.6, and their latencies cannot be told apart. The baseline was expected to struggle at this load, and it did not.

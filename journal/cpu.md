@@ -6,7 +6,7 @@ cost 246 ns with 1,000 subscriptions and 630 with 400,000. And `machine` took ov
 **How it was measured.** On 32 Xeon vCPUs with no hardware counters, **always busy** (load average 20 to 95), so only figures that were taken side by side compare.
 Most builds had frame pointers. The source is the log producer, and CPU is each serve process's own, from `schedstat`.
 
-- *Following* is the command in [the results](../docs/performance.md#following-the-log). To compare builds, the serve nodes of one run were given different ones. Two nodes of one build differ by about 5%, and at worst by 30%.
+- *Following* is the command in [the results](earlier-runs.md#following-the-log). To compare builds, the serve nodes of one run were given different ones. Two nodes of one build differ by about 5%, and at worst by 30%.
 - *Loaded* is two nodes with about a `machine` node's load each: `--clients 18000 --subscriptions 6700 --rows 5000000 --concerned 0.0167`, for 20 s. Each build had its own run, at once and with one seed.
 
 ## Result

@@ -55,7 +55,7 @@ release is a leak that no test notices. An expired stamp costs a retry.
 
 ## Figures
 
-From the quick sweep on a shared machine, one run each. [Performance](../docs/performance.md) has the runs on a quiet one.
+From the quick sweep on a shared machine, one run each. [Performance](earlier-runs.md) has the runs on a quiet one.
 
 | | `6afde86` | `080ddb3` |
 |---|---|---|

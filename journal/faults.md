@@ -350,7 +350,7 @@ A round that passes keeps no logs, and in a small round that was made to fail fo
 | simulation seed 8,043,776, one of [the authors' 215,000](salvage.md) | `2b0293b` | **A `NeedlessRefetch` that was the test's fault**: see the last change below |
 | `make planted` | `e4a4adb`, **`7728eab`** | all 16 caught |
 | `make fuzz`; then `FUZZ_SEED=42 SV_QUERY_SEED=42 make fuzz INPUTS=2000420`, 12.26 million inputs | `e4a4adb`; **`7728eab`** | nothing |
-| [Kestrel with every fault](../docs/performance.md#faults), once | **`7728eab`** | exact, with no refetch |
+| [Kestrel with every fault](earlier-runs.md#faults), once | **`7728eab`** | exact, with no refetch |
 
 The seeds that had failed are now drawn by:
 
@@ -427,7 +427,7 @@ The slowest recovery took 15 s. Seeds 908, 1301 and 2500 now need `--without Res
 | simulation seeds 300,000 to 359,999, run by the engine's authors | `445e731` | **Nine `NeedlessRefetch`**: 4 to 6 below. Nothing wrong or late. |
 | `make planted` | `445e731` | all 15 caught |
 | `make fuzz`, 12.26 million inputs | `445e731` | nothing |
-| [Kestrel with every fault](../docs/performance.md#faults) | `660ed0c`, `3d99ea6`, `445e731` | exact, with no refetch |
+| [Kestrel with every fault](earlier-runs.md#faults) | `660ed0c`, `3d99ea6`, `445e731` | exact, with no refetch |
 
 ### Found in the engine
 

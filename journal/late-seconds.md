@@ -54,9 +54,9 @@ What is left is the 100-task storm and the failover, at 150 to 350 ms for their 
 
 ## The host
 
-Nothing is to be done about it. Each run in [the results](../docs/performance.md) gives the time that its cores waited for the host.
+Nothing is to be done about it. Each run in [the results](earlier-runs.md) gives the time that its cores waited for the host.
 
 ## The outcome
 
 Three full runs of `6104056` alternated with three of `359659d`, each under its own generator. The p99 of the worst 10 s was 172, 124 and 192 ms against 786, 461 and 885, on 5.5 to 5.7 cores against 6.0 to 6.5.
-The median rose from 18 to 21 ms. Their vCPUs waited 36, 8 and 50 s for the host, against 162, 113 and 17. Nearly the same engine later [missed the gate three times](../docs/performance.md#machine), with waits of 155 to 480 s.
+The median rose from 18 to 21 ms. Their vCPUs waited 36, 8 and 50 s for the host, against 162, 113 and 17. Nearly the same engine later [missed the gate three times](earlier-runs.md#machine), with waits of 155 to 480 s.

@@ -33,6 +33,6 @@ the statement log, took a key of two columns for two keys, and reported one grou
 **A busy machine says nothing about latency.** One build on one small rough load had a p99 of 2,400 ms at a load average of 57, and 254 ms at 41. Only CPU, counts and exactness were taken from such runs.
 
 **What it found in the new engine.** Both mixes are weakest in the 100-task storm, and in the two seconds after a serve node is killed, when 13,000 clients reconnect and resume beside live delivery. And batching in proportion to load first made the standard
-mix 15% dearer than `6afde86`, with no better median than at twice the interval. [The results](../docs/performance.md#145ac9e) have the runs before and after those were worked on. The rough mix still misses `latency`, and the sweep [three targets](../docs/sweep.md#results).
+mix 15% dearer than `6afde86`, with no better median than at twice the interval. [The results](earlier-runs.md#145ac9e) have the runs before and after those were worked on. The rough mix still misses `latency`, and the sweep [three targets](../docs/sweep.md#results).
 
 **Not built:** the `maintenance`, `windows` and `channels` parts, and a gate for whether cost levels off over half an hour.
