@@ -228,7 +228,7 @@ The campaign has lost the excuses E1 to E5, and has gained power cuts and a roun
 
 ## What the fixes cost
 
-[The changelog](../../CHANGELOG.md#what-the-corrections-cost) sums up the costs in availability, refetches, formats and protocol. [The list of promises](../promises.md#whether-anything-promises-less) has the places where the documents now promise less.
+The changelog of `2b732361` sums up the costs in availability, refetches, formats and protocol, under "What the corrections cost" (`git show 2b732361:CHANGELOG.md`). [The list of promises](../promises.md#whether-anything-promises-less) has the places where the documents now promise less.
 For a while, 17 free promotions under the campaign's load made clients of subsets refetch 291 times. They now refetch no more. [Kestrel's standard mix](costs.md) shows about 4% more memory at `0af34c3`, the last build that ran it. The worst p99 was 164 to 274 ms, against 118 to 159 ms, so one run of three **failed** the `latency` gate. It used 5.9 to 6.3 cores, against 5.6 to 5.9. Its two slower runs had a busier host, which may explain part of that.
 Since `6299762`, a large transaction may take eight times the buffer, and nested DDL is about twelve times slower with 1,000 followed tables.
 Since `e2070e1c`, a table with a deferrable key refetches at every commit that writes to it as a replica, so a busy subscriber's gets 503s. Dropping a schema of 500 followed tables takes 4.8 s, where it took 3.1. A small read of a table with a default partition takes half as long again.
