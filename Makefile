@@ -7,6 +7,8 @@ test: lint deny
 
 lint: clients/typescript/node_modules
 	cd clients/typescript && npm run --silent lint
+	clients/typescript/node_modules/.bin/biome lint --error-on-warnings --skip=a11y \
+		examples/boards/*.mjs examples/boards/public/*.js examples/todos/*.js examples/todos/web/*.js*
 	@cargo clippy --version >/dev/null 2>&1 && cargo fmt --version >/dev/null 2>&1 || rustup component add clippy rustfmt
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings

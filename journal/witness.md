@@ -125,7 +125,7 @@ That is a loss in one case. The sampled check reached back 1.8 hours at any load
 - In half of the simulation's seeds, clients bring witnesses, and a restore may leave no other trace. The other half bring none, or a witness would hide bugs in the incarnations. Every seed compares each witness with the database's.
   The planted bug `witness-not-compared` gives a wrong state in one seed in 50. Seeds 0 to 3,599 passed without it, with 113 such restores and 30,000 reads of the store.
 - The store's model checks the times after every read, under all its faults. `commit_times.rs` in the tests of `store` and `cluster`, and `witnesses.rs` in those of `serve`, have the cases.
-- By hand, a data directory, offsets, both kinds of cursor and a `check` from `2b732361` were all served after a clean stop and after `kill -9`.
+- In a single trial, a data directory, offsets, both kinds of cursor and a `check` from `2b732361` were all served after a clean stop and after `kill -9`.
 
 **Deleted,** with the sampled check: the two unit tests of `serve/src/check_values.rs`, and the three of `protocol/check_values.rs`. The files above have their cases.
 **Changed:** five places in `protocol/{messages,streams,lifts,channels}.rs` took an offset to end in `_0`. They now read the position before the underscore. `long_keys.rs` leaves the witness out of the page token that it forges.

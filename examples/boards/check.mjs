@@ -61,7 +61,7 @@ async function storedTasks(user, tasks, isAtTop) {
     `SELECT concat(id, title, project_id, votes) AS task FROM tasks
      WHERE id <= $2 AND project_id IN (SELECT id FROM projects JOIN members USING (team_id) WHERE user_id = $1)
      ORDER BY id DESC LIMIT $3`,
-    [user, isAtTop ? 2 ** 31 - 1 : parseInt(tasks[0] ?? 0), Math.max(tasks.length, 60)],
+    [user, isAtTop ? 2 ** 31 - 1 : parseInt(tasks[0] ?? 0, 10), Math.max(tasks.length, 60)],
   )
   return rows.map((row) => row.task)
 }
@@ -155,7 +155,8 @@ await page.addInitScript(() => {
         tasks: backlog ? all(backlog, ".task").map((it) => it.textContent.replaceAll(",", "")) : undefined,
         from: backlog?.dataset.from,
       })
-      if (state !== (states[board.id] ??= []).at(-1)) states[board.id].push(state)
+      states[board.id] ??= []
+      if (state !== states[board.id].at(-1)) states[board.id].push(state)
     }
   }).observe(document, { subtree: true, childList: true, attributes: true, characterData: true })
 })

@@ -18,7 +18,7 @@ export function openBacklog(backlog, client, teamOf, vote) {
   let shown, next
 
   function open(from, isJump) {
-    next?.windows.forEach((it) => it.close())
+    for (const it of next?.windows ?? []) it.close()
     const windows = ["newer_tasks", "older_tasks"].map((name) => client.query(name, { params: { from } }))
     next = { isJump, from, windows }
     for (const window of windows) window.subscribe(update)
@@ -31,7 +31,7 @@ export function openBacklog(backlog, client, teamOf, vote) {
   function update() {
     const arrived = next && isReady(next) ? next : undefined
     if (arrived) {
-      shown?.windows.forEach((it) => it.close())
+      for (const it of shown?.windows ?? []) it.close()
       ;[shown, next] = [arrived, undefined]
     }
     if (shown) draw(arrived)
@@ -47,7 +47,11 @@ export function openBacklog(backlog, client, teamOf, vote) {
     list.ariaBusy = !isReady(shown)
     list.dataset.from = shown.from
     const ids = new Set(tasks.map((task) => task.id))
-    for (const [id, element] of elements) if (!ids.has(id)) element.remove(), elements.delete(id)
+    for (const [id, element] of elements) {
+      if (ids.has(id)) continue
+      element.remove()
+      elements.delete(id)
+    }
     tasks.forEach((task, index) => {
       if (!elements.has(task.id)) elements.set(task.id, copy("task"))
       const element = elements.get(task.id)

@@ -36,7 +36,11 @@ async function openBoard(user) {
     part("state").textContent = error?.message ?? status
     part("stages").ariaBusy = status === "loading"
     const before = new Map([...elements].map(([id, element]) => [id, element.getBoundingClientRect()]))
-    for (const [id, element] of elements) if (!rows.some((card) => card.id === id)) element.remove(), elements.delete(id)
+    for (const [id, element] of elements) {
+      if (rows.some((card) => card.id === id)) continue
+      element.remove()
+      elements.delete(id)
+    }
     const stages = board.querySelectorAll(".stage ul")
     for (const card of rows) {
       if (!elements.has(card.id)) elements.set(card.id, copy("card"))

@@ -10,7 +10,10 @@ export function createNetwork() {
     /** For `createClient`. */
     options: {
       transport: "websocket",
-      fetch: async (...request) => (requireOnline(), fetch(...request)),
+      fetch: async (...request) => {
+        requireOnline()
+        return fetch(...request)
+      },
       WebSocket: class extends WebSocket {
         constructor(url) {
           requireOnline()
