@@ -111,6 +111,8 @@ pub(super) enum Standing {
     Joining,
     /// It is a member, and the next checkpoint must tell the client so, along with its handle.
     Unannounced,
+    /// It is a member with a new handle, which the client is given at the first checkpoint from [`Slot::earliest`] on.
+    Renewed,
     Member,
 }
 
@@ -172,11 +174,11 @@ impl<S: ChannelShape> Slot<S> {
             Source::Failed(refusal) => return Poll::Ready(Err(refusal.clone().into())),
             Source::Admission(admission) => {
                 let Admitted { handle, feed, first, earliest } = ready!(admission.poll_unpin(context))?;
+                let is_new = self.handle.replace(handle) != Some(handle);
                 if self.standing == Standing::Joining {
                     self.earliest = earliest;
-                }
-                if self.handle.replace(handle) != Some(handle) && self.standing == Standing::Member {
-                    self.standing = Standing::Unannounced;
+                } else if is_new {
+                    self.note_new_handle();
                 }
                 self.listener = Some(feed.listen(wakeup));
                 self.keep(feed, first);
@@ -203,8 +205,17 @@ impl<S: ChannelShape> Slot<S> {
             && self.standing == Standing::Member
             && self.path_change.advance(serve, feed, handle, self.expired_handle)
         {
-            (self.standing, self.listener) = (Standing::Unannounced, Some(feed.listen(wakeup)));
+            self.listener = Some(feed.listen(wakeup));
+            self.note_new_handle();
             wakeup.set();
+        }
+    }
+
+    /// The handle's access paths may have no history from before where the shape is, and the channel can be behind that.
+    fn note_new_handle(&mut self) {
+        self.earliest = self.earliest.max(self.complete());
+        if self.standing == Standing::Member {
+            self.standing = Standing::Renewed;
         }
     }
 

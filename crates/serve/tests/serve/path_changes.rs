@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use sv_model::{ColumnStatistics, Position, TableId};
 use sv_ports::Ingest;
-use sv_serve::{Config, Feed, Handle, PathChange, Received, Resumption, Serve, admit};
-use tokio::time::sleep;
+use sv_serve::{Channel, Config, Feed, Handle, PathChange, Received, Resumption, Serve, Update, admit};
+use tokio::time::{sleep, timeout};
 
+use crate::channels::{synced, tasks};
 use crate::stories::{MEMBERS, TASKS, kestrel, put};
 use crate::world::{World, shape};
 
@@ -19,12 +20,13 @@ struct Stream {
     events: usize,
 }
 
+fn filter(user: i64) -> String {
+    format!("assignee = {user} AND project IN (SELECT id FROM members WHERE team = 1 AND member = {user})")
+}
+
 async fn connect(serve: &Serve, user: i64) -> Stream {
-    let filter = format!(
-        "assignee = {user} AND project IN (SELECT id FROM members WHERE team = 1 AND member = {user})"
-    );
     let (shape, client) = (
-        shape("tasks", &filter),
+        shape("tasks", &filter(user)),
         Resumption { received: Received::Nothing, handle: None, expired_handle: None },
     );
     let respond = |subscription, handle| async move { Ok((subscription, handle)) };
@@ -105,4 +107,37 @@ async fn a_stream_that_moves_is_not_given_the_handle_that_it_named_as_expired() 
     }
     assert_eq!(streams[0].handle.paths, expired.paths);
     assert_ne!(streams[0].handle, expired);
+}
+
+/// The client resumes with that handle from the checkpoint, and the new paths have no history from before they began.
+#[tokio::test(start_paused = true)]
+async fn a_member_that_is_ahead_of_its_channel_keeps_its_handle_until_a_checkpoint_has_reached_it() {
+    let world = kestrel();
+    let first = world.serve(Config::default()).await;
+    world.commit([put(MEMBERS, 0, 1, 0)]);
+    index(&world, 1).await;
+    sleep(Duration::from_millis(10)).await;
+    let [quiet, busy] = [filter(0), "project = 7".into()];
+    synced(&first, &busy).await;
+    let clients = [synced(&first, &quiet).await, synced(&first, &busy).await];
+    let backlog = (1..100).map(|id| world.commit([put(TASKS, id, 7, 7)])).max().unwrap();
+    let serve = world.serve(Config { page_bytes: 1, ..Config::default() }).await;
+    index(&world, 2).await;
+    let mut channel = Channel::open(&serve).unwrap();
+    channel.resume(0, tasks(&serve, &quiet), clients[0]);
+    channel.resume(1, tasks(&serve, &busy), clients[1]);
+    let has_moved = |(id, handle): &(_, Handle)| *id == 0 && handle.paths != clients[0].handle.unwrap().paths;
+    for _ in 0..400 {
+        let checkpoint = match timeout(Duration::from_secs(5), channel.next()).await.unwrap().unwrap() {
+            Update::Changes(_, checkpoint) => checkpoint,
+            Update::Ended(id, rejection) => panic!("shape {id} has ended: {}", rejection.refusal),
+        };
+        if let Some(checkpoint) = checkpoint.filter(|it| it.joined.iter().any(has_moved)) {
+            return assert!(checkpoint.position > backlog, "at {}", checkpoint.position);
+        }
+        world.commit([]);
+        sleep(Duration::from_millis(100)).await;
+        channel.advance_path_changes();
+    }
+    panic!("it never moved");
 }
