@@ -106,7 +106,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [Work takes time in the simulation](virtual-time.md): an overload that outlasts its cause, with controls. Removing the bounds is not the whole cure.
 - [Planted bugs are switches](planted-bugs.md): a release has none, and CI searches for seeds instead of listing them.
 - [Checking under load](kestrel-checking.md): how the load generator checks 150,000 clients without slowing the run.
-- [A load generator that measures the engine](kestrel-yardstick.md): it parses a storm once, reconnects in turns, and reports its own delay.
+- [A load generator that measures the engine](kestrel-yardstick.md): it parses a storm once, reconnects in turns, and reports its own delay. Two later builds are compared with `2b732361` under it.
 - [Kestrel's runs before the baseline](earlier-runs.md): the results of earlier builds, under the earlier generator.
 - [Levelling off](levelling-off.md): two runs of half an hour, in which cores, memory and disk stop growing, and what became of their p99.
 - [Measuring cliffs](measuring-cliffs.md): a sweep over sizes and a rougher load, both of which fail the old evaluator.

@@ -15,3 +15,5 @@ make bench PROFILE=machine ARGS='--clients 14000 --subscriptions 4000 --rows 300
 
 [docs/performance.md](earlier-runs.md#against-the-baseline) has every run. In short, `56f640a` does the same work on 2.1–2.3 cores where the baseline takes
 3.3–3.6, and their latencies cannot be told apart. The baseline was expected to struggle at this load, and it did not.
+
+`2b732361` has since taken its place, and [two later builds were compared with that](kestrel-yardstick.md#two-comparisons-with-the-baseline).

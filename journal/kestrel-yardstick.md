@@ -1,7 +1,7 @@
 # A load generator that measures the engine
 
 **The problem.** With 24,000 clients, one engine had a p99 of 105 ms under two of Kestrel's workers, and 33 ms under five. A worker spent 160 µs on each client of a storm, where the engine spent 37. Nothing in the report showed it.
-None of the gains below is the engine's: all of these runs are of `2b732361`.
+None of the gains below is the engine's: the runs that show them are all of `2b732361`. [The last section](#two-comparisons-with-the-baseline) compares later builds with it.
 
 ## What each change gained by itself
 
@@ -67,3 +67,54 @@ A copy of the loaded data takes 5 to 6 s to start from, where loading takes 35 t
 `make bench-rough` took 218 s with loading and 124 s without. Of the latter, 36 s went on reading the log and on Postgres's answers to a hundred queries, one after another. They now run together, which took 16 s in the larger rough runs. We have not timed the reproducer since.
 
 No test was removed or loosened. Two were given the new fields and arguments.
+
+## Two comparisons with the baseline
+
+Both ran the standard mix for 60 s on a VM with 32 cores, with `2b732361` and a newer build in turn, under the same generator. Times are in ms, and no run is left out.
+
+### The first: `7327d924`, seeds 201 to 203
+
+| | raised limit | baseline | `7327d924` |
+|---|--:|--:|--:|
+| seconds that the cores waited for the host | | 160, 12, 5 | 1, 6, 3 |
+| ordinary changes, p50 | 6 | 23, 19, 19 | 19, 19, 20 |
+| p99 of the worst 10 s | 50 | 1,573, 198, 187 | 208, 206, 220 |
+| broadcasts, p99 of the worst 10 s | 150 | 1,483, 226, 247 | 264, 239, 281 |
+| both together, which is the first gate (250) | | 1,556, 206, 209 | 227, 215, 247 |
+| slowest delivery | 2,000 | 3,490, 913, 745 | 758, 549, 799 |
+| last client of a storm | 250 | 2,089, 264, 307 | 303, 299, 348 |
+| first syncs, p99 | 50 | 1,778, 207, 293 | 216, 381, 381 |
+| failover | 1,000 | 2,327, 1,835, 2,195 | 2,114, 2,179, 2,359 |
+| clients that never waited 1 s, % | 99.9 | 75.9, 100, 100 | 100, 100, 100 |
+| engine cores | 3.5 | 6.45, 6.26, 6.26 | 6.10, 6.28, 6.41 |
+| peak memory, GiB | 12 | 3.57, 3.51, 3.53 | 3.61, 3.66, 3.68 |
+| Postgres's cores | | 7.4, 7.0, 7.0 | 6.9, 7.0, 7.1 |
+| the generator's own p99 of the worst 10 s | 10 | 6.9, 11.5, 7.9 | 8.5, 9.2, 13.1 |
+| its own delay in the failover | 200 | 201, 268, 182 | 209, 199, 249 |
+| verdict under the raised limits | | void, void, fail | void, fail, void |
+
+The two builds use the same CPU, within the spread of the runs. The newer one has 1 to 4% more memory. In the two pairs that the host left alone, its p99 was 4 and 18% higher, and its first syncs were slower. Three runs cannot tell whether that is chance.
+
+Four runs are [void](../docs/kestrel.md#the-generators-own-delay) under the raised limits, and none under the first ones. The generator's delay is about a twentieth of the p99 and a tenth of the failover, so it does not explain the misses.
+
+### The second: `bc4e33f2`, seeds 301 to 303
+
+That left the question of whether the finished build costs more than the baseline. We ran one more set, on fresh seeds and a fresh VM. [Performance](../docs/performance.md#the-standard-mix) has its table. All six runs were exact.
+
+| newer build against the baseline, in each pair | first set | second set |
+|---|--:|--:|
+| seconds waited for the host, baseline / newer | 160 / 1, 12 / 6, 5 / 3 | 20 / 83, 70 / 19, 114 / 4 |
+| engine cores, % | −5, 0, +2 | −4, −4, −5 |
+| peak memory, % | +1, +4, +4 | +2, +5, +3 |
+| ordinary changes, p99 of the worst 10 s, % | −87, +4, +18 | −17, −78, −43 |
+| first syncs, p99, % | −88, +84, +30 | +68, −69, −57 |
+| last client of a storm, % | −85, +13, +13 | +33, −76, −47 |
+| failover, % | −9, +19, +7 | +2, −47, −12 |
+
+- **Memory is 1 to 5% higher,** in all six pairs. We have not looked for the cause.
+- **There is no sign of more CPU, and we claim no gain.** The baseline itself went from 6.26–6.45 cores to 6.87–7.29 between the sets, which is more than the builds differ by. It also had 5% more than the newer build in the first set's disturbed pair.
+- **The question of latency is still open.** The higher p99 did not recur, but the second set has no quiet pair. In each of its pairs, the run that waited longer for the host had the slower first syncs, storm and failover. During the measured minute, the host took 0.23, 0.30 and 0.48 cores from the baseline, and 1.12, 0.05 and 0.02 from `bc4e33f2`.
+- **A small loss is not ruled out.** The one quiet run of `bc4e33f2` had 6.52 cores and a p99 of 237. The baseline's two quiet runs had 6.26 cores, and 187 and 198. They differ in VM and seed too.
+- **The first limit on latency, 250 ms, was met in five runs of the first set, and in none of the second.** `bc4e33f2` had 594, 272 and 268, so the manual no longer says that the engine meets the first limits.
+
+The method has a flaw. The baseline always ran first and loaded the data, and the newer build started from the copy. So the baseline's wait for the host covers 35 to 70 s more, and any after-effect of loading falls on it alone. The next comparison should load the data beforehand, and swap the order in every other pair.
