@@ -14,55 +14,58 @@ or if a checker gains an excuse for it. Only the verdicts may change. An excepti
 | `5cf9383` | 83 | 31 | 0 | 124 |
 | `16d61bb2` | 78, of which 7 were carried over | 36 | 0 | 125 |
 | `3b8a5743` | 76 | 38 | 0 | 125 |
-| `9dca4370` | **76** | **38** | **0** | **125** |
+| `9dca4370` | 76 | 38 | 0 | 125 |
+| `4b7e79f9` | **79, of which 3 were carried over** | **35** | **0** | **115 of the 119 that still give a verdict** |
 
-**No verdict has changed since `3b8a5743`,** and the same four scripts fail. But there are six more known issues, and three of them are wrong answers. They break promises that were broken already. [They are explained below](#at-9dca4370).
-The check of `9dca4370` was made by someone who wrote none of the changes. [Its runs](#the-runs-at-9dca4370) found no new lost change or wrong answer, and no crash. One script still shows a known wrong answer (K2).
-Every round of the campaign passed, and so did the two seeds that had failed at `3b8a5743`. The commits up to `96d0a1c7` change only tests and documents, and their known issues are counted here.
-Where a verdict names Kestrel, seed 9102 or a seed that begins with 96, that run was [made at `5bfa293`](#the-runs-at-5bfa293).
+**D37, D39 and D80 now hold, and no promise that held has been lost.** Three did not hold when the check began, and were [mended during it](#at-4b7e79f9): D27, D44 and D91. B2, D2, D61 and D79 are broken only under `--electric-subsets`, so 83 hold without that flag.
+The check was made by someone who wrote none of the release but those three fixes. [Its runs](#the-runs-at-4b7e79f9) found no lost change, wrong answer, leak or crash. Most were made at `44ed9995`, and a shorter set at `4b7e79f9`.
+D65, D84 and D92 were carried over from `9dca4370` without a run, and so was each part of a verdict that says so.
+
+Some promises have been changed on purpose. D21 no longer covers `pglite-sync`. Its on-demand and progressive modes, and D32 to D34, need `--electric-subsets`. D37 is about the new client, and D50 has higher minimum releases and Postgres 19.
+D96 covers what `2b732361` stored, and nodes of one release together. Clients with a token refetch once at that upgrade. [The new features' promises](#what-is-new) are counted apart.
 
 - `check PROFILE` is the reviewers' `check.mjs PROFILE SEED`, and `documents` is their `documents.mjs`. Neither shares code with the project, and both are kept outside it.
 - The campaign is `make faults`. Other names are the project's own tests, which were not run for these verdicts. A page is a file in `docs/`.
-- **Held** means that the named check found nothing, at the size that it says. **BROKEN** names the reviewers' scripts that fail, without `.mjs`, and [the known issues](#known-issues) K1 to K66.
-  One known issue breaks a promise, however rare it is. A script is listed under the promises that it breaks most directly. [The raw summaries](results/promises/9dca4370.txt) have every script's verdict.
+- **Held** means that the named check found nothing, at the size that it says. **BROKEN** names the reviewers' scripts that fail, without `.mjs`, and [the known issues](#known-issues) K1 to K70.
+  One known issue breaks a promise, however rare it is. A script is listed under the promises that it breaks most directly. [The raw summaries](results/promises/4b7e79f9.txt) have every script's verdict.
 
 ## The customer's promises
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `9dca4370` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `4b7e79f9` |
 |---|---|---|---|---|---|
-| B1 | A change that is committed in Postgres is never lost, whatever engine nodes crash or restart. | requirements; guarantees | `check nodes`, `check mixed` (`Gap`, `NoRecovery`); campaign | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration` (held in both checkers) | held: no gap in `check` or the campaign; its script passes. [More ways to lose one](#at-9dca4370) were found by reading, and fixed just before this build |
-| B2 | Each client sees its subset change in log order, with no gap or duplicate, and every state equals its query at one log position, moves included. | requirements; guarantees | `check` with any profile (`WrongState`, `Gap`, `OutOfOrder`); campaign | **BROKEN**: `query/shared-plan-skips-a-subquerys-condition`, `source/restored-dump-misses-migrations`, `source/partition-emptied-in-its-own-transaction`, `source/truncation-from-an-old-snapshot-is-lost`, `promises/hidden-partition-leaves-phantom-rows`, `promises/late-subset-reply-loses-a-change`, `sharing/shared-plan-has-another-users-paths`, `sharing/subset-during-a-migration-spoils-others-windows`, `store/flipped-bit-in-manifest-gives-old-rows`, `access/huge-transaction-is-dropped-silently-by-the-package` (held in both checkers) | **BROKEN**: K1, K4, K7, K61, K62, K63 (its 10 scripts pass) |
-| B3 | A client that reconnects with its last offset gets exactly what it missed or an explicit refetch, and never a silently wrong subset. | requirements; guarantees | `check` (clients resume on random nodes and from old offsets); campaign | **BROKEN**: `engine/first-subsets-across-truncate-keep-old-rows`, `promises/late-subset-reply-loses-a-change`, `source/oversized-change-is-refused-for-a-day`, `engine/long-read-is-restarted-for-ever`, `store/foreign-history-file-is-believed`, `access/new-token-is-served-the-old-users-changes`, `operations/pglite-keeps-rows-that-a-restore-removed` (held in both checkers) | **BROKEN**: `operations/pglite-loses-changes-after-a-cut-response`; K1, K2, K3, K4, K5, K9, K61, K62 (its 7 scripts pass) |
-| B4 | While a client's serve node is up and reachable, a committed change reaches it within **2 s**. | requirements; guarantees | `check` (`Late`); campaign, on idle cores | **BROKEN**: the campaign's seeds 9101, 9102, 30 and 8102 (below); `late/large-transaction-delays-everybody`, `late/joins-to-a-large-team-stop-the-node`, `late/many-scans-fall-behind`, `source/vacuum-holds-up-the-stream`, `engine/guard-flip-freezes-the-node`, `engine/two-column-not-exists-rereads-the-shape`, `query/change-to-a-long-array-is-late` | **BROKEN**: `late/large-transaction-delays-everybody`, `late/many-scans-fall-behind`; K18, K21 to K40, K42 to K45, K50, K51, K53, K58, K60 (5 of its 7 scripts pass) |
+| B1 | A change that is committed in Postgres is never lost, whatever engine nodes crash or restart. | requirements; guarantees | `check nodes`, `check mixed` (`Gap`, `NoRecovery`); campaign | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration` (held in both checkers) | held: no gap in `check` or the campaign; its script passes |
+| B2 | Each client sees its subset change in log order, with no gap or duplicate, and every state equals its query at one log position, moves included. | requirements; guarantees | `check` with any profile (`WrongState`, `Gap`, `OutOfOrder`); campaign | **BROKEN**: `query/shared-plan-skips-a-subquerys-condition`, `source/restored-dump-misses-migrations`, `source/partition-emptied-in-its-own-transaction`, `source/truncation-from-an-old-snapshot-is-lost`, `promises/hidden-partition-leaves-phantom-rows`, `promises/late-subset-reply-loses-a-change`, `sharing/shared-plan-has-another-users-paths`, `sharing/subset-during-a-migration-spoils-others-windows`, `store/flipped-bit-in-manifest-gives-old-rows`, `access/huge-transaction-is-dropped-silently-by-the-package` (held in both checkers) | **BROKEN**: K1, K4, K61, all under `--electric-subsets` (its scripts pass) |
+| B3 | A client that reconnects with its last offset gets exactly what it missed or an explicit refetch, and never a silently wrong subset. | requirements; guarantees | `check` (clients resume on random nodes and from old offsets); campaign | **BROKEN**: `engine/first-subsets-across-truncate-keep-old-rows`, `promises/late-subset-reply-loses-a-change`, `source/oversized-change-is-refused-for-a-day`, `engine/long-read-is-restarted-for-ever`, `store/foreign-history-file-is-believed`, `access/new-token-is-served-the-old-users-changes`, `operations/pglite-keeps-rows-that-a-restore-removed` (held in both checkers) | **BROKEN**: K9; K1, K4 and K61 under `--electric-subsets` (its scripts pass) |
+| B4 | While a client's serve node is up and reachable, a committed change reaches it within **2 s**. | requirements; guarantees | `check` (`Late`); campaign, on idle cores | **BROKEN**: the campaign's seeds 9101, 9102, 30 and 8102 (below); `late/large-transaction-delays-everybody`, `late/joins-to-a-large-team-stop-the-node`, `late/many-scans-fall-behind`, `source/vacuum-holds-up-the-stream`, `engine/guard-flip-freezes-the-node`, `engine/two-column-not-exists-rereads-the-shape`, `query/change-to-a-long-array-is-late` | **BROKEN**: `late/large-transaction-delays-everybody`, `late/many-scans-fall-behind`; K18, K21 to K39, K42 to K45, K50, K53, K58, K60, K67; the client's back-off (5 of its 7 scripts pass) |
 | B5 | In failures and partitions, updates may be late or refused, but are never wrong. | requirements; guarantees | `check network`, `check history`, `check mixed`; campaign | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/failing-back-decodes-with-an-old-definition` (held in both checkers) | **BROKEN**: K9 (its 2 scripts pass) |
 | B6 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. | requirements | `check nodes`, `check network`, `check single+nodes`; campaign | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration`, `failover/cut-off-node-serves-the-old-primary` (held in both checkers) | held: `check nodes`, `network` and `single+nodes`; the campaign; its 2 scripts pass |
 | B7 | A node that comes back with an old or empty disk catches up before it votes or answers. | requirements | `check nodes` (`StaleAfterRestart`, `WrongState`) | **BROKEN**: `promises/restarted-node-answers-before-catching-up` (held in `check`) | **BROKEN**: K41, for a NATS server. The engine's own nodes held in `check nodes` and the campaign, and its script passes |
-| B8 | Data that was confirmed as saved, or that cannot be replaced, is never lost. | requirements | as B1; `check history` (a lost log must give a 409) | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration`, `operations/engine-drops-the-applications-table`, `operations/data-directory-destroys-other-files` (held in both checkers; no power cut was tried) | held: `check history`; the imitated power cuts of a cluster and of a single process; its 3 scripts pass |
+| B8 | Data that was confirmed as saved, or that cannot be replaced, is never lost. | requirements | as B1; `check history` (a lost log must give a 409) | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration`, `operations/engine-drops-the-applications-table`, `operations/data-directory-destroys-other-files` (held in both checkers; no power cut was tried) | held: `check history`; the imitated power cuts of a cluster; its 3 scripts pass |
 | B9 | Other data may be recomputed, so the system carries on without it and does not wait. | requirements | kill two of three store nodes for good, and time first syncs, moves and resumes | **BROKEN**: `source/oversized-change-is-refused-for-a-day`, `store/full-stores-keep-their-shards` (held in that test, after waits of 6 s, or of 30 s for a refetch) | held: two store nodes lost for good; its 2 scripts pass |
-| B10 | Nothing is copied for each subscriber, and removing a subscription does not scan its view. | requirements; architecture | `cargo bench -p sv-serve --bench subscriptions`; Kestrel's `memory` gate | not checked | held: a script for the memory of each further subscription. The cost of a removal is carried over from `a2b0756` |
-| B11 | A stalled subscriber cannot pin history without bound: it is cut loose. | requirements; protocol | `documents`; Kestrel's `stalled` gate | **BROKEN**: `late/slow-readers-pin-catch-up-pages` (held for one stalled stream) | held: `documents`; its script passes. Kestrel's memory grew by under 4%, but its count of disconnected readers was 0, after it had killed every node |
-| B12 | One change to a dependency does not swamp the source with catch-up queries, even for 30,000 subscriptions. | requirements; guarantees | `documents`; Kestrel's `source` gate | held for 500 subscriptions | held: `documents`, for 500 subscriptions; Kestrel's `source` gate, for 2,000 |
+| B10 | Nothing is copied for each subscriber, and removing a subscription does not scan its view. | requirements; architecture | `cargo bench -p sv-serve --bench subscriptions`; Kestrel's `memory` gate | not checked | held: the benchmark `subscriptions`, where a removal takes 4 to 6 µs on 50 values or 50,000 |
+| B11 | A stalled subscriber cannot pin history without bound: it is cut loose. | requirements; protocol | `documents`; Kestrel's `stalled` gate | **BROKEN**: `late/slow-readers-pin-catch-up-pages` (held for one stalled stream) | held: `documents`; its script passes |
+| B12 | One change to a dependency does not swamp the source with catch-up queries, even for 30,000 subscriptions. | requirements; guarantees | `documents`; Kestrel's `source` gate | held for 500 subscriptions | held: `documents`, for 500 subscriptions. Kestrel's 2,000 are carried over |
 | B13 | All of that holds for 1.5 million clients, 400,000 subscriptions, 300 million rows, 25,000 commits a second and teams of 40,000. | requirements; README | Kestrel's `fleet` profile | **BROKEN**: `query/row-with-a-long-array-exhausts-memory`, `late/joins-to-a-large-team-stop-the-node` | **BROKEN**: K17, K28, K39 (its 2 scripts pass) |
 
 ## The documents' promises
 
 ### Streams
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `9dca4370` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `4b7e79f9` |
 |---|---|---|---|---|---|
 | D1 | At `up-to-date` the rows are the query's at `global_last_seen_lsn`, and every later change has a greater `lsn`. | protocol | `check` | **BROKEN**: `sharing/shared-plan-has-another-users-paths`, `promises/hidden-partition-leaves-phantom-rows` (held in both checkers) | held: `check`; the campaign; its 2 scripts pass |
-| D2 | No insert of a held key, no update or delete of an absent one, and no key twice in a transaction. | protocol | `check` | held | **BROKEN**: K7, K62, K63; by design, a client of subsets is sent each update as an insert, even of a key that it holds |
+| D2 | No insert of a held key, no update or delete of an absent one, and no key twice in a transaction. | protocol | `check` | held | **BROKEN**: by design, a client of subsets is sent each update as an insert, even of a key that it holds. That needs `--electric-subsets` |
 | D3 | Every change, a move's too, has its transaction's `txids`, and `old_value` is what the client held. | protocol; writes | `check` | held | held: `check` |
 | D4 | A transaction arrives whole, in one response, and a rolled-back one or a rolled-back savepoint never arrives. | protocol; writes | `check` (streamed, prepared and aborted transactions) | held | held: `check` |
 | D5 | The same handle and offset give the same messages in the same order on every node. | architecture | campaign (`Unrepeatable`) | held | held: the campaign. A response that ends in `.due` has no changes, so their order is the same |
 | D6 | In a reply that is not live, `up-to-date` means that the client has all that the node has. | protocol | campaign (`Stale`) | held | held: the campaign. Such a reply that only says that changes are due has no `up-to-date` |
 | D7 | All pages of a first sync are at one position, across writes, nodes and restarts. | guarantees | `check`, `check tight` | held | held: `check`, `check nodes+tight` |
-| D8 | A client can resume on any node from any offset that it was given, and `<lsn>_0` is always valid. | guarantees; protocol | `check` | **BROKEN**: `store/resume-gets-400-for-a-group-it-left`, `engine/move-reads-an-oversized-group-and-ends-the-client` | held: `check`; a first sync with keys of 60 KB; its 2 scripts pass |
-| D9 | Nobody refetches while one copy of their history survives, but for the causes in X20 to X26. | guarantees | `check`, campaign (`NeedlessRefetch`) | **BROKEN**: `store/restarts-multiply-the-history`, `source/rolled-back-message-begins-an-epoch`, `source/uncommitted-value-replaces-the-slot` (held in both checkers) | **BROKEN**: K14, K19, K49, K52, K55, K56, K57, K59, K65 (its 3 scripts pass) |
+| D8 | A client can resume on any node from any offset that it was given, and `<lsn>_0` is always valid. | guarantees; protocol | `check` | **BROKEN**: `store/resume-gets-400-for-a-group-it-left`, `engine/move-reads-an-oversized-group-and-ends-the-client` | held: `check`, from bare offsets and with witnesses; its 2 scripts pass. With a secret, that is from where the client's stream began |
+| D9 | Nobody refetches while one copy of their history survives, but for the causes in X20 to X26. | guarantees | `check`, campaign (`NeedlessRefetch`) | **BROKEN**: `store/restarts-multiply-the-history`, `source/rolled-back-message-begins-an-epoch`, `source/uncommitted-value-replaces-the-slot` (held in both checkers) | **BROKEN**: K14, K52, K55, K56, K57, K59, K65 (its 3 scripts pass) |
 | D10 | History lasts **24 h** or **8 GiB**. `too_far_behind` needs a request that is not live, **30 s** away, and over **8 MiB + 8 times** the rows. | guarantees; limits | campaign; `check tight` | **BROKEN**: `store/restarts-multiply-the-history` (held at 30 s of retention) | held: no early refetch in the campaign, whose rounds last minutes, or in `check nodes+tight`; its script passes |
 | D11 | A 409 has `must-refetch`, a documented reason and another handle, and disturbs no other client. | protocol | `documents`; `check` | held | held: `documents`; `check` |
 | D12 | A client that names a handle as expired is not given it again, and keeps its rows. | guarantees; protocol | `check` (`ExpiredHandle`) | **BROKEN**: `promises/expired-handle-is-issued-again` | held: `check`; its script passes |
-| D13 | An idle client gets `up-to-date` at least every **20 s**, and its offset and the slot advance. | protocol | `documents` | held for the client | held: `documents`, for the client, and a script for the slot |
+| D13 | An idle client gets `up-to-date` at least every **20 s**, and its offset and the slot advance. | protocol | `documents` | held for the client | held: `documents`, for the client. The slot is carried over |
 | D14 | Values arrive as Postgres prints them, in UTC and the ISO styles, whatever the database's settings. | guarantees | `documents`; `check` | held | held: `documents`; `check` |
 | D15 | `electric-schema` says `not_null` only where no null can follow. | protocol | `documents` | held | held: `documents` |
 | D16 | Only a client that accepts gzip gets it, with the same messages and no delay. | protocol | `documents`; `check` | held | held: `documents`; `check` |
@@ -70,116 +73,116 @@ Where a verdict names Kestrel, seed 9102 or a seed that begins with 96, that run
 | D18 | A misspelt or repeated parameter gets a 400. Bad input gets a 4xx and disturbs nobody. | protocol; guarantees | `documents` | **BROKEN**: `query/search-for-an-emoji-fails-other-clients`, `query/ordering-in-canadian-french-panics` (held for the parameters) | held: `documents`; its 2 scripts pass |
 | D19 | A client that reads nothing for **20 s** (`--lease`) is disconnected, and can resume. | protocol | `documents` | held | held: `documents` |
 | D20 | A transaction of any size passes in bounded memory: a million rows in under **400 MiB**. | guarantees | the test `large` | **BROKEN**: `source/wide-transaction-is-merged-in-memory`, `store/row-in-many-groups-exhausts-memory` | held: its 2 scripts pass, and nothing else tried it |
-| D21 | Electric's client, `useShape`, TanStack DB and `pglite-sync` work unmodified, given the listed options. | compatibility | `cluster/ecosystem`; `check` with `CLIENT` | **BROKEN**: `operations/pglite-keeps-rows-that-a-restore-removed`, `operations/tanstack-progressive-fails-with-a-duplicate-key` (held for Electric's client) | **BROKEN**: `operations/pglite-loses-changes-after-a-cut-response`; K2, K3, K4, K8, K61; by design, `forceDisconnectAndRefresh()` can return before the changes that are due (its 2 scripts pass) |
+| D21 | Electric's client, `useShape`, TanStack DB and `pglite-sync` work unmodified, given the listed options. | compatibility | `cluster/ecosystem`; `check` with `CLIENT` | **BROKEN**: `operations/pglite-keeps-rows-that-a-restore-removed`, `operations/tanstack-progressive-fails-with-a-duplicate-key` (held for Electric's client) | **BROKEN**: K4, K8 and K61, under `--electric-subsets`; by design, `forceDisconnectAndRefresh()` can return before the changes that are due |
 | D22 | `awaitTxId` resolves only once the write is in the client's rows. | guarantees | `cluster/ecosystem` | **BROKEN**: `engine/await-txid-succeeds-before-the-commit`, `engine/await-txid-times-out-after-a-restart` | held: its 2 scripts pass, and nothing else tried it |
 | D23 | `DELETE /v1/shape` makes that shape's clients refetch, and no others. | protocol | `documents` | held in one process | **BROKEN**: K56 (held for one shape, in `documents` and in a cluster) |
 
 ### Filters, windows and subsets
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `9dca4370` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `4b7e79f9` |
 |---|---|---|---|---|---|
 | D24 | A filter gives Postgres's answer, or a 400 that names the problem. | queries | `check`; `cargo test -p sv-query` | **BROKEN**: `query/shared-plan-skips-a-subquerys-condition`, `query/seek-by-unordered-primary-key-loses-rows`, `query/lower-of-a-final-sigma-differs`, `query/search-for-an-emoji-fails-other-clients`, `sharing/shared-plan-has-another-users-paths` (held in `check`) | held: `check`; its 5 scripts pass |
 | D25 | A row that makes a filter fail ends only that subscription, with a 400. | queries | `documents` | **BROKEN**: `query/strangers-row-fails-a-guarded-subquery` | held: `documents`, adapted: the 400 follows one 409; its script passes |
 | D26 | Text is ordered exactly as the database does, or the query is refused. The order never changes under a client. | queries | campaign (libc and ICU windows) | **BROKEN**: `query/ordering-in-canadian-french-panics` (held in the campaign) | held: the campaign; its script passes |
-| D27 | New or dropped indexes and new statistics cause no refetch and no break in a stream. | queries | `check` (indexes come and go) | **BROKEN**: `engine/revision-of-paths-ends-served-clients` | held: `check`; its script passes |
+| D27 | New or dropped indexes and new statistics cause no refetch and no break in a stream. | queries | `check` (indexes come and go) | **BROKEN**: `engine/revision-of-paths-ends-served-clients` | held: `check`; its script passes. The simulation found a needless refetch on a channel, which this build fixes |
 | D28 | A filter beyond the limits (**64** levels, **16** subqueries, **4,000** operators, **256 KiB**) is refused with a message. | limits | `documents` | held | held: `documents` |
-| D29 | A window equals Postgres's `ORDER BY … LIMIT` at every position, with ties, NULLs and moves, and has B1 to B4. | windows | `check`; campaign | **BROKEN**: `query/seek-by-unordered-primary-key-loses-rows`, `late/storm-holds-up-other-teams`, `sharing/subset-during-a-migration-spoils-others-windows` (held in both checkers) | **BROKEN**: K18, K21, K28, K51, K58 (its 3 scripts pass) |
+| D29 | A window equals Postgres's `ORDER BY … LIMIT` at every position, with ties, NULLs and moves, and has B1 to B4. | windows | `check`; campaign | **BROKEN**: `query/seek-by-unordered-primary-key-loses-rows`, `late/storm-holds-up-other-teams`, `sharing/subset-during-a-migration-spoils-others-windows` (held in both checkers) | **BROKEN**: K18, K21, K28, K58 (its 3 scripts pass) |
 | D30 | `OFFSET`, a limit over **1,000**, an order by a hidden column, and a subset of a window get a 400. | windows | `documents` | held | held: `documents` |
 | D31 | Pages by key range give every row once. | windows | `documents` | held | held: `documents` |
 | D32 | A subset's rows are the shape's matching rows at the position that its reply names. | subsets | `check` (`WrongSubset`); campaign | **BROKEN**: `query/seek-by-unordered-primary-key-loses-rows` (held in both checkers) | held: `check`; the campaign; its script passes |
-| D33 | Once its stream has passed every reply's position, a client of subsets has exact rows. | subsets | `tests/clients/subset-rules.mjs` | **BROKEN**: `engine/first-subsets-across-truncate-keep-old-rows`, `promises/late-subset-reply-loses-a-change` | **BROKEN**: K1, K4, K61, K62 (its 2 scripts pass) |
+| D33 | Once its stream has passed every reply's position, a client of subsets has exact rows. | subsets | `tests/clients/subset-rules.mjs` | **BROKEN**: `engine/first-subsets-across-truncate-keep-old-rows`, `promises/late-subset-reply-loses-a-change` | **BROKEN**: K1, K4, K61 (its 2 scripts pass) |
 | D34 | A subset can only narrow its shape. No error reveals another row or column, and a client cannot override a proxy's part. | subsets | `documents` | **BROKEN**: `access/subset-reads-other-users-rows-by-key` | held: `documents`; its script passes |
 
 ### Channels
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `9dca4370` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `4b7e79f9` |
 |---|---|---|---|---|---|
 | D35 | At every checkpoint all members equal their queries at one position, across resumes, joins, removals and refetches. | guarantees; channels | `check` (`Torn`); campaign | held on the wire | held: `check`, on the wire |
-| D36 | A checkpoint's position never decreases. | guarantees | `check` | **BROKEN**: `access/checkpoint-goes-back-on-a-lagging-node` (held in `check`) | **BROKEN**: by design, after a restore has undone the last checkpoint (held in `check`; its script passes) |
-| D37 | The package calls `onCheckpoint` only when every shape is at that position, and resumes on any node with no error or refetch. | client's README | `check` with `CLIENT` | **BROKEN**: `access/checkpoint-announced-before-sse-stream-has-it`, `access/checkpoint-announced-while-a-shape-is-left-behind`, `access/aborted-stream-silences-checkpoints-for-ever`, `access/channel-never-passes-a-large-row-on-a-slow-link`, `access/subset-stays-ahead-of-later-checkpoints`, `access/huge-transaction-is-dropped-silently-by-the-package`, `access/new-token-is-served-the-old-users-changes` (held in `check`) | **BROKEN**: K5, K7, K19, K20, K40, K62, K63, K64 (its 7 scripts pass) |
+| D36 | A checkpoint's position never decreases. | guarantees | `check` | **BROKEN**: `access/checkpoint-goes-back-on-a-lagging-node` (held in `check`) | **BROKEN**: by design, after a restore has undone the last checkpoint (held in `check`, and in its script's scenario with the new client) |
+| D37 | The package calls `onCheckpoint` only when every shape is at that position, and resumes on any node with no error or refetch. | client's README | `check` with `CLIENT` | **BROKEN**: `access/checkpoint-announced-before-sse-stream-has-it`, `access/checkpoint-announced-while-a-shape-is-left-behind`, `access/aborted-stream-silences-checkpoints-for-ever`, `access/channel-never-passes-a-large-row-on-a-slow-link`, `access/subset-stays-ahead-of-later-checkpoints`, `access/huge-transaction-is-dropped-silently-by-the-package`, `access/new-token-is-served-the-old-users-changes` (held in `check`) | held: `check`, with four clients of 15 queries; the scenarios of four scripts, with the new client |
 | D38 | A channel hears something every **4 s**, and its client is current elsewhere within **10 s** of a node's silent death. | channels | `documents`; campaign (`Pause Serve`) | held for the 4 s; the 10 s was not timed | held: `documents`, for the 4 s; the 10 s was not timed |
-| D39 | A channel carries up to **1,000** shapes, and each has B1 to B4. | channels; guarantees | `check` | **BROKEN**: `access/channel-over-its-limit-stalls-every-shape` (held for 12 shapes) | **BROKEN**: K5, K7, K40, K62, K63 (its script passes) |
+| D39 | A channel carries up to **1,000** shapes, and each has B1 to B4. | channels; guarantees | `check` | **BROKEN**: `access/channel-over-its-limit-stalls-every-shape` (held for 12 shapes) | held: `check`; its script's scenario, with 1,000 queries of the new client. Its back-off counts as X18 |
 | D40 | A channel grants nothing: each shape is authorised by itself, and another origin's handshake with cookies is refused. | channels | `documents` | held | held: `documents` |
-| D41 | A ticket opens one shape, and a user whom the proxy refuses loses it within the ticket's lifetime. | channels | `documents` | held for the first half | held: `documents`, and a script for a ticket's end |
+| D41 | A ticket opens one shape, and a user whom the proxy refuses loses it within the ticket's lifetime. | channels | `documents` | held for the first half | held: `documents`. A ticket's end is carried over |
 
 ### Time
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `9dca4370` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `4b7e79f9` |
 |---|---|---|---|---|---|
 | D42 | Clock jumps, stalled or reconnecting clients, migrations, vacuums, dumps and partition maintenance leave the limit at **2 s**. | guarantees | campaign (`--only Everyday`) | **BROKEN**: `source/vacuum-holds-up-the-stream` (held for steady clients in seed 8102, but for backfills) | **BROKEN**: K31, K33, K45, K50, K60, K66 (its script passes) |
 | D43 | With any node restarted by SIGTERM, or an ingester or a NATS server killed or wiped, a change takes at most **2 s**. | guarantees | `check nodes` (`LateInFault`); campaign | held | **BROKEN**: K32, K37 |
-| D44 | With one store node killed, paused, cut off, added or with a bad disk, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: `store/lagging-store-is-still-asked-first` | held: `check nodes`, `check network`; Kestrel at half its size, where a paused store node cost 0.8 s; its script passes |
+| D44 | With one store node killed, paused, cut off, added or with a bad disk, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: `store/lagging-store-is-still-asked-first` | held: `check nodes`, `check network`; its script passes. History from before the upgrade took over 5 s until `44ed9995` |
 | D45 | With a serve node killed, or the engine's sessions terminated, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: in Kestrel's rough mix on an idle machine, the last client of a killed node was current after 22.7 s (held in `check` and in `late/failover-of-windows`) | **BROKEN**: K39 (its script passes) |
 | D46 | With an ingester paused or cut off from NATS, at most **5 s**. | guarantees | `check nodes`, `check network`; campaign | held in 6 faults aimed at the leader: 3.3 to 4.7 s | **BROKEN**: K32, K42 |
 | D47 | A transaction of up to **250,000 rows or 50 MB** keeps every delivery within **2 s**. A million narrow rows delay others by at most **1 s** on a quiet engine. | limits; postgres | campaign (`backfill`), read without its allowance | **BROKEN**: 12 steady clients took up to 2.9 s behind two transactions of 100,000 rows (seed 8102); `late/large-transaction-delays-everybody` | **BROKEN**: `late/large-transaction-delays-everybody`; K24, K26, K33, K60 |
-| D48 | Within **60 s** of a fault's healing every node is healthy, every shard has two copies and 97% of busy clients are current. A node or client that is behind gains on the log. | guarantees; architecture | `check` (`NoRecovery`, which requires 100%); campaign | **BROKEN**: `failover/dead-read-connection-stalls-a-move`, `failover/full-disk-is-never-trimmed`, `late/recovery-after-a-pause`, `late/resumed-windows-lose-ground`, `failover/long-search-for-a-crash-never-ends` (held in both checkers) | **BROKEN**: `late/recovery-after-a-pause`; K22, K29, K30, K34, K41, K53 (4 of its 5 scripts pass) |
+| D48 | Within **60 s** of a fault's healing every node is healthy, every shard has two copies and 97% of busy clients are current. A node or client that is behind gains on the log. | guarantees; architecture | `check` (`NoRecovery`, which requires 100%); campaign | **BROKEN**: `failover/dead-read-connection-stalls-a-move`, `failover/full-disk-is-never-trimmed`, `late/recovery-after-a-pause`, `late/resumed-windows-lose-ground`, `failover/long-search-for-a-crash-never-ends` (held in both checkers) | **BROKEN**: `late/recovery-after-a-pause`; K22, K29, K30, K34, K41, K53, K67 (4 of its 5 scripts pass) |
 | D49 | Only the clients that need it wait for a move, a locked table or a first sync. Clients that come back delay nobody. | guarantees; architecture; postgres | campaign | **BROKEN**: `late/locked-table-holds-up-other-users`, `late/first-syncs-take-the-moves-connections`, `store/move-waits-for-anothers-first-sync`, `engine/subquery-with-a-range-freezes-the-node`, `late/sorts-for-subsets-hold-up-windows`, `store/move-queues-behind-first-syncs-sorts`, `late/windows-over-a-large-subquery-stop-the-node` | **BROKEN**: K27, K50 (its 7 scripts pass) |
 
 ### Postgres
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `9dca4370` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `4b7e79f9` |
 |---|---|---|---|---|---|
-| D50 | Postgres 15 to 18 work, and releases before 15.13, 16.9 and 17.5 are refused. | postgres | `check` with each `PG_BIN` | held on 15 and 18; no old release was tried | held: `check` on 15, 17 and 18, and `documents` on 18; 16 was last tried at `e2070e1c`, and the old releases never |
+| D50 | Postgres 15 to 18 work, and releases before 15.13, 16.9 and 17.5 are refused. | postgres | `check` with each `PG_BIN` | held on 15 and 18; no old release was tried | held: `check` on 15, 18 and 19; a script that starts on 17.5. 16 and 17 were not tried |
 | D51 | A harmless migration (index, constraint, default, grant, `VACUUM FULL`, empty partition) causes no refetch. | postgres | `documents`; campaign | **BROKEN**: `source/ordinary-commands-begin-an-epoch` | **BROKEN**: K55; by design, `REINDEX CONCURRENTLY` of a deferrable key causes a refetch (held in `documents`; its script passes) |
 | D52 | Every other migration is noticed, and makes just the listed shapes refetch, even if it is undone or a writer is open across it. | postgres | `documents`; campaign | **BROKEN**: `source/truncation-from-an-old-snapshot-is-lost`, `source/drop-during-a-type-change-stops-the-engine`, `source/ordinary-commands-begin-an-epoch` (held in both) | **BROKEN**: K59 (held in `documents` and the campaign; its 3 scripts pass) |
 | D53 | Without event triggers answers are as exact, and a migration costs only its own table. | postgres; managed-postgres | campaign (`--role owner`) | **BROKEN**: `source/restored-dump-misses-migrations`, `source/partition-emptied-in-its-own-transaction`, `source/undone-migration-gives-wrong-states`, `source/dropping-a-swapped-table-stops-the-engine`, `source/large-migration-is-checked-for-ever` | **BROKEN**: K31 (its 5 scripts pass) |
 | D54 | A migration that bypasses the triggers is found before any later change passes, but for X1. | postgres | `documents`; campaign | held | held: `documents`; the campaign. No script of ours shows the cases that were fixed |
-| D55 | The engine's triggers make no command fail, and syncing a table makes no write fail. | guarantees | `crates/postgres/tests` | **BROKEN**: `source/triggers-make-commands-fail`, `source/new-partition-cannot-be-updated` | **BROKEN**: K11, K13, K49; by design, a command fails if its trigger cannot record that it has failed (its 2 scripts pass) |
+| D55 | The engine's triggers make no command fail, and syncing a table makes no write fail. | guarantees | `crates/postgres/tests` | **BROKEN**: `source/triggers-make-commands-fail`, `source/new-partition-cannot-be-updated` | **BROKEN**: K11, K13; by design, a command fails if its trigger cannot record that it has failed (1 script passes, and the other's table is now refused) |
 | D56 | Beginning to follow a table holds the application's queries up for at most **500 ms**. | postgres | `documents` | held | **BROKEN**: by design, some migrations wait for about 1 s behind a slow join (held in `documents`) |
 | D57 | A commit that is visible but not yet streamed, or the reverse, gives no wrong answer. | guarantees | the test `source`; `check promotions` | held in `check` | held: `check promotions` |
 | D58 | A transaction that is streamed while open gives the same result as a small one. | postgres | `check` (odd seeds stream from 64 kB) | **BROKEN**: `source/uncommitted-value-replaces-the-slot`, `source/rolled-back-message-begins-an-epoch` (held in `check`) | held: `check`; its 2 scripts pass |
 | D59 | A value that Postgres cannot stream does not stop the engine. | guarantees | `tests/protocol/operations.rs` | **BROKEN**: `source/unprintable-label-begins-epochs-for-ever`, `failover/unstreamable-value-after-a-catalog-write-stalls`, `failover/unstreamable-value-before-a-crash-stalls` | held: its 3 scripts pass, and nothing else tried it |
 | D60 | After a dropped slot, a restore or a lossy failover, every client that saw what was lost gets a 409. | guarantees; log | `check history`; campaign | held | **BROKEN**: K9 |
-| D61 | A restart or crash of Postgres, or of all ingesters, costs no refetch. | guarantees; postgres | `check promotions`; campaign | **BROKEN**: `source/rolled-back-message-begins-an-epoch` (held in both checkers) | **BROKEN**: K14 (its script passes) |
+| D61 | A restart or crash of Postgres, or of all ingesters, costs no refetch. | guarantees; postgres | `check promotions`; campaign | **BROKEN**: `source/rolled-back-message-begins-an-epoch` (held in both checkers) | **BROKEN**: K14, under `--electric-subsets` (its script passes) |
 | D62 | On Postgres 17 and 18 a prepared promotion costs no refetch, and `promotion_is_free` says truly whether it would. | promotions | `check promotions`; campaign | held on 18 | **BROKEN**: K14, K52 |
 | D63 | After a free promotion, 4,000 clients get changes within **2.1 s** (a measured figure; the campaign requires 2 s), if there is CPU to spare. | promotions | campaign (`--only Promote`) | **BROKEN**: up to 3.4 s in seed 9101 and 5.9 s in 9102, with the cores at most 87% busy | **BROKEN**: K36 |
 | D64 | No promotion gives a wrong answer. The engine follows the primary on the latest timeline, and the first in the URL if two tie. | promotions | `check promotions`, `check history` | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/failing-back-decodes-with-an-old-definition`, `failover/two-standbys-promoted-to-one-timeline`, `failover/ingesters-take-the-log-from-each-other` (held in `check`) | held: `check promotions`, `check history`; the campaign; its 4 scripts pass |
-| D65 | A standby that holds the stream back is logged within **2 s**, and fails every health check after **5 s**. | promotions | stop a standby named in `synchronized_standby_slots` | not checked | held: a script that stops such a standby |
-| D66 | A wide column that was left out of the log is right once a query uses it, and nobody refetches. | postgres | `check` (late clients); campaign | held | held: `check` (late clients) |
+| D65 | A standby that holds the stream back is logged within **2 s**, and fails every health check after **5 s**. | promotions | stop a standby named in `synchronized_standby_slots` | not checked | held: carried over |
+| D66 | A wide column that was left out of the log is right once a query uses it, and nobody refetches. | postgres | `check` (late clients); campaign | held | held: `check` (late clients); the campaign |
 | D67 | Rows that the store has are served without a query to Postgres. | guarantees | `documents` | held | held: `documents` |
-| D68 | One change moves rows into **30,000** subscriptions for **one** query to Postgres, or none. | README; guarantees | `documents`; Kestrel's `source` gate | held for 500 | held: `documents`, for 500; Kestrel's `source` gate, for 2,000 |
-| D69 | Postgres's load does not grow with clients or nodes: the leader has **3 + 8** connections, and a standby one. | postgres | `documents`; Kestrel's `source` gate | held in one process | held: `documents`, in one process; Kestrel's `source` gate. The leader now opens one more for a moment every 5 s, and under load another |
-| D70 | Dumps, restores, role settings and new credentials cause no wrong answer, needless refetch or lasting stall. | guarantees; postgres | campaign (`--only Everyday`) | **BROKEN**: `source/restored-dump-misses-migrations` (held in the campaign) | held: the campaign, with role settings and grants; seed 960121, with a dump and a restore; a script for a new password; its script passes |
-| D71 | A table that cannot be synced exactly (no key, a view, row-level security, …) is refused, with the fix. | postgres | `documents` | held for two kinds | held: `documents`, for two kinds, and the script for invalid and deferrable keys |
+| D68 | One change moves rows into **30,000** subscriptions for **one** query to Postgres, or none. | README; guarantees | `documents`; Kestrel's `source` gate | held for 500 | held: `documents`, for 500. Kestrel's 2,000 are carried over |
+| D69 | Postgres's load does not grow with clients or nodes: the leader has **3 + 8** connections, and a standby one. | postgres | `documents`; Kestrel's `source` gate | held in one process | held: `documents`, in one process. The leader opens one more for a moment every 5 s, and under load another |
+| D70 | Dumps, restores, role settings and new credentials cause no wrong answer, needless refetch or lasting stall. | guarantees; postgres | campaign (`--only Everyday`) | **BROKEN**: `source/restored-dump-misses-migrations` (held in the campaign) | held: the campaign, with role settings, grants and restores; its script passes. A new password is carried over |
+| D71 | A table that cannot be synced exactly (no key, a view, row-level security, …) is refused, with the fix. | postgres | `documents` | held for two kinds | held: `documents`, for two kinds |
 | D72 | `doctor`'s SQL is enough, `doctor` and `explain` change nothing, and `uninstall` removes what the engine made. | guarantees | `documents`; campaign (`--role reader`) | **BROKEN**: `operations/doctor-prints-a-table-owners-commands`, `operations/doctors-script-makes-the-applications-writes-fail` (held in both) | held: `documents`; its 2 scripts pass |
 
 ### Security
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `9dca4370` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `4b7e79f9` |
 |---|---|---|---|---|---|
 | D73 | A node does not start without `--insecure` or a secret of **16** bytes. A stranger gets no rows. No secret, token or URL is logged. | SECURITY | `documents` | **BROKEN**: `access/post-channel-body-smuggles-a-request` (held in `documents`) | held: `documents`; its script passes |
 | D74 | No text from a client reaches Postgres as SQL, and catalogs cannot be synced. | guarantees | `documents` | held by example | held: `documents`, by example |
-| D75 | `--allow-table` holds in subqueries and named shapes too, and `--named-shapes-only` switches `/v1/shape` off. | permissions | `documents` | held for `--allow-table` | held: `documents`, and a script for named shapes |
+| D75 | `--allow-table` holds in subqueries and named shapes too, and `--named-shapes-only` switches `/v1/shape` off. | permissions | `documents` | held for `--allow-table` | held: `documents`. Named shapes are carried over |
 | D76 | A token reaches only named shapes with its own claims. Handles and offsets grant nothing, and reveal no other row's key. | permissions | `documents`; `attacks.rs` | **BROKEN**: `query/shared-plan-skips-a-subquerys-condition`, `query/client-chooses-rows-despite-an-array-claim` (held in `documents`) | held: `documents`; its 2 scripts pass |
-| D77 | A token needs a right signature, `sub` and `exp`, and `nbf`, `iss`, `aud` and `require` are enforced. | permissions | `documents` | held but for `iss` and JWKS, which were not tried | held: `documents`, and a script for `iss` and JWKS |
+| D77 | A token needs a right signature, `sub` and `exp`, and `nbf`, `iss`, `aud` and `require` are enforced. | permissions | `documents` | held but for `iss` and JWKS, which were not tried | held: `documents`, and a script for keys that cannot be fetched. `iss` is carried over |
 | D78 | No response lasts over **5 s** past its token's expiry, and a channel's shape ends with a 401. | permissions; channels | `documents` | held | held: `documents` |
-| D79 | Deleting a membership takes effect as soon as it commits. `max_offset_age` bounds how far back a token reads. | permissions | `documents` | **BROKEN**: `engine/slow-first-subsets-miss-a-revocation`, `promises/restarted-node-answers-before-catching-up` (held for the first half) | **BROKEN**: K1, K61 (its 2 scripts pass) |
-| D80 | A user gets a 429 beyond **100** open requests, **100** shapes a minute or **64 MiB** a minute read from Postgres. | permissions | `documents` | **BROKEN**: `access/abandoned-requests-escape-every-limit` (held for open requests) | **BROKEN**: K12 (its script passes) |
+| D79 | Deleting a membership takes effect as soon as it commits. `max_offset_age` bounds how far back a token reads. | permissions | `documents` | **BROKEN**: `engine/slow-first-subsets-miss-a-revocation`, `promises/restarted-node-answers-before-catching-up` (held for the first half) | **BROKEN**: K1 and K61, under `--electric-subsets` (its 2 scripts pass) |
+| D80 | A user gets a 429 beyond **100** open requests, **100** shapes a minute or **64 MiB** a minute read from Postgres. | permissions | `documents` | **BROKEN**: `access/abandoned-requests-escape-every-limit` (held for open requests) | held: `documents`; its script passes. For the fix of K12 we rely on the project's test |
 | D81 | No one user can use up a node's memory, connections or time. | SECURITY | `tests/protocol/attacks` | **BROKEN**: `query/one-subset-request-freezes-the-node`, `query/one-request-allocates-gigabytes-while-planning`, `access/one-user-fills-memory-with-unopened-channels`, `store/keys-of-empty-groups-are-unbounded` | **BROKEN**: K18 (its 4 scripts pass) |
 | D82 | A stranger holds at most **256 KiB** on a connection and **256 MiB** in all, guesses once a second, and keeps nobody out. | SECURITY | `tests/protocol/attacks` | **BROKEN**: `access/stranger-holds-memory-with-compressed-frames`, `access/wrong-secrets-cut-off-large-post-channels` | held: its 2 scripts pass, and nothing else tried it |
 | D83 | A role that can only connect or read cannot cause a refetch or a wrong answer. A table's owner gains no privilege, and harms only that table's clients. | SECURITY; postgres | `crates/postgres/tests` | **BROKEN**: `source/message-prefix-replaces-the-slot`, `source/statistics-make-an-unreadable-event`, `source/logical-message-is-held-in-memory`, `access/table-owner-gains-bypassrls`, `operations/doctor-prints-a-table-owners-commands` | **BROKEN**: K10, K44, K55 (its 5 scripts pass) |
-| D84 | Only a holder of `--peer-secret` can join, and links between nodes and to NATS can be encrypted. | SECURITY; deployment | the test `cluster` | not checked | held: a script with TLS on every link, wiretaps and eight impostors |
+| D84 | Only a holder of `--peer-secret` can join, and links between nodes and to NATS can be encrypted. | SECURITY; deployment | the test `cluster` | not checked | held: carried over |
 | D85 | An operator's mistake is a 503 with no detail, never a 400, and no client learns the database role. | guarantees | `documents`; campaign (`Leak`) | held | held: `documents` |
 | D86 | `sharedview dev` listens only on loopback, and answers only pages on localhost. | install | `tests/protocol/installed.rs` | **BROKEN**: `access/dev-database-readable-through-browser-cache` | held: its script passes, and nothing else tried it |
 
 ### Failures and resources
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `9dca4370` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `4b7e79f9` |
 |---|---|---|---|---|---|
 | D87 | After `kill -9` a single process's clients resume with the same handle. An empty or old directory gives a 409, never a gap. | guarantees | `documents`; `check single+nodes` | held | held: `documents`; `check single+nodes` |
 | D88 | A second process on the same directory takes over with no refetch, and answers 202 only if it could lead. | deployment | `documents`; campaign (`Handover`) | **BROKEN**: `failover/standby-that-cannot-lead-says-ready` (held for the takeover) | held: `documents`; the campaign's handovers; its script passes |
 | D89 | The cluster recovers by itself after losing every NATS server, store node or ingester, or everything. | guarantees | `check nodes`, `check mixed`; campaign | held | **BROKEN**: K41. Every node recovered in these runs |
 | D90 | A node that has stopped delivering says so within **10 s**, with a reason, and none raises a false alarm. | guarantees; configuration | `documents`; campaign (`FalseHealth`) | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/dead-read-connection-stalls-a-move` (held in both) | **BROKEN**: K66 (held in `documents` and the campaign, whose rounds end before the second reconnect; its 2 scripts pass) |
-| D91 | Clients keep their connections while no node hears the log, and for **90 s** while the store is away. | guarantees | campaign (`Disconnected`) | not checked; no round had such an outage alone | held: scripts with outages of NATS and of the ingesters for 50 s, and of the store for 85 s. [Connections can be closed when the ingester returns](#at-a2b0756) |
-| D92 | A full or overloaded node answers 503 with `Retry-After`. | guarantees; limits | `tests/protocol/connections.rs` | not checked | held: scripts for four bounds of a node. An overloaded processor was not tried |
+| D91 | Clients keep their connections while no node hears the log, and for **90 s** while the store is away. | guarantees | campaign (`Disconnected`) | not checked; no round had such an outage alone | held: a script with outages of NATS and of the ingester for 50 s, and of the store for 85 s. On a busy log a channel was closed early until `44ed9995` |
+| D92 | A full or overloaded node answers 503 with `Retry-After`. | guarantees; limits | `tests/protocol/connections.rs` | not checked | held: carried over |
 | D93 | History that both copies lost is read back from the saved log, with no refetch. A store node that is down is waited for **30 s**. | guarantees; store | `check nodes` (`empty disks`); campaign | held | held: `check nodes` (`empty disks`) |
 | D94 | A store node with an old, empty, corrupt or full disk gives no wrong answer, and recovers by itself. | guarantees | `check nodes`; campaign (`--only Disk`) | **BROKEN**: `store/flipped-bit-in-manifest-gives-old-rows`, `store/foreign-table-file-loses-rows`, `store/restart-on-full-disk-never-makes-room`, `store/unreadable-history-is-never-replaced` | held: `check nodes`; its 4 scripts pass |
 | D95 | SIGTERM stops a node cleanly, and a rolling restart fails no request. | guarantees | `check nodes`; `cluster/serve` | held for clean stops | held: `check nodes`, for clean stops |
-| D96 | A cluster is upgraded or rolled back a node at a time with no refetch, from `c37e495` on. A node refuses a format that it cannot read. | upgrading; formats | `cluster/upgrade` | not checked | **BROKEN**: K51; by design, a client of subsets refetches when it passes from a new serve node to an old one, and so does one of a table with a deferrable key at the upgrade (held in rolls from `e2070e1c` and back) |
-| D97 | Clocks affect speed, and never an answer. | guarantees | campaign (`ClockJump`) | not checked | held: `check nodes`, with each node's clock jumping by up to 20 years |
-| D98 | A subscription or a window takes at most **2 KiB** beyond what it shares. | guarantees; windows | Kestrel's `memory` gate | not checked | held: a script that measures subscriptions and windows, without their bounded caches |
-| D99 | Every queue, cache and history has a bound, and a node exits by itself only if its disk is full or corrupt. | guarantees; architecture | `check` (`Crash`); Kestrel's `memory` gate | **BROKEN**: `query/row-with-a-long-array-exhausts-memory`, `store/evicted-rows-stay-on-disk`, `store/page-copies-a-row-for-each-group`, `late/slow-readers-pin-catch-up-pages`, `query/ordering-in-canadian-french-panics`, `query/one-row-has-gigabytes-of-composite-keys`, `operations/huge-flag-value-panics` (held no crash in either checker) | held: no crash in any run; Kestrel's peak was 3.1 GiB, at half its size; its 7 scripts pass |
-| D100 | Engines with different names keep apart. An ingester exits, or stands by, if another engine has its name or its slot. | deployment; configuration; operations | start two engines | **BROKEN**: `operations/copy-of-the-database-takes-over-the-log`, `operations/wrong-database-url-steals-productions-slot`, `operations/names-of-two-engines-collide` | held: its 3 scripts pass. The fix of K16 was not tried |
+| D96 | A cluster is upgraded or rolled back a node at a time with no refetch, from `c37e495` on. A node refuses a format that it cannot read. | upgrading; formats | `cluster/upgrade` | not checked | **BROKEN**: by design, the clients of a table with a `box[]` or a `geometry[]` refetch at the upgrade (held in a script that upgrades a cluster and asks for every old offset) |
+| D97 | Clocks affect speed, and never an answer. | guarantees | campaign (`ClockJump`) | not checked | held: the campaign, with only jumps of clocks; commits dated 1990 and 2100 |
+| D98 | A subscription or a window takes at most **2 KiB** beyond what it shares. | guarantees; windows | Kestrel's `memory` gate | not checked | held: the benchmark `subscriptions`, at 1,712 bytes. Windows are carried over |
+| D99 | Every queue, cache and history has a bound, and a node exits by itself only if its disk is full or corrupt. | guarantees; architecture | `check` (`Crash`); Kestrel's `memory` gate | **BROKEN**: `query/row-with-a-long-array-exhausts-memory`, `store/evicted-rows-stay-on-disk`, `store/page-copies-a-row-for-each-group`, `late/slow-readers-pin-catch-up-pages`, `query/ordering-in-canadian-french-panics`, `query/one-row-has-gigabytes-of-composite-keys`, `operations/huge-flag-value-panics` (held no crash in either checker) | held: no crash in any run; its 7 scripts pass |
+| D100 | Engines with different names keep apart. An ingester exits, or stands by, if another engine has its name or its slot. | deployment; configuration; operations | start two engines | **BROKEN**: `operations/copy-of-the-database-takes-over-the-log`, `operations/wrong-database-url-steals-productions-slot`, `operations/names-of-two-engines-collide` | held: its 3 scripts pass |
 | D101 | The HAProxy and nginx configurations that the documents give pass every shape on, and the URL's TLS settings mean what they do in libpq. | deployment; postgres | `cluster/ecosystem` | **BROKEN**: `operations/one-503-takes-every-node-out-of-nginx`, `operations/wide-table-cannot-pass-the-shipped-proxies`, `operations/unknown-url-parameters-switch-tls-off` | held: its 3 scripts pass, and nothing else tried it |
 
 ## Exceptions in the documents
@@ -242,6 +245,49 @@ All five have since been [replaced by rules](faults.md), which still allow any d
 | E5 | `protocol.rs:44` accepts any 429 or 5xx at any time, and no first sync is timed. | A first sync or a refetch that is refused until the end of a round, with nothing wrong. |
 
 ## What the check found
+
+### At `4b7e79f9`
+
+**Three promises that had held were broken, and all three were mended.** None gave a wrong answer. Each fix has a test that failed without it, but nobody else has read them.
+
+| promise | what went wrong | how it was found | fixed in |
+|---|---|---|---|
+| D44 | With one store node down, a page from before the upgrade waited 5.3 to 5.7 s for a witness that nobody had. It now takes 14 to 300 ms. | [By reading](witness.md#a-second-reading), and then a script | `44ed9995` |
+| D91 | While the store was away, a channel that waited for a move was closed 10 s after its node had forgotten its position. | By reading, and then a test | `44ed9995` |
+| D27 | A channel's member moved to new access paths while it was ahead of the channel. Its new handle went out with a checkpoint from before those paths had any history, so its next resume was a refetch. | Seed 1080029 of the simulation | `4b7e79f9` |
+
+The third is older than this release, so "held" was too kind at `9dca4370`. We first blamed witnesses, since the reason was `retention`, but the store had refused an arrangement that began at 489 to a client at 410.
+The new handle now waits for a checkpoint that has reached the member. We could have held checkpoints back until then, but a long catch-up would then have had to fit in one connection.
+
+**One round of the campaign failed,** on cores that other builds kept 85% busy. Seed 1080123 had one 503 during a planned reconnect (K66), and two changes that were 2.2 and 2.5 s late: one after an outage, and one to a scan that had been away for 80 s (K37, K29).
+To see whether the release was slower, we ran that seed on calmer cores with `2b732361` and with `44ed9995`. Neither had a violation, and their slowest undisturbed changes took 449 and 545 ms. The first run still counts as failed.
+
+**The short round that had failed on three overloaded cores passed on four,** at its own seed and load, as a release build. We found no record of the failed run, so we cannot say more than that overload is enough to explain it. It has [failed that way before](bugs/README.md).
+
+**The new client can be up to 3.2 s late after an outage of every node,** which is its longest back-off. One `check` failed with a change of 2.3 s, and its record does not show why. A script then stopped a lone node for 12 s, and 4 of 50 clients took over 2 s once it was healthy.
+
+**Ten scripts cannot give a verdict any longer.** Nine call `createChannel`, which now throws. We ran six of their scenarios with the new client, among them a transaction of 570 MB, and all passed. Every `check` judges the seventh, a shape that is left behind. The other two were about Electric's event streams and subsets on a channel.
+`source/new-partition-cannot-be-updated` stops because its table is now refused, on purpose. A copy that accepts the 400 passes: the application's update works. No script failed for an offset that does not end in `_0`, for a shared handle, or for two builds.
+
+**Six scripts fail, as they do with `2b732361`:** three in `late/`, the one for `pglite-sync`, and two new ones, for `citext` and for a join table with no primary key. The 15 other new scripts in `defaults/` and `everyday/` pass. They had shown wrong answers and leaks in `2b732361` that the 76 did not count.
+
+**Known issues.** K5, K7, K19, K20, K40 and K62 to K64 went with the old package, and K51 with rolling upgrades. K12 is fixed, and K49's table is refused. K2 and K3 are still true of `pglite-sync`, which is no longer supported.
+K1, K4, K8, K14 and K61 need `--electric-subsets`. K9 is left only for offsets that have no witness, and K13 only for a table that is attached. K67 is the overload that outlasts its cause. K68 to K70 are [the three leaks](../docs/known-issues.md#leaks), in that page's order.
+
+#### What is new
+
+| | promise | page | verdict |
+|---|---|---|---|
+| N1 | All the queries of a client are their results after one commit, through faults, refetches and reloads from a store. | client | held: 40,000 states in nine runs of `check` |
+| N2 | A window's rows are in Postgres's order. | client | held at the end of each `check` |
+| N3 | Rows are withdrawn when the token names another user. | client | held: one script |
+| N4 | React, TanStack DB and PGlite show and save only such states. | adapters | not checked |
+| N5 | A witness of another future gets a 409, and a true one never does. | log | held: a script that changes one bit of each; `check`; the simulation, with 26 restores that left no other trace |
+| N6 | No client without a token refetches at the upgrade. | upgrading | **BROKEN**: as D96 |
+| N7 | A client cannot read from before its stream began, so a new member sees nothing that was deleted before they joined. | permissions | **BROKEN**: K68, K69 (its script passes) |
+| N8 | With a secret, no shared cache keeps a response. | protocol | held: its script |
+| N9 | A slip in a named shape or a variable is refused, and opens nothing. | permissions | **BROKEN**: K70 (its 3 scripts pass) |
+| N10 | A table gets its replica identity back, and `pg_upgrade` breaks neither writes nor `uninstall`. | postgres | held: their 3 scripts |
 
 ### At `9dca4370`
 
@@ -406,7 +452,7 @@ The checker then allows only 5 s at the end, in which one client of wide rows di
 
 ### Known issues
 
-These are [the README's](../docs/known-issues.md) 59, in its order, and it links to their tests. Each keeps its number, so K61 and those after it, which are new since `3b8a5743`, stand among the others.
+These are the 59 of `9dca4370`, and [some have since changed](#at-4b7e79f9). [The known issues](../docs/known-issues.md) link to their tests. Each keeps its number, so K61 and those after it, which are new since `3b8a5743`, stand among the others.
 K60 is narrower, and its false alarms are now part of K66. K5, K14 and K59 are wider.
 K47 (duplicates of a deferrable key), K48 (a hidden migration that overtook a departure) and K54 (a needless 503 during a migration) were gone at `3b8a5743`. K6, K15, K16 and K46 were fixed before that.
 
@@ -605,6 +651,30 @@ Such a refetch is now excused only if all of these hold: its reason is `restored
 
 A developer wrote it, and two readers each added a condition. We wrote none of it, and read it again. **It is sound.** A client with such an offset has seen what the restore undid, so D60 requires that 409. It never excuses a wrong state or a gap.
 In a scripted run, before the last condition was added, it excused the real case and none of four forged ones. It still reports an undone offset from inside a first sync, or from before a lossy promotion.
+
+## The runs at `4b7e79f9`
+
+These runs had 15 of the machine's 32 cores, and other builds used most of them too. Each had a network namespace, and kept its data in memory. Every seed is fresh but the short round's. The campaign had a tenth of its load.
+`check` was a copy with the earlier changes, whose channels bring their witness back, and which judges four of the new clients too. Two of those are closed at random, and opened again from a store. [The raw summaries](results/promises/4b7e79f9.txt) have every run, and the scripts.
+
+| build | run | cores, and their median load | result |
+|---|---|---|---|
+| `4b7e79f9` | 122 scripts: all of the 131 outside `late/`, `outages/` and `screens/` but the old package's nine | 7: 54% | 118 pass, **3 fail,** and 1 has no verdict. So it was at `d60282aa` and `44ed9995`. |
+| | `check mixed 1080201`; `documents` | 4: 70% | ok |
+| | seed 1080221, as a reader, without the awkward round | 4: 63% | ok: 14 faults and 0.4 million states |
+| | simulation seeds 1081000 to 1081699, 1082000 to 1082399, and 1080029 | | ok |
+| | the scripts for witnesses, for the upgrade, for a store's outage, and for the old package's scenarios | | ok |
+| `44ed9995` | `check mixed 1080101`, `nodes 1080102`, `network 1080103`, `history 1080105`, `promotions 1080106` and `nodes+tight 1080108`; `nodes+network 1080115` on Postgres 15, and `mixed 1080119` on 19 | 4: 66 to 99% | ok |
+| | `check single+nodes 1080107` | 4: 44% | **failed:** 1 `Late` of the new client. A run with only kills, to find the cause, had none. |
+| | seed 1080123, as an owner | 4: 85% | **failed:** 1 `Refused` and 2 `Late`, in 20 faults |
+| | the same, for comparison, with `2b732361` and with this build | 4: 64% and 69% | ok |
+| | seed 1080121; 1080122, with promotions and crashes of Postgres; the awkward round of 1080109; `--power-cuts` 1080112; handovers 1080111; clocks 1080124; the short round | 4: 37 to 70% | ok: 85 faults and 4.7 million states |
+| | simulation seeds 1080000 to 1080999 | | **1080029 failed,** with a needless refetch |
+| | the 15 scripts in `late/` | 4: 39% | **3 fail:** `large-transaction-delays-everybody` (4.5 s), `many-scans-fall-behind` (100 s) and `recovery-after-a-pause` (10.2 s). `2b732361` took 4.7 s, 100 s and 9.2 s. |
+| | `documents`; the scripts for B9 and D91; the benchmark `subscriptions` | 3 | ok |
+| `d60282aa` | `documents`, without its earlier change | 3: 100% | **failed** D25, for the 409 that precedes its 400 |
+
+**Not run:** the campaign at its full load; Kestrel; `outages/` and `screens/`; power cuts of a single process; Postgres 16 and 17; the adapters; the 10 s of D38; the project's other tests; fuzzing; and planted bugs.
 
 ## The runs at `9dca4370`
 

@@ -1,7 +1,7 @@
 # The bugs
 
 Readers of `6a90f99` found over a hundred bugs that the tests had missed, and wrote 129 scripts against the real binary, of which 126 failed. At `9dca4370`, **125 pass and 4 fail.** One of the 125, `late/resumes-across-large-transactions`, passes only because its scans miss nothing on a fast machine, and that half of its bug is open.
-Of the 114 promises, 76 hold and 38 are broken, as at `3b8a5743`. At `16d61bb2` 78 held: three have been restored since, and five are broken by bugs that were found or by what a fix costs. Since that check, only [one condition in the package](response-reaches-a-paused-stream.md#third-reading-of-the-package), tests and documents have changed.
+Of the 114 promises, 79 hold and 35 are broken at `4b7e79f9`. [The list](../promises.md) has each verdict, and the counts for earlier builds.
 Each file here says how a bug showed, what caused it, how it was fixed, what that cost, and which test shows it. Its "Second reading" is by someone who did not write the fix, and tried to break it.
 Such readings broke many of the fixes, and readings of the repairs broke some of those. Some fixes were only read and not run against, and their files say so.
 
