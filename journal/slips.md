@@ -75,3 +75,9 @@ The process sets its umask, which covers the files of every library, and closes 
 ## Tests
 
 No test was deleted or loosened. `published_keys_rotate_and_cannot_be_used_as_secrets` gained the 503. The test bed starts its nodes with open metrics, so that the attacks on a node's memory still make it render them.
+
+## A 414 that a page can read, which was taken out
+
+Hyper's own 414 has no CORS headers, so a browser reports a network error. `e23254b6` watched the request's line, answered for itself, and then read the rest of the request so that closing would not reset the connection.
+Its test passed on busy cores, and failed on idle ones with a broken pipe while it was still sending. By reading, the cause is that the rest is charged to an anonymous connection, which is closed after about 100 KB. A longer URL then works only if the kernel's buffers take it first.
+The change was reverted with its test. A second try must discard that input without charging it as memory, and bound it in some other way.

@@ -312,15 +312,6 @@ fn finish(outcome: Result<Response, Problem>) -> Response {
     response
 }
 
-/// The answer to a request whose headers were not read. A preflight must pass, or the page would never see the 414.
-pub fn url_too_long(is_preflight: bool) -> Response {
-    let advice = "the URL must be under 64 KiB: put a long list in a table, and use a subquery";
-    finish(match is_preflight {
-        true => Ok(preflight(Some(&HeaderValue::from_static("*, authorization")))),
-        false => Err(Problem::other(StatusCode::URI_TOO_LONG, advice)),
-    })
-}
-
 fn preflight(wanted: Option<&HeaderValue>) -> Response {
     let mut response = response::uncached(StatusCode::NO_CONTENT, Body::default());
     let headers = response.headers_mut();

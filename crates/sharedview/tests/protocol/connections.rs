@@ -47,30 +47,6 @@ async fn a_slow_request_is_dropped() {
     }
 }
 
-/// A browser takes a response without CORS headers, or a refused preflight, for a network error, which clients retry.
-#[tokio::test]
-async fn a_url_that_is_too_long_gets_an_answer_that_a_page_can_read() {
-    let world = World::new(TASKS, &[]).await;
-    let exchange = async |method: &str, bytes: usize| {
-        let url = format!("{PATH}&offset=-1&padding=");
-        let url = url.clone() + &"a".repeat(bytes - url.len());
-        let mut socket = TcpStream::connect(("127.0.0.1", world.engine.port())).await.unwrap();
-        let request = format!("{method} {url} HTTP/1.1\r\nconnection: close\r\n\r\n");
-        socket.write_all(request.as_bytes()).await.unwrap();
-        let mut response = String::new();
-        timeout(PATIENCE, socket.read_to_string(&mut response)).await.unwrap().unwrap();
-        assert!(response.contains("access-control-allow-origin: *"), "{method} {bytes}: {response}");
-        response
-    };
-    assert!(exchange("GET", 65_534).await.starts_with("HTTP/1.1 200"));
-    for bytes in [65_535, 200_000, 2_000_000] {
-        let refusal = exchange("GET", bytes).await;
-        assert!(refusal.starts_with("HTTP/1.1 414") && refusal.contains("64 KiB"), "{refusal}");
-        let preflight = exchange("OPTIONS", bytes).await;
-        assert!(preflight.starts_with("HTTP/1.1 204") && preflight.contains("authorization"), "{preflight}");
-    }
-}
-
 #[tokio::test]
 async fn a_full_node_tells_clients_to_retry_and_still_answers_health() {
     let world = World::new(TASKS, &["--max-connections", "8"]).await;

@@ -23,11 +23,10 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::long_urls::{Line, Watched};
 use super::shared::{BUFFER_BYTES, Transport, await_request, draining};
 use crate::channel::websocket::Upgrade;
 use crate::electric::endpoint::ShapeRequest;
-use crate::server::api::{Api, Request, Routed, url_too_long};
+use crate::server::api::{Api, Request, Routed};
 use crate::transport::body::{Body, Pieces};
 use crate::transport::callers::Caller;
 use crate::transport::response::Response;
@@ -38,7 +37,6 @@ pub async fn serve<T: Transport>(api: &Arc<Api>, mut transport: T) -> io::Result
             Live::Shape(request) => raw.unless_closed(Box::pin(api.answer(request))).await?,
             Live::Events(response) => *response,
             Live::WebSocket(upgrade) => return Box::pin(upgrade.serve(raw.transport)).await,
-            Live::UrlTooLong { is_preflight } => return Box::pin(raw.refuse_url(api, is_preflight)).await,
         };
         raw.last |= *api.draining.borrow();
         raw.send(response).await?;
@@ -57,12 +55,8 @@ pub async fn serve<T: Transport>(api: &Arc<Api>, mut transport: T) -> io::Result
 async fn until_live<T: Transport>(api: &Arc<Api>, transport: T) -> Option<(RawConnection<T>, Live)> {
     let live = Arc::new(Mutex::new(None));
     let (shared, caller, cell) = (api.clone(), transport.socket().caller().clone(), live.clone());
-    let line = Arc::new(Mutex::new(Line::Awaited));
-    let (transport, next_line) = (Watched { transport, line: line.clone() }, line.clone());
-    let service = service_fn(move |request| {
-        *next_line.lock() = if has_body(&request) { Line::Unwatched } else { Line::Awaited };
-        respond(shared.clone(), request, caller.clone(), cell.clone()).boxed()
-    });
+    let service =
+        service_fn(move |request| respond(shared.clone(), request, caller.clone(), cell.clone()).boxed());
     let mut connection = Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(api.gate.config.request_timeout)
@@ -74,10 +68,6 @@ async fn until_live<T: Transport>(api: &Arc<Api>, transport: T) -> Option<(RawCo
             Pin::new(&mut connection).graceful_shutdown();
         }
         match connection.poll_unpin(cx) {
-            Poll::Ready(_) if let Line::TooLong { is_preflight } = *line.lock() => {
-                let request = Live::UrlTooLong { is_preflight };
-                Poll::Ready(Some(Handover { request, close: true, version: Version::HTTP_11 }))
-            }
             Poll::Ready(_) => Poll::Ready(None),
             Poll::Pending => live.lock().take().map_or(Poll::Pending, |live| Poll::Ready(Some(live))),
         }
@@ -85,7 +75,7 @@ async fn until_live<T: Transport>(api: &Arc<Api>, transport: T) -> Option<(RawCo
     .await?;
     let parts = connection.into_parts();
     let last = close || version == Version::HTTP_10 || !parts.read_buf.is_empty();
-    let raw = RawConnection { transport: parts.io.into_inner().transport, version, last };
+    let raw = RawConnection { transport: parts.io.into_inner(), version, last };
     // A blocked socket means that the client pipelines, and that hyper had not written all of an earlier
     // response. That part is lost, so the connection is closed.
     (!raw.transport.socket().is_blocked()).then_some((raw, request))
@@ -104,13 +94,6 @@ enum Live {
     /// A channel that was opened by POST.
     Events(Box<Response>),
     WebSocket(Box<Upgrade>),
-    UrlTooLong {
-        is_preflight: bool,
-    },
-}
-
-fn has_body(request: &hyper::Request<Incoming>) -> bool {
-    !hyper::body::Body::is_end_stream(request.body())
 }
 
 type HandoverCell = Arc<Mutex<Option<Handover>>>;
@@ -122,7 +105,7 @@ async fn respond(
     live: HandoverCell,
 ) -> Result<Response, Infallible> {
     let version = request.version();
-    let has_body = has_body(&request);
+    let has_body = !hyper::body::Body::is_end_stream(request.body());
     let is_plain = request.method() == Method::GET && !has_body;
     let lacks_chunks = version == Version::HTTP_10 && request.method() != Method::HEAD;
     let close = request
@@ -176,13 +159,6 @@ impl<T: Transport> RawConnection<T> {
             }
             self.last = true;
         }
-    }
-
-    /// The rest of the request is read, since closing a socket with unread data resets it, and can lose the response.
-    async fn refuse_url(mut self, api: &Api, is_preflight: bool) -> io::Result<()> {
-        self.send(url_too_long(is_preflight)).await?;
-        self.transport.shutdown().await?;
-        await_request(api, tokio::io::copy(&mut self.transport, &mut tokio::io::sink())).await.map(drop)
     }
 
     /// Writes a whole body at once, or a streamed one a chunk at a time. After an error the final chunk is

@@ -3,7 +3,6 @@
 mod frames;
 mod http1;
 mod http2;
-mod long_urls;
 mod shared;
 mod tls;
 
