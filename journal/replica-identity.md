@@ -94,3 +94,9 @@ Left as it is:
 - **The deadlock on a hosted server.** The migration's next update needs the new identity, and there only `ALTER TABLE` can set it. To lift the column list until the commit, in place of that, would send the subscriber the columns that it hides.
 - **A partition that brings its own deferrable key,** without event triggers. Refusing a table whose key is deferrable does not cover it, so it is a known issue again.
 - An owner that has revoked `TRIGGER` from itself can no longer prepare its table. The 400 gives the statements.
+
+## The order of the monitor's locks
+
+`an_index_that_is_not_on_record_is_found_by_the_row_filter_that_needs_it` failed in one full run of three: its `UPDATE t; … DROP TABLE t` got a deadlock in which both sides wanted the table's exclusive lock.
+To put an identity back, the monitor held a weaker lock on the table while it waited for that one. We had trusted its `lock_timeout` of 10 ms, but Postgres reports two upgrades of one lock at once, without waiting for `deadlock_timeout`.
+The monitor now takes the exclusive lock first. The cause was found by reading, and no test yet provokes the race on purpose.

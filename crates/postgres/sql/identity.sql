@@ -213,8 +213,9 @@ BEGIN
     attempts := attempts + 1;
     IF attempts > 20 THEN RETURN false; END IF;
     BEGIN
-      -- The first lock keeps a join from publishing the table meanwhile.
-      EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE; LOCK ONLY %s', due.root::regclass, due.relation::regclass);
+      -- The second lock keeps a join from publishing the table meanwhile. If it came first, Postgres would at once report a
+      -- deadlock to a writer that alters the table while we wait.
+      EXECUTE format('LOCK ONLY %s; LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', due.relation::regclass, due.root::regclass);
       PERFORM @name@.run_and_account(relation, array_remove(ARRAY[restoring, forgetting], NULL))
         FROM @name@.former_identities(ARRAY[due.relation]) WHERE forgetting IS NOT NULL AND NOT is_ours AND NOT is_needed_by_others;
     EXCEPTION WHEN OTHERS THEN
