@@ -8,6 +8,7 @@
 mod batch;
 mod catalog;
 pub mod collation;
+mod directory;
 pub mod format;
 mod grid;
 mod key;
@@ -30,6 +31,7 @@ pub use catalog::{
     Arrangement, ArrangementId, Catalog, Column, ColumnId, Hints, Table, TableId, TableName, Type, TypeKind,
 };
 pub use collation::Collation;
+pub use directory::{Directory, KeyFilter};
 pub use format::{DecodeError, UnknownFields};
 pub use grid::{Axis, Grid};
 pub use key::{Group, Key};
