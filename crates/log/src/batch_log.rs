@@ -233,6 +233,10 @@ impl Log for BatchLog {
         replay::before(self.0.records.clone(), place).try_flatten_stream().boxed()
     }
 
+    fn newest(&self, epoch: Epoch) -> Option<Position> {
+        self.0.heard.borrow().latest().filter(|tip| tip.epoch == epoch).map(|tip| tip.to.frontier())
+    }
+
     async fn current_epoch(&self) -> Result<Option<Epoch>, LogError> {
         let Some((epoch, server)) = self.current_writer().await? else { return Ok(None) };
         if self.0.followed.lock().is_some_and(|followed| followed.0 == epoch && followed.1 != server) {

@@ -132,6 +132,10 @@ impl RecentBroadcasts {
         self.tips.iter().find(|tip| tip.epoch == epoch).copied()
     }
 
+    pub fn latest(&self) -> Option<Tip> {
+        self.arrivals.back().map(|arrival| arrival.envelope.tip)
+    }
+
     pub fn has_heard(&self, epoch: Epoch) -> bool {
         self.remembered == Some(epoch)
             || self.arrivals.iter().any(|arrival| arrival.envelope.tip.epoch == epoch)

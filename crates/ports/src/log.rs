@@ -85,6 +85,12 @@ pub trait Log: Send + Sync + 'static {
         Box::pin(stream::empty())
     }
 
+    /// The frontier of the latest broadcast that this process has received, if that is of the epoch. It only tells a
+    /// reader how far behind it is.
+    fn newest(&self, _: Epoch) -> Option<Position> {
+        None
+    }
+
     /// Reads the saved log, since this node may not have received a broadcast of the newest epoch yet. It fails while
     /// this process follows a leader whose server the saved log has replaced, since its history may be a dead one.
     async fn current_epoch(&self) -> Result<Option<Epoch>, LogError>;

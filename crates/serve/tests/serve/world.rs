@@ -255,6 +255,10 @@ impl Log for World {
         events.ready_chunks(4).flat_map(|events| futures::stream::iter(join(events))).boxed()
     }
 
+    fn newest(&self, _: Epoch) -> Option<Position> {
+        Some(self.0.lock().database.checkpoint().position)
+    }
+
     async fn current_epoch(&self) -> Result<Option<Epoch>, LogError> {
         let inner = self.0.lock();
         if inner.saved_log_is_away { Err(Outage::Stale.into()) } else { Ok(Some(inner.database.epoch)) }
