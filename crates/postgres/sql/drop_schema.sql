@@ -6,6 +6,7 @@ DECLARE
   relations oid[];
   locked regclass;
   patience text := current_setting('lock_timeout');
+  deadline timestamptz;
   statement text;
   dependents text;
 BEGIN
@@ -16,6 +17,16 @@ BEGIN
   -- Dropping our triggers locks the application's tables, so every wait that may be long comes before that.
   FOR locked IN SELECT oid FROM pg_class WHERE oid = ANY (relations) AND relkind = 'r' ORDER BY oid LOOP
     EXECUTE format('LOCK %s', locked);
+  END LOOP;
+  -- These waits share one deadline, so they are over before a command that waits for us looks for a deadlock.
+  deadline := clock_timestamp() + '500ms';
+  FOR locked IN SELECT DISTINCT tgrelid FROM pg_trigger WHERE tgfoid = ANY (functions) ORDER BY 1 LOOP
+    PERFORM set_config('lock_timeout', greatest(1, 1000 * date_part('epoch', deadline - clock_timestamp()))::int::text, true);
+    BEGIN
+      EXECUTE format('LOCK ONLY %s', locked);
+    EXCEPTION WHEN insufficient_privilege THEN
+      NULL;
+    END;
   END LOOP;
   PERFORM set_config('lock_timeout', '500ms', true);
   FOREACH statement IN ARRAY ARRAY(

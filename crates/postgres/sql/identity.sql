@@ -34,6 +34,12 @@ CREATE OR REPLACE FUNCTION @name@.may_have_other_subscribers() RETURNS bool LANG
       OR EXISTS (SELECT pid FROM pg_stat_get_wal_senders() WHERE state IN ('catchup', 'streaming') EXCEPT SELECT active_pid FROM pg_replication_slots))
 $$;
 
+-- The lock under which `keep_writable` changes an identity.
+CREATE OR REPLACE FUNCTION @name@.identity_lock_mode() RETURNS text LANGUAGE sql AS $$
+  SELECT CASE WHEN NOT has_table_privilege('pg_class', 'UPDATE') THEN 'ACCESS EXCLUSIVE'
+    WHEN @name@.may_have_other_subscribers() THEN 'SHARE ROW EXCLUSIVE' ELSE 'SHARE UPDATE EXCLUSIVE' END
+$$;
+
 -- Writes the two catalog rows that ALTER TABLE ... REPLICA IDENTITY would, and returns false if it may not. A trigger keeps its
 -- locks until the migration commits, and that command's stops even readers, so it could close a cycle with the application.
 -- Nor can the change wait for the commit, since the migration may update the table first.
@@ -47,8 +53,7 @@ BEGIN
   IF NOT has_table_privilege('pg_class', 'UPDATE') THEN RETURN false; END IF;
   -- Autovacuum gives way only after this long, which is by default longer than we wait.
   SET LOCAL deadlock_timeout = '50ms';
-  EXECUTE format('LOCK ONLY %s IN SHARE %s EXCLUSIVE MODE', relation::regclass,
-    CASE WHEN @name@.may_have_other_subscribers() THEN 'ROW' ELSE 'UPDATE' END);
+  EXECUTE format('LOCK ONLY %s IN %s MODE', relation::regclass, @name@.identity_lock_mode());
   PERFORM set_config('deadlock_timeout', usual, true);
   UPDATE pg_index SET indisreplident = true WHERE indexrelid = identity_index;
   UPDATE pg_class SET relreplident = identity WHERE oid = relation;
@@ -58,8 +63,9 @@ EXCEPTION WHEN serialization_failure THEN
 END $$;
 
 -- Makes a table leave if it has `partial_publications`.
--- If leaving our own publication is not enough, it gets its former identity.
-CREATE OR REPLACE FUNCTION @name@.keep_writable(root oid) RETURNS void LANGUAGE plpgsql AS $$
+-- If leaving our own publication is not enough, it gets its former identity. `is_monitor` means that the transaction is the
+-- engine's own, to which the rule of locks.sql applies.
+CREATE OR REPLACE FUNCTION @name@.keep_writable(root oid, is_monitor bool) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   members oid[];
   locked oid[];
@@ -75,10 +81,12 @@ BEGIN
   END IF;
   -- Without event triggers, leaving sooner would lose the evidence of a migration that the stream has not reached.
   IF @name@.event_trigger_versions() IS NULL THEN PERFORM @name@.require_inferred(ARRAY[root]); END IF;
+  IF is_monitor AND root = ANY (members) THEN PERFORM @name@.lock_without_queueing(root, 'SHARE UPDATE EXCLUSIVE'); END IF;
   IF root = ANY (members) THEN PERFORM @name@.stop_following(root); ELSE PERFORM @name@.make_leave(root); END IF;
   IF @name@.partial_publications(root) = '{}' THEN RETURN; END IF;
   locked := ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock' AND locktype = 'relation');
   FOR due IN SELECT * FROM @name@.former_identities(members) WHERE restoring IS NOT NULL ORDER BY relation <> root, relation LOOP
+    IF is_monitor THEN PERFORM @name@.lock_without_queueing(due.relation, @name@.identity_lock_mode(), '50ms'); END IF;
     CONTINUE WHEN CASE WHEN due.relation <> ALL (locked) THEN @name@.set_identity_in_catalog(due.relation, due.former, due.former_index) END;
     PERFORM @name@.run_without_triggers(array_remove(ARRAY[due.restoring, due.forgetting], NULL));
   END LOOP;
@@ -102,7 +110,7 @@ END $$;
 -- Takes a table that `lacks_identity` out of our publication, where Postgres would refuse its updates and deletes. It
 -- comes back at its next use. The event triggers deal with a followed table themselves, and prepare its new partitions.
 -- The same goes for a table whose changes would end the stream, by a name that Postgres cannot send.
-CREATE OR REPLACE FUNCTION @name@.withdraw_without_identity(root oid) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION @name@.withdraw_without_identity(root oid, is_monitor bool) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   version text;
 BEGIN
@@ -114,6 +122,7 @@ BEGIN
     WHERE pubname = '@name@' AND NOT puballtables AND pg_has_role(pubowner, 'USAGE')) THEN RETURN; END IF;
   version := @name@.publication_version(root);
   IF NOT @name@.must_avoid_followed() THEN PERFORM @name@.require_inferred(ARRAY[root]); END IF;
+  IF is_monitor THEN PERFORM @name@.lock_without_queueing(root, 'SHARE UPDATE EXCLUSIVE'); END IF;
   PERFORM @name@.stop_following(root);
   IF version = @name@.publication_version(root) THEN RAISE lock_not_available; END IF;
 END $$;
@@ -123,10 +132,12 @@ END $$;
 -- ended, and an administrator may have put it there in advance. So do those that still have the identity that we gave them.
 -- Returns false if one could not be locked.
 DROP FUNCTION IF EXISTS @name@.keep_all_writable;
-CREATE FUNCTION @name@.keep_all_writable(relations oid[]) RETURNS bool LANGUAGE plpgsql AS $$
+CREATE FUNCTION @name@.keep_all_writable(relations oid[], is_monitor bool DEFAULT false) RETURNS bool LANGUAGE plpgsql AS $$
 DECLARE
   roots oid[] := ARRAY(SELECT coalesce(pg_partition_root(relation)::oid, relation) FROM unnest(relations) relation);
   published oid;
+  busy text;
+  busy_mode text;
   is_complete bool := true;
 BEGIN
   FOR published IN SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
@@ -139,13 +150,21 @@ BEGIN
       UNION SELECT root FROM (SELECT DISTINCT unnest(roots)) it(root) WHERE EXISTS (SELECT FROM pg_trigger
         WHERE tgrelid = ANY (@name@.members(root)) AND tgname = 'sharedview_replica_identity')
       ORDER BY 1 LOOP
-    BEGIN
-      PERFORM @name@.keep_writable(published);
-      PERFORM @name@.withdraw_without_identity(published);
-    EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
-      -- The monitor tries again.
-      is_complete := false;
-    END;
+    -- A failure releases this table's locks, so the monitor's second attempt can begin by waiting for the one that was busy.
+    FOR attempt IN 1..2 LOOP
+      BEGIN
+        IF attempt = 2 THEN PERFORM @name@.queue_for_first_lock(busy, busy_mode); END IF;
+        PERFORM @name@.keep_writable(published, is_monitor);
+        PERFORM @name@.withdraw_without_identity(published, is_monitor);
+        EXIT;
+      EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+        GET STACKED DIAGNOSTICS busy = PG_EXCEPTION_DETAIL, busy_mode = PG_EXCEPTION_HINT;
+        CONTINUE WHEN is_monitor AND attempt = 1;
+        -- The monitor's next round tries again.
+        is_complete := false;
+        EXIT;
+      END;
+    END LOOP;
   END LOOP;
   RETURN is_complete;
 END $$;
@@ -163,7 +182,7 @@ DECLARE
 BEGIN
   IF missed = '{}' THEN RETURN true; END IF;
   PERFORM @name@.record_unannounced_migration(ARRAY(SELECT member FROM @name@.followed WHERE member = ANY (missed)));
-  RETURN @name@.keep_all_writable(missed);
+  RETURN @name@.keep_all_writable(missed, true);
 END $$;
 
 CREATE OR REPLACE FUNCTION @name@.keep_missed_writable_as_installer() RETURNS bool LANGUAGE sql SECURITY DEFINER
@@ -197,6 +216,7 @@ DECLARE
       WHERE top.premises IS NOT NULL OR top.row_versions IS NOT NULL);
   due record;
   attempts int := 0;
+  has_lock bool := false;
   is_complete bool := true;
 BEGIN
   IF unused = '{}' THEN RETURN true; END IF;
@@ -213,11 +233,13 @@ BEGIN
     attempts := attempts + 1;
     IF attempts > 20 THEN RETURN false; END IF;
     BEGIN
-      -- The second lock keeps a join from publishing the table meanwhile. If it came first, Postgres would at once report a
-      -- deadlock to a writer that alters the table while we wait.
-      EXECUTE format('LOCK ONLY %s; LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', due.relation::regclass, due.root::regclass);
+      -- See locks.sql.
+      EXECUTE format('LOCK ONLY %s %s', due.relation::regclass, CASE WHEN has_lock THEN 'NOWAIT' END);
+      -- This keeps a join from publishing the table meanwhile.
+      EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE NOWAIT', due.root::regclass);
       PERFORM @name@.run_and_account(relation, array_remove(ARRAY[restoring, forgetting], NULL))
         FROM @name@.former_identities(ARRAY[due.relation]) WHERE forgetting IS NOT NULL AND NOT is_ours AND NOT is_needed_by_others;
+      has_lock := true;
     EXCEPTION WHEN OTHERS THEN
       is_complete := false;
     END;

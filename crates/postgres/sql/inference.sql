@@ -27,6 +27,7 @@ BEGIN
   -- Many commands write pg_class, so the table's row type shows that it was renamed and renamed back.
   UNION ALL SELECT 'row type', 'RowType', NULL, concat_ws(' ', typowner, typacl), t.xmin::text, t.xmin
     FROM pg_class c JOIN pg_type t ON t.oid = reltype WHERE c.oid = root
+  UNION ALL SELECT 'row security', 'RowSecurity', NULL, '', '', NULL FROM pg_class WHERE oid = root AND relrowsecurity
   UNION ALL SELECT 'partition ' || c.oid, 'Structure', NULL, concat_ws(' ', i.xmin, relpersistence, relreplident, relam,
       (SELECT xmin FROM pg_trigger WHERE tgrelid = c.oid AND tgname = '@name@_truncated')), '', NULL
     FROM pg_class c JOIN pg_inherits i ON inhrelid = c.oid WHERE c.oid = ANY (members) AND c.oid <> root
@@ -68,6 +69,11 @@ UPDATE @name@.followed SET row_versions = (SELECT jsonb_object_agg(
       CASE WHEN value ->> 0 = 'Label' THEN jsonb_set(value, '{1}', 'null') ELSE value END)
     FROM jsonb_each(row_versions) LEFT JOIN pg_enum e ON e.oid::text = split_part(key, ' ', 4))
   WHERE EXISTS (SELECT FROM jsonb_object_keys(row_versions) subject WHERE subject LIKE 'column % label %');
+
+-- Before version 33 row-level security was not listed.
+UPDATE @name@.followed SET row_versions = row_versions || '{"row security": ["RowSecurity", null, "", ""]}'
+  WHERE NOT row_versions ? 'row security' AND member IN (SELECT oid FROM pg_class WHERE relrowsecurity)
+    AND substring(obj_description('@name@'::regnamespace, 'pg_namespace') FROM 'version ([0-9]+)')::int < 33;
 
 -- Raises an error, on which the engine tries again, if one of the tables has had a migration that the stream has yet to
 -- reach. Acting on the table now would lose the evidence of it, or take it for damage.
@@ -114,7 +120,9 @@ BEGIN
   IF added = '{}' THEN RETURN; END IF;
   PERFORM @name@.await_release(added);
   IF @name@.are_unused_partitions(added) IS NOT TRUE THEN RETURN; END IF;
-  PERFORM @name@.run_without_triggers(ARRAY(SELECT format('LOCK ONLY %s', relation::regclass) FROM unnest(added) relation)
+  EXECUTE format('LOCK ONLY %s', added[1]::regclass);
+  PERFORM @name@.lock_without_queueing(relation, 'ACCESS EXCLUSIVE', '50ms') FROM unnest(added[2:]) relation;
+  PERFORM @name@.run_without_triggers(ARRAY(SELECT format('LOCK ONLY %s NOWAIT', relation::regclass) FROM unnest(added) relation)
     || ARRAY(SELECT statement FROM @name@.relation_preparations(added)));
   IF NOT @name@.are_unused_partitions(added) THEN RAISE object_in_use; END IF;
   INSERT INTO @name@.followed (member, root, since) SELECT unnest(added), parent, @name@.wal_end();

@@ -48,16 +48,28 @@ END $$;
 -- Runs the preparations of one relation of a table, or with NULL those of the publication. The engine calls it once
 -- for each, so that a transaction never holds one partition's lock while it works on the others.
 CREATE OR REPLACE FUNCTION @name@.prepare(root oid, relation oid, patience text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  mode text;
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_class WHERE oid = coalesce(relation, root)) THEN RETURN; END IF;
-  -- This lock stops no reader or writer, so it can wait long enough for autovacuum to give way.
-  EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', coalesce(relation, root)::regclass);
+  IF relation IS NULL THEN
+    -- This lock stops no reader or writer, so it can wait long enough for autovacuum to give way.
+    EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', root::regclass);
+  ELSE
+    PERFORM @name@.displace_autovacuum(relation);
+  END IF;
   -- Publishing a table that has become unfit meanwhile could make its updates fail.
   IF relation IS NULL THEN PERFORM @name@.refuse(@name@.why_unsupported(root)); END IF;
   -- So could publishing one whose identity has just been put back. The join's next round prepares it again.
   IF relation IS NULL AND @name@.lacks_identity(root) THEN RETURN; END IF;
   -- The application queues behind the next locks.
   PERFORM set_config('lock_timeout', patience, true);
+  IF relation IS NOT NULL THEN
+    mode := @name@.preparation_lock_mode(relation);
+    EXECUTE format('LOCK ONLY %s IN %s MODE', relation::regclass, mode);
+    -- A migration may have committed during that wait.
+    IF mode <> 'ACCESS EXCLUSIVE' THEN PERFORM @name@.lock_without_queueing(relation, @name@.preparation_lock_mode(relation)); END IF;
+  END IF;
   -- The join's next step flushes this commit too.
   PERFORM set_config('synchronous_commit', 'off', true);
   PERFORM @name@.run_and_account(coalesce(relation, root), CASE WHEN relation IS NULL THEN @name@.publication_preparations(root)
@@ -265,7 +277,7 @@ BEGIN
   -- Without event triggers a type can change meanwhile. That is then inferred only after this has committed, so the decoder
   -- can tell that this definition may be older.
   PERFORM FROM @name@.followed WHERE member = recheck.root AND row_versions IS NOT NULL FOR SHARE;
-  PERFORM @name@.keep_writable(root);
+  PERFORM @name@.keep_writable(root, true);
   -- A harmless change can give the table subjects that its baseline lacks, so bring the baseline up to date.
   UPDATE @name@.followed SET stamp = stamp WHERE member = recheck.root AND premises <> @name@.current_baseline(member);
   IF FOUND THEN PERFORM @name@.update_baseline(recheck.root, false); END IF;

@@ -43,6 +43,8 @@ enum Kind {
     Structure,
     /// The table's own row in `pg_type`, which has its name and its owner.
     RowType,
+    /// It changes no row, but ends the shapes that rely on there being none.
+    RowSecurity,
     Storage,
     PartitionStorage,
     Column,

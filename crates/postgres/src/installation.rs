@@ -12,7 +12,7 @@ use crate::setup::{Server, drop_slot};
 
 /// Raise this whenever a script changes. An engine that finds a lower version installed runs the scripts again, and one
 /// that finds a higher version uses it. So keep what earlier builds call: see `docs/formats.md`.
-const VERSION: u32 = 32;
+const VERSION: u32 = 33;
 const SCRIPTS: &[&str] = &[
     include_str!("../sql/schema.sql"),
     include_str!("../sql/publications.sql"),
@@ -22,6 +22,7 @@ const SCRIPTS: &[&str] = &[
     include_str!("../sql/catalog_check.sql"),
     include_str!("../sql/detaching.sql"),
     include_str!("../sql/keys.sql"),
+    include_str!("../sql/locks.sql"),
     include_str!("../sql/joining.sql"),
     include_str!("../sql/admission.sql"),
     include_str!("../sql/unannounced.sql"),

@@ -178,7 +178,7 @@ impl Monitor<'_> {
             Some(_) => {
                 "SELECT to_json(@name@.keep_missed_writable_as_installer() AND @name@.keep_missed_writable())"
             }
-            None => "SELECT to_json(@name@.keep_all_writable(NULL))",
+            None => "SELECT to_json(@name@.keep_all_writable(NULL, true))",
         };
         answered(self.connection.json(&self.session.target.sql(sql), &[])).await
     }

@@ -32,6 +32,7 @@ mod handovers;
 mod identities;
 mod impostors;
 mod inferred;
+mod lock_order;
 mod locked_types;
 mod logical_messages;
 mod long_checks;

@@ -43,7 +43,10 @@ async fn a_preparation_gives_way_to_a_note_that_is_committed_meanwhile(
     let release =
         "BEGIN; TABLE leaf; SELECT sharedview.release_objects('t'::regclass, ARRAY['leaf'::regclass])";
     releaser.batch_execute(release).await?;
-    let (prepared, released) = tokio::join!(joiner.batch_execute(PREPARE), async {
+    // `prepare` has its lock by this step, so it is called by itself in order to wait there.
+    let step = "SELECT sharedview.run_and_account('leaf'::regclass,
+        ARRAY(SELECT statement FROM sharedview.relation_preparations(ARRAY['leaf'::regclass])))";
+    let (prepared, released) = tokio::join!(joiner.batch_execute(step), async {
         until(
             &postgres,
             "SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'leaf'::regclass AND NOT granted)",

@@ -5,9 +5,10 @@ use sv_model::{Catalog, Key, KeySpec};
 use sv_postgres::{Config, PostgresSource};
 use sv_testbed::{Postgres, PostgresOptions};
 
-use crate::follower::{Follower, admit, until};
+use crate::follower::{Follower, Role, admit, set_up, until};
 
 on_each_version!(
+    without_event_triggers_row_security_is_known_before_any_later_change,
     a_tables_owner_gets_past_no_policy_through_its_reader,
     an_owner_that_reads_run_as_cannot_alter_their_function_to_gain_rights,
     default_privileges_let_no_owner_call_another_tables_reader,
@@ -248,5 +249,23 @@ async fn what_an_event_trigger_writes_during_a_read_is_behind_its_watermark(
         filled.visible_through < committed && committed <= filled.watermark,
         "a row came before its commit"
     );
+    Ok(())
+}
+
+async fn without_event_triggers_row_security_is_known_before_any_later_change(
+    options: PostgresOptions,
+) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    let url = set_up(&postgres, Role::Owner, "CREATE TABLE t (id int PRIMARY KEY)").await?;
+    let mut follower = Follower::open(&url, Catalog::default()).await?;
+    follower.join("t").await?;
+    for (id, switch, between) in [(1, "ENABLE", "COMMIT; BEGIN"), (2, "DISABLE", ""), (3, "ENABLE", "")] {
+        let alter = format!("ALTER TABLE t {switch} ROW LEVEL SECURITY");
+        postgres.execute(&format!("BEGIN; {alter}; {between}; INSERT INTO t VALUES ({id}); COMMIT")).await?;
+        let mut news = follower.news().await?;
+        news.dedup();
+        assert_eq!(news[..2], ["Columns([])".into(), format!("> {id}")]);
+        assert_eq!(follower.table("t").row_security, switch == "ENABLE");
+    }
     Ok(())
 }
