@@ -22,6 +22,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 
 ## Ingest and the log
 
+- [The engine waits for one lock at a time](lock-order.md): six places where it could get a migration cancelled, and the harms that cannot be closed.
 - [Batching in proportion to load](pacing.md): a lone commit waits for nothing, and only the source gathers commits.
 - [Transactions in progress](streaming.md): their blocks wait in a file, and the commit log says which savepoints were rolled back, because the stream does not always.
 - [Wide rows](wide-rows.md): a wide column is left out of the log while no query uses it, and an update that leaves one alone logs it once.
@@ -64,6 +65,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [Subsets](subsets.md): they are read at the client's own offset, and sought in the shape's rows once the store has those.
 - [Sleepers](sleepers.md): a resume from long ago has its own lane, turn and connection, so that a wave of them delays nobody who stayed.
 - [Signed handles](signed-handles.md): a handle is signed with where its stream began, for proxies too, and the catalog says where unsigned ones end.
+- [Where a signed stream may begin](stream-starts.md): after Postgres's position at the request, which a token asks for only once.
 - [Slips that open too much](slips.md): stateless rules refuse a name that a migration could capture, a forgotten policy and a misspelt variable.
 - [A deposit for each read](deposits.md): it stands in for what a lost store node cannot report.
 - [The protocol](protocol.md): a handle and an offset say all that any node needs.

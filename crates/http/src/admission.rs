@@ -16,6 +16,7 @@ use crate::access::offset_age::OffsetAges;
 use crate::access::quota::Meter;
 use crate::access::rules::Grant;
 use crate::stream::offset::{Offset, ReadAhead};
+use crate::stream_start;
 use crate::transport::problem::Problem;
 
 /// A long poll ends when its token expires. This is the time that it then has to make its answer.
@@ -43,6 +44,20 @@ impl Admission {
         Some(ages.earliest(subscription.identity().epoch, subscription.head()))
     }
 
+    /// Call it before choosing the position at which a new stream's handle is sealed.
+    pub async fn await_source(
+        &self,
+        subscription: &Subscription,
+        holder: Option<&Holder>,
+        grant: Option<&Grant>,
+    ) -> Result<(), Refusal> {
+        if holder.is_none() {
+            return Ok(());
+        }
+        let token = grant.and_then(|grant| Some((&grant.user.token_start, grant.claims?)));
+        stream_start::await_access(&self.serve, subscription, token).await
+    }
+
     /// The checks of an offset that admission leaves out: its handle's seal, its age, and the rows that a client has read
     /// ahead of it. Nothing may be read at a position that a client chose without them. Returns the handle to go on with.
     pub async fn check_offset(
@@ -52,12 +67,16 @@ impl Admission {
         ahead: Option<&ReadAhead>,
         (holder, grant): (Option<&Holder>, Option<&Grant>),
     ) -> Result<Handle, Refusal> {
+        let is_unproven = holder.is_some() && handle.seal.is_none();
         let handle = match holder {
             Some(holder) => holder.check(handle, offset, || self.serve.catalog().signed_from)?,
             None => Handle { seal: None, ..handle },
         };
         if self.earliest_offset(subscription, grant).is_some_and(|earliest| offset < earliest) {
             return Err(Refusal::Refetch("offset_age"));
+        }
+        if is_unproven {
+            Box::pin(stream_start::require_only_inserts(&self.serve, subscription, offset)).await?;
         }
         let Some(&ReadAhead { history, position }) = ahead else { return Ok(handle) };
         // A node that is behind those rows must not say that the client is up to date.

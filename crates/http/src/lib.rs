@@ -21,6 +21,7 @@ mod config;
 mod electric;
 mod server;
 mod stream;
+mod stream_start;
 mod transport;
 
 pub use access::error::AccessError;

@@ -144,7 +144,7 @@ impl Ingest for Ingester {
     }
 
     async fn head(&self) -> Result<Position, IngestError> {
-        self.leadership().await?.head().await
+        self.leadership().await?.visible_head().await
     }
 
     async fn confirmed_head(&self) -> Result<Position, IngestError> {

@@ -41,8 +41,12 @@ const USUAL_JOIN_DELAY: Duration = Duration::from_millis(100);
 /// After this long without progress, the leader reports that it is not delivering.
 const STANDSTILL: Duration = Duration::from_millis(1500);
 const HEAD_INTERVAL: Duration = Duration::from_millis(10);
+/// New streams wait for the visible head, so it is read more often than that while fewer nodes than this want it.
+const HEAD_CROWD: u32 = 10;
 /// The stream has this long to reach a head by itself.
 const HEAD_PATIENCE: Duration = Duration::from_millis(500);
+/// The same for the visible head.
+const VISIBLE_HEAD_PATIENCE: Duration = Duration::from_millis(15);
 
 #[derive(Default)]
 struct Usage {
@@ -75,9 +79,11 @@ pub struct Leadership {
     collations: tokio::sync::Mutex<BTreeMap<CollationId, CollationReport>>,
     usage: Mutex<Usage>,
     head: SharedReading<Result<Position, IngestError>>,
+    visible_head: SharedReading<Result<Position, IngestError>>,
     snapshot: SharedReading<Result<SourceSnapshot, IngestError>>,
     /// The latest head that anybody was given.
     given_head: watch::Sender<Position>,
+    given_visible_head: watch::Sender<Position>,
 }
 
 impl Leadership {
@@ -99,8 +105,10 @@ impl Leadership {
             collations: Default::default(),
             usage: Mutex::default(),
             head: SharedReading::new(HEAD_INTERVAL),
+            visible_head: SharedReading::for_crowd(HEAD_INTERVAL, HEAD_CROWD),
             snapshot: SharedReading::new(HEAD_INTERVAL),
             given_head: watch::Sender::default(),
+            given_visible_head: watch::Sender::default(),
             epoch: saved.checkpoint.epoch,
             server: saved.server,
             previous_incarnation_end,
@@ -299,6 +307,17 @@ impl Leadership {
         head.await.inspect(|head| self.give_head(*head))
     }
 
+    pub async fn visible_head(self: Arc<Self>) -> Result<Position, IngestError> {
+        let leadership = self.clone();
+        let read = async move {
+            let head = leadership.while_leading(leadership.session.visible_head()).await?;
+            leadership.give_head(head);
+            leadership.given_visible_head.send_replace(head);
+            Ok(head)
+        };
+        self.visible_head.get(read).await
+    }
+
     pub async fn snapshot(self: Arc<Self>) -> Result<SourceSnapshot, IngestError> {
         let leadership = self.clone();
         let read = async move { leadership.while_leading(leadership.session.snapshot()).await };
@@ -322,6 +341,22 @@ impl Leadership {
             let is_short = |it: &Published| it.frontier < reached && it.last_transaction == before;
             if is_short(&self.published.borrow()) {
                 _ = self.session.emit(None).await;
+            }
+        }
+    }
+
+    /// Has each visible head broadcast as soon as the stream is there. If the end of Postgres's WAL is not flushed, and
+    /// nothing else is committing, an empty transaction flushes it. The next is committed only once the stream has
+    /// come that far, so a backlog does not grow by them.
+    pub async fn hasten_visible_heads(self: Arc<Self>) {
+        let (mut wanted, mut committed_after) = (Position::default(), None);
+        loop {
+            wanted = self.given_visible_head.until(|head| Some(*head).filter(|head| *head > wanted)).await;
+            while timeout(VISIBLE_HEAD_PATIENCE, self.broadcast_through(wanted)).await.is_err() {
+                if committed_after.is_none_or(|after| self.published.borrow().last_transaction > after) {
+                    committed_after = Some(wanted);
+                    _ = self.session.emit(None).await;
+                }
             }
         }
     }

@@ -93,11 +93,12 @@ pub trait Ingest: Send + Sync + 'static {
         Err(IngestError::no_collations())
     }
 
-    /// The end of the source's log, which may be ahead of what has been streamed.
+    /// The end of the source's log, which may be ahead of what has been streamed. It covers every commit that was
+    /// visible at the call, and the leader broadcasts it as soon as it can.
     async fn head(&self) -> Result<Position, IngestError>;
 
-    /// [`Ingest::head`], from a leader that has then found in the saved log that it has not been replaced. One on an
-    /// old primary would give a position of another history.
+    /// The end of the source's durable log, from a leader that has then found in the saved log that it has not been
+    /// replaced. One on an old primary would give a position of another history.
     async fn confirmed_head(&self) -> Result<Position, IngestError> {
         self.head().await
     }

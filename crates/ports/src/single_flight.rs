@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -63,6 +63,10 @@ pub struct SharedReading<T> {
 
 struct Schedule {
     interval: Duration,
+    /// The whole interval follows a reading that this many callers shared, and less follows one that fewer did.
+    crowd: u32,
+    /// How many have called since the latest reading began.
+    callers: AtomicU32,
     /// The number of the latest reading that has begun.
     begun: AtomicU64,
     /// When the next may begin. It is locked for the whole of a reading.
@@ -71,16 +75,28 @@ struct Schedule {
 
 impl<T: Clone + Send + Sync + 'static> SharedReading<T> {
     pub fn new(interval: Duration) -> SharedReading<T> {
-        let schedule = Schedule { interval, begun: AtomicU64::new(0), next_at: Instant::now().into() };
+        SharedReading::for_crowd(interval, 1)
+    }
+
+    /// The pause after a reading is in proportion to the callers that shared it, and reaches the interval with `crowd`
+    /// of them. A lone caller so hardly waits.
+    pub fn for_crowd(interval: Duration, crowd: u32) -> SharedReading<T> {
+        let (callers, begun) = Default::default();
+        let schedule = Schedule { interval, crowd, callers, begun, next_at: Instant::now().into() };
         SharedReading { readings: SingleFlight::default(), schedule: Arc::new(schedule) }
     }
 
     pub async fn get(&self, read: impl Future<Output = T> + Send + 'static) -> T {
         let (number, schedule) = (self.schedule.begun.load(Ordering::SeqCst) + 1, self.schedule.clone());
+        schedule.callers.fetch_add(1, Ordering::Relaxed);
         let reading = async move {
             let mut next_at = schedule.next_at.lock().await;
-            sleep_until(*next_at).await;
-            *next_at = Instant::now() + schedule.interval;
+            // A timer that is already due can still take a millisecond to fire.
+            if *next_at > Instant::now() {
+                sleep_until(*next_at).await;
+            }
+            let callers = schedule.callers.swap(0, Ordering::Relaxed).clamp(1, schedule.crowd);
+            *next_at = Instant::now() + schedule.interval * callers / schedule.crowd;
             schedule.begun.fetch_max(number, Ordering::SeqCst);
             read.await
         };

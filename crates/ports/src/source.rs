@@ -216,6 +216,12 @@ pub trait SourceSession: Send + Sync + 'static {
 
     async fn head(&self) -> Result<Position, IngestError>;
 
+    /// No transaction that is visible now committed after this. It is beyond [`SourceSession::head`] if the source makes
+    /// commits visible before they are durable, and the stream may then not reach it until something else commits.
+    async fn visible_head(&self) -> Result<Position, IngestError> {
+        self.head().await
+    }
+
     /// The time now, as in [`SourceEvent::Clock`], if the source has a clock that runs.
     async fn clock(&self) -> Result<Option<i64>, IngestError> {
         Ok(None)

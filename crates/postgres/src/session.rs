@@ -379,6 +379,10 @@ impl SourceSession for Session {
         Ok(self.0.call(Priority::Move, "SELECT @name@.head()", &[]).await?)
     }
 
+    async fn visible_head(&self) -> Result<Position, IngestError> {
+        Ok(self.0.call(Priority::Move, "SELECT @name@.wal_end() - 1", &[]).await?)
+    }
+
     async fn clock(&self) -> Result<Option<i64>, IngestError> {
         let sql = "SELECT to_json((extract(epoch FROM clock_timestamp()) * 1000000)::int8)";
         Ok(self.0.call(Priority::Move, sql, &[]).await?)

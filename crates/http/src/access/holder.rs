@@ -44,7 +44,8 @@ impl Holder {
     }
 
     /// Returns the handle to go on with, if its client may read from the offset. `signed_from` is
-    /// [`sv_model::Catalog::signed_from`], and is asked for only if the handle has no seal.
+    /// [`sv_model::Catalog::signed_from`], and is asked for only if the handle has no seal. Such a handle proves nothing,
+    /// so the caller must also check [what it would show](crate::stream_start::require_only_inserts).
     pub fn check(
         &self,
         handle: Handle,

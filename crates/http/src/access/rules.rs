@@ -25,6 +25,7 @@ use super::tables::AllowedTables;
 use super::tickets::Ticket;
 use super::tokens::{Token, Tokens};
 use crate::access::cipher::Cipher;
+use crate::stream_start::ClaimsId;
 use crate::transport::problem::Problem;
 
 pub struct Access {
@@ -48,6 +49,8 @@ pub struct Grant {
     pub expiry: Instant,
     pub holder: Holder,
     pub user: Arc<User>,
+    /// It is `None` for a ticket.
+    pub claims: Option<ClaimsId>,
     pub shape: ShapeId,
     /// The columns that a subset may name, if they are not just those that the shape returns.
     pub queryable_columns: Option<String>,
@@ -122,6 +125,7 @@ impl Access {
         let holder = Holder::of_token(&self.cipher, &shape, &token.user);
         let mut grant = self.grant(&token.user, holder, &shape, token.expiry).await?;
         grant.permits.push(named.enter().await?);
+        grant.claims = Some(self.quotas.claims_id(&token.claims));
         grant.queryable_columns = named.queryable_columns();
         Ok((shape, grant))
     }
@@ -157,7 +161,7 @@ impl Access {
         let (user, id) = (self.quotas.user(user)?, self.quotas.shape_id(shape));
         let permits = smallvec![user.begin_request(id).await?];
         let metered = shape.origins.values().any(|origin| *origin == Origin::Client).then_some(id);
-        Ok(Grant { expiry, holder, user, shape: id, queryable_columns: None, metered, permits })
+        Ok(Grant { expiry, holder, user, claims: None, shape: id, queryable_columns: None, metered, permits })
     }
 }
 

@@ -122,6 +122,9 @@ impl Shapes {
         };
         match self.serve.subscribe(shape).await {
             Ok(it) if (it.identity(), it.incarnation()) == (handle.identity, handle.incarnation) => {
+                if let Err(refusal) = self.admission.await_source(&it, holder, None).await {
+                    return refusal.into();
+                }
                 let start = it.head();
                 let handle = handle::text_with_note(sealed(holder, handle, start), Start::OfStream(start));
                 Problem::RefetchWith((!is_first).then_some(reason), handle)
@@ -176,6 +179,8 @@ impl Shapes {
                 exact_from
             }
             _ => {
+                Box::pin(self.admission.await_source(subscription, continuation.holder.as_ref(), grant))
+                    .await?;
                 self.admission.earliest_offset(subscription, grant);
                 (handle, Position::default())
             }

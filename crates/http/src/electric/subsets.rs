@@ -122,6 +122,13 @@ impl SubsetAnswer<'_> {
         let (admission, holder) = (&self.shapes.admission, self.continuation.holder.as_ref());
         admission.earliest_offset(&subscription, self.grant);
         let synced_at = self.synced_at();
+        let begins_stream = match self.continuation.wants_only_changes {
+            true => !matches!((received, given), (Received::Through(_), Some(_))),
+            false => synced_at.is_none(),
+        };
+        if begins_stream {
+            admission.await_source(&subscription, holder, self.grant).await?;
+        }
         let reader = self.plan(&subscription, synced_at).await?;
         if step.is_some() {
             self.shapes.serve.await_snapshot(&subscription).await;
@@ -235,6 +242,10 @@ impl SubsetAnswer<'_> {
     /// repeat the changes since its offset.
     async fn reply_to_stale_client(&self) -> Result<SubsetReply, Problem> {
         let subscription = self.shapes.serve.subscribe(self.shape).await?;
+        self.shapes
+            .admission
+            .await_source(&subscription, self.continuation.holder.as_ref(), self.grant)
+            .await?;
         let reader = self.plan(&subscription, None).await?;
         let head = subscription.head().max(reader.since());
         let (client, ahead) = (self.place(), self.continuation.ahead.as_deref());

@@ -175,13 +175,29 @@ async fn a_proxys_clients_go_on_and_those_with_a_token_refetch_once() -> Result<
         anyhow::Ok((response.status().as_u16(), handle, offset))
     };
     let place = |handle: &str, offset: &str| format!("handle={handle}&offset={offset}");
-    let (proxied, named) = (&*format!("shape?table=tasks&where=id=1&secret={SECRET}"), "shapes/mine?");
+    let (proxied, named) =
+        (&*format!("shape?table=tasks&where=id=1&columns=id,priority&secret={SECRET}"), "shapes/mine?");
     let (_, unsigned, old_offset) = get(proxied, "offset=-1").await?;
     let (_, handle, offset) = get(named, "offset=-1").await?;
     assert_eq!(get("shapes/all?", "offset=now").await?.0, 200);
+    // Anybody can make an unsigned handle, so one may not lead to rows that its shape no longer has.
+    let mut changed = Vec::new();
+    for (filter, change, status) in [
+        ("id=12", "DELETE FROM tasks WHERE id = 12", 409),
+        ("id=13", "UPDATE tasks SET title = 'redacted' WHERE id = 13", 409),
+        ("id=-14", "UPDATE tasks SET id = -14 WHERE id = 14", 200),
+    ] {
+        let shape = format!("shape?table=tasks&where={filter}&columns=id,title&secret={SECRET}");
+        let (_, handle, offset) = get(&shape, "offset=-1").await?;
+        postgres.execute(change).await?;
+        changed.push((shape, place(&handle, &offset), status));
+    }
     stop(&mut engine).await?;
     engine.restart().await?;
 
+    for (shape, place, status) in changed {
+        assert_eq!(get(&shape, &place).await?.0, status, "{shape}");
+    }
     assert_eq!(get(named, &place(&handle, &offset)).await?.0, 409);
     let (_, handle, offset) = get(named, "offset=-1").await?;
     assert_eq!(get(named, &place(&handle, &offset)).await?.0, 200);

@@ -186,3 +186,38 @@ async fn an_offer_that_comes_late_costs_no_refetch() {
         assert_eq!(ids(&member.get(&format!("log=changes_only&{}", reply.place())).await.messages()), [2]);
     }
 }
+
+/// The node cannot hear of this delete, since it is visible long before Postgres flushes it.
+#[tokio::test]
+async fn a_stream_does_not_begin_within_its_nodes_lag() {
+    let (world, _file) = world_with(SHAPES, DOCS, &FLAGS[..5]).await;
+    world.sql("ALTER SYSTEM SET wal_writer_delay = '10s'").await;
+    world.sql("SELECT pg_reload_conf()").await;
+    let subset = "offset=-1&subset__where=true";
+    let starts = ["offset=-1", "offset=now", subset, &format!("log=changes_only&{subset}")];
+    for way in [Way::Token, Way::Proxy, Way::Ticket] {
+        for start in starts {
+            world.sql("INSERT INTO docs VALUES (2, 'acme', 'salaries') ON CONFLICT DO NOTHING").await;
+            let owner = Member::new(&world, Way::Proxy, "owner");
+            while !owner.get(subset).await.text().contains("salaries") {}
+            world.sql("SET synchronous_commit = off; DELETE FROM docs WHERE id = 2").await;
+
+            // The same user comes each time, with a token that is newer than the delete.
+            let mut newcomer = Member::new(&world, way, "newcomer");
+            if way == Way::Token {
+                newcomer.client = user(&world, json!({ "sub": "newcomer", "org": "acme", "jti": start }));
+            }
+            let first = newcomer.get(start).await;
+            let place = match first.header("electric-handle").split_once('.') {
+                Some((handle, offer)) => {
+                    format!("handle={handle}&offset={}_0", offer.split_once('-').unwrap().0)
+                }
+                None => first.place(),
+            };
+            world.sql("UPDATE docs SET body = body || '!' WHERE id = 3").await;
+            let changes = newcomer.get(&format!("{place}&live=true")).await;
+            assert!(!first.text().contains("salaries"), "{way:?} {start}");
+            assert_eq!(ids(&changes.messages()), [3], "{way:?} {start}");
+        }
+    }
+}
