@@ -8,7 +8,7 @@ use sv_query::{Params, Plan};
 
 use crate::budget::Budget;
 use crate::first_sync::FirstSync;
-use crate::ids::{LoadId, ReadId, RequestId, SubscriptionId};
+use crate::ids::{LoadId, PlanId, ReadId, RequestId, SubscriptionId};
 use crate::interface::{Effect, Ending, Input, ReadFailure, Reason, Statistics};
 use crate::loads::Asker;
 use crate::member::Member;
@@ -141,6 +141,16 @@ impl Engine {
     /// The position up to which a subscription has been given every event, or `None` if it is not live.
     pub fn position_of(&self, id: SubscriptionId) -> Option<Position> {
         self.tasks.pipelines.position_of(self.shared(), &self.worker, id)
+    }
+
+    pub fn plan_of(&self, id: SubscriptionId) -> Option<PlanId> {
+        self.worker.subscriptions.get(id).map(|it| it.plan)
+    }
+
+    /// The plans that have work in hand, each with a position that all its live subscriptions have reached. All other
+    /// live subscriptions are at the frontier.
+    pub fn held_back(&self) -> impl Iterator<Item = (PlanId, Position)> {
+        self.tasks.pipelines.held_back()
     }
 
     /// Whether the subscription has this very plan, and these constants.

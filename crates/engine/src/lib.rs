@@ -93,7 +93,7 @@ mod writer;
 pub use encodings::Encoding;
 pub use engine::Engine;
 pub use event::{Candidate, Event, Operation, Relation};
-pub use ids::{Map, ReadId, RequestId, SubscriptionId};
+pub use ids::{Map, PlanId, ReadId, RequestId, SubscriptionId};
 pub use interface::{
     Counters, Effect, Ending, Identity, Input, ReadFailure, ReadRequest, Reason, Statistics,
 };

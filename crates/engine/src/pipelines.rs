@@ -59,6 +59,10 @@ impl Pipelines {
         Some(held_back.unwrap_or(shared.frontier()).max((*delivered)?))
     }
 
+    pub fn held_back(&self) -> impl Iterator<Item = (PlanId, Position)> {
+        self.by_plan.iter().filter_map(|(plan, pipeline)| Some((*plan, pipeline.deliveries.held_back()?)))
+    }
+
     pub fn close(&mut self, worker: &mut Worker, plan: PlanId) {
         self.by_plan.remove(&plan).into_iter().for_each(|pipeline| pipeline.close(worker));
     }

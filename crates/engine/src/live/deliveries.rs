@@ -93,6 +93,16 @@ impl Deliveries {
         self.pending.values().filter_map(Pending::decided).min()
     }
 
+    /// A lower bound on [`Deliveries::position_of`] for all subscriptions. It is asked for after every slice of work, so
+    /// it does not search a storm.
+    pub fn held_back(&self) -> Option<Position> {
+        const MOST_SEARCHED: usize = 512;
+        if self.routed.max(self.pending.len()) > MOST_SEARCHED {
+            return Some(Position::default());
+        }
+        self.oldest().into_iter().chain(self.barriers.earliest()).min()
+    }
+
     /// Holds back the view's readers at a position.
     pub fn raise(&mut self, view: &ViewKey, position: Position) {
         self.barriers.raise(view, position);
