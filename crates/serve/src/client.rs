@@ -8,28 +8,28 @@ use sv_model::{ArrangementId, Cursor, Group, Key, Position, SourceHistory};
 use sv_ports::Tab;
 use tokio::sync::oneshot;
 
-use crate::node::Node;
+use crate::front::Front;
 use crate::refusal::Refusal;
+use crate::requests::{Answer, PageWanted, Reply, Request, SyncPage};
 use crate::shared::Shared;
-use crate::state::SyncPage;
 
 pub(crate) struct Client {
-    pub node: Arc<Node>,
+    pub front: Arc<Front>,
     pub shared: Arc<Shared>,
     /// It is charged for what the source reads for this client's first syncs and views.
     pub tab: Option<Tab>,
 }
 
 impl Client {
-    pub fn new(node: Arc<Node>, shared: Arc<Shared>) -> Client {
+    pub fn new(front: Arc<Front>, shared: Arc<Shared>) -> Client {
         shared.clients.fetch_add(1, Relaxed);
         shared.was_used.store(true, Relaxed);
-        Client { node, shared, tab: None }
+        Client { front, shared, tab: None }
     }
 
     /// The node's frontier, or the subscription's first position if that is later.
     pub fn head(&self) -> Position {
-        let progress = *self.node.progress.borrow();
+        let progress = *self.front.progress.borrow();
         // Another epoch's position must never be paired with this subscription's handle.
         let same_epoch = progress.filter(|(epoch, _)| *epoch == self.shared.identity.epoch);
         same_epoch.map_or(Position::default(), |(_, mark)| mark.frontier()).max(self.shared.identity.since)
@@ -41,7 +41,7 @@ impl Client {
 
     /// Whether there may be better access paths than the subscription's.
     pub fn is_outdated(&self) -> bool {
-        self.shared.is_outdated(self.node.state.read().engine.catalog())
+        self.shared.is_outdated(&self.front.registry.read().catalog)
     }
 
     /// Waits until the engine can be asked about a position.
@@ -49,7 +49,7 @@ impl Client {
         if position < self.shared.identity.since {
             return Err(Refusal::Refetch("schema"));
         }
-        self.node.hearing.unless_let_go(self.node.pass(self.shared.identity.epoch, position)).await
+        self.front.hearing.unless_let_go(self.front.pass(self.shared.identity.epoch, position)).await
     }
 
     pub async fn first_sync(
@@ -59,9 +59,8 @@ impl Client {
         subset: Option<SubsetRead>,
     ) -> Result<SyncPage, Refusal> {
         Box::pin(self.reach(at)).await?;
-        let tab = self.tab.clone();
-        self.answer(&mut self.node.submit(|state| state.first_sync(&self.shared, tab, at, after, subset))?)
-            .await
+        let wanted = Box::new(PageWanted { tab: self.tab.clone(), at, after, subset });
+        self.answer(&mut self.ask(|reply| Request::FirstSync(wanted, reply))).await
     }
 
     /// Fails if a client could not begin at the head: the subscription's views cannot be loaded, or a window's rows cannot
@@ -72,17 +71,23 @@ impl Client {
         self.first_sync(end.position, Some(end), None).await.map(drop)
     }
 
+    pub fn ask<T>(&self, request: impl FnOnce(Reply<T>) -> Request) -> Answer<T> {
+        let (reply, answer) = oneshot::channel();
+        self.shared.request(request(reply));
+        answer
+    }
+
     /// Waits for the engine's answer to a request. It is cancel-safe.
-    pub async fn answer<T>(&self, answer: &mut oneshot::Receiver<Result<T, Refusal>>) -> Result<T, Refusal> {
+    pub async fn answer<T>(&self, answer: &mut Answer<T>) -> Result<T, Refusal> {
         let answer =
             async { answer.await.unwrap_or(Err(Refusal::unavailable("this node is shutting down"))) };
-        self.node.hearing.unless_let_go(answer).await
+        self.front.hearing.unless_let_go(answer).await
     }
 }
 
 impl Clone for Client {
     fn clone(&self) -> Client {
-        let mut clone = Client::new(self.node.clone(), self.shared.clone());
+        let mut clone = Client::new(self.front.clone(), self.shared.clone());
         clone.tab = self.tab.clone();
         clone
     }

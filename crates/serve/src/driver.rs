@@ -60,7 +60,7 @@ pub(crate) async fn run(node: Arc<Node>) -> Infallible {
                 }
             }
             finished = reads.next() => take_answer(&node, finished),
-            () = node.has_work.notified() => {}
+            () = node.requests.has_work.notified() => {}
             () = std::future::ready(()), if is_busy => {}
         }
         while let Some(finished) = reads.next().now_or_never() {
@@ -76,23 +76,14 @@ pub(crate) async fn run(node: Arc<Node>) -> Infallible {
 }
 
 fn hear(node: &Node, event: LogEvent) {
-    let (mut state, is_batch) = (node.state.write(), matches!(event, LogEvent::Batch(_)));
+    let mut state = node.state.write();
     match event {
         LogEvent::Start(checkpoint) => {
-            node.recent.forget();
             node.stalls.lock().forget_positions();
-            let position = checkpoint.position;
-            // The subscriptions end first, so that none is given a witness of what follows.
             state.start(checkpoint);
-            node.witnesses.start(position);
         }
-        LogEvent::Batch(batch) => {
-            node.witnesses.note(&batch);
-            state.follow(batch);
-        }
+        LogEvent::Batch(batch) => state.follow(batch),
     }
-    node.progress.send_replace(Some((state.engine.epoch(), state.engine.mark())));
-    node.hearing.note(is_batch);
 }
 
 fn take_answer(node: &Node, finished: Finished) {
@@ -112,13 +103,14 @@ fn take_answer(node: &Node, finished: Finished) {
 fn work(node: &Node, reads: &mut Reads) -> bool {
     let (state, began) = (&mut *node.state.write(), Instant::now());
     state.woken = 0;
+    state.take_requests();
     for _ in 0..SLICE_TURNS {
         if !state.engine.has_work() || state.woken >= SLICE_ROWS || began.elapsed() > SLICE_TIME {
             break;
         }
         state.work();
     }
-    state.trim_tails();
+    state.publish();
     for order in std::mem::take(&mut state.orders) {
         reads.carry_out(order, &state.engine, |id| state.shared(id).map(Arc::downgrade));
     }

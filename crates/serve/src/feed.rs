@@ -5,21 +5,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sv_engine::{Event, Input, Progress, SubscriptionId};
+use sv_engine::{Event, Progress};
 use sv_model::Position;
 use sv_query::Plan;
-use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::client::Client;
+use crate::lane::Lane;
 use crate::refusal::Refusal;
+use crate::requests::{Answer, CaughtUp, Request};
 use crate::shared::{Listener, Wakeup};
-use crate::state::{CaughtUp, State};
-use crate::tail::{Chunk, Found};
+use crate::tail::{Chunk, Found, Tail};
 
 /// [`Feed::top_up`] adds pages until a chunk has this many bytes of rows, or for this long.
 const TOP_UP_BYTES: usize = 64 << 10;
 const TOP_UP_TIME: Duration = Duration::from_millis(100);
+/// How long a heartbeat waits to hear whether its subscription is further than its lane.
+const REPORT_PATIENCE: Duration = Duration::from_millis(100);
 
 pub struct Feed {
     client: Client,
@@ -27,12 +29,12 @@ pub struct Feed {
     /// The node's frontier when the feed began, or last fell behind. No chunk short of it is `current`.
     head: Position,
     is_current: bool,
-    /// The subscription's count of wakes when [`Feed::take_live`] last found the end of its tail.
-    drained_at: Option<u64>,
+    /// The subscription's count of changes when [`Feed::take_live`] last found the end of its tail, and its lane then.
+    drained_at: Option<(u64, Arc<Lane>)>,
     /// How many pages of catch-up it has asked for since it was last current.
     pages_asked: u32,
     /// A catch-up goes on even while nobody polls the feed, since other clients may be sharing it.
-    catching_up: Option<oneshot::Receiver<Result<CaughtUp, Refusal>>>,
+    catching_up: Option<Answer<CaughtUp>>,
 }
 
 /// What a caller is prepared to wait for.
@@ -66,8 +68,29 @@ impl Feed {
     /// come, which is short of the frontier while a move's rows are being read. It fails if the node is cut off
     /// from the log.
     pub async fn now(&mut self) -> Result<Chunk, Refusal> {
-        self.client.node.health()?;
+        self.client.front.health()?;
+        if self.is_held_by_lane() {
+            Box::pin(async {
+                let changed = self.client.shared.changed.notified();
+                if self.await_frontier() {
+                    _ = timeout(REPORT_PATIENCE, changed).await;
+                }
+            })
+            .await;
+        }
         self.advance(Until::Nothing).await
+    }
+
+    /// Whether its subscription is known only to be where the node was some time ago. Its lane may be waiting for
+    /// somebody else's move.
+    pub(crate) fn is_held_by_lane(&self) -> bool {
+        let position = self.client.shared.tail.lock().position();
+        position.is_some_and(|position| position < self.client.front.earlier_frontier())
+    }
+
+    /// See [`Shared::await_position`](crate::shared::Shared::await_position).
+    pub(crate) fn await_frontier(&self) -> bool {
+        self.client.shared.await_position(self.client.front.frontier().max(self.head))
     }
 
     /// Adds further pages of catch-up to the feed's last chunk, if that is small. A client that pays a round trip for
@@ -91,13 +114,13 @@ impl Feed {
 
     /// Whether no node hears the log. The client should stay, though it cannot be told that it is up to date.
     pub fn is_waiting_for_log(&self) -> bool {
-        let hearing = &self.client.node.hearing;
+        let hearing = &self.client.front.hearing;
         hearing.hears().is_err() && hearing.keeps_clients().is_ok()
     }
 
     /// A pause between the slices of a long response, during which other clients' changes go first.
     pub async fn give_way(&self) {
-        self.client.node.give_way().await;
+        self.client.front.give_way().await;
     }
 
     pub(crate) fn client(&self) -> &Client {
@@ -108,10 +131,6 @@ impl Feed {
     pub(crate) fn live_position(&self) -> Option<Position> {
         (self.is_current && self.catching_up.is_none() && !self.is_inside_transaction())
             .then(|| self.progress.complete())
-    }
-
-    pub(crate) fn subscription(&self) -> SubscriptionId {
-        self.client.shared.id
     }
 
     pub(crate) fn plan(&self) -> &Arc<Plan> {
@@ -136,17 +155,26 @@ impl Feed {
 
     /// Goes as far as live delivery has come, without waiting. Returns any events and whether they are the newest, or
     /// `None` if the feed must catch up first.
-    pub(crate) fn take_live(&mut self, state: &State) -> Option<(Option<Arc<[Event]>>, bool)> {
-        let wakes = Some(self.client.shared.wakes());
-        let (events, reached, is_newest) = if self.drained_at == wakes {
-            let position = state.engine.position_of(self.client.shared.id)?;
-            (None, Progress::Through(position.max(self.progress.complete())), true)
-        } else {
-            let Found::Events(events, reached, is_newest) = self.to_frontier(state) else { return None };
-            (Some(events), reached, is_newest)
+    pub(crate) fn take_live(&mut self) -> Option<(Option<Arc<[Event]>>, bool)> {
+        let shared = &self.client.shared;
+        // The lane is read first, since it passes no event until that is in the tail.
+        let idle = self.drained_at.as_ref().map(|(changes, lane)| (lane.frontier(), *changes));
+        let (events, reached, is_newest) = match idle {
+            Some((position, changes)) if changes == shared.changes() => {
+                (None, Progress::Through(position.max(self.progress.complete())), true)
+            }
+            _ => {
+                let (former, tail) = (self.drained_at.take(), shared.tail.lock());
+                let Found::Events(events, reached, is_newest) = self.to_frontier(&tail) else { return None };
+                if let (true, Progress::Through(_), Some(lane)) = (is_newest, &reached, tail.lane()) {
+                    // All of a plan's clients would otherwise write to the count of one `Arc`.
+                    let same = former.map(|(_, former)| former).filter(|former| Arc::ptr_eq(former, lane));
+                    self.drained_at = Some((shared.changes(), same.unwrap_or_else(|| lane.clone())));
+                }
+                (Some(events), reached, is_newest)
+            }
         };
         (self.is_current, self.progress) = (is_newest && reached.complete() >= self.head, reached);
-        self.drained_at = wakes.filter(|_| is_newest && !self.is_inside_transaction());
         Some((events, is_newest))
     }
 
@@ -161,15 +189,15 @@ impl Feed {
     }
 
     async fn advance(&mut self, until: Until) -> Result<Chunk, Refusal> {
-        let Client { node, shared, .. } = &self.client;
+        let Client { front, shared, .. } = &self.client;
         while self.catching_up.is_none() {
             let changed = shared.changed.notified();
-            node.hearing.keeps_clients()?;
+            front.hearing.keeps_clients()?;
             shared.is_open()?;
             let found = if until == Until::News {
                 shared.tail.lock().after(&self.progress)
             } else {
-                self.to_frontier(&node.state.read())
+                self.to_frontier(&shared.tail.lock())
             };
             match found {
                 Found::Events(events, reached, is_newest) => {
@@ -179,7 +207,7 @@ impl Feed {
                         drop(changed);
                         return Ok(self.pass(events, reached, is_current));
                     }
-                    node.submit(|state| state.step(Input::Await(shared.id)));
+                    self.await_frontier();
                     changed.await;
                 }
                 Found::Nothing => changed.await,
@@ -191,10 +219,9 @@ impl Feed {
     }
 
     /// What the tail has, and beyond that the stretch in which the subscription is known to have had no events.
-    /// The node's lock keeps the driver from moving the position and the tail apart.
-    fn to_frontier(&self, state: &State) -> Found {
-        let found = self.client.shared.tail.lock().after(&self.progress);
-        let Some(position) = state.engine.position_of(self.client.shared.id) else { return Found::Behind };
+    fn to_frontier(&self, tail: &Tail) -> Found {
+        let Some(position) = tail.position() else { return Found::Behind };
+        let found = tail.after(&self.progress);
         let position = Progress::Through(position);
         match found {
             Found::Events(events, reached, true) => Found::Events(events, reached.max(position), true),
@@ -210,16 +237,19 @@ impl Feed {
     }
 
     async fn catch_up(&mut self) -> Result<Chunk, Refusal> {
-        let Client { node, shared, .. } = &self.client;
         let answer = match &mut self.catching_up {
             Some(answer) => answer,
             None => {
                 self.client.reach(self.progress.complete()).await?;
-                let earlier = if self.is_current { 0 } else { self.pages_asked };
+                let earlier_pages = if self.is_current { 0 } else { self.pages_asked };
                 (self.head, self.is_current) = (self.client.head(), false);
-                self.pages_asked = earlier.saturating_add(1);
+                self.pages_asked = earlier_pages.saturating_add(1);
                 let from = self.progress.clone();
-                self.catching_up.insert(node.submit(|state| state.catch_up(shared, from, earlier))?)
+                self.catching_up.insert(self.client.ask(|reply| Request::CatchUp {
+                    from,
+                    earlier_pages,
+                    reply,
+                }))
             }
         };
         let outcome = self.client.answer(answer).await;
@@ -234,7 +264,7 @@ impl Feed {
             }
             outcome => outcome?,
         };
-        let (events, reached) = self.client.node.held_pages.hand_over(page);
+        let (events, reached) = self.client.front.held_pages.hand_over(page);
         let is_current = matches!(reached, Progress::Through(position) if position >= self.head);
         Ok(self.pass(events, reached, is_current))
     }

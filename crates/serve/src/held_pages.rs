@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use sv_engine::{Event, Progress};
 
-use crate::state::CaughtUp;
+use crate::requests::CaughtUp;
 
 /// Whole pages may take this many times `buffer_bytes`.
 const BUFFERS: usize = 4;

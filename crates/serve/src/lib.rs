@@ -4,9 +4,11 @@
 //!  log ───► driver ◄──► reads ◄──► store
 //!             │ step
 //!             ▼
-//!           engine ── effects ──► state ──► a subscription's tail ──► each client's feed
-//!             ▲                                                             │
-//!             └────────────── a first sync, or a catch-up ◄─────────────────┘
+//!           engine ◄──► state                                   the engine's side: `node`
+//!  ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ │ ─ ▲ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─
+//!            tail_writer │   └──────── requests ─────────┐      the feeds' side: `front`
+//!                        ▼                               │
+//!              a subscription's tail and lane ──► each client's feed
 //! ```
 //!
 //! The role keeps nothing that matters. A client is a [`Feed`], which is only a place in a stream, so it can go on
@@ -18,13 +20,16 @@ mod channel;
 mod client;
 mod collations;
 mod column_leases;
+mod commits;
 mod config;
 mod delays;
 mod driver;
 mod feed;
+mod front;
 mod hearing;
 mod held_pages;
 mod kept_shape;
+mod lane;
 mod node;
 mod overload;
 mod path_change;
@@ -32,7 +37,9 @@ mod planner;
 mod reads;
 mod recent;
 mod refusal;
+mod registry;
 mod replanning;
+mod requests;
 mod resume;
 mod scan_limit;
 mod scans;
@@ -47,6 +54,7 @@ mod subset;
 mod subset_detour;
 mod subset_paths;
 mod tail;
+mod tail_writer;
 mod timeline;
 mod upkeep;
 mod witnesses;
@@ -59,11 +67,11 @@ pub use feed::Feed;
 pub use overload::Overload;
 pub use path_change::PathChange;
 pub use refusal::Refusal;
+pub use requests::SyncPage;
 pub use scans::ScanPolicy;
 pub use serve::{Serve, Status};
 pub use snapshot::Snapshot;
 pub use stalls::Stall;
-pub use state::SyncPage;
 pub use subscription::Subscription;
 pub use subset::SubsetReader;
 pub use sv_engine::{Candidate, Encoding, Event, Identity, Operation, Pace, Relation, Tuning};

@@ -75,7 +75,7 @@ impl PathChange {
 
 /// Returns the live subscription on the shape's best paths, which may be the present ones.
 async fn prepare(serve: Serve, current: Subscription) -> Result<Subscription, Refusal> {
-    let _turn = serve.node().path_changes.acquire().await;
+    let _turn = serve.front().path_changes.acquire().await;
     tokio::time::sleep(PACE).await;
     let shape = current.kept_shape();
     let best = serve.subscribe(&shape).await?;

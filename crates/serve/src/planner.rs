@@ -17,7 +17,8 @@ use tokio::time::timeout;
 
 use crate::client::Client;
 use crate::collations::CollationCache;
-use crate::node::{Node, PATIENCE};
+use crate::front::PATIENCE;
+use crate::node::Node;
 use crate::refusal::Refusal;
 use crate::shared::Shared;
 use crate::subset::SubsetReader;
@@ -155,9 +156,9 @@ impl Planner {
         let mut on_shape = None;
         for (keys, most) in MOST_ARRANGEMENTS {
             let plan = self.bind_subset(client, subset, keys).await?;
-            if !self.subset_paths.prefers_own(shape, client, &plan).await {
+            if !self.subset_paths.prefers_own(&self.node, shape, client, &plan).await {
                 return Ok(SubsetReader::new(client.clone(), plan, Position::default()));
-            } else if let Some(start) = self.subset_paths.arrange(client, &plan, most).await? {
+            } else if let Some(start) = self.subset_paths.arrange(&self.node, client, &plan, most).await? {
                 return Ok(match at.is_none_or(|at| start <= at) {
                     true => SubsetReader::new(client.clone(), plan.on_own_paths(), start),
                     false => SubsetReader::new(client.clone(), plan, Position::default()),

@@ -33,13 +33,13 @@ const PAGE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// `page` is the next part of the client's stream. Any failure gives `false`, since resuming is always right.
 pub(crate) async fn is_refetch_cheaper(client: &Client, page: &Chunk) -> bool {
-    let Client { node, shared, .. } = client;
+    let Client { front, shared, .. } = client;
     let Some(first_missed) = page.events.first().map(|event| event.candidate.position) else { return false };
-    if page.current || !node.recent.is_old(first_missed) {
+    if page.current || !front.recent.is_old(first_missed) {
         return false;
     }
-    let (head, allowance) = (client.head(), node.config.resume_bytes as u64);
-    let known = Some(*shared.rows_weight.lock()).filter(|known| !node.recent.is_old(known.at));
+    let (head, allowance) = (client.head(), front.config.resume_bytes as u64);
+    let known = Some(*shared.rows_weight.lock()).filter(|known| !front.recent.is_old(known.at));
     // The refetch is cheaper only if the rows weigh less than this.
     let break_even = estimate(page, head).saturating_sub(allowance) / ROWS_FACTOR;
     let rows_at_least = known.map_or(0, |known| known.at_least);
@@ -67,7 +67,7 @@ pub(crate) async fn is_refetch_cheaper(client: &Client, page: &Chunk) -> bool {
         && changes_outweigh(client, ChangesWeight { after, through, at_most }, allowance + ROWS_FACTOR * rows)
             .await
             == Some(true)
-        && node.recent.is_old(first_missed)
+        && front.recent.is_old(first_missed)
 }
 
 fn weight_of_row(row: &Row) -> u64 {

@@ -11,6 +11,7 @@ use tokio::task::JoinSet;
 
 use crate::client::Client;
 use crate::config::Config;
+use crate::front::Front;
 use crate::node::Node;
 use crate::overload::Overload;
 use crate::planner::Planner;
@@ -40,11 +41,11 @@ pub struct Serve {
 impl Serve {
     /// Spawns the tasks that follow the log. They end when the last clone is dropped.
     pub fn start(config: Config, log: Arc<dyn Log>, store: Arc<dyn Store>, ingest: Arc<dyn Ingest>) -> Serve {
-        let node = Arc::new(Node::new(config, log, store, ingest));
+        let node = Arc::new(Node::new(Arc::new(Front::new(config, log, store, ingest))));
         let (mut tasks, watched) = (JoinSet::new(), node.clone());
         tasks.spawn(driver::run(node.clone()));
         tasks.spawn(async move {
-            let wake_clients = || watched.state.read().wake_all_clients();
+            let wake_clients = || watched.wake_all_clients();
             hearing::watch(&watched.hearing, &*watched.store, wake_clients).await
         });
         let returned = node.clone();
@@ -52,7 +53,7 @@ impl Serve {
             async move { returned.hearing.after_each_return(|| returned.catch_up_with_source()).await },
         );
         let snapshots = Arc::<SourceSnapshots>::default();
-        tasks.spawn(snapshots.clone().run(node.clone()));
+        tasks.spawn(snapshots.clone().run(node.front.clone()));
         Serve { planner: Arc::new(Planner::new(node.clone())), node, snapshots, _tasks: Arc::new(tasks) }
     }
 
@@ -76,16 +77,16 @@ impl Serve {
     /// another has taken its place.
     pub fn let_clients_go(&self) {
         if self.node.hearing.give_up() {
-            self.node.state.read().wake_all_clients();
+            self.node.wake_all_clients();
         }
     }
 
-    pub(crate) fn node(&self) -> &Arc<Node> {
-        &self.node
+    pub(crate) fn front(&self) -> &Arc<Front> {
+        &self.node.front
     }
 
     pub fn catalog(&self) -> Arc<Catalog> {
-        self.node.state.read().engine.catalog().clone()
+        self.node.catalog()
     }
 
     pub fn status(&self) -> Status {
@@ -175,17 +176,17 @@ impl Serve {
         self.health()?;
         let name = name_of(shape);
         let known = {
-            let state = self.node.state.read();
-            state.check_room_for(name)?;
-            state.find(name, |shared| !shared.is_outdated(state.engine.catalog()))
+            let registry = self.node.registry.read();
+            registry.find(name, |shared| !shared.is_outdated(&registry.catalog))
         };
         let shared = match known {
             Some(shared) => shared,
             None => {
+                self.node.state.read().check_room_for(name)?;
                 Box::pin(self.node.hearing.unless_let_go(self.planner.subscribe(name, shape, &[]))).await?
             }
         };
-        Ok(Subscription::new(Client::new(self.node.clone(), shared)))
+        Ok(Subscription::new(Client::new(self.front().clone(), shared)))
     }
 
     /// Plans a subset of the shape, whose subscription this is. It may begin an arrangement. If the subset must be read
@@ -208,7 +209,7 @@ impl Serve {
     ) -> Result<Subscription, Refusal> {
         let shared =
             self.node.hearing.unless_let_go(self.planner.subscribe(name_of(shape), shape, paths)).await?;
-        Ok(Subscription::new(Client::new(self.node.clone(), shared)))
+        Ok(Subscription::new(Client::new(self.front().clone(), shared)))
     }
 
     /// Finds or makes the shape's subscription on access paths that earlier statistics chose. It is `None` if those
@@ -219,12 +220,12 @@ impl Serve {
         shape: &Shape,
     ) -> Result<Option<Subscription>, Refusal> {
         let name = name_of(shape);
-        let known = self.node.state.read().find(name, |shared| shared.paths == paths);
+        let known = self.node.registry.read().find(name, |shared| shared.paths == paths);
         let shared = match known {
             None => self.node.hearing.unless_let_go(self.planner.subscribe_on(paths, name, shape)).await?,
             known => known,
         };
-        Ok(shared.map(|shared| Subscription::new(Client::new(self.node.clone(), shared))))
+        Ok(shared.map(|shared| Subscription::new(Client::new(self.front().clone(), shared))))
     }
 }
 

@@ -1,7 +1,7 @@
-//! The part of a subscription that its clients can use without the node's lock.
+//! The part of a subscription that its clients can use without the engine's lock.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::{AcqRel, Relaxed, Release};
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::task::Context;
@@ -15,10 +15,20 @@ use tokio::sync::Notify;
 
 use crate::kept_shape::KeptShape;
 use crate::refusal::Refusal;
+use crate::requests::{Inbox, Request};
 use crate::tail::Tail;
 
+pub(crate) type Requests = Inbox<(Arc<Shared>, Request)>;
+
 pub(crate) struct Shared {
+    /// Its number with the writer of its tail.
     pub id: SubscriptionId,
+    /// That writer's requests.
+    requests: Arc<Requests>,
+    /// The position of an [`Request::Await`] that is still in force, so that its clients ask only once.
+    awaited: AtomicU64,
+    /// Whether it relies on how a former incarnation sorted text. No client finds it until its query is planned again.
+    pub is_unproved: AtomicBool,
     pub identity: Identity,
     /// For its clients it ends with the source's incarnation, so all that it gives is part of this history.
     pub lineage: Arc<Lineage>,
@@ -36,8 +46,8 @@ pub(crate) struct Shared {
     pub ended: OnceLock<Box<Refusal>>,
     /// Wakes the feeds when the tail has changed or the subscription has ended.
     pub changed: Notify,
-    /// How often that has happened. A channel reads this for all its shapes, since locking each tail would cost more.
-    wakes: AtomicU64,
+    /// How often the tail has changed. A channel reads this for all its shapes, since locking each tail would cost more.
+    changes: AtomicU64,
     /// The channels to wake as well. They stay listed, since waiting anew for each of many shapes would be costly.
     channels: Mutex<BTreeMap<u64, Arc<Wakeup>>>,
     /// How many requests and feeds refer to it.
@@ -72,7 +82,7 @@ pub(crate) struct ChangesWeight {
 
 impl Shared {
     pub fn new(
-        id: SubscriptionId,
+        (id, requests): (SubscriptionId, Arc<Requests>),
         identity: Identity,
         lineage: Arc<Lineage>,
         plan: Arc<Plan>,
@@ -82,6 +92,9 @@ impl Shared {
             Default::default();
         Shared {
             id,
+            requests,
+            awaited: AtomicU64::new(0),
+            is_unproved: AtomicBool::new(false),
             identity,
             lineage,
             plan,
@@ -92,7 +105,7 @@ impl Shared {
             tail,
             ended,
             changed,
-            wakes: AtomicU64::new(0),
+            changes: AtomicU64::new(0),
             channels,
             clients,
             was_used,
@@ -107,10 +120,11 @@ impl Shared {
     /// subscription goes on, and so does the tail, which then has all that they have missed.
     pub fn hand_over(&self, lineage: Arc<Lineage>) -> Arc<Shared> {
         self.ended.get_or_init(|| Box::new(Ending::NewIncarnation.into()));
-        let mut next = Shared::new(self.id, self.identity, lineage, self.plan.clone(), self.paths);
-        *next.tail.get_mut() = std::mem::take(&mut self.tail.lock());
+        let place = (self.id, self.requests.clone());
+        let mut next = Shared::new(place, self.identity, lineage, self.plan.clone(), self.paths);
+        *next.tail.get_mut() = self.change_tail(std::mem::take);
         *next.chosen_at.get_mut() = self.chosen_at.load(Relaxed);
-        self.wake_clients();
+        *next.is_unproved.get_mut() = self.plan.uses_collation_report;
         Arc::new(next)
     }
 
@@ -119,13 +133,42 @@ impl Shared {
         self.chosen_at.load(Relaxed) < self.plan.revised_at(catalog).0
     }
 
-    /// It cannot change while the caller has the node's lock.
-    pub fn wakes(&self) -> u64 {
-        self.wakes.load(Relaxed)
+    pub fn request(self: &Arc<Self>, request: Request) {
+        self.requests.push((self.clone(), request));
+    }
+
+    /// Has the clients woken when the subscription advances towards a position that the node has reached, even if that
+    /// brings no events. Returns false if that has been asked for already.
+    pub fn await_position(self: &Arc<Self>, position: Position) -> bool {
+        let is_new = self.awaited.fetch_max(position.0, SeqCst) < position.0;
+        if is_new {
+            self.request(Request::Await(position));
+        }
+        is_new
+    }
+
+    /// The writer must wake the clients afterwards.
+    pub fn forget_await(&self) {
+        self.awaited.store(0, Release);
+    }
+
+    pub fn changes(&self) -> u64 {
+        self.changes.load(Acquire)
+    }
+
+    /// For the writer, which must wake the clients afterwards.
+    pub fn change_tail<T>(&self, change: impl FnOnce(&mut Tail) -> T) -> T {
+        let mut tail = self.tail.lock();
+        self.changes.fetch_add(1, Release);
+        change(&mut tail)
+    }
+
+    pub fn end(&self, refusal: Refusal) {
+        self.ended.get_or_init(|| Box::new(refusal));
+        self.change_tail(Tail::stop);
     }
 
     pub fn wake_clients(&self) {
-        self.wakes.fetch_add(1, Relaxed);
         self.changed.notify_waiters();
         self.channels.lock().values().for_each(|channel| channel.set());
     }

@@ -14,7 +14,7 @@ use sv_ports::{SourceSnapshot, watch};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use crate::node::Node;
+use crate::front::Front;
 
 const INTERVAL: Duration = Duration::from_millis(500);
 /// An attempt takes no longer than this, and nobody waits longer for one.
@@ -32,22 +32,22 @@ pub(crate) struct SourceSnapshots {
 
 impl SourceSnapshots {
     /// Waits for what a first sync needs, whose tables joined at the position.
-    pub async fn await_needed(&self, node: &Node, epoch: Epoch, joined: Position) {
-        self.await_one_since(node, epoch, joined).await;
-        let unclaimed = node.state.read().committed.unclaimed;
+    pub async fn await_needed(&self, front: &Front, epoch: Epoch, joined: Position) {
+        self.await_one_since(front, epoch, joined).await;
+        let unclaimed = front.commits.lock().committed.unclaimed;
         if let Some(position) = unclaimed {
-            _ = timeout(BRIEFLY, self.await_one_since(node, epoch, position)).await;
+            _ = timeout(BRIEFLY, self.await_one_since(front, epoch, position)).await;
         }
     }
 
     /// Returns once an attempt has ended that began at the position or later.
-    async fn await_one_since(&self, node: &Node, epoch: Epoch, position: Position) {
+    async fn await_one_since(&self, front: &Front, epoch: Epoch, position: Position) {
         let is_tried = |at: &Option<(Epoch, Position)>| at.filter(|at| at.0 == epoch && at.1 >= position);
         if is_tried(&self.tried_at.borrow()).is_some() {
             return;
         }
         let tried = async {
-            if node.pass(epoch, position).await.is_ok() && node.epoch() == Some(epoch) {
+            if front.pass(epoch, position).await.is_ok() && front.epoch() == Some(epoch) {
                 self.is_wanted.notify_one();
                 self.tried_at.until(is_tried).await;
             }
@@ -55,28 +55,28 @@ impl SourceSnapshots {
         _ = timeout(PATIENCE, tried).await;
     }
 
-    pub async fn run(self: Arc<Self>, node: Arc<Node>) -> Infallible {
+    pub async fn run(self: Arc<Self>, front: Arc<Front>) -> Infallible {
         self.is_wanted.notified().await;
-        let mut has_failed = !self.try_once(&node).await;
+        let mut has_failed = !self.try_once(&front).await;
         loop {
             let pause = if has_failed { PATIENCE } else { INTERVAL };
             let is_wanted = timeout(pause, self.is_wanted.notified()).await.is_ok();
-            if is_wanted || has_failed || node.state.read().committed.wants_snapshot() {
-                has_failed = !self.try_once(&node).await;
+            if is_wanted || has_failed || front.commits.lock().committed.wants_snapshot() {
+                has_failed = !self.try_once(&front).await;
             }
         }
     }
 
-    async fn try_once(&self, node: &Node) -> bool {
-        let Some((epoch, mark)) = *node.progress.borrow() else { return false };
-        node.state.write().commits_since_asking = Some(Vec::new());
-        let snapshot = timeout(PATIENCE, passed_snapshot(node, epoch)).await.ok().flatten();
+    async fn try_once(&self, front: &Front) -> bool {
+        let Some((epoch, mark)) = *front.progress.borrow() else { return false };
+        front.commits.lock().since_asking = Some(Vec::new());
+        let snapshot = timeout(PATIENCE, passed_snapshot(front, epoch)).await.ok().flatten();
         let is_learnt = {
-            let state = &mut *node.state.write();
+            let known = &mut *front.commits.lock();
             // The list is gone if the node has started again from a checkpoint.
-            let learnt = snapshot.zip(state.commits_since_asking.take()).map(|(snapshot, commits)| {
-                state.committed.learn(snapshot);
-                commits.into_iter().for_each(|(xid, position)| state.committed.note(xid, position));
+            let learnt = snapshot.zip(known.since_asking.take()).map(|(snapshot, commits)| {
+                known.committed.learn(snapshot);
+                commits.into_iter().for_each(|(xid, position)| known.committed.note(xid, position));
             });
             learnt.is_some()
         };
@@ -87,12 +87,12 @@ impl SourceSnapshots {
 
 /// A crash of the source can lose WAL that a snapshot shows, and its positions and ids are then used again. So the node
 /// must pass the snapshot's position within the incarnation that it was in when it asked.
-async fn passed_snapshot(node: &Node, epoch: Epoch) -> Option<SourceSnapshot> {
-    let incarnation = || node.state.read().engine.catalog().lineage.current();
+async fn passed_snapshot(front: &Front, epoch: Epoch) -> Option<SourceSnapshot> {
+    let incarnation = || front.catalog().lineage.current();
     loop {
         let asked_in = incarnation();
-        let snapshot = node.ingest.snapshot().await.ok()?;
-        node.pass(epoch, snapshot.position).await.ok()?;
+        let snapshot = front.ingest.snapshot().await.ok()?;
+        front.pass(epoch, snapshot.position).await.ok()?;
         if incarnation() == asked_in {
             return Some(snapshot);
         }

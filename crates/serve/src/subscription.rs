@@ -11,11 +11,12 @@ use sv_query::{Plan, Shape};
 use tokio::time::sleep;
 
 use crate::client::Client;
+use crate::commits::Commits;
 use crate::feed::Feed;
 use crate::refusal::Refusal;
+use crate::requests::{Request, SyncPage};
 use crate::resume;
 use crate::snapshot::Snapshot;
-use crate::state::{State, SyncPage};
 use crate::tail::Chunk;
 use crate::witnesses::Purpose;
 
@@ -46,16 +47,15 @@ impl Subscription {
     }
 
     pub(crate) fn history_start(&self) -> Option<Position> {
-        let catalog = self.0.node.state.read().engine.catalog().clone();
-        catalog.start_of_all(&self.plan().arrangements())
+        self.0.front.catalog().start_of_all(&self.plan().arrangements())
     }
 
     /// Where the node was at least `age` ago, or where the subscription's history begins if that is later. It is
     /// `None` if the node has started since then, and cannot tell.
     fn position_ago(&self, age: Duration) -> Option<Position> {
         let floor = self.history_start()?.max(self.identity().since);
-        let state = self.0.node.state.read();
-        state.timeline.position_ago(age, floor).filter(|_| self.0.shared.is_open().is_ok())
+        let position = self.0.front.commits.lock().timeline.position_ago(age, floor);
+        position.filter(|_| self.0.shared.is_open().is_ok())
     }
 
     /// Where the node was at least `age` ago, once it has followed the log for long enough to tell.
@@ -96,10 +96,10 @@ impl Subscription {
     }
 
     async fn find_witness(&self, position: Position, purpose: Purpose) -> Result<Option<Witness>, Refusal> {
-        let Client { node, shared, .. } = &self.0;
-        let witness = match node.witnesses.in_memory(position) {
+        let Client { front, shared, .. } = &self.0;
+        let witness = match front.witnesses.in_memory(position) {
             None => {
-                Box::pin(node.hearing.unless_let_go(node.witnesses.find(self.history(), position, purpose)))
+                Box::pin(front.hearing.unless_let_go(front.witnesses.find(self.history(), position, purpose)))
                     .await?
             }
             known => known,
@@ -110,7 +110,7 @@ impl Subscription {
 
     /// [`Subscription::witness`], if that needs no read.
     pub fn witness_in_memory(&self, position: Position) -> Option<Witness> {
-        self.0.node.witnesses.in_memory(position)
+        self.0.front.witnesses.in_memory(position)
     }
 
     /// Orders a refetch unless this history has the witness that the client brought with its offset, if it brought one.
@@ -132,25 +132,25 @@ impl Subscription {
     /// to give a snapshot. It is the head, or else just before a commit that cannot be claimed, which a change then names.
     pub fn start_with_snapshot(&self, earliest: Position) -> (Position, Option<Snapshot>) {
         // The lock keeps the driver from moving the two apart.
-        let state = self.0.node.state.read();
-        let (head, is_ours) = (self.head(), state.engine.epoch() == self.identity().epoch);
-        match &state.committed.before_unclaimed {
+        let commits = self.0.front.commits.lock();
+        let (head, is_ours) = (self.head(), self.0.front.epoch() == Some(self.identity().epoch));
+        match &commits.committed.before_unclaimed {
             Some((at, snapshot)) if is_ours && (earliest..=head).contains(at) => {
                 (*at, Some(snapshot.for_clients()))
             }
-            _ => (head, self.snapshot_in(&state, head)),
+            _ => (head, self.snapshot_in(&commits, head)),
         }
     }
 
     /// Transactions that a position includes. A tick's worth may be missing, and all are if the position is old.
     pub fn snapshot_at(&self, position: Position) -> Option<Snapshot> {
-        self.snapshot_in(&self.0.node.state.read(), position)
+        self.snapshot_in(&self.0.front.commits.lock(), position)
     }
 
-    fn snapshot_in(&self, state: &State, position: Position) -> Option<Snapshot> {
-        let current = Some(&state.committed).filter(|committed| committed.newest <= position);
-        let committed = current.or_else(|| state.timeline.committed_by(position))?;
-        committed.snapshot().filter(|_| state.engine.epoch() == self.identity().epoch)
+    fn snapshot_in(&self, commits: &Commits, position: Position) -> Option<Snapshot> {
+        let current = Some(&commits.committed).filter(|committed| committed.newest <= position);
+        let committed = current.or_else(|| commits.timeline.committed_by(position))?;
+        committed.snapshot().filter(|_| self.0.front.epoch() == Some(self.identity().epoch))
     }
 
     /// Has the tab charged for what the source reads for [`Subscription::first_sync`] and [`Subscription::hydrate`], even
@@ -174,16 +174,19 @@ impl Subscription {
     /// cohort, whose reads are nobody's in particular.
     pub async fn hydrate(&self) -> Result<(), Refusal> {
         self.0.reach(self.head()).await?;
-        match self.0.node.submit(|state| state.hydrate(&self.0.shared, self.0.tab.clone()))? {
-            Some(mut answer) => self.0.answer(&mut answer).await.map(drop),
-            None => Ok(()),
+        if self.is_live() {
+            return Ok(());
         }
+        self.0
+            .answer(&mut self.0.ask(|reply| Request::Hydrate { tab: self.0.tab.clone(), reply }))
+            .await
+            .map(drop)
     }
 
     /// Must be called for a client that stays connected, so that a `PathChange` can plan its shape
     /// again. Other clients bring the shape with each request.
     pub fn keep_shape(&self, shape: &Shape) {
-        self.0.shared.shape.get_or_init(|| self.0.node.dictionaries.keep(self.plan().digest, shape));
+        self.0.shared.shape.get_or_init(|| self.0.front.dictionaries.keep(self.plan().digest, shape));
     }
 
     pub(crate) fn kept_shape(&self) -> Shape {
@@ -207,8 +210,7 @@ impl Subscription {
     }
 
     pub(crate) fn is_live(&self) -> bool {
-        let state = self.0.node.state.read();
-        self.0.shared.is_open().is_ok() && state.engine.position_of(self.0.shared.id).is_some()
+        self.0.shared.is_open().is_ok() && self.0.shared.tail.lock().position().is_some()
     }
 
     /// Makes a feed of the same shape go on from this subscription, if its tail has all that the feed lacks. The feed
@@ -236,6 +238,6 @@ impl Subscription {
 
     /// A pause between the slices of a long response, during which other clients' changes go first.
     pub async fn give_way(&self) {
-        self.0.node.give_way().await;
+        self.0.front.give_way().await;
     }
 }

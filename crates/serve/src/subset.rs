@@ -9,7 +9,7 @@ use sv_query::SubsetPlan;
 
 use crate::client::Client;
 use crate::refusal::Refusal;
-use crate::state::SyncPage;
+use crate::requests::SyncPage;
 use crate::subscription::Subscription;
 
 #[derive(Clone)]
@@ -60,7 +60,7 @@ impl SubsetReader {
         let page =
             self.client.first_sync(at, after, Some(SubsetRead { plan: self.plan.clone(), wanted })).await?;
         // The subscription ends if a column of its own is migrated, but a subset can name others.
-        if !self.plan.holds_in(self.client.node.state.read().engine.catalog()) {
+        if !self.plan.holds_in(&self.client.front.catalog()) {
             return Err(Refusal::overtaken());
         }
         Ok(page)

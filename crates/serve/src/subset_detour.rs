@@ -38,7 +38,7 @@ impl SubsetReader {
             return Ok(None);
         }
         let plan = serve.planner.bind_subset(&other.0, subset, KeyChoice::Any);
-        let plan = serve.node().hearing.unless_let_go(plan).await?;
+        let plan = serve.front().hearing.unless_let_go(plan).await?;
         let mut reader = SubsetReader::new(other.0, plan, start);
         reader.unreadable = unreadable;
         Ok(Some(reader))

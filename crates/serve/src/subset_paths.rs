@@ -14,6 +14,7 @@ use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use crate::client::Client;
+use crate::node::Node;
 use crate::refusal::Refusal;
 
 /// Subsets may bring a table up to so many arrangements, first with any keys and then with keys of one column. Any
@@ -37,13 +38,13 @@ pub(crate) struct SubsetPaths {
 }
 
 impl SubsetPaths {
-    pub async fn prefers_own(&self, shape: &Shape, client: &Client, plan: &SubsetPlan) -> bool {
+    pub async fn prefers_own(&self, node: &Node, shape: &Shape, client: &Client, plan: &SubsetPlan) -> bool {
         // A client that chose the keys could tell from the delay, or from its budget, what other users have under them.
         let is_scan = client.shared.plan.selects[Plan::OUTER].paths.iter().any(|path| path.is_scan());
         let may_choose = is_scan || !shape.has_claims();
         let Some(own_rows) = plan.rows_by_own_paths().filter(|_| may_choose) else { return false };
         let (rows, groups) = {
-            let engine = &client.node.state.read().engine;
+            let engine = &node.state.read().engine;
             (
                 engine.expected_rows(client.shared.id).unwrap_or(0),
                 engine.groups_of(client.shared.id, FEW_GROUPS + 1),
@@ -66,11 +67,12 @@ impl SubsetPaths {
     /// and the table would have more than `most` with them.
     pub async fn arrange(
         &self,
+        node: &Node,
         client: &Client,
         plan: &SubsetPlan,
         most: usize,
     ) -> Result<Option<Position>, Refusal> {
-        let (node, wanted) = (&client.node, plan.arrangements());
+        let wanted = plan.arrangements();
         let catalog = || -> Arc<Catalog> { node.state.read().engine.catalog().clone() };
         if catalog().start_of_all(&wanted).is_none() {
             let _turn = self.arranging.lock().await;
@@ -105,5 +107,5 @@ async fn are_resident(client: &Client, mut groups: Vec<Group>, order: Order) -> 
         priority: Priority::FirstSync,
         tab: None,
     };
-    timeout(RESIDENCY_PATIENCE, client.node.store.read_resident(read)).await.is_ok_and(|page| page.is_ok())
+    timeout(RESIDENCY_PATIENCE, client.front.store.read_resident(read)).await.is_ok_and(|page| page.is_ok())
 }

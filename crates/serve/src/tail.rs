@@ -7,6 +7,8 @@ use std::sync::Arc;
 use sv_engine::{Event, Progress};
 use sv_model::Position;
 
+use crate::lane::Lane;
+
 /// A client is given at most this many of the tail's events at a time, which bounds what a stalled one keeps alive.
 const CHUNK_EVENTS: usize = 4096;
 
@@ -34,17 +36,46 @@ pub(crate) enum Found {
 pub(crate) struct Tail {
     /// It has every event after this position that has been decided. It is `None` unless the subscription is live.
     since: Option<Position>,
+    /// The subscription has come this far, and as far as its lane.
+    end: Position,
+    lane: Option<Arc<Lane>>,
     /// Each delivery's events, of which there is at least one, and the position that they reach.
     deliveries: VecDeque<(Position, Arc<[Event]>)>,
 }
 
 impl Tail {
-    pub fn restart(&mut self, since: Option<Position>) {
-        *self = Tail { since, deliveries: VecDeque::new() };
+    /// The position through which it has been given every event, or `None` if the subscription is not live.
+    pub fn position(&self) -> Option<Position> {
+        self.since.map(|_| self.lane.as_ref().map_or(self.end, |lane| self.end.max(lane.frontier())))
     }
 
-    pub fn push(&mut self, through: Position, events: Arc<[Event]>) {
-        self.deliveries.push_back((through, events));
+    pub fn lane(&self) -> Option<&Arc<Lane>> {
+        self.lane.as_ref()
+    }
+
+    /// It keeps its events unless that would leave a gap before `since`.
+    pub fn go_live(&mut self, lane: Arc<Lane>, since: Position) {
+        match self.position() {
+            Some(position) if since <= position => self.end = position,
+            _ => (self.since, self.end, self.deliveries) = (Some(since), since, VecDeque::new()),
+        }
+        self.lane = Some(lane);
+    }
+
+    pub fn stop(&mut self) {
+        *self = Tail::default();
+    }
+
+    /// Returns the events that it took, if any. After a change of lanes it may have had some of them already.
+    pub fn push(&mut self, through: Position, events: Arc<[Event]>) -> Option<Arc<[Event]>> {
+        let former = self.end;
+        self.end = former.max(through);
+        let events: Arc<[Event]> = match events.iter().position(|event| event.candidate.position > former)? {
+            0 => events,
+            known => events[known..].into(),
+        };
+        self.deliveries.push_back((through, events.clone()));
+        Some(events)
     }
 
     /// Adds what one client has caught up on, so that the subscription's other clients need not ask the store.

@@ -11,8 +11,6 @@ use tokio::time::Instant;
 use crate::node::Node;
 use crate::state::State;
 
-/// Every subscription is checked for having clients once in this many ticks.
-const TICKS_PER_SWEEP: usize = 200;
 /// Arrangements are renewed this many times within the store's retention.
 const RENEWALS: u32 = 8;
 const RENEWAL_RETRY: Duration = Duration::from_secs(5);
@@ -41,20 +39,14 @@ impl Upkeep {
         }
         // A node that is nearly full cannot afford to wait for clients who may come back.
         let linger = if statistics.is_nearly_full { Duration::ZERO } else { node.config.linger };
-        state.end_idle_subscriptions(TICKS_PER_SWEEP, linger);
+        state.end_idle_subscriptions(linger);
         state.end_late_scans();
         state.step(Input::Tick);
-        if node.epoch().is_some() {
-            state.timeline.tick(state.engine.mark().frontier(), &state.committed);
-        }
+        state.publish();
         self.renew(state, now);
         node.overload.tick(state, now);
         node.stalls.lock().tick(state, now);
-        if node.hearing.hears().is_ok() && node.overload.verdict().is_none() {
-            node.recent.tick(state.engine.mark().frontier());
-        } else {
-            node.recent.forget();
-        }
+        node.tick(node.overload.verdict().is_none());
         state.delays.report(now);
         state.scans.report();
         self.report(state, &statistics);
@@ -95,7 +87,7 @@ impl Upkeep {
         metrics::gauge!("sharedview_empty_group_bytes").set(statistics.empty_group_bytes as f64);
         metrics::gauge!("sharedview_window_bytes").set(statistics.window_bytes as f64);
         metrics::gauge!("sharedview_live_buffer_bytes").set(statistics.buffered_bytes as f64);
-        metrics::gauge!("sharedview_tail_bytes").set(state.tail_bytes as f64);
+        metrics::gauge!("sharedview_tail_bytes").set(state.tails.bytes() as f64);
         metrics::gauge!("sharedview_catching_up").set(statistics.catching_up as f64);
         let (now, then) = (statistics.counters, std::mem::replace(&mut self.reported, statistics.counters));
         metrics::counter!("sharedview_views_extended_total")

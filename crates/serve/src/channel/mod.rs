@@ -21,7 +21,7 @@ use std::task::{Context, Poll};
 use futures::FutureExt;
 use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use smallvec::SmallVec;
-use sv_engine::{Ending, Input};
+use sv_engine::Ending;
 use sv_model::{Position, SourceHistory, Witness, planted};
 
 pub use self::slot::{Admitted, Changes, ChannelShape, ShapeId};
@@ -30,7 +30,6 @@ use crate::admission::{Handle, Received, Resumption};
 use crate::refusal::Refusal;
 use crate::serve::Serve;
 use crate::shared::Wakeup;
-use crate::state::State;
 use crate::witnesses::Purpose;
 
 /// What a channel's client is to be told next.
@@ -81,18 +80,14 @@ pub struct Channel<S: ChannelShape> {
 
 type WitnessRead = BoxFuture<'static, Result<Option<Witness>, Refusal>>;
 
-fn history_of(state: &State) -> SourceHistory {
-    SourceHistory { epoch: state.engine.epoch(), incarnation: state.engine.catalog().lineage.current() }
-}
-
 impl<S: ChannelShape> Channel<S> {
     pub fn open(serve: &Serve) -> Result<Channel<S>, Refusal> {
         serve.health()?;
         let (serve, (slots, wakeup, floor, owes_checkpoint)) = (serve.clone(), Default::default());
-        let history = history_of(&serve.node().state.read());
+        let history = serve.front().registry.read().history();
         let (cursor, reaching_cursor, was_behind) = Default::default();
         Ok(Channel {
-            starts: serve.node().witnesses.starts(),
+            starts: serve.front().witnesses.starts(),
             old_witness: None,
             last_witness: None,
             serve,
@@ -166,8 +161,14 @@ impl<S: ChannelShape> Channel<S> {
     /// Asks for a checkpoint although nothing has changed, which keeps an idle client's cursor young. There is none
     /// while the node does not hear the log or a member is catching up, since the client is then not up to date.
     pub fn request_checkpoint(&mut self) {
-        if self.serve.node().health().is_ok() && self.members().all(Slot::has_feed) {
+        if self.serve.front().health().is_ok() && self.members().all(Slot::has_feed) {
+            let (earlier, was_owed) = (self.serve.front().earlier_frontier(), self.owes_checkpoint);
             self.owes_checkpoint = true;
+            // A member may be much further than its lane. The answer then wakes the channel.
+            let held = self.members().filter_map(|slot| slot.live_short_of(earlier));
+            if !was_owed && held.filter(|feed| feed.is_held_by_lane() && feed.await_frontier()).count() > 0 {
+                return;
+            }
         }
         self.wakeup.set();
     }
@@ -179,7 +180,7 @@ impl<S: ChannelShape> Channel<S> {
 
     /// A pause between the slices of a long update, during which other clients' changes go first.
     pub fn give_way(&self) -> impl Future<Output = ()> {
-        self.serve.node().give_way()
+        self.serve.front().give_way()
     }
 
     /// Waits for something to tell the client. It is cancel-safe. An error ends the channel, whose client should
@@ -205,7 +206,7 @@ impl<S: ChannelShape> Channel<S> {
             let frontier = self.read()?;
             self.doubt_cursor_beyond(frontier);
             let update = self.merge();
-            if self.serve.node().witnesses.starts() != self.starts {
+            if self.serve.front().witnesses.starts() != self.starts {
                 return Poll::Ready(Err(Ending::Restarted.into()));
             } else if let Some(update) = update {
                 if self.is_waiting() || self.slots.iter().any(Slot::may_have_more) {
@@ -255,7 +256,7 @@ impl<S: ChannelShape> Channel<S> {
     /// Is pending while the store is asked, and the channel is woken when it has answered.
     fn witness(&mut self, position: Position) -> Poll<Option<Witness>> {
         let last = self.last_witness.filter(|(at, _)| *at == position).map(|(_, witness)| witness);
-        if let Some(witness) = last.or_else(|| self.serve.node().witnesses.in_memory(position)) {
+        if let Some(witness) = last.or_else(|| self.serve.front().witnesses.in_memory(position)) {
             self.old_witness = None;
             return Poll::Ready(Some(witness));
         }
@@ -263,7 +264,7 @@ impl<S: ChannelShape> Channel<S> {
             Some((at, MaybeDone::Done(Ok(witness)))) if *at == position => return Poll::Ready(*witness),
             Some((_, MaybeDone::Future(_))) => {}
             _ => {
-                let (node, history) = (self.serve.node().clone(), self.history);
+                let (node, history) = (self.serve.front().clone(), self.history);
                 let read = async move { node.witnesses.find(history, position, Purpose::Give).await };
                 self.old_witness = Some(Box::new((position, maybe_done(read.boxed()))));
                 self.wakeup.set();
@@ -274,27 +275,26 @@ impl<S: ChannelShape> Channel<S> {
 
     fn end(&mut self, index: usize, error: S::Error) -> Result<Update<S::Error>, Refusal> {
         // Otherwise the shape might be told to refetch for a position that only this channel had reached.
-        self.check_node(&self.serve.node().state.read())?;
+        self.check_node()?;
         let id = self.slots[index].id;
         self.remove(id);
         Ok(Update::Ended(id, error))
     }
 
-    fn check_node(&self, state: &State) -> Result<(), Refusal> {
-        self.serve.node().hearing.keeps_clients()?;
-        if history_of(state) != self.history {
+    fn check_node(&self) -> Result<(), Refusal> {
+        self.serve.front().hearing.keeps_clients()?;
+        if self.serve.front().registry.read().history() != self.history {
             return Err(Refusal::unavailable("the database or the engine has restarted"));
         }
         Ok(())
     }
 
-    /// Takes each live shape as far as its subscription has come, and returns the node's frontier. It needs the
-    /// node's lock, because a subscription with no events advances without telling anybody.
+    /// Takes each live shape as far as its subscription has come, and returns the node's frontier.
     fn read(&mut self) -> Result<Position, Refusal> {
-        let state = self.serve.node().state.read();
-        self.check_node(&state)?;
-        self.slots.iter_mut().for_each(|slot| slot.read(&self.serve, &state));
-        Ok(state.engine.mark().frontier())
+        self.slots.iter_mut().for_each(|slot| slot.read(&self.serve));
+        // These come last, so that they cover all that has been read.
+        self.check_node()?;
+        Ok(self.serve.front().frontier())
     }
 
     fn members(&self) -> impl Iterator<Item = &Slot<S>> {
@@ -364,7 +364,7 @@ impl<S: ChannelShape> Channel<S> {
         let mut held_up = self.slots.iter().filter_map(|slot| slot.live_short_of(frontier)).peekable();
         if held_up.peek().is_some() {
             metrics::counter!("sharedview_channel_waits_total").increment(1);
-            self.serve.node().submit(|state| held_up.for_each(|id| state.step(Input::Await(id))));
+            held_up.for_each(|feed| _ = feed.await_frontier());
         }
     }
 }

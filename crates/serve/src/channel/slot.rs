@@ -6,7 +6,7 @@ use std::task::{Context, Poll, ready};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use sv_engine::{Event, Progress, SubscriptionId};
+use sv_engine::{Event, Progress};
 use sv_model::{Position, planted};
 use sv_query::{Plan, Shape};
 
@@ -16,7 +16,6 @@ use crate::path_change::PathChange;
 use crate::refusal::Refusal;
 use crate::serve::Serve;
 use crate::shared::{Listener, Wakeup};
-use crate::state::State;
 use crate::subscription::Subscription;
 use crate::tail::Chunk;
 
@@ -247,13 +246,13 @@ impl<S: ChannelShape> Slot<S> {
     }
 
     /// Reads what live delivery has for it, or begins a catch-up if that does not reach back far enough.
-    pub fn read(&mut self, serve: &Serve, state: &State) {
+    pub fn read(&mut self, serve: &Serve) {
         self.is_drained = false;
         let (Source::Feed(feed), None) = (&mut self.source, &self.unsent) else { return };
         if !feed.is_open() {
             return self.admit_again(serve);
         }
-        let Some((events, is_newest)) = feed.take_live(state) else {
+        let Some((events, is_newest)) = feed.take_live() else {
             return self.source = Source::CatchUp(Box::pin(feed.next_page()));
         };
         self.unsent = events.and_then(|events| Changes::of(self.id, feed, events));
@@ -323,9 +322,9 @@ impl<S: ChannelShape> Slot<S> {
         self.unsent.is_some() || self.standing != Standing::Member && self.has_feed()
     }
 
-    /// Its subscription, if that is all that keeps it from the frontier.
-    pub fn live_short_of(&self, frontier: Position) -> Option<SubscriptionId> {
+    /// Its feed, if its subscription is all that keeps it from the frontier.
+    pub fn live_short_of(&self, frontier: Position) -> Option<&Feed> {
         let Source::Feed(feed) = &self.source else { return None };
-        (self.unsent.is_none() && self.complete() < frontier).then(|| feed.subscription())
+        (self.unsent.is_none() && self.complete() < frontier).then_some(feed)
     }
 }

@@ -19,7 +19,11 @@ impl State {
     /// Fails if the shape was ended as one scan too many, and there is still no room for it.
     pub fn check_room_for(&self, name: Digest) -> Result<(), Refusal> {
         let is_full = self.scan_limits.table_of_ended(name).is_some_and(|table| self.has_enough_scans(table));
-        if is_full && !self.by_name.contains_key(&name) { Err(TOO_MANY_SCANS) } else { Ok(()) }
+        if is_full && self.front.registry.read().named(name).is_empty() {
+            Err(TOO_MANY_SCANS)
+        } else {
+            Ok(())
+        }
     }
 
     /// Ends most of a table's scans if the engine is too busy with them to deliver in time. It is called at each tick.
@@ -27,8 +31,8 @@ impl State {
         let (frontier, has_work) = (self.engine.mark().frontier(), self.engine.has_work());
         let Some(due) = self.scan_limits.tick(frontier, has_work) else { return };
         let mut behind = BTreeMap::<TableName, Vec<_>>::new();
-        for (id, Entry { shared, scanned_tables, .. }) in &self.subscriptions {
-            let table = &shared.plan.table.name;
+        for (id, Entry { scanned_tables, .. }) in &self.subscriptions {
+            let table = &self.tails[id].plan.table.name;
             let position = scanned_tables.contains(table).then(|| self.engine.position_of(id)).flatten();
             if let Some(at) = position.filter(|at| *at < due.behind) {
                 behind.entry(table.clone()).or_default().push((id, at < due.late));
@@ -36,8 +40,8 @@ impl State {
         }
         for (table, behind) in behind {
             for id in self.scan_limits.cut(&table, self.scans.count(&table), behind) {
-                self.scan_limits.note_ended(self.subscriptions[id].name, &table);
-                self.subscriptions[id].shared.ended.get_or_init(|| Box::new(TOO_MANY_SCANS));
+                self.scan_limits.note_ended(self.tails.name_of(id), &table);
+                self.tails[id].ended.get_or_init(|| Box::new(TOO_MANY_SCANS));
                 self.step(Input::Unsubscribe(id));
             }
         }

@@ -1,0 +1,245 @@
+//! The feeds' side of a node: what its clients know of the log, and the ways to wait for it.
+//!
+//! It sees no rows and no engine. A serve node's driver keeps it up to date, and so do an edge's links.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+use sv_model::{Batch, Catalog, Epoch, Mark, Position};
+use sv_ports::{Ingest, Log, Store, watch};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+use crate::commits::Commits;
+use crate::config::Config;
+use crate::hearing::Hearing;
+use crate::held_pages::HeldPages;
+use crate::kept_shape::Dictionaries;
+use crate::lane::{Frontier, Lane};
+use crate::recent::RecentFrontiers;
+use crate::refusal::Refusal;
+use crate::registry::Registry;
+use crate::witnesses::Witnesses;
+
+/// How long a request waits for the log, or for its turn, before it is told to try again.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
+/// While a node catches up, it asks for the source's head this often, and sooner after a failure.
+const HEAD_INTERVAL: Duration = Duration::from_secs(1);
+const RETRY: Duration = Duration::from_millis(50);
+/// An offset this far beyond the source's log is put down to a restore that nobody has noticed, and not to a mistake.
+const UNDONE_BYTES: u64 = 1 << 30;
+/// How many responses may be encoding a long run of rows at once.
+const CONCURRENT_ENCODERS: usize = 16;
+/// Nobody is waiting for these, and each may have the source fill new groups.
+const CONCURRENT_PATH_CHANGES: usize = 4;
+
+pub(crate) struct Front {
+    pub config: Config,
+    pub log: Arc<dyn Log>,
+    pub store: Arc<dyn Store>,
+    pub ingest: Arc<dyn Ingest>,
+    pub registry: RwLock<Registry>,
+    /// How much of the log the node has applied, for those who wait on it. It changes only under the lock of `commits`.
+    pub progress: watch::Sender<Option<(Epoch, Mark)>>,
+    /// The frontier of `progress`, for those who read it at every change.
+    frontier: Frontier,
+    /// The frontier at the last tick, and at the one before.
+    at_ticks: [Frontier; 2],
+    pub commits: Mutex<Commits>,
+    pub hearing: Hearing,
+    pub held_pages: HeldPages,
+    pub recent: RecentFrontiers,
+    pub witnesses: Witnesses,
+    /// The turns of clients that stay connected, and are being moved to better access paths.
+    pub path_changes: Semaphore,
+    pub dictionaries: Dictionaries,
+    encoders: Arc<Semaphore>,
+    lanes: AtomicU64,
+}
+
+impl Front {
+    pub fn new(config: Config, log: Arc<dyn Log>, store: Arc<dyn Store>, ingest: Arc<dyn Ingest>) -> Front {
+        Front {
+            commits: Mutex::new(Commits::new(config.subset_rewind.max(config.lease))),
+            held_pages: HeldPages::new(config.buffer_bytes),
+            recent: RecentFrontiers::new(config.resume_grace),
+            hearing: Hearing::new(config.silence),
+            witnesses: Witnesses::new(store.clone(), config.recent_commits),
+            config,
+            log,
+            store,
+            ingest,
+            registry: RwLock::default(),
+            progress: watch::Sender::new(None),
+            frontier: Frontier::default(),
+            at_ticks: Default::default(),
+            dictionaries: Dictionaries::default(),
+            path_changes: Semaphore::new(CONCURRENT_PATH_CHANGES),
+            encoders: Arc::new(Semaphore::new(CONCURRENT_ENCODERS)),
+            lanes: AtomicU64::new(0),
+        }
+    }
+
+    pub fn new_lane(&self, writer: &Arc<Frontier>) -> Arc<Lane> {
+        Arc::new(Lane::new(self.lanes.fetch_add(1, Relaxed), writer.clone()))
+    }
+
+    /// The node starts afresh from the log. Its subscriptions must have ended, so that none is given a witness of what
+    /// follows, and the catalog must have been published.
+    pub fn start(&self, epoch: Epoch, position: Position) {
+        self.recent.forget();
+        self.witnesses.start(position);
+        self.move_to(epoch, Mark::whole(position), Commits::forget);
+        self.hearing.note(false);
+    }
+
+    /// Call it once the batch's catalog has been published, and before any tail or lane gets as far as the batch.
+    pub fn advance(&self, batch: &Batch) {
+        self.witnesses.note(batch);
+        self.move_to(batch.epoch, batch.to, |commits| commits.note(batch));
+        self.hearing.note(true);
+    }
+
+    fn move_to(&self, epoch: Epoch, mark: Mark, change: impl FnOnce(&mut Commits)) {
+        let mut commits = self.commits.lock();
+        change(&mut commits);
+        self.frontier.set(mark.frontier());
+        self.progress.send_replace(Some((epoch, mark)));
+    }
+
+    /// `keeps_up` is false while the node is too busy to serve its clients in time.
+    pub fn tick(&self, keeps_up: bool) {
+        self.at_ticks[1].set(self.at_ticks[0].get());
+        self.at_ticks[0].set(self.frontier());
+        if self.epoch().is_some() {
+            self.commits.lock().tick(self.frontier());
+        }
+        if keeps_up && self.hearing.hears().is_ok() {
+            self.recent.tick(self.frontier());
+        } else {
+            self.recent.forget();
+        }
+    }
+
+    pub fn frontier(&self) -> Position {
+        self.frontier.get()
+    }
+
+    /// Where the node was between one and two ticks ago.
+    pub fn earlier_frontier(&self) -> Position {
+        self.at_ticks[1].get()
+    }
+
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.registry.read().catalog.clone()
+    }
+
+    /// Idle clients wait on their own subscriptions alone, so that a delivery takes no lock that all of them share.
+    pub fn wake_all_clients(&self) {
+        let all = Vec::from_iter(self.registry.read().all().cloned());
+        if !all.is_empty() {
+            tracing::warn!("other nodes may hear the log: letting clients go");
+        }
+        all.iter().for_each(|shared| shared.wake_clients());
+    }
+
+    /// A pause between the slices of a long response. If thousands of responses only yielded, each step of a
+    /// bystander's change would queue behind a slice of every one of them. This way they queue among themselves.
+    pub async fn give_way(&self) {
+        let encoders = self.encoders.clone();
+        // It is a task of its own, because the response to a client that has stopped reading is not polled.
+        let turn = tokio::spawn(async move {
+            let _turn = encoders.acquire().await;
+            tokio::task::yield_now().await;
+        });
+        _ = turn.await;
+    }
+
+    pub fn health(&self) -> Result<(), Refusal> {
+        match self.hearing.hears() {
+            Err(_) if self.epoch().is_none() => Err(Refusal::unavailable("waiting for the log to start")),
+            outcome => outcome,
+        }
+    }
+
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.progress.borrow().map(|(epoch, _)| epoch)
+    }
+
+    pub async fn wait(&self, limit: Duration, done: impl Fn(Epoch, Mark) -> bool) -> Result<(), Refusal> {
+        let mut progress = self.progress.subscribe();
+        let reached = progress.wait_for(|progress| progress.is_some_and(|(epoch, mark)| done(epoch, mark)));
+        timeout(limit, reached)
+            .await
+            .map(drop)
+            .map_err(|_| Refusal::unavailable("this node is behind the log"))
+    }
+
+    /// Returns once the node has reached the position, or has left the epoch.
+    pub async fn pass(&self, epoch: Epoch, position: Position) -> Result<(), Refusal> {
+        self.wait(PATIENCE, |ours, mark| ours != epoch || mark.frontier() >= position).await
+    }
+
+    /// Returns once the node has all that the source had committed at some moment since the call.
+    pub async fn catch_up_with_source(&self) {
+        let mut target = None;
+        loop {
+            // The head is asked for again, since a restore may take the source back before the node gets there.
+            target = target.into_iter().chain(self.ingest.confirmed_head().await.ok()).min();
+            if let Some(target) = target
+                && self.wait(HEAD_INTERVAL, |_, mark| mark.frontier() >= target).await.is_ok()
+                && self.log.current_epoch().await.is_ok_and(|current| current == self.epoch())
+            {
+                return;
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    /// Passes the source's head, and makes sure that the history in which it has done so is the current one.
+    pub async fn pass_head(&self, epoch: Epoch) -> Result<(), Refusal> {
+        let pass = async {
+            self.pass(epoch, self.ingest.confirmed_head().await?).await?;
+            self.confirm(epoch).await
+        };
+        self.hearing.unless_let_go(pass).await
+    }
+
+    pub async fn between_transactions(&self) -> Result<(), Refusal> {
+        self.wait(PATIENCE, |_, mark| mark.is_whole()).await
+    }
+
+    pub async fn reach(&self, epoch: Epoch, position: Position) -> Result<(), Refusal> {
+        let arrived = |ours, mark: Mark| ours == epoch && mark.frontier() >= position;
+        if self.epoch() != Some(epoch) {
+            self.confirm(epoch).await?;
+        }
+        // Most such clients come from a node that was a batch ahead.
+        if self.wait(Duration::from_secs(1), arrived).await.is_ok() {
+            return Ok(());
+        }
+        let head = self.ingest.confirmed_head().await;
+        self.confirm(epoch).await?;
+        if let Some(head) = head.ok().filter(|head| *head < position) {
+            if position.0 - head.0 <= UNDONE_BYTES {
+                return Err(Refusal::Refetch("restored"));
+            }
+            let message = "this offset lies beyond the end of the database's log: start again from offset=-1";
+            return Err(Refusal::invalid("offset", message));
+        }
+        self.wait(PATIENCE, arrived).await
+    }
+
+    /// A refetch is only ordered by a node that is in the current history, since it names the next handle.
+    async fn confirm(&self, epoch: Epoch) -> Result<(), Refusal> {
+        let current = self.log.current_epoch().await?;
+        if current == Some(epoch) {
+            return Ok(());
+        }
+        self.wait(PATIENCE, |ours, _| Some(ours) == current).await?;
+        Err(Refusal::Refetch("epoch"))
+    }
+}

@@ -1,0 +1,54 @@
+//! How far many subscriptions have come, in one number, so that one with no events advances at no cost.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Release};
+
+use sv_model::Position;
+
+/// A position that one thread publishes. A reader sees all that the thread did beforehand.
+#[derive(Default)]
+pub(crate) struct Frontier(AtomicU64);
+
+impl Frontier {
+    pub fn get(&self) -> Position {
+        Position(self.0.load(Acquire))
+    }
+
+    pub fn set(&self, position: Position) {
+        self.0.store(position.0, Release);
+    }
+}
+
+/// Some live subscriptions of one writer. It keeps up with the writer's frontier unless it is held back, so a batch
+/// costs nothing for the lanes that it does not concern.
+pub(crate) struct Lane {
+    /// No other lane of the process has the same.
+    #[expect(dead_code, reason = "only a relay needs to name a lane")]
+    pub number: u64,
+    writer: Arc<Frontier>,
+    held_at: Frontier,
+}
+
+impl Lane {
+    pub fn new(number: u64, writer: Arc<Frontier>) -> Lane {
+        Lane { number, writer, held_at: Frontier(u64::MAX.into()) }
+    }
+
+    /// The tail of each of its subscriptions has been given every event through this position.
+    pub fn frontier(&self) -> Position {
+        // The writer holds a lane back before it moves on, so the two are read in the other order.
+        let writer = self.writer.get();
+        writer.min(self.held_at.get())
+    }
+
+    /// Keeps the lane at a position, or where it is if that is later. Call it before the writer's frontier passes there.
+    pub fn hold_at(&self, position: Position) {
+        self.held_at.set(position.max(self.frontier()));
+    }
+
+    /// Takes the lane to the writer's frontier, and lets it follow that.
+    pub fn release(&self) {
+        self.held_at.set(Position(u64::MAX));
+    }
+}

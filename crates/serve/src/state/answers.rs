@@ -1,0 +1,124 @@
+//! Gives clients' requests to the engine, and its answers to the clients.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use sv_engine::{Input, Progress, Reason, RequestId};
+use sv_model::Position;
+use sv_ports::StoreError;
+use tokio::time::Instant;
+
+use super::{State, WRITE_COST};
+use crate::refusal::Refusal;
+use crate::requests::{CaughtUp, PageWanted, Reply, Request, SyncPage};
+use crate::shared::Shared;
+
+pub(super) enum Asker {
+    FirstSync(Reply<SyncPage>),
+    CatchUp(Reply<CaughtUp>, Progress, Instant),
+}
+
+impl Asker {
+    fn refuse(self, refusal: Refusal) {
+        match self {
+            Asker::FirstSync(reply) => _ = reply.send(Err(refusal)),
+            Asker::CatchUp(reply, ..) => _ = reply.send(Err(refusal)),
+        }
+    }
+}
+
+impl State {
+    pub fn take_requests(&mut self) {
+        for (shared, request) in self.inbox.take() {
+            self.take_request(shared, request);
+        }
+    }
+
+    fn take_request(&mut self, shared: Arc<Shared>, up: Request) {
+        let (subscription, request) = (shared.id, RequestId(self.last_request + 1));
+        let (frontier, mut is_allowed) = (self.engine.mark().frontier(), shared.is_open());
+        let (asker, tab, input) = match up {
+            Request::Await(wanted) => return self.report_position(&shared, wanted),
+            Request::FirstSync(wanted, reply) => {
+                let PageWanted { tab, at, after, subset } = *wanted;
+                (Asker::FirstSync(reply), tab, Input::FirstSync { request, subscription, at, after, subset })
+            }
+            Request::CatchUp { from, earlier_pages, reply } => {
+                is_allowed = is_allowed.and_then(|()| self.check_scan_resumes(&shared, &from));
+                let asker = Asker::CatchUp(reply, from.clone(), Instant::now());
+                let input = match earlier_pages {
+                    0 => Input::CatchUp { request, subscription, from },
+                    _ => Input::NextPage { request, subscription, from, earlier_pages },
+                };
+                (asker, None, input)
+            }
+            Request::Hydrate { reply, .. } if self.engine.position_of(subscription).is_some() => {
+                _ = reply.send(is_allowed.map(|()| (Arc::default(), Progress::Through(frontier))));
+                return;
+            }
+            Request::Hydrate { tab, reply } => {
+                let asker = Asker::CatchUp(reply, Progress::Through(frontier), Instant::now());
+                (asker, tab, Input::Hydrate { request, subscription })
+            }
+        };
+        if let Err(refusal) = is_allowed {
+            return asker.refuse(refusal);
+        }
+        self.last_request = request.0;
+        self.requests.insert(request, (shared, asker));
+        self.tabs.extend(tab.map(|tab| ((subscription, request), tab)));
+        self.step(input);
+    }
+
+    /// Most subscriptions that are asked about wait only for their lane.
+    fn report_position(&mut self, shared: &Shared, wanted: Position) {
+        match self.engine.position_of(shared.id).filter(|_| shared.is_open().is_ok()) {
+            None => {}
+            Some(position) if position >= wanted => {
+                self.tails.deliver(shared.id, position, Arc::default(), Instant::now())
+            }
+            Some(position) => {
+                self.tails.report(shared.id, position);
+                self.step(Input::Await(shared.id));
+            }
+        }
+    }
+
+    pub(super) fn send_rows(&mut self, request: RequestId, page: SyncPage) {
+        let (shared, Asker::FirstSync(reply)) = self.take_asker(request) else {
+            unreachable!("it asked for rows")
+        };
+        self.woken += page.rows.len();
+        _ = reply.send(shared.is_open().map(|()| page));
+    }
+
+    pub(super) fn send_events(&mut self, request: RequestId, page: CaughtUp, now: Instant) {
+        let (shared, Asker::CatchUp(reply, from, _)) = self.take_asker(request) else {
+            unreachable!("it asked for events")
+        };
+        if shared.is_open().is_ok() {
+            self.tails.keep_page(shared.id, &from, &page, now);
+        }
+        self.woken += WRITE_COST + page.0.len();
+        _ = reply.send(shared.is_open().map(|()| page));
+    }
+
+    /// `error` is that of the read whose failure is the reason.
+    pub(super) fn refuse(&mut self, request: RequestId, reason: Reason, error: Option<&StoreError>) {
+        let (shared, asker) = self.take_asker(request);
+        if matches!(error, Some(StoreError::Invalid(_))) {
+            shared.has_unreadable_group.store(true, Relaxed);
+        }
+        asker.refuse(match (shared.is_open(), error) {
+            (Err(ended), _) => ended,
+            (Ok(()), Some(error)) if reason == Reason::ReadFailed => error.clone().into(),
+            (Ok(()), _) => reason.into(),
+        });
+    }
+
+    fn take_asker(&mut self, request: RequestId) -> (Arc<Shared>, Asker) {
+        let (shared, asker) = self.requests.remove(&request).expect("a request is answered once");
+        self.tabs.remove(&(shared.id, request));
+        (shared, asker)
+    }
+}

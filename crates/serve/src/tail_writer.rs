@@ -1,0 +1,217 @@
+//! The only way in which anything reaches a feed. Each worker of an engine has a writer, and so has an edge.
+//!
+//! Events are written before the frontier that covers them. A reader therefore loads the frontier first, and then reads
+//! the tail, and needs no lock but the tail's own.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use slotmap::SecondaryMap;
+use sv_engine::{Event, Progress, SubscriptionId};
+use sv_model::{Catalog, Epoch, Position};
+use sv_query::Digest;
+use tokio::time::Instant;
+
+use crate::front::Front;
+use crate::lane::Lane;
+use crate::refusal::Refusal;
+use crate::registry::Registry;
+use crate::requests::CaughtUp;
+use crate::shared::Shared;
+
+/// Tails are long enough for a client to come back for its next long poll, even from a struggling node.
+const TAIL_AGE: Duration = Duration::from_secs(15);
+/// The memory of one delivery's place in a tail, apart from its events.
+const DELIVERY_BYTES: usize = 96;
+/// Every subscription is checked for having clients once in this many ticks.
+const TICKS_PER_SWEEP: usize = 200;
+
+struct Entry {
+    name: Digest,
+    shared: Arc<Shared>,
+    idle_since: Option<Instant>,
+}
+
+pub(crate) struct TailWriter {
+    front: Arc<Front>,
+    subscriptions: SecondaryMap<SubscriptionId, Entry>,
+    /// All subscriptions, in the order in which they are next checked for having clients.
+    to_check: VecDeque<SubscriptionId>,
+    /// The deliveries in all tails, oldest first, each with its size.
+    deliveries: VecDeque<(Instant, SubscriptionId, usize)>,
+    bytes: usize,
+    /// The events that were last added to a tail. The next tail often shares them.
+    last_events: Arc<[Event]>,
+    to_wake: Vec<Arc<Shared>>,
+}
+
+impl TailWriter {
+    pub fn new(front: Arc<Front>) -> TailWriter {
+        let (subscriptions, to_check, deliveries, bytes, last_events, to_wake) = Default::default();
+        TailWriter { front, subscriptions, to_check, deliveries, bytes, last_events, to_wake }
+    }
+
+    pub fn get(&self, id: SubscriptionId) -> Option<&Arc<Shared>> {
+        self.subscriptions.get(id).map(|entry| &entry.shared)
+    }
+
+    pub fn name_of(&self, id: SubscriptionId) -> Digest {
+        self.subscriptions[id].name
+    }
+
+    /// Some of them may have ended.
+    pub fn ids(&self) -> impl ExactSizeIterator<Item = SubscriptionId> {
+        self.to_check.iter().copied()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Lets clients find a subscription, which is not live yet.
+    pub fn add(&mut self, name: Digest, shared: Arc<Shared>) {
+        self.front.registry.write().add(name, shared.clone());
+        self.to_check.push_back(shared.id);
+        self.subscriptions.insert(shared.id, Entry { name, shared, idle_since: None });
+    }
+
+    /// Every event after `since` will be delivered, and the subscription is from now on at least as far as the lane. One
+    /// that only changes lanes keeps its tail, if that has come as far as `since`.
+    pub fn go_live(&mut self, id: SubscriptionId, lane: Arc<Lane>, since: Position) {
+        self.change(id, |shared| shared.change_tail(|tail| tail.go_live(lane, since)));
+    }
+
+    /// With these events, which may be none, the subscription is complete through the position.
+    pub fn deliver(&mut self, id: SubscriptionId, through: Position, events: Arc<[Event]>, now: Instant) {
+        let kept = self.change(id, |shared| shared.change_tail(|tail| tail.push(through, events)));
+        kept.into_iter().for_each(|events| self.count(id, events, now));
+    }
+
+    /// The first answer to an `Await`, which says how far the subscription is so far. Its clients go on waiting.
+    pub fn report(&mut self, id: SubscriptionId, through: Position) {
+        let shared = &self.subscriptions[id].shared;
+        shared.change_tail(|tail| tail.push(through, Arc::default()));
+        self.to_wake.push(shared.clone());
+    }
+
+    /// The subscription is no longer live, so its clients must catch up.
+    pub fn fall_behind(&mut self, id: SubscriptionId) {
+        self.change(id, |shared| shared.change_tail(|tail| tail.stop()));
+    }
+
+    /// Those who still wait for the subscription after the change will ask again.
+    fn change<T>(&mut self, id: SubscriptionId, change: impl FnOnce(&Shared) -> T) -> T {
+        let shared = &self.subscriptions[id].shared;
+        shared.forget_await();
+        self.to_wake.push(shared.clone());
+        change(shared)
+    }
+
+    pub fn end(&mut self, id: SubscriptionId, refusal: Refusal) {
+        self.end_in(&mut self.front.clone().registry.write(), id, refusal);
+    }
+
+    fn end_in(&mut self, registry: &mut Registry, id: SubscriptionId, refusal: Refusal) {
+        let Entry { name, shared, .. } = self.subscriptions.remove(id).expect("it ends once");
+        registry.remove(name, &shared);
+        shared.end(refusal);
+        self.to_wake.push(shared);
+    }
+
+    /// Publishes a catalog together with the end of the subscriptions that it ends, so that no client finds one of those
+    /// under it. Call it before delivering any event from `since` on: a client must not be given a new incarnation's
+    /// change under its old handle.
+    pub fn change_catalog(
+        &mut self,
+        (epoch, catalog, since): (Epoch, &Arc<Catalog>, Position),
+        ended: impl IntoIterator<Item = (SubscriptionId, Refusal)>,
+    ) {
+        let front = self.front.clone();
+        let registry = &mut *front.registry.write();
+        if epoch == registry.epoch && catalog.lineage.current() != registry.catalog.lineage.current() {
+            for Entry { name, shared, .. } in self.subscriptions.values_mut() {
+                let former = std::mem::replace(shared, shared.hand_over(catalog.lineage.clone()));
+                registry.add(*name, shared.clone());
+                registry.remove(*name, &former);
+                self.to_wake.push(former);
+            }
+        }
+        ended.into_iter().for_each(|(id, refusal)| self.end_in(registry, id, refusal));
+        (registry.epoch, registry.catalog, registry.catalog_since) = (epoch, catalog.clone(), since);
+    }
+
+    /// Adds what one client has caught up on, so that the subscription's other clients need not ask for it.
+    pub fn keep_page(
+        &mut self,
+        id: SubscriptionId,
+        from: &Progress,
+        (events, reached): &CaughtUp,
+        now: Instant,
+    ) {
+        if let (Progress::Through(after), Progress::Through(through), Some(shared)) =
+            (from, reached, self.get(id))
+        {
+            let kept = shared.tail.lock().extend_back(*after, *through, events);
+            kept.into_iter().for_each(|events| self.count(id, events, now));
+        }
+    }
+
+    fn count(&mut self, id: SubscriptionId, events: Arc<[Event]>, now: Instant) {
+        let is_shared = Arc::ptr_eq(&events, &self.last_events);
+        let bytes = DELIVERY_BYTES + if is_shared { 0 } else { events.iter().map(Event::charge).sum() };
+        self.deliveries.push_back((now, id, bytes));
+        self.bytes += bytes;
+        self.last_events = events;
+    }
+
+    /// Wakes the clients of all the subscriptions that have changed. Call it once the frontiers are published, so that a
+    /// channel finds its other shapes as far as the one that woke it.
+    pub fn wake_clients(&mut self) {
+        std::mem::take(&mut self.to_wake).iter().for_each(|shared| shared.wake_clients());
+    }
+
+    /// Trims the tails to their age and to a bound in bytes, oldest delivery first.
+    pub fn trim(&mut self, limit_bytes: usize) {
+        let now = Instant::now();
+        while let Some(&(made, id, bytes)) = self.deliveries.front()
+            && (now - made > TAIL_AGE || self.bytes > limit_bytes)
+        {
+            self.deliveries.pop_front();
+            self.bytes -= bytes;
+            if let Some(shared) = self.get(id) {
+                shared.tail.lock().forget_oldest();
+            }
+        }
+        if self.deliveries.is_empty() {
+            self.last_events = Arc::default();
+        }
+    }
+
+    /// Checks a tick's share of the subscriptions, and returns those that have had no client for `linger`. The caller
+    /// must end them.
+    pub fn take_idle(&mut self, linger: Duration) -> Vec<SubscriptionId> {
+        let (now, mut idle) = (Instant::now(), Vec::new());
+        for _ in 0..self.to_check.len().div_ceil(TICKS_PER_SWEEP) {
+            let id = self.to_check.pop_front().expect("the share is no more than all");
+            let Some(Entry { shared, idle_since, .. }) = self.subscriptions.get_mut(id) else { continue };
+            if shared.was_used.swap(false, Relaxed) || shared.clients.load(Relaxed) > 0 {
+                *idle_since = None;
+            } else if now - *idle_since.get_or_insert(now) >= linger {
+                idle.push(id);
+                continue;
+            }
+            self.to_check.push_back(id);
+        }
+        idle
+    }
+}
+
+impl std::ops::Index<SubscriptionId> for TailWriter {
+    type Output = Arc<Shared>;
+
+    fn index(&self, id: SubscriptionId) -> &Arc<Shared> {
+        &self.subscriptions[id].shared
+    }
+}
