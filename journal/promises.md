@@ -272,7 +272,7 @@ To see whether the release was slower, we ran that seed on calmer cores with `2b
 **Six scripts fail, as they do with `2b732361`:** three in `late/`, the one for `pglite-sync`, and two new ones, for `citext` and for a join table with no primary key. The 15 other new scripts in `defaults/` and `everyday/` pass. They had shown wrong answers and leaks in `2b732361` that the 76 did not count.
 
 **Known issues.** K5, K7, K19, K20, K40 and K62 to K64 went with the old package, and K51 with rolling upgrades. K12 is fixed, and K49's table is refused. K2 and K3 are still true of `pglite-sync`, which is no longer supported.
-K1, K4, K8, K14 and K61 need `--electric-subsets`. K9 is left only for offsets that have no witness, and K13 only for a table that is attached. K67 is the overload that outlasts its cause. K68 to K70 are [the three leaks](../docs/known-issues.md#leaks), in that page's order.
+K1, K4, K8, K14 and K61 need `--electric-subsets`. K9 is left only for offsets that have no witness, and K13 only for a table that is attached. K67 is the overload that outlasts its cause. K68 to K70 are [the three leaks](../docs/known-issues.md), in that page's order.
 
 #### What is new
 
