@@ -44,6 +44,7 @@ fn end_phase(name: &str, node: &Node) {
 }
 
 fn phase(name: &str, node: &mut Node, run: impl FnOnce(&mut Node)) {
+    node.fill_caches();
     begin_phase(node);
     run(node);
     node.settle();

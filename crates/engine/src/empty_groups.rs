@@ -6,6 +6,7 @@
 
 use sv_model::{Arrangement, ArrangementId, Batch, Catalog, Group, Key, Position, planted};
 
+use crate::caches::Directories;
 use crate::ids::Map;
 use crate::key_map::KeyMap;
 use crate::reads::PageSummary;
@@ -19,8 +20,8 @@ struct Unchanged {
     is_empty: bool,
 }
 
-#[derive(Default)]
 pub struct EmptyGroups {
+    pub directories: Directories,
     arrangements: Map<ArrangementId, (Arrangement, KeyMap<Unchanged>)>,
     bytes: usize,
 }
@@ -30,8 +31,12 @@ fn entry_bytes(key: &[u8]) -> usize {
 }
 
 impl EmptyGroups {
+    pub fn new(directories: Directories) -> EmptyGroups {
+        EmptyGroups { directories, arrangements: Map::default(), bytes: 0 }
+    }
+
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.bytes + self.directories.bytes()
     }
 
     /// Whether the group is known to be empty at this position and at every later one.
@@ -40,7 +45,7 @@ impl EmptyGroups {
             self.arrangements.get(&group.arrangement).and_then(|(_, keys)| keys.get(group.key.encoded()));
         known.is_some_and(|known| {
             known.is_empty && (known.since <= position || planted!("empty-group-backdated"))
-        })
+        }) || self.directories.is_empty_from(group, position)
     }
 
     /// Starts to watch groups that are about to be read, so that a change during the read is not missed.
@@ -96,6 +101,7 @@ impl EmptyGroups {
     }
 
     pub fn apply(&mut self, batch: &Batch) {
+        self.directories.apply(batch);
         for (Arrangement { table, by }, keys) in
             self.arrangements.values_mut().filter(|(_, keys)| !keys.is_empty())
         {
@@ -110,6 +116,7 @@ impl EmptyGroups {
 
     /// A migration can put rows into a group without any change in the log.
     pub fn migrate(&mut self, before: &Catalog, after: &Catalog) {
+        self.directories.migrate(before, after);
         self.arrangements.retain(|id, (Arrangement { table, .. }, keys)| {
             let is_kept = after.arrangements.contains_key(id)
                 && before.tables.get(table) == after.tables.get(table)
@@ -154,7 +161,8 @@ mod tests {
         let catalog = sv_fixtures::sample::catalog();
         let arrangement = *catalog.arrangements.keys().next().unwrap();
         let [first, watched] = [1, 2].map(|key| Group { arrangement, key: Key::from_encoded(&[key]) });
-        let (groups, mut empty) = ([first.clone(), watched.clone()], EmptyGroups::default());
+        let (groups, mut empty) =
+            ([first.clone(), watched.clone()], EmptyGroups::new(Directories::new(Default::default())));
         empty.watch(&catalog, &groups, Position(20));
         empty.learn(&groups, Position(20), None, &PageSummary { items: vec![0; 2], more: None });
         let more =

@@ -7,6 +7,7 @@ use sv_model::{Batch, Catalog, Epoch, Group, Mark, Position, Priority};
 use sv_query::{Params, Plan};
 
 use crate::budget::Budget;
+use crate::caches::{Fetch, FetchId};
 use crate::first_sync::FirstSync;
 use crate::ids::{LoadId, PlanId, ReadId, RequestId, SubscriptionId};
 use crate::interface::{Effect, Ending, Input, ReadFailure, Reason, Statistics};
@@ -91,6 +92,7 @@ impl Engine {
             }
             Input::Page { read, page } => worker.take_page(read, page),
             Input::ReadFailed { read, failure } => self.read_failed(read, failure),
+            Input::Fetched(id, fetched) => self.writer.take_fetched(id, fetched),
             Input::Tick => self.tick(),
             Input::Work => self.work(),
         }
@@ -104,6 +106,12 @@ impl Engine {
 
     fn reader(&self, id: SubscriptionId) -> Option<Reader<'_>> {
         self.worker.reader(self.shared(), id)
+    }
+
+    /// The next call to the store that would fill a cache. The driver must answer each with [`Input::Fetched`]. One that never
+    /// asks gets the same streams, from more reads.
+    pub fn next_fetch(&mut self) -> Option<(FetchId, Fetch)> {
+        self.writer.next_fetch()
     }
 
     /// Whether [`Input::Work`] has anything to do.
@@ -175,7 +183,7 @@ impl Engine {
     }
 
     pub fn statistics(&self) -> Statistics {
-        let Shared { tuning, views, empty, .. } = self.shared();
+        let Shared { tuning, views, empty, own_rows, .. } = self.shared();
         let (limits, subscriptions) = (&tuning.limits, &self.worker.subscriptions);
         Statistics {
             subscriptions: subscriptions.count(),
@@ -183,6 +191,7 @@ impl Engine {
             view_bytes: views.bytes(),
             view_history_bytes: views.history_bytes(),
             empty_group_bytes: empty.bytes(),
+            own_row_bytes: own_rows.bytes(),
             is_nearly_full: subscriptions.count() > limits.max_subscriptions / 10 * 9
                 || views.bytes().max(2 * subscriptions.constant_bytes()) > limits.view_bytes / 10 * 9,
             buffered_bytes: self.buffered_bytes(),

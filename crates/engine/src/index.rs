@@ -50,6 +50,10 @@ impl<T: Copy + Eq + Hash> Index<T> {
         self.0.is_empty()
     }
 
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.0.iter().map(|(key, _)| key)
+    }
+
     pub fn count(&self, key: &[u8]) -> usize {
         self.get(key).size_hint().0
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use sv_model::{Batch, Checkpoint, Cursor, Epoch, Group, Page, Position, Priority, Row, Want};
 use sv_query::{EvalError, Params, Plan};
 
+use crate::caches::{FetchId, Fetched};
 use crate::event::Event;
 use crate::ids::{ReadId, RequestId, SubscriptionId};
 use crate::probe::NOT_HYDRATED;
@@ -64,6 +65,8 @@ pub enum Input {
         read: ReadId,
         failure: ReadFailure,
     },
+    /// The outcome of a [fetch](crate::Engine::next_fetch).
+    Fetched(FetchId, Fetched),
     Tick,
     /// Does a fraction of a millisecond's work, of whatever is waiting.
     Work,
@@ -229,6 +232,8 @@ pub struct Statistics {
     pub view_bytes: usize,
     pub view_history_bytes: usize,
     pub empty_group_bytes: usize,
+    /// The subscriptions' own groups that are kept in memory for joins.
+    pub own_row_bytes: usize,
     /// Whether subscriptions or views are close to their bounds.
     pub is_nearly_full: bool,
     /// The rows that live delivery has in hand.

@@ -28,6 +28,7 @@
 //! | `margins`, `window` | A further stage for windows, which keeps only the first rows in an order. |
 //! | `operator`, `subset` | What a plan makes of its rows. The schedules below work through it. |
 //! | `flips`, `moves`, `trail`, `moved_rows` | The rows that a change to a view may have moved. |
+//! | `caches`, `local_moves` | What lets a move do without the store. |
 //! | `live`, `pipelines` | The first schedule for those steps, which follows the log. |
 //! | `page_size`, `cohort`, `catch_up` | The second, which reads the store's history for clients that are behind. |
 //! | `first_sync` | The third, which gives a subscription's result at one position. |
@@ -37,6 +38,7 @@
 
 mod budget;
 mod bundle;
+mod caches;
 mod catch_up;
 mod changed_rows;
 mod cohort;
@@ -56,6 +58,7 @@ mod large_transactions;
 mod listing;
 mod live;
 mod loads;
+mod local_moves;
 mod margins;
 mod member;
 mod meter;
@@ -90,6 +93,7 @@ mod window;
 mod worker;
 mod writer;
 
+pub use caches::{Fetch, FetchId, Fetched};
 pub use encodings::Encoding;
 pub use engine::Engine;
 pub use event::{Candidate, Event, Operation, Relation};

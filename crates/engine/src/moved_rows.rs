@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use smallvec::SmallVec;
 use sv_model::{Cursor, Group, Key, Page, Position, Row, SortKey, Xid, planted};
@@ -213,6 +214,11 @@ impl MovedRows {
         }
     }
 
+    /// Takes one of a group's rows at the end of the span, from a caller that has them all and will not use the scan.
+    pub fn take_row(&mut self, router: Router<'_>, group: &Group, row: &Row) {
+        self.consider(router, group, row, None);
+    }
+
     /// An ordered page may end among the copies of its last row, and the others are never sent. Each group's copy is
     /// wanted here, since different moves need different groups.
     fn consider_unsent_copies(
@@ -301,7 +307,10 @@ impl MovedRows {
     fn consider(&mut self, router: Router<'_>, group: &Group, row: &Row, replaced: Option<Position>) {
         let (plan, span) = (router.plan, Span { after: self.start.complete(), through: self.end.begun() });
         let needs = &self.needs[Self::needs_of(&self.needs, group)];
-        if needs.is_empty() || !plan.outer().admits(row) || !router.sifts_in(row) {
+        if needs.is_empty() || !plan.outer().admits(row) {
+            return;
+        } else if !router.sifts_in(row) {
+            plan.unwanted_rows.fetch_add(router.within.is_none().into(), Relaxed);
             return;
         }
         let mut moves = SmallVec::<[(Position, Xid, bool, Readers); 2]>::new();

@@ -36,7 +36,7 @@ use crate::views::{Delta, View};
 const READER_COST: usize = 8;
 
 /// A group that must be read.
-#[derive(PartialEq, Eq, Hash)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Need {
     pub group: Group,
     /// The transaction that may have moved its rows. If it is `None`, a [trail](crate::trail) finds them for each row.
@@ -49,6 +49,7 @@ pub struct Need {
 }
 
 /// Groups whose rows may have moved for the readers of some views. There is at least one of each.
+#[derive(Clone)]
 pub struct Located {
     /// The views in each list have the same flips. If there are several lists, they flipped the same values in
     /// different transactions, and the needs leave it to a [trail](crate::trail) to say in which.
@@ -277,6 +278,9 @@ impl<'a> Locator<'a> {
         let (Router { views, plan, .. }, mut needs) = (self.router, Vec::new());
         let (_, index) = plan.outer_term(select).expect("the values name rows");
         let cost = self.sizes.cost(index.arrangement);
+        // In `project_id = $1 AND project_id IN (…)`, a value matters only if it is somebody's constant.
+        let own = plan.own_path().filter(|path| plan.path(*path).index == *index);
+        let is_named = |group: &Group| own.is_none_or(|path| self.router.subscribers.has(path, &group.key));
         let mut deltas = self.flipped(view).filter(|delta| !delta.value.has_null()).peekable();
         while let Some(&&Delta { position, xid, .. }) = deltas.peek() {
             let (mut select, mut values) = (select, Vec::new());
@@ -305,7 +309,7 @@ impl<'a> Locator<'a> {
             for group in
                 values.into_iter().map(|key| Group { arrangement: index.arrangement, key: key.clone() })
             {
-                if !self.empty.is_empty_from(&group, position) {
+                if is_named(&group) && !self.empty.is_empty_from(&group, position) {
                     budget.spend(cost)?;
                     needs.push(Need {
                         group,
@@ -400,8 +404,8 @@ impl<'a> Locator<'a> {
             class.iter().filter_map(|id| Some((*id, self.reader(*id, position)?))).peekable(),
         );
         let Some((_, first)) = readers.peek() else { return Ok(()) };
-        let term_indexes = plan.children(Plan::OUTER).filter_map(|child| plan.term(child).index.as_ref());
-        let value_cost = term_indexes.map(|index| self.sizes.cost(index.arrangement)).max().unwrap_or(1);
+        let value_cost =
+            plan.term_indexes().map(|index| self.sizes.cost(index.arrangement)).max().unwrap_or(1);
         let limit =
             if plan.has_own_groups() { class.len() * self.own_cost() / value_cost } else { usize::MAX };
         let is_in_order =

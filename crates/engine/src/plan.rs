@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 use smallvec::SmallVec;
 use sv_model::{Group, Order, Row};
@@ -23,6 +24,8 @@ pub struct SharedPlan {
     row_cost: usize,
     /// The greatest limit that any of its subscriptions has had.
     pub greatest_limit: usize,
+    /// How many rows its live moves have read that were in no subscription's own group.
+    pub unwanted_rows: AtomicUsize,
 }
 
 struct PathEntry {
@@ -65,7 +68,16 @@ impl SharedPlan {
             .map(|route| route.iter().map(&mut number).collect())
             .collect();
         let row_cost = 1 + plan.selects.iter().map(Select::size).sum::<usize>() / 8;
-        SharedPlan { plan, tuning, paths, ranges, routes, row_cost, greatest_limit: 0 }
+        SharedPlan {
+            plan,
+            tuning,
+            paths,
+            ranges,
+            routes,
+            row_cost,
+            greatest_limit: 0,
+            unwanted_rows: 0.into(),
+        }
     }
 
     /// Each of these is a complete way to route a row. The first is also used to sift the log.
@@ -74,10 +86,11 @@ impl SharedPlan {
     }
 
     /// Whether subscriptions are indexed by their keys for this path. An access path's keys are needed only if a row
-    /// has many, to tell which of them concern anybody, and to route the row by them.
+    /// has many, to tell which of them concern anybody and to route the row by them, or if it is the [own](Self::own_path) path.
     pub fn is_indexed(&self, path: PathId) -> bool {
         self.select_of(path) != Plan::OUTER
             || self.has_multivalued_path()
+            || self.own_path() == Some(path)
             || self.routes.iter().flatten().any(|it| *it == path)
     }
 
@@ -161,6 +174,18 @@ impl SharedPlan {
         self.paths_of(Plan::OUTER).all(|path| self.has_own_keys(path))
     }
 
+    /// The access path, if it is one side of a join: its groups are the subscriptions' own, each row is in one of them, and
+    /// a subquery's values name groups too.
+    pub fn own_path(&self) -> Option<PathId> {
+        let is_side = self.only_index().is_some() && self.has_own_groups();
+        self.paths_of(Plan::OUTER).next().filter(|_| is_side && self.term_indexes().next().is_some())
+    }
+
+    /// The indexes of the outer table in which subqueries' values are looked up.
+    pub fn term_indexes(&self) -> impl Iterator<Item = &Index> {
+        self.children(Plan::OUTER).filter_map(|child| self.term(child).index.as_ref())
+    }
+
     /// Whether the log can be sifted for it by the keys that its subscriptions' constants name.
     pub fn sifts_by_own_keys(&self) -> bool {
         self.routes[0].iter().all(|path| self.has_own_keys(*path))
@@ -177,8 +202,7 @@ impl SharedPlan {
 
     /// The row's groups in every arrangement that a move may read.
     pub fn movable_groups(&self, row: &Row) -> SmallVec<[Group; 2]> {
-        let terms = self.children(Plan::OUTER).filter_map(|child| self.term(child).index.as_ref());
-        let indexes = self.outer().paths.iter().map(|path| &path.index).chain(terms);
+        let indexes = self.outer().paths.iter().map(|path| &path.index).chain(self.term_indexes());
         let mut groups: SmallVec<[Group; 2]> = indexes.flat_map(|index| groups_in(index, row)).collect();
         groups.sort_unstable();
         groups.dedup();

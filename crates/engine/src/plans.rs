@@ -58,6 +58,17 @@ impl Plans {
         Router { views, plan, subscribers, within: None }
     }
 
+    /// The keys that the plan's subscriptions have for its [own path](SharedPlan::own_path).
+    pub fn own_keys(&self, id: PlanId) -> impl Iterator<Item = &Key> {
+        let Entry { plan, subscribers, .. } = &self.entries[id];
+        plan.own_path().into_iter().flat_map(|path| subscribers.keys(path))
+    }
+
+    pub fn has_own_key(&self, id: PlanId, key: &Key) -> bool {
+        let Entry { plan, subscribers, .. } = &self.entries[id];
+        plan.own_path().is_some_and(|path| subscribers.has(path, key))
+    }
+
     /// The access paths that read a family's views.
     pub fn paths_into(&self, family: FamilyId) -> &[(PlanId, PathId)] {
         self.by_family.get(&family).map_or(&[], Vec::as_slice)

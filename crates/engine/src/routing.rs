@@ -50,6 +50,10 @@ impl Subscribers {
         }
     }
 
+    pub fn keys(&self, path: PathId) -> impl Iterator<Item = &Key> {
+        self.by_key[path.0].keys()
+    }
+
     pub fn has(&self, path: PathId, key: &Key) -> bool {
         self.by_key[path.0].has(key.encoded())
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use sv_model::{Catalog, Epoch, Mark, Position};
 
+use crate::caches::{Directories, OwnRows};
 use crate::empty_groups::EmptyGroups;
 use crate::group_sizes::GroupSizes;
 use crate::ids::PlanId;
@@ -24,6 +25,7 @@ pub struct Shared {
     pub mark: Mark,
     pub views: Views,
     pub empty: EmptyGroups,
+    pub own_rows: OwnRows,
     pub sizes: GroupSizes,
     pub plans: Plans,
     pub loads: Loads,
@@ -31,9 +33,11 @@ pub struct Shared {
 
 impl Shared {
     pub fn new(tuning: Arc<Tuning>) -> Shared {
-        let (tick, horizon, epoch, catalog, empty, sizes, plans, loads) = Default::default();
+        let (tick, horizon, epoch, catalog, sizes, plans, loads) = Default::default();
         let (mark, views) = (Mark::whole(Position::default()), Views::new(tuning.clone()));
-        Shared { tuning, tick, horizon, epoch, catalog, mark, views, empty, sizes, plans, loads }
+        let (empty, own_rows) =
+            (EmptyGroups::new(Directories::new(tuning.clone())), OwnRows::new(tuning.clone()));
+        Shared { tuning, tick, horizon, epoch, catalog, mark, views, empty, own_rows, sizes, plans, loads }
     }
 
     pub fn frontier(&self) -> Position {

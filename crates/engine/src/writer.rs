@@ -6,15 +6,17 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use sv_model::{Batch, Catalog, Checkpoint, Mark, Position, Priority, Want};
+use sv_model::{Batch, Catalog, Checkpoint, Group, Mark, Position, Priority, Want};
 use sv_query::{Params, Plan};
 
 use crate::budget::Budget;
+use crate::caches::{Directories, Fetch, FetchId, Fetched};
+use crate::empty_groups::EmptyGroups;
 use crate::event::Candidate;
 use crate::ids::{LoadId, PlanId, SubscriptionId};
 use crate::interface::{ReadRequest, Reason};
 use crate::loads::Asker;
-use crate::reach::ViewKey;
+use crate::reach::{ViewKey, constants};
 use crate::reads::PageSummary;
 use crate::requests::{Leaving, Request};
 use crate::routing::Made;
@@ -35,11 +37,17 @@ pub struct Writer {
     /// When each tick of the last lease came, and the horizon that it will become.
     ticks: VecDeque<(Duration, Horizon)>,
     holds_renewed: Duration,
+    next_fetch: FetchId,
 }
 
 impl Writer {
     pub fn new(shared: Shared) -> Writer {
-        Writer { shared, ticks: VecDeque::new(), holds_renewed: Duration::ZERO }
+        Writer {
+            shared,
+            ticks: VecDeque::new(),
+            holds_renewed: Duration::ZERO,
+            next_fetch: FetchId::default(),
+        }
     }
 
     pub fn shared(&self) -> &Shared {
@@ -50,7 +58,8 @@ impl Writer {
     pub fn start(&mut self, Checkpoint { epoch, position, catalog }: Checkpoint) {
         let shared = &mut self.shared;
         (shared.epoch, shared.catalog, shared.mark) = (epoch, catalog, Mark::whole(position));
-        (shared.empty, shared.horizon.position) = Default::default();
+        shared.horizon.position = Position::default();
+        shared.empty = EmptyGroups::new(Directories::new(shared.tuning.clone()));
         self.ticks.clear();
     }
 
@@ -58,6 +67,7 @@ impl Writer {
     pub fn clear(&mut self, worker: &mut Worker, frontier: Position) {
         self.shared.loads.ids().into_iter().for_each(|id| self.end_load(worker, id, false));
         self.shared.views.restart(frontier);
+        self.shared.own_rows.restart(frontier);
     }
 
     /// Returns the catalog that it had before.
@@ -78,6 +88,7 @@ impl Writer {
             }
         }
         shared.empty.apply(batch);
+        shared.own_rows.apply(batch);
         shared.mark = batch.to;
         let changes =
             batch.transactions.iter().flat_map(|it| it.changes.iter().map(move |change| (it, change)));
@@ -99,12 +110,37 @@ impl Writer {
 
     /// Adds a subscription to routing's indexes, and returns whether it is its plan's first.
     pub fn add_subscriber(&mut self, plan: PlanId, id: SubscriptionId, params: &Params) -> bool {
-        self.shared.plans.add(plan, id, params)
+        let Shared { plans, own_rows, .. } = &mut self.shared;
+        if let Some(path) = plans.get(plan).own_path() {
+            own_rows.add(plan, constants(plans.get(plan), path, params));
+        }
+        plans.add(plan, id, params)
     }
 
     /// Returns whether it was its plan's last.
     pub fn remove_subscriber(&mut self, plan: PlanId, id: SubscriptionId, params: &Params) -> bool {
-        self.shared.plans.remove(&mut self.shared.views, plan, id, params)
+        let was_last = self.shared.plans.remove(&mut self.shared.views, plan, id, params);
+        if was_last {
+            self.shared.own_rows.forget(plan);
+        }
+        was_last
+    }
+
+    /// There is none inside a transaction, since a cache would miss its first parts.
+    pub fn next_fetch(&mut self) -> Option<(FetchId, Fetch)> {
+        let (Shared { mark, empty, own_rows, plans, .. }, id) = (&mut self.shared, self.next_fetch);
+        let directory = mark.is_whole().then(|| empty.directories.next_fetch(id, mark.position))?;
+        let fetch = directory.or_else(|| own_rows.next_fetch(id, plans).map(Fetch::Rows))?;
+        self.next_fetch.0 += 1;
+        Some((id, fetch))
+    }
+
+    pub fn take_fetched(&mut self, id: FetchId, fetched: Fetched) {
+        let Shared { empty, own_rows, .. } = &mut self.shared;
+        match fetched {
+            Fetched::Directory(directory) => empty.directories.take(id, directory),
+            Fetched::Rows(page) => own_rows.take(id, page),
+        }
     }
 
     /// Keeps a lease of history, or half of what there is for as long as that is over its bound in bytes. Workers must
@@ -124,7 +160,7 @@ impl Writer {
 
     /// Frees some of what is behind the horizon, or is no longer used. It is called at each tick.
     pub fn trim(&mut self, worker: &mut Worker) {
-        let Shared { tuning, tick, horizon, views, plans, empty, loads, .. } = &mut self.shared;
+        let Shared { tuning, tick, horizon, views, plans, empty, own_rows, loads, .. } = &mut self.shared;
         let mut budget = Budget::new(tuning.compaction.get());
         views.compact(*horizon, &mut budget);
         tuning.compaction.count(budget.is_spent());
@@ -132,6 +168,8 @@ impl Writer {
         let share = views.count().div_ceil(tuning.sweep.ticks() as usize);
         views.drop_unused(share, |views, view| plans.is_used(views, view));
         empty.shrink_to(tuning.limits.empty_group_bytes());
+        empty.directories.tick();
+        own_rows.tick(plans, tuning.limits.view_bytes.saturating_sub(views.bytes()));
         // A load can outlast a lease. The tasks that wait for it walk their views again, which renews their holds.
         if worker.now - self.holds_renewed > tuning.limits.lease / 4 {
             self.holds_renewed = worker.now;
@@ -169,7 +207,12 @@ impl Writer {
     }
 
     fn learn(&mut self, ReadRequest { groups, want, after, .. }: &ReadRequest, page: &PageSummary) {
-        let Shared { empty, sizes, .. } = &mut self.shared;
+        let Shared { catalog, empty, sizes, .. } = &mut self.shared;
+        if !matches!(want, Want::Changes { .. }) {
+            let is_whole = |group: &Group| page.more.as_ref().is_none_or(|last| *group < last.group);
+            let found = groups.iter().zip(&page.items).filter(|(group, rows)| **rows == 0 && is_whole(group));
+            found.for_each(|(group, _)| empty.directories.count_empty(catalog, group.arrangement));
+        }
         match *want {
             Want::Rows { at } => {
                 empty.learn(groups, at, after.as_ref().map(|cursor| &cursor.group), page);

@@ -12,6 +12,7 @@ use sv_engine::{ReadFailure, TICK};
 use sv_ports::LogEvent;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
+use crate::fetches::Fetches;
 use crate::node::Node;
 use crate::reads::{Finished, Reads};
 use crate::upkeep::Upkeep;
@@ -29,6 +30,7 @@ const SLICES_TO_MAKE_ROOM: usize = 16;
 
 pub(crate) async fn run(node: Arc<Node>) -> Infallible {
     let (mut events, mut reads) = (node.log.follow(None), Reads::new(node.store.clone()));
+    let mut fetches = Fetches::new(node.store.clone());
     let mut log = stream::poll_fn(|context| {
         let event = events.poll_next_unpin(context);
         if event.is_pending() {
@@ -60,13 +62,15 @@ pub(crate) async fn run(node: Arc<Node>) -> Infallible {
                 }
             }
             finished = reads.next() => take_answer(&node, finished),
+            fetched = fetches.next() => node.state.write().step(fetched),
             () = node.requests.has_work.notified() => {}
             () = std::future::ready(()), if is_busy => {}
         }
         while let Some(finished) = reads.next().now_or_never() {
             take_answer(&node, finished);
         }
-        is_busy = work(&node, &mut reads);
+        fetches.next().now_or_never().into_iter().for_each(|fetched| node.state.write().step(fetched));
+        is_busy = work(&node, &mut reads, &mut fetches);
         slices_owed = if is_busy { slices_owed.saturating_sub(1) } else { 0 };
         // Otherwise it is about to wait anyway, and a yield on an idle runtime wakes another thread for nothing.
         if is_busy || is_behind {
@@ -100,7 +104,7 @@ fn take_answer(node: &Node, finished: Finished) {
 }
 
 /// Does one slice of the engine's work, starts the reads that it wants, and returns whether it has more to do.
-fn work(node: &Node, reads: &mut Reads) -> bool {
+fn work(node: &Node, reads: &mut Reads, fetches: &mut Fetches) -> bool {
     let (state, began) = (&mut *node.state.write(), Instant::now());
     state.woken = 0;
     state.take_requests();
@@ -114,5 +118,6 @@ fn work(node: &Node, reads: &mut Reads) -> bool {
     for order in std::mem::take(&mut state.orders) {
         reads.carry_out(order, &state.engine, |id| state.shared(id).map(Arc::downgrade));
     }
+    fetches.start(&mut state.engine);
     state.engine.has_work()
 }

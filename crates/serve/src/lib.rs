@@ -25,6 +25,7 @@ mod config;
 mod delays;
 mod driver;
 mod feed;
+mod fetches;
 mod front;
 mod hearing;
 mod held_pages;

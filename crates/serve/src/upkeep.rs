@@ -85,6 +85,7 @@ impl Upkeep {
         metrics::gauge!("sharedview_view_bytes").set(statistics.view_bytes as f64);
         metrics::gauge!("sharedview_view_history_bytes").set(statistics.view_history_bytes as f64);
         metrics::gauge!("sharedview_empty_group_bytes").set(statistics.empty_group_bytes as f64);
+        metrics::gauge!("sharedview_own_row_bytes").set(statistics.own_row_bytes as f64);
         metrics::gauge!("sharedview_window_bytes").set(statistics.window_bytes as f64);
         metrics::gauge!("sharedview_live_buffer_bytes").set(statistics.buffered_bytes as f64);
         metrics::gauge!("sharedview_tail_bytes").set(state.tails.bytes() as f64);

@@ -30,6 +30,7 @@ use crate::budget::Budget;
 use crate::event::Candidate;
 use crate::ids::{MoveId, PlanId, Set};
 use crate::loads::Asker;
+use crate::local_moves;
 use crate::meter::{HeldRows, Meter};
 use crate::moved_rows::{MovedRows, Writes};
 use crate::moves::{Failures, Locator};
@@ -353,6 +354,8 @@ impl Pipeline {
         let (mut located, Failures { of_filters, mut unlisted }) =
             locator.locate(views.iter().cloned(), &mut spent);
         budget.charge(spent.used_of(0));
+        let mut posts = local_moves::route(shared, (self.plan, &locator), &mut located, changes, &self.meter);
+        budget.charge(2 * posts.len());
         // Moves of a like size share a read, and so do those that want the same groups.
         located.sort_by_cached_key(|it| {
             (it.needs.len(), it.needs.iter().map(|need| &need.group).min().cloned())
@@ -379,7 +382,8 @@ impl Pipeline {
         for (id, _) in unlisted.take_for_pages(shared.plans.get(self.plan)) {
             self.deliveries.fall_behind(worker, id, "too_many_groups");
         }
-        self.deliveries.post(shared, worker, span, unlisted.into_cuts(span.through), true);
+        posts.extend(unlisted.into_cuts(span.through));
+        self.deliveries.post(shared, worker, span, posts, true);
         started.into_iter().for_each(|id| self.run_move(shared, worker, id, budget));
     }
 

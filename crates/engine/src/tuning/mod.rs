@@ -193,6 +193,27 @@ tuning! {
         /// many. Those who join a large team meanwhile then share one list of its groups.
         concurrent_groups: memory(32_000) >= 1,
 
+        // Caches
+
+        /// An arrangement's directory is fetched once this many of its groups have been read and found empty.
+        empty_reads: fixed(512) >= 1,
+        /// All directories together. A key takes about four bytes.
+        directory_bytes: memory(64 << 20) >= 64,
+        /// A plan's own groups are loaded once its live moves have read this many rows that were in none of them.
+        unwanted_rows: fixed(1024) >= 0,
+        /// Each of these plans costs a lookup for every change to its table.
+        plans_with_own_rows: fixed(32) >= 1,
+        /// Their rows together. They also give way to the subqueries' views, whose bound they share.
+        own_row_bytes: memory(1 << 30) >= 4096,
+        /// An own group that is larger than this is left in the store.
+        own_group_bytes: memory(8 << 20) >= 1024,
+        /// The page in which own groups are loaded, all of which is taken in one step.
+        fetch_bytes: work(256 << 10) >= 0,
+        /// The moves of one span take at most this many rows from memory. Larger ones are read, a page at a time.
+        local_rows: work(8192) >= 1,
+        /// While more of a plan's own groups than this are not in memory, a flip is read from the store for everybody.
+        missing_own_groups: fixed(256) >= 0,
+
         // Reads
 
         /// A first sync begins by asking for this many groups, so that it does not wait for fills that it will not use.
@@ -293,6 +314,12 @@ tuning! {
         /// A read that has failed is tried again after this pause, which doubles each time up to the second.
         first_pause: 20,
         longest_pause: 250,
+        /// A cache's fetch that has failed is tried again after this pause.
+        fetch_pause: 300,
+        /// A cache that does not fit, or that the store refuses, is left alone for this long.
+        cache_rest: 600_000,
+        /// Own rows keep their versions for this long. A move that has waited longer reads the store.
+        own_row_history: 2000,
         /// A client's own retry starts after a second, so it is cheaper to wait out a short outage of the store here.
         short_outage: 3000,
         /// A first sync waits only this long for history that is away, since it holds a turn that others need.

@@ -1,8 +1,9 @@
 //! The views of one subquery's access path, for all keys: the projects of every team.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use sv_model::{Group, Key, Row};
+use sv_model::{Group, Key, KeySpec, Row, Slot};
 use sv_query::{AccessPath, Digest, Keys, Plan, Select, SelectId};
 
 use super::view::Support;
@@ -36,6 +37,8 @@ impl FamilyName {
 pub struct Family {
     /// One of the plans that use the family, with the select and the place of the path that describes it.
     definition: (Arc<Plan>, SelectId, usize),
+    /// If the select is the outer query: the columns that make a row's value, and those that are kept of the row.
+    outer: Option<(KeySpec, Vec<Slot>)>,
     /// How many paths of current plans use it.
     pub users: usize,
     pub views: Map<Key, ViewId>,
@@ -47,10 +50,20 @@ impl Family {
     pub fn new(plan: Arc<Plan>, select: SelectId, place: usize) -> Family {
         Family {
             definition: (plan, select, place),
+            outer: None,
             users: 0,
             views: Map::default(),
             holders: Index::default(),
         }
+    }
+
+    /// The family that keeps the outer query's rows, under their keys in `by`. It keeps only the columns that the plan
+    /// uses, since a migration can change the others without the log showing it.
+    pub fn of_rows(plan: &Arc<Plan>, by: &KeySpec) -> Family {
+        let used = plan.used_columns().filter(|(table, _)| *table == plan.table.id).map(|(_, slot)| slot);
+        let slots = BTreeSet::from_iter(used.chain(plan.table.primary_key.iter().copied()));
+        let outer = Some((by.clone(), slots.into_iter().collect()));
+        Family { outer, users: 1, ..Family::new(plan.clone(), Plan::OUTER, 0) }
     }
 
     pub fn name(&self) -> FamilyName {
@@ -78,9 +91,11 @@ impl Family {
     /// What the view of any of the row's keys keeps of it.
     pub fn support_of(&self, row: &Row) -> Option<Support> {
         let select = self.select();
-        select.admits(row).then(|| Support {
-            value: select.output.key(row),
-            rest: (!select.keyed).then(|| select.keep(row)),
+        select.admits(row).then(|| match &self.outer {
+            Some((by, slots)) => Support { value: by.key(row), rest: Some(row.keep(slots)) },
+            None => {
+                Support { value: select.output.key(row), rest: (!select.keyed).then(|| select.keep(row)) }
+            }
         })
     }
 

@@ -20,7 +20,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use slotmap::SlotMap;
-use sv_model::{Batch, Group, Key, Position, Row, TableId, Xid, planted};
+use sv_model::{Batch, Group, Key, KeySpec, Position, Row, TableId, Xid, planted};
 use sv_query::Plan;
 
 use self::family::{Family, FamilyName};
@@ -138,6 +138,22 @@ impl Views {
                 self.free_if_unused(id);
             }
         }
+    }
+
+    /// Makes a [family of a plan's own rows](Family::of_rows), which no other plan shares.
+    pub fn attach_rows(&mut self, plan: &Arc<Plan>, by: &KeySpec) -> FamilyId {
+        let id = self.families.insert(Family::of_rows(plan, by));
+        self.by_table.entry(plan.table.id).or_default().push(id);
+        id
+    }
+
+    /// Drops such a family with all its views.
+    pub fn drop_family(&mut self, id: FamilyId) {
+        self.by_table.values_mut().for_each(|families| families.retain(|other| *other != id));
+        Vec::from_iter(self.families[id].views.values().copied())
+            .into_iter()
+            .for_each(|it| self.drop_view(it));
+        self.families.remove(id);
     }
 
     fn free_if_unused(&mut self, id: FamilyId) {

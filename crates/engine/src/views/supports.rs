@@ -72,7 +72,10 @@ impl<R: Eq + Hash> Supports<R> {
                 change(versions);
                 if versions.is_empty() {
                     kinds.each.remove(rest);
-                    if kinds.each.capacity() > 8 * kinds.each.len() {
+                    if kinds.each.len() == 1 {
+                        let (rest, versions) = kinds.each.drain().next().expect("there is one");
+                        *self = Supports::One(rest, versions);
+                    } else if kinds.each.capacity() > 8 * kinds.each.len() {
                         kinds.each.shrink_to_fit();
                     }
                 }

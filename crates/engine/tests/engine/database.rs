@@ -201,6 +201,20 @@ impl Database {
         page
     }
 
+    /// The least directory that the store may give: the groups that had a row from one position to another.
+    #[allow(dead_code, reason = "the serve role's tests do not use it")]
+    pub fn directory(&self, arrangement: ArrangementId, since: Position, through: Position) -> Directory {
+        let had_rows = |(group, history): &(&Group, &Vec<Logged>)| {
+            let has_changed = history.iter().any(|(at, _)| since < *at && *at <= through);
+            has_changed || !self.items(group, &Want::Rows { at: since }).is_empty()
+        };
+        let groups = self.groups.iter().filter(|(group, _)| group.arrangement == arrangement);
+        let hashes = Vec::from_iter(groups.filter(had_rows).map(|(it, _)| KeyFilter::hash(it.key.encoded())));
+        let mut keys = KeyFilter::for_keys(hashes.len());
+        hashes.into_iter().for_each(|hash| keys.insert(hash));
+        Directory { since, keys }
+    }
+
     fn items(&self, group: &Group, want: &Want) -> Vec<(Position, Key, Option<Row>, Option<Row>)> {
         let arrangement = &self.catalog.arrangements[&group.arrangement].0;
         let key = |change: &Change| {

@@ -1,5 +1,6 @@
 mod backlogs;
 mod bystanders;
+mod caches;
 mod cost;
 mod costly_texts;
 mod database;

@@ -5,8 +5,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sv_engine::{Effect, Engine, Input, Limits, ReadId, ReadRequest, RequestId, SubscriptionId, Tuning};
-use sv_model::Batch;
+use sv_engine::{
+    Effect, Engine, Fetch, FetchId, Fetched, Input, Limits, ReadId, ReadRequest, RequestId, SubscriptionId,
+    Tuning,
+};
+use sv_model::{Batch, Position};
 use sv_query::Query;
 
 use crate::database::{Database, append, shape};
@@ -93,6 +96,27 @@ impl Node {
         while !self.reads.is_empty() {
             self.answer(0);
             self.work_until_idle();
+        }
+    }
+
+    /// A directory is valid from `since`.
+    pub fn answer_fetch(&mut self, (id, fetch): (FetchId, Fetch), since: Position) {
+        let fetched = match fetch {
+            Fetch::Directory { arrangement, through, .. } => {
+                Fetched::Directory(Ok(self.database.directory(arrangement, since, through)))
+            }
+            Fetch::Rows(ReadRequest { groups, want, after, limit_bytes, .. }) => {
+                Fetched::Rows(Ok(self.database.read(&groups, want, after.as_ref(), limit_bytes)))
+            }
+        };
+        self.step(Input::Fetched(id, fetched));
+    }
+
+    /// Gives a tick, and answers every fetch.
+    pub fn fill_caches(&mut self) {
+        self.step(Input::Tick);
+        while let Some(fetch) = self.engine.next_fetch() {
+            self.answer_fetch(fetch, self.engine.mark().frontier());
         }
     }
 

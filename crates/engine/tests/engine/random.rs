@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use rand::prelude::*;
 use sv_engine::{
-    Effect, Event, Input, Limits, Operation, Pace, Progress, ReadFailure, Reason, Relation, RequestId,
-    SubscriptionId, TICK, Threshold, Tuning,
+    Effect, Event, Fetch, FetchId, Fetched, Input, Limits, Operation, Pace, Progress, ReadFailure, Reason,
+    Relation, RequestId, SubscriptionId, TICK, Threshold, Tuning,
 };
 use sv_model::{Cursor, Position, Want};
 
@@ -65,6 +65,8 @@ struct Run {
     has_slow_rows: bool,
     /// How many times as many writes each transaction has.
     scale: usize,
+    /// The caches' fetches that have had no answer, and the dice that decide when they get one.
+    fetches: (Vec<(FetchId, Fetch)>, StdRng),
 }
 
 /// Subqueries inside one another that lead from key to key, so that a flip leads to views that are not loaded.
@@ -132,6 +134,20 @@ impl Run {
         self
     }
 
+    /// Every query has groups of its own beside its subqueries, and the caches are filled as soon as they can be.
+    fn of_joins(seed: u64) -> Run {
+        let mut run = Run::tuned(seed, seed % 3 == 2, 11..24, |tuning| {
+            (tuning.unwanted_rows, tuning.empty_reads) = (Threshold::new(0), Threshold::new(1));
+        });
+        for (table, predicate) in &mut run.predicates {
+            let (column, depth) = (run.rng.random_range(1..4), run.rng.random_range(1..3));
+            *predicate =
+                Predicate::And(Predicate::Equals(column, 2).into(), chain(&mut run.rng, depth).into());
+            run.node.arrange(TABLES[*table], &predicate.sql(TABLES[*table], &[0, 1, 2]));
+        }
+        run
+    }
+
     /// The store is away for half of the reads, and there is little room for those who wait for it.
     fn of_outages(seed: u64) -> Run {
         let run = Run::tuned(seed, seed % 2 == 1, 9..14, |tuning| {
@@ -196,6 +212,7 @@ impl Run {
             frequent_failure: None,
             has_slow_rows: false,
             scale: 1,
+            fetches: (Vec::new(), dice),
         }
     }
 
@@ -431,7 +448,27 @@ impl Run {
         }
     }
 
+    /// Now and then begins a fetch, or ends one. A directory begins anywhere, even beyond the engine's frontier.
+    fn fetch(&mut self) {
+        let (node, (fetches, dice)) = (&mut self.node, &mut self.fetches);
+        if dice.random_ratio(1, 8) {
+            fetches.extend(node.engine.next_fetch());
+        } else if !fetches.is_empty() && dice.random_ratio(1, 8) {
+            let failure =
+                if dice.random_ratio(1, 8) { ReadFailure::Invalid } else { ReadFailure::Unavailable };
+            match (fetches.swap_remove(dice.random_range(0..fetches.len())), dice.random_range(0..16)) {
+                ((id, Fetch::Rows(_)), 0) => node.step(Input::Fetched(id, Fetched::Rows(Err(failure)))),
+                ((id, _), 0) => node.step(Input::Fetched(id, Fetched::Directory(Err(failure)))),
+                (slow @ (_, Fetch::Directory { .. }), 4..) => fetches.push(slow),
+                (fetch, _) => {
+                    node.answer_fetch(fetch, Position(dice.random_range(1..=node.database.position.0)))
+                }
+            }
+        }
+    }
+
     fn act(&mut self, weights: &[u32; 8]) {
+        self.fetch();
         let choice =
             *[0, 1, 2, 3, 4, 5, 6, 7].choose_weighted(&mut self.rng, |it: &usize| weights[*it]).unwrap();
         let read = (!self.node.reads.is_empty()).then(|| self.rng.random_range(0..self.node.reads.len()));
@@ -547,6 +584,23 @@ fn every_state_is_right_under_not_in_with_several_columns() {
 }
 
 #[test]
+fn every_state_is_right_if_moves_are_answered_from_the_caches() {
+    let reached = run_seeds(Run::of_joins);
+    let is_reached = |name| reached[name] > 0 || !cfg!(debug_assertions) || std::env::var("SEEDS").is_ok();
+    assert!(OF_OWN_ROWS.into_iter().all(is_reached), "{reached:?}");
+}
+
+/// The thresholds that only the test above must reach.
+const OF_OWN_ROWS: [&str; 6] = [
+    "plans_with_own_rows",
+    "own_row_bytes",
+    "own_group_bytes",
+    "fetch_bytes",
+    "local_rows",
+    "missing_own_groups",
+];
+
+#[test]
 #[cfg_attr(not(debug_assertions), ignore = "a release does not count")]
 fn every_state_is_right_on_both_sides_of_every_threshold() {
     let reached = run_seeds(|seed| match seed % 8 {
@@ -560,6 +614,7 @@ fn every_state_is_right_on_both_sides_of_every_threshold() {
     println!("seeds that reached each threshold: {reached:?}");
     // The first needs a cohort of three parts with the same groups. The rest need subsets, arrays or a collation.
     let others = ["spare_groups", "first_subset_rows", "long_row_bytes", "many_candidates", "sorting_work"];
+    let others = [&others[..], &OF_OWN_ROWS].concat();
     let unreached = reached.into_iter().filter(|(name, seeds)| *seeds == 0 && !others.contains(name));
     assert_eq!(Vec::from_iter(unreached), []);
 }
@@ -568,6 +623,8 @@ fn every_state_is_right_on_both_sides_of_every_threshold() {
 fn run_seeds(begin: fn(u64) -> Run) -> BTreeMap<&'static str, usize> {
     let setting = |name, default: u64| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     let seeds = setting("SEED", 0)..setting("SEED", 0) + setting("SEEDS", 400);
+    #[cfg(debug_assertions)]
+    sv_model::planted::switch_on(std::env::var("BUG").ok().as_deref());
     let reached = Mutex::new(BTreeMap::new());
     let run_seed = |seed| {
         let run = begin(seed);
