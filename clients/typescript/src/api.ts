@@ -52,7 +52,17 @@ export interface QueryOptions {
   patience?: number
 }
 
-export interface NamedQuery extends QueryOptions {
+/** Which rows a query has. With a named shape, it chooses among that shape's rows. */
+export interface Narrowing {
+  where?: string
+  /** The values of `$1`, `$2` and so on in `where`. */
+  values?: readonly Value[]
+  /** It needs a `limit`, and a `limit` needs it. */
+  orderBy?: string
+  limit?: number
+}
+
+export interface NamedQuery extends QueryOptions, Narrowing {
   /** The named shape's `request` values. */
   params?: Readonly<Record<string, Value>>
 }
@@ -65,14 +75,9 @@ export interface ProxiedQuery extends QueryOptions {
 }
 
 /** It needs the `secret`, if the engine has one. */
-export interface TableQuery extends QueryOptions {
+export interface TableQuery extends QueryOptions, Narrowing {
   table: string
-  where?: string
-  /** The values of `$1`, `$2` and so on. */
-  values?: readonly Value[]
   columns?: string | readonly string[]
-  orderBy?: string
-  limit?: number
 }
 
 /** It is replaced whenever any of it changes, and is otherwise the same object. */

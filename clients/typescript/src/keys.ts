@@ -1,11 +1,12 @@
 // A query's key says how to ask for it, so that a saved query can resume before the app has opened it again.
 
-import type { NamedQuery, ProxiedQuery, TableQuery, Value } from "./api.js"
+import type { NamedQuery, Narrowing, ProxiedQuery, TableQuery, Value } from "./api.js"
 import type { QueryKey } from "./delta.js"
 import { print } from "./values.js"
 
 const PROXY = "proxy "
 const NAMED = "/v1/shapes/"
+const NARROWING = ["where", "values", "orderBy", "limit"]
 const RESERVED = ["offset", "handle", "expired_handle", "live", "live_sse", "cursor", "log", "cache-buster"]
 
 export const isProxied = (key: QueryKey): boolean => key.startsWith(PROXY)
@@ -23,27 +24,31 @@ export function withParameters(url: string, parameters: Record<string, string | 
 
 export function keyOf(query: string | ProxiedQuery | TableQuery, options: NamedQuery = {}): QueryKey {
   if (typeof query === "string" && query !== "") {
-    allowOnly(options, "a named shape", ["params"])
-    return withParameters(NAMED + encodeURIComponent(query), printed(options.params))
+    allowOnly(options, "a named shape", ["params", ...NARROWING])
+    return withParameters(withParameters(NAMED + encodeURIComponent(query), printed(options.params)), chosen(options))
   }
   if (typeof query === "object" && query && "url" in query && typeof query.url === "string") {
     allowOnly(query, "a query through a proxy", ["url", "params"])
     return PROXY + withParameters(query.url.replace(/#.*/, ""), printed(query.params))
   }
   if (typeof query === "object" && query && "table" in query && typeof query.table === "string") {
-    allowOnly(query, "a query of a table", ["table", "where", "values", "columns", "orderBy", "limit"])
-    const { table, where, values = [], columns, orderBy, limit } = query
+    allowOnly(query, "a query of a table", ["table", "columns", ...NARROWING])
     const quoted = (name: string) => `"${name.replaceAll('"', '""')}"`
-    return withParameters("/v1/shape", {
-      table,
-      where,
-      ...Object.fromEntries(Array.from(values, (value, index) => [`params[${index + 1}]`, print(value)])),
-      columns: typeof columns === "string" ? columns : columns?.map(quoted).join(","),
-      order_by: orderBy,
-      limit: limit?.toString(),
-    })
+    const columns = typeof query.columns === "string" ? query.columns : query.columns?.map(quoted).join(",")
+    return withParameters("/v1/shape", { table: query.table, ...chosen(query, columns) })
   }
   throw new TypeError("a query is a shape's name, or an object with a `url` or a `table`")
+}
+
+/** The parameters that choose rows and columns. Saved keys have them in this order. */
+function chosen({ where, values = [], orderBy, limit }: Narrowing, columns?: string) {
+  return {
+    where,
+    ...Object.fromEntries(Array.from(values, (value, index) => [`params[${index + 1}]`, print(value)])),
+    columns,
+    order_by: orderBy,
+    limit: limit?.toString(),
+  }
 }
 
 /** An option that was ignored, such as a misspelt `where`, would give other rows than the app meant. */

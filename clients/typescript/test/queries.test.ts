@@ -197,7 +197,7 @@ test("a mistake in the options is refused at once", async () => {
   const client = createClient({ url: ENGINE })
   const mistakes: [unknown[], RegExp][] = [
     [[{ table: "tasks", wher: "id = 1" }], /no option `wher`/],
-    [["tasks", { where: "id = 1" }], /no option `where`/],
+    [["tasks", { columns: "id" }], /no option `columns`/],
     [[{ table: "tasks", where: "id = $1", values: [null] }], /IS NULL/],
     [["tasks", { params: { team: undefined } }], /cannot be undefined/],
     [["tasks", { params: { offset: "10" } }], /belongs to the protocol/],
