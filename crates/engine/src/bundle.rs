@@ -9,7 +9,7 @@ use sv_model::{Key, Position, SortKey, Xid};
 
 use crate::budget::Budget;
 use crate::event::Candidate;
-use crate::ids::Set;
+use crate::ids::{Map, Set};
 use crate::meter::{HeldRows, Meter};
 use crate::plan::SharedPlan;
 use crate::sorted_candidates::SortedCandidates;
@@ -32,6 +32,32 @@ pub struct Cut {
     pub position: Position,
     pub xid: Xid,
     pub key: SortKey,
+}
+
+/// Unsorted copies of bundles, by their addresses. Each is kept with its original, so that no address is used again.
+#[derive(Default)]
+pub struct Copies(Map<usize, [Arc<Bundle>; 2]>);
+
+impl Copies {
+    /// The copies share their parts wherever the originals do.
+    pub fn of(&mut self, bundle: &Arc<Bundle>, meter: &Meter) -> Arc<Bundle> {
+        let address = Arc::as_ptr(bundle).addr();
+        if let Some([_, copy]) = self.0.get(&address) {
+            return copy.clone();
+        }
+        let sorted = Sorted::new();
+        let copy = Arc::new(match &**bundle {
+            Bundle::Rows { rows, .. } => Bundle::Rows { rows: meter.hold(rows.iter().cloned()), sorted },
+            Bundle::Union { parts, rows, .. } => Bundle::Union {
+                parts: parts.iter().map(|it| self.of(it, meter)).collect(),
+                rows: *rows,
+                sorted,
+            },
+            Bundle::Cuts(cuts) => Bundle::Cuts(cuts.clone()),
+        });
+        self.0.insert(address, [bundle.clone(), copy.clone()]);
+        copy
+    }
 }
 
 impl Bundle {

@@ -20,13 +20,13 @@ use crate::budget::Budget;
 use crate::cohort::Cohort;
 use crate::ids::{CohortId, LoadId, PlanId, SubscriptionId};
 use crate::interface::Reason;
+use crate::live::Live;
 use crate::member::Member;
 use crate::operator::State;
 use crate::page_size::pages_for;
-use crate::pipelines::Pipelines;
 use crate::progress::Progress;
 use crate::requests::Leaving;
-use crate::scheduler::{Job, Task};
+use crate::scheduler::Job;
 use crate::shared::Shared;
 use crate::tuning::Tuning;
 use crate::worker::Worker;
@@ -181,8 +181,8 @@ impl CatchUps {
         self.queue_if_due(worker, class);
     }
 
-    pub fn tick(&mut self, shared: &Shared, worker: &mut Worker) {
-        self.look_for_stalls(shared, worker);
+    pub fn tick(&mut self, shared: &Shared, worker: &mut Worker, writer: &Worker) {
+        self.look_for_stalls(shared, worker, writer);
         for class in Vec::from_iter(self.waiting.keys().copied()) {
             self.queue_if_due(worker, class);
         }
@@ -193,7 +193,7 @@ impl CatchUps {
         if waiting.is_due(&self.tuning, class, worker.now) {
             waiting.is_queued = true;
             self.queues.entry(class.queue()).or_default().classes.push_back(class);
-            worker.scheduler.wake(Task { plan: class.plan, job: Job::FormCohorts });
+            worker.scheduler.wake(worker.task(class.plan, Job::FormCohorts));
         } else if waiting.gathered.is_empty()
             && waiting.newest.is_none()
             && !waiting.expects_more(&self.tuning, worker.now)
@@ -220,7 +220,7 @@ impl CatchUps {
             queue.pages += pages_for(members.len());
             self.waiting_count -= members.len();
             let id = self.running.insert_with_key(|id| {
-                let task = Task { plan: class.plan, job: Job::CatchUp(id) };
+                let task = worker.task(class.plan, Job::CatchUp(id));
                 worker.scheduler.wake(task);
                 (class, Cohort::new(shared, task, class.read_priority(), members))
             });
@@ -235,11 +235,11 @@ impl CatchUps {
         &mut self,
         shared: &Shared,
         worker: &mut Worker,
-        pipelines: &mut Pipelines,
+        live: &mut Live<'_>,
         id: CohortId,
         budget: &mut Budget,
     ) {
-        match self.running.get_mut(id).map(|(_, cohort)| cohort.run(shared, worker, pipelines, budget)) {
+        match self.running.get_mut(id).map(|(_, cohort)| cohort.run(shared, worker, live, budget)) {
             None | Some(Ok(false)) => {}
             Some(Ok(true)) => self.end(worker, id, |_, passed_over| vec![passed_over]),
             Some(Err(reason)) => self.fail(worker, id, reason, false),
@@ -282,7 +282,8 @@ impl CatchUps {
     /// Keeps a load that has met a locked table from holding up the cohorts that need nothing from that table.
     pub fn load_met_lock(&mut self, shared: &Shared, worker: &mut Worker, id: LoadId, is_divided: bool) {
         let load = shared.loads.get(id).expect("the load is under way");
-        for &waiter in &load.waiters {
+        let own = worker.id;
+        for &waiter in load.waiters.iter().filter(|waiter| waiter.worker == own) {
             let Job::CatchUp(id) = waiter.job else { continue };
             if is_divided {
                 // It finds out which of the parts it needs.
@@ -338,7 +339,7 @@ impl CatchUps {
             waiting.separated.push(members);
         }
         self.queue_if_due(worker, class);
-        worker.scheduler.wake(Task { plan: class.plan, job: Job::FormCohorts });
+        worker.scheduler.wake(worker.task(class.plan, Job::FormCohorts));
     }
 
     /// Refuses all the requests of a plan whose last subscription has ended.

@@ -23,6 +23,7 @@ use crate::event::{Candidate, Event};
 use crate::ids::SubscriptionId;
 use crate::interface::{Effect, ReadRequest, Reason};
 use crate::listing::Listing;
+use crate::live::Live;
 use crate::loads::Asker;
 use crate::member::Member;
 use crate::meter::Meter;
@@ -30,7 +31,6 @@ use crate::moved_rows::{MovedRows, Writes};
 use crate::moves::{Failures, Locator, Unlisted};
 use crate::operator::{Advance, Operator, State, Stretch};
 use crate::page_size::{self, pages_for};
-use crate::pipelines::Pipelines;
 use crate::progress::{Progress, Span};
 use crate::reach::Reach;
 use crate::reads::Answer;
@@ -158,7 +158,7 @@ impl Cohort {
         &mut self,
         shared: &Shared,
         worker: &mut Worker,
-        pipelines: &mut Pipelines,
+        live: &mut Live<'_>,
         budget: &mut Budget,
     ) -> Result<bool, Reason> {
         if worker.reads.is_reading(self.task) {
@@ -175,7 +175,7 @@ impl Cohort {
         let mut reading = match self.reading.take() {
             Some(reading) => reading,
             None if shared.tuning.attempts.is_reached_by(self.attempts) => return Err(Reason::TooSlow),
-            None => match self.hydrate(shared, worker, pipelines, budget) {
+            None => match self.hydrate(shared, worker, live, budget) {
                 Some(reading) => reading,
                 None => return Ok(false),
             },
@@ -190,14 +190,14 @@ impl Cohort {
         &mut self,
         shared: &Shared,
         worker: &mut Worker,
-        pipelines: &mut Pipelines,
+        live: &mut Live<'_>,
         budget: &mut Budget,
     ) -> Option<Reading> {
         let (ids, span) = (
             Vec::from_iter(self.members.keys().copied()),
             Span { after: self.start.complete(), through: self.target },
         );
-        let mut reach = pipelines.hydrate(shared, worker, (self.asker(), span), &ids, budget)?;
+        let mut reach = live.hydrate(shared, worker, (self.asker(), span), &ids, budget)?;
         if self.start.cursor().is_some() {
             reach.span = span;
         }

@@ -1,4 +1,4 @@
-//! The state machine: it takes each input to the writer, to the worker, or to one and then the other.
+//! The state machine: it takes each input to the writer, to a worker, or to one and then the other.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,50 +9,56 @@ use sv_query::{Params, Plan};
 use crate::budget::Budget;
 use crate::caches::{Fetch, FetchId};
 use crate::first_sync::FirstSync;
-use crate::ids::{LoadId, PlanId, ReadId, RequestId, SubscriptionId};
+use crate::ids::{LoadId, PlanId, ReadId, RequestId, SubscriptionId, WorkerId};
 use crate::interface::{Effect, Ending, Input, ReadFailure, Reason, Statistics};
+use crate::live::Workers;
 use crate::loads::Asker;
 use crate::member::Member;
 use crate::operator::Place;
-use crate::patience::is_hopeless;
+use crate::patience::{is_hopeless, is_live_patient};
+use crate::pipelines::Pipelines;
 use crate::probe::{Memo, Reader};
 use crate::progress::Progress;
 use crate::reads::Read;
-use crate::scheduler::{Job, Task};
+use crate::scheduler::{Job, Lane, Task};
 use crate::shared::Shared;
 use crate::subscriptions::{Subscription, identity};
 use crate::tasks::Tasks;
+use crate::threads::{OneThread, Share, Threads};
 use crate::tuning::Tuning;
-use crate::worker::Worker;
+use crate::turns::Turns;
 use crate::writer::Writer;
 
 pub struct Engine {
     writer: Writer,
-    worker: Worker,
-    tasks: Tasks,
+    pipelines: Pipelines,
+    workers: Workers,
+    /// Each worker's first syncs and catch-ups.
+    tasks: Vec<Tasks>,
 }
-
-/// Several threads can read what is shared, each with a worker of its own.
-const _: () = {
-    const fn can_be_divided<Read: Sync, Owned: Send>() {}
-    can_be_divided::<Shared, (Worker, Tasks)>()
-};
 
 impl Engine {
     /// It panics if the parts of the tuning do not fit together.
     pub fn new(tuning: Tuning) -> Engine {
+        Engine::with_threads(tuning, Arc::new(OneThread))
+    }
+
+    pub fn with_threads(tuning: Tuning, threads: Arc<dyn Threads>) -> Engine {
         tuning.check();
         let tuning = Arc::new(tuning);
-        let writer = Writer::new(Shared::new(tuning.clone()));
-        Engine { writer, worker: Worker::new(tuning.clone()), tasks: Tasks::new(tuning) }
+        Engine {
+            writer: Writer::new(Shared::new(tuning.clone())),
+            pipelines: Pipelines::default(),
+            workers: Workers::new(&tuning, threads),
+            tasks: (0..tuning.workers).map(|_| Tasks::new(tuning.clone())).collect(),
+        }
     }
 
     /// Takes one input, and returns what the driver must do about it, in order. `now` counts from any fixed
     /// moment and never goes back. It affects when the engine gives up on something, and never an answer.
     pub fn step(&mut self, now: Duration, input: Input) -> Vec<Effect> {
-        let (shared, worker, tasks) = (self.writer.shared(), &mut self.worker, &mut self.tasks);
-        assert!(now >= worker.now, "time has gone back");
-        worker.now = now;
+        let (shared, workers) = (self.writer.shared(), &mut self.workers);
+        workers.set_time(now);
         match input {
             Input::Start(checkpoint) => {
                 self.clear(checkpoint.position, Ending::Restarted);
@@ -62,42 +68,76 @@ impl Engine {
             Input::Subscribe { query, plan, params } => self.subscribe(query, *plan, params),
             Input::Unsubscribe(id) => self.end(id, Ending::Unsubscribed),
             Input::FirstSync { request, subscription, at, after, subset } => {
-                match worker.subscriptions.get(subscription) {
-                    None => worker.refuse(request, Reason::Ended),
-                    Some(&Subscription { plan, .. }) => {
-                        let task = Task { plan, job: Job::FirstSync(request) };
+                match workers.owner_of(subscription).zip(workers.subscription(subscription)) {
+                    None => workers.writer.refuse(request, Reason::Ended),
+                    Some((worker, &Subscription { plan, .. })) => {
+                        let task = Task { worker, plan, job: Job::FirstSync(request) };
                         let asker =
                             Asker { task, priority: Priority::FirstSync, subscription: Some(subscription) };
                         let first_sync =
                             FirstSync::new(shared, request, Place { asker, subscription, at, after, subset });
-                        tasks.add_first_sync(worker, request, first_sync);
+                        self.tasks[worker.number()].add_first_sync(
+                            workers.get_mut(worker),
+                            request,
+                            first_sync,
+                        );
                     }
                 }
             }
             Input::CatchUp { request, subscription, from } => {
-                tasks.catch_ups.request(shared, worker, Member::new(request, subscription, from), None)
+                self.catch_up(Member::new(request, subscription, from), None)
             }
             Input::NextPage { request, subscription, from, earlier_pages } => {
-                let member = Member { earlier_pages, ..Member::new(request, subscription, from) };
-                tasks.catch_ups.request(shared, worker, member, None)
+                self.catch_up(Member { earlier_pages, ..Member::new(request, subscription, from) }, None)
             }
             Input::Hydrate { request, subscription } => {
                 let member = Member::new(request, subscription, Progress::Through(shared.frontier()));
-                tasks.catch_ups.request(shared, worker, member, Some(subscription))
+                self.catch_up(member, Some(subscription))
             }
             Input::Await(id) => {
-                if let Some(&Subscription { plan, delivered: Some(_), .. }) = worker.subscriptions.get(id) {
-                    tasks.pipelines.of(plan).deliveries.await_frontier(shared, worker, id);
+                if let Some((worker, mut live)) = workers.owner_of(id).map(|it| workers.with_live(it)) {
+                    live.await_frontier(shared, worker, id);
                 }
             }
-            Input::Page { read, page } => worker.take_page(read, page),
+            Input::Page { read, page } => {
+                if workers.get(read.worker()).reads.get(read).is_some() {
+                    workers.iter_mut().for_each(|worker| worker.reads.unanswered_since = None);
+                    workers.get_mut(read.worker()).take_page(read, page);
+                }
+            }
             Input::ReadFailed { read, failure } => self.read_failed(read, failure),
             Input::Fetched(id, fetched) => self.writer.take_fetched(id, fetched),
             Input::Tick => self.tick(),
             Input::Work => self.work(),
         }
-        self.writer.take_requests(&mut self.worker);
-        std::mem::take(&mut self.worker.effects)
+        self.settle();
+        std::mem::take(&mut self.workers.writer.effects)
+    }
+
+    /// A step in which all the workers that have work run at once. `drive` is called for each of them, on one of the
+    /// engine's [`Threads`], and takes as many turns as it likes. The writer has no turn: [`Input::Work`] gives it those.
+    pub fn work_together(&mut self, now: Duration, drive: impl Fn(Turns<'_>) + Sync) -> Vec<Effect> {
+        self.workers.set_time(now);
+        let (shared, threads, drive) = (self.writer.shared(), self.workers.threads.clone(), &drive);
+        let all = self.workers.split().1.zip(&mut self.tasks);
+        let all = all.map(|((worker, live), tasks)| Turns { shared, worker, live, tasks });
+        threads.run(all.filter(Turns::has_work).map(|it| Box::new(move || drive(it)) as Share<'_>).collect());
+        self.settle();
+        std::mem::take(&mut self.workers.writer.effects)
+    }
+
+    /// Has the writer do all that the workers have asked of it. That must come before it makes any change of its own.
+    fn settle(&mut self) {
+        let Engine { writer, pipelines, workers, .. } = self;
+        workers.collect();
+        if workers.writer.requests.is_empty() && workers.writer.to_hydrate.is_empty() {
+            return;
+        }
+        writer.take_requests(&mut workers.writer);
+        for (plan, views) in std::mem::take(&mut workers.writer.to_hydrate) {
+            pipelines.of(plan).hydrate_later(writer.shared(), workers, views);
+        }
+        workers.collect();
     }
 
     fn shared(&self) -> &Shared {
@@ -105,7 +145,7 @@ impl Engine {
     }
 
     fn reader(&self, id: SubscriptionId) -> Option<Reader<'_>> {
-        self.worker.reader(self.shared(), id)
+        self.workers.get(self.workers.owner_of(id)?).reader(self.shared(), id)
     }
 
     /// The next call to the store that would fill a cache. The driver must answer each with [`Input::Fetched`]. One that never
@@ -116,17 +156,28 @@ impl Engine {
 
     /// Whether [`Input::Work`] has anything to do.
     pub fn has_work(&self) -> bool {
-        self.worker.scheduler.has_work()
+        self.workers.iter().any(|worker| worker.scheduler.has_work())
+    }
+
+    /// How many workers would run in [`Engine::work_together`].
+    pub fn busy_workers(&self) -> usize {
+        self.workers.iter().filter(|it| it.id != WorkerId::WRITER && it.scheduler.has_work()).count()
+    }
+
+    /// On one thread, the writer and the workers take turns as if they had one scheduler.
+    fn next_turn(&self) -> Option<((u64, Lane), WorkerId)> {
+        self.workers.iter().filter_map(|worker| Some((worker.scheduler.next()?, worker.id))).min()
     }
 
     /// The plan that the next [`Input::Work`] is for, so that the driver can charge the time to it.
     pub fn next_plan(&self) -> Option<&Arc<Plan>> {
-        Some(&self.shared().plans.find(self.worker.scheduler.next_plan()?)?.plan)
+        let ((_, lane), _) = self.next_turn()?;
+        Some(&self.shared().plans.find(lane.plan())?.plan)
     }
 
     /// The work of all its turns so far, in units of about a hash lookup.
     pub fn work_done(&self) -> u64 {
-        self.worker.counters.work
+        self.workers.iter().map(|worker| worker.counters.work).sum()
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -148,17 +199,17 @@ impl Engine {
 
     /// The position up to which a subscription has been given every event, or `None` if it is not live.
     pub fn position_of(&self, id: SubscriptionId) -> Option<Position> {
-        self.tasks.pipelines.position_of(self.shared(), &self.worker, id)
+        self.workers.position_of(self.shared(), id)
     }
 
     pub fn plan_of(&self, id: SubscriptionId) -> Option<PlanId> {
-        self.worker.subscriptions.get(id).map(|it| it.plan)
+        self.workers.subscription(id).map(|it| it.plan)
     }
 
     /// The plans that have work in hand, each with a position that all its live subscriptions have reached. All other
     /// live subscriptions are at the frontier.
     pub fn held_back(&self) -> impl Iterator<Item = (PlanId, Position)> {
-        self.tasks.pipelines.held_back()
+        self.workers.busy_plans().into_iter().filter_map(|plan| Some((plan, self.workers.held_back(plan)?)))
     }
 
     /// Whether the subscription has this very plan, and these constants.
@@ -168,7 +219,9 @@ impl Engine {
 
     /// The first sync, if the page of a read is for only that one. It keeps none of the rows once it has answered.
     pub fn first_sync_of(&self, read: ReadId) -> Option<RequestId> {
-        let Job::FirstSync(request) = self.worker.reads.get(read)?.task.job else { return None };
+        let Job::FirstSync(request) = self.workers.get(read.worker()).reads.get(read)?.task.job else {
+            return None;
+        };
         Some(request)
     }
 
@@ -184,99 +237,116 @@ impl Engine {
 
     pub fn statistics(&self) -> Statistics {
         let Shared { tuning, views, empty, own_rows, .. } = self.shared();
-        let (limits, subscriptions) = (&tuning.limits, &self.worker.subscriptions);
+        let (limits, subscriptions) = (&tuning.limits, self.workers.subscription_count());
         Statistics {
-            subscriptions: subscriptions.count(),
+            subscriptions,
             views: views.count(),
             view_bytes: views.bytes(),
             view_history_bytes: views.history_bytes(),
             empty_group_bytes: empty.bytes(),
             own_row_bytes: own_rows.bytes(),
-            is_nearly_full: subscriptions.count() > limits.max_subscriptions / 10 * 9
-                || views.bytes().max(2 * subscriptions.constant_bytes()) > limits.view_bytes / 10 * 9,
+            is_nearly_full: subscriptions > limits.max_subscriptions / 10 * 9
+                || views.bytes().max(2 * self.constant_bytes()) > limits.view_bytes / 10 * 9,
             buffered_bytes: self.buffered_bytes(),
-            window_bytes: self.worker.windows.bytes(),
-            catching_up: self.tasks.catch_ups.count(),
-            counters: self.worker.counters,
+            window_bytes: self.workers.iter().map(|worker| worker.windows.bytes()).sum::<usize>(),
+            catching_up: self.tasks.iter().map(|tasks| tasks.catch_ups.count()).sum(),
+            counters: self.workers.iter().map(|worker| worker.counters).sum(),
         }
     }
 
     /// The memory of the rows that live delivery has in hand.
     pub fn buffered_bytes(&self) -> usize {
-        self.tasks.pipelines.bytes()
+        self.pipelines.bytes(&self.workers)
     }
 
     /// The bound on that, which is more than `buffer_bytes` during a large transaction and just after it.
     pub fn buffer_limit(&self) -> usize {
-        self.tasks.pipelines.limit(self.shared())
+        self.pipelines.limit(self.shared())
+    }
+
+    fn constant_bytes(&self) -> usize {
+        self.workers.iter().map(|worker| worker.subscriptions.constant_bytes()).sum()
     }
 
     /// Forgets every subscription and view.
     fn clear(&mut self, frontier: Position, ending: Ending) {
-        let all: Vec<_> = self.worker.subscriptions.iter().map(|(id, _)| id).collect();
-        all.into_iter().for_each(|id| self.end(id, ending));
-        self.writer.clear(&mut self.worker, frontier);
+        self.workers.subscription_ids().into_iter().for_each(|id| self.end(id, ending));
+        self.writer.clear(&mut self.workers.writer, frontier);
     }
 
     fn follow(&mut self, batch: &Arc<Batch>) {
         assert!((batch.epoch, batch.from) == (self.epoch(), self.mark()), "the log has a gap");
         for catalog in batch.transactions.iter().filter_map(|transaction| transaction.catalog.as_ref()) {
             let before = self.writer.migrate(catalog.clone());
-            for (id, ending) in self.worker.ended_by_migration(self.shared(), &before) {
-                self.end(id, ending);
-            }
+            let ended = self.workers.iter().flat_map(|it| it.ended_by_migration(self.shared(), &before));
+            Vec::from_iter(ended).into_iter().for_each(|(id, ending)| self.end(id, ending));
         }
         let changed = self.writer.apply(batch);
-        self.tasks.pipelines.follow(self.writer.shared(), &mut self.worker, batch, changed);
+        self.pipelines.follow(self.writer.shared(), &mut self.workers, batch, changed);
     }
 
     fn subscribe(&mut self, query: u64, plan: Plan, params: Params) {
-        let Engine { writer, worker: Worker { subscriptions, effects, .. }, .. } = self;
-        let shared @ Shared { tuning, epoch, catalog, .. } = writer.shared();
-        if subscriptions.count() >= tuning.limits.max_subscriptions
-            || subscriptions.constant_bytes() > tuning.limits.constant_bytes()
+        let shared @ Shared { tuning, epoch, catalog, .. } = self.shared();
+        if self.workers.subscription_count() >= tuning.limits.max_subscriptions
+            || self.constant_bytes() > tuning.limits.constant_bytes()
         {
             return;
         }
         let (identity, began) = (identity(*epoch, catalog, query, &plan), shared.frontier());
+        let Engine { writer, workers, .. } = self;
         let (plan, delivered, fell_behind) = (writer.share_plan(plan), None, None);
-        let id = subscriptions.insert(Subscription { plan, params, identity, began, delivered, fell_behind });
-        let params = &subscriptions.get(id).expect("it was just added").params;
+        let subscription = Subscription { plan, params, identity, began, delivered, fell_behind };
+        let id = workers.add(&writer.shared().tuning, subscription);
+        let params = &workers.subscription(id).expect("it was just added").params;
         let is_new_plan = writer.add_subscriber(plan, id, params);
         let plan = writer.shared().plans.get(plan).plan.clone();
-        effects.push(Effect::Subscribed { subscription: id, identity, plan, is_new_plan });
+        workers.writer.effects.push(Effect::Subscribed { subscription: id, identity, plan, is_new_plan });
     }
 
     fn end(&mut self, id: SubscriptionId, ending: Ending) {
-        let Engine { writer, worker, tasks } = self;
-        let Some(Subscription { plan, params, .. }) = worker.subscriptions.remove(id) else { return };
-        worker.effects.push(Effect::Ended { subscription: id, ending });
-        tasks.forget(worker, plan, id);
+        let Engine { writer, pipelines, workers, tasks } = self;
+        let Some(Subscription { plan, params, .. }) = workers.remove(id) else { return };
+        workers.writer.effects.push(Effect::Ended { subscription: id, ending });
         if writer.remove_subscriber(plan, id, &params) {
-            tasks.close(writer.shared(), worker, plan);
-            writer.take_requests(worker);
+            pipelines.close(workers, plan);
+            for ((worker, mut live), tasks) in workers.split().1.zip(tasks) {
+                tasks.close(worker, &mut live, plan);
+            }
+            self.settle();
+        }
+    }
+
+    fn catch_up(&mut self, member: Member, only: Option<SubscriptionId>) {
+        let Engine { writer, workers, tasks, .. } = self;
+        match workers.owner_of(member.subscription) {
+            None => workers.writer.refuse(member.request, Reason::Ended),
+            Some(id) => {
+                tasks[id.number()].catch_ups.request(writer.shared(), workers.get_mut(id), member, only)
+            }
         }
     }
 
     fn work(&mut self) {
-        let Some(lane) = self.worker.scheduler.begin_turn() else { return };
-        let turn = self.shared().tuning.turn.get();
-        let mut budget = Budget::new(turn);
+        let Some(((wait, _), id)) = self.next_turn() else { return };
+        self.workers.iter_mut().for_each(|worker| worker.scheduler.wait(wait));
+        if id != WorkerId::WRITER {
+            let ((worker, live), tasks) = (self.workers.with_live(id), &mut self.tasks[id.number()]);
+            return Turns { shared: self.writer.shared(), worker, live, tasks }.take_one();
+        }
+        let lane = self.workers.writer.scheduler.begin_turn().expect("it has the next turn");
+        let mut budget = Budget::new(self.shared().tuning.turn.get());
         while !budget.is_spent()
-            && let Some(task) = self.worker.scheduler.next_task(lane)
+            && let Some(task) = self.workers.writer.scheduler.next_task(lane)
         {
             budget.charge(1);
             match task.job {
-                Job::Load(id) => (self.writer.run_load(&mut self.worker, task, &mut budget))
+                Job::Load(id) => (self.writer.run_load(&mut self.workers.writer, task, &mut budget))
                     .unwrap_or_else(|reason| self.fail_load(id, reason)),
-                _ => self.tasks.run(self.writer.shared(), &mut self.worker, task, &mut budget),
+                _ => self.pipelines.run(self.writer.shared(), &mut self.workers, task, &mut budget),
             }
-            self.writer.take_requests(&mut self.worker);
+            self.settle();
         }
-        let (Shared { tuning, plans, .. }, work) = (self.writer.shared(), budget.used_of(turn));
-        tuning.turn.count(budget.is_spent());
-        self.worker.counters.work += work as u64;
-        self.worker.scheduler.end_turn(lane, work, |plan| plans.subscriptions_of(plan));
+        self.workers.writer.end_turn(self.writer.shared(), lane, &budget);
     }
 
     fn tick(&mut self) {
@@ -284,51 +354,77 @@ impl Engine {
         if views.bytes() > 2 * tuning.limits.view_bytes {
             self.clear(self.shared().frontier(), Ending::ViewsOutgrewMemory);
         }
-        let Engine { writer, worker, tasks } = self;
-        writer.advance_horizon(worker.now);
-        tasks.tick(writer.shared(), worker);
-        writer.take_requests(worker);
-        writer.trim(worker);
+        self.writer.advance_horizon(self.workers.writer.now);
+        self.pipelines.tick(self.writer.shared(), &mut self.workers);
+        let (writer, workers) = self.workers.split();
+        for ((worker, _), tasks) in workers.zip(&mut self.tasks) {
+            tasks.tick(self.writer.shared(), worker, writer);
+        }
+        self.settle();
+        self.writer.trim(&mut self.workers.writer);
     }
 
     fn read_failed(&mut self, read: ReadId, failure: ReadFailure) {
-        let Some(&Read { task, began, .. }) = self.worker.reads.get(read) else { return };
-        self.worker.reads.unanswered_since.get_or_insert(began);
-        match task.job {
-            Job::Load(id) => self.read_of_load_failed(id, read, failure),
-            _ => self.tasks.read_failed(self.writer.shared(), &mut self.worker, read, failure),
+        let Some(&Read { task, began, .. }) = self.workers.get(read.worker()).reads.get(read) else { return };
+        self.workers.iter_mut().for_each(|worker| _ = worker.reads.unanswered_since.get_or_insert(began));
+        let shared = self.writer.shared();
+        match (task.job, task.worker) {
+            (Job::Load(id), _) => self.read_of_load_failed(id, read, failure),
+            (_, WorkerId::WRITER) => self.pipelines.read_failed(shared, &mut self.workers, read, failure),
+            (_, id) => {
+                let (worker, mut live) = self.workers.with_live(id);
+                self.tasks[id.number()].read_failed(shared, worker, &mut live, read, failure)
+            }
         }
     }
 
     /// Retries the read for as long as somebody has the patience to wait for it.
     fn read_of_load_failed(&mut self, id: LoadId, read: ReadId, failure: ReadFailure) {
-        let Engine { writer, worker, tasks } = self;
         if failure == ReadFailure::Locked {
-            let is_divided = writer.meet_lock(worker, id);
-            tasks.catch_ups.load_met_lock(writer.shared(), worker, id, is_divided);
-            writer.take_requests(worker);
-            if worker.reads.get(read).is_none() {
-                return;
+            let is_divided = self.writer.meet_lock(&mut self.workers.writer, id);
+            for ((worker, _), tasks) in self.workers.split().1.zip(&mut self.tasks) {
+                tasks.catch_ups.load_met_lock(self.writer.shared(), worker, id, is_divided);
             }
+            self.settle();
         }
+        let Engine { writer, pipelines, workers, tasks } = self;
+        let Some(waited) = workers.writer.reads.get(read).map(|it| workers.writer.now - it.began) else {
+            return;
+        };
         let load = writer.shared().loads.get(id).expect("it has a read");
         if failure == ReadFailure::TooOld && load.is_of_rows() {
             return self.fail_load(id, Reason::StoreIsAhead);
         } else if is_hopeless(load.task(id), load.asker.task, failure) {
             return self.fail_load(id, Reason::ReadFailed);
         }
-        let waiters = Vec::from_iter(load.waiters.iter().copied());
-        let (patient, impatient) = tasks.end_impatient(writer.shared(), worker, waiters, read, failure);
-        impatient.into_iter().for_each(|waiter| writer.stop_waiting(id, waiter));
-        match patient.is_empty() {
-            true => writer.end_load(worker, id, false),
-            false => worker.effects.push(worker.reads.retry(read, &writer.shared().tuning)),
+        let (shared, waiters) = (writer.shared(), Vec::from_iter(load.waiters.iter().copied()));
+        let mut impatient = Vec::new();
+        for own in waiters.chunk_by(|a, b| a.worker == b.worker) {
+            if own[0].worker != WorkerId::WRITER {
+                let (worker, mut live) = workers.with_live(own[0].worker);
+                let tasks = &mut tasks[worker.id.number()];
+                impatient.extend(
+                    tasks.end_impatient(shared, worker, &mut live, own.to_vec(), (failure, waited)).1,
+                );
+            } else if !is_live_patient(shared, failure, waited) {
+                own.iter().for_each(|task| pipelines.fail(shared, workers, *task));
+                impatient.extend(own);
+            }
+        }
+        impatient.iter().for_each(|waiter| writer.stop_waiting(id, *waiter));
+        let own = &mut workers.writer;
+        match impatient.len() == waiters.len() {
+            true => writer.end_load(own, id, false),
+            false => own.effects.push(own.reads.retry(read, &writer.shared().tuning)),
         }
     }
 
     fn fail_load(&mut self, id: LoadId, reason: Reason) {
-        if let Some(asker) = self.writer.fail_load(&mut self.worker, id) {
-            self.tasks.fail(self.writer.shared(), &mut self.worker, asker, reason, true);
+        let Some(asker) = self.writer.fail_load(&mut self.workers.writer, id) else { return };
+        if asker.worker == WorkerId::WRITER {
+            return self.pipelines.fail(self.writer.shared(), &mut self.workers, asker);
         }
+        let (worker, mut live) = self.workers.with_live(asker.worker);
+        self.tasks[asker.worker.number()].fail(worker, &mut live, asker, reason, true);
     }
 }

@@ -3,8 +3,8 @@
 use crate::budget::Budget;
 use crate::ids::RequestId;
 use crate::interface::{Effect, Reason};
+use crate::live::Live;
 use crate::operator::{Opening, Operator, Place, ResultPage};
-use crate::pipelines::Pipelines;
 use crate::progress::Span;
 use crate::reach::Reach;
 use crate::scheduler::Task;
@@ -44,10 +44,10 @@ impl FirstSync {
         &mut self,
         shared: &Shared,
         worker: &mut Worker,
-        pipelines: &mut Pipelines,
+        live: &mut Live<'_>,
         budget: &mut Budget,
     ) -> Result<bool, Reason> {
-        let Some((rows, more)) = self.read(shared, worker, pipelines, budget)? else { return Ok(false) };
+        let Some((rows, more)) = self.read(shared, worker, live, budget)? else { return Ok(false) };
         worker.effects.push(Effect::Synced { request: self.request, rows, more });
         Ok(true)
     }
@@ -56,14 +56,13 @@ impl FirstSync {
         &mut self,
         shared: &Shared,
         worker: &mut Worker,
-        pipelines: &mut Pipelines,
+        live: &mut Live<'_>,
         budget: &mut Budget,
     ) -> Result<Option<ResultPage>, Reason> {
         let Place { asker, subscription: id, .. } = self.place;
         worker.subscriptions.get(id).ok_or(Reason::Ended)?;
         let operator = Operator::of(shared.plans.get(asker.task.plan));
-        let cached =
-            operator.cached(shared, worker, &self.place, || pipelines.position_of(shared, worker, id));
+        let cached = operator.cached(shared, worker, &self.place, || live.position_of(shared, worker, id));
         if cached.is_some() || worker.reads.is_reading(asker.task) {
             return Ok(cached);
         }
@@ -74,7 +73,7 @@ impl FirstSync {
         let held = match &mut self.held {
             Some(held) => held,
             None if shared.tuning.attempts.is_reached_by(self.attempts) => return Err(Reason::TooSlow),
-            None => match pipelines.hydrate(shared, worker, (asker, self.span), &[id], budget) {
+            None => match live.hydrate(shared, worker, (asker, self.span), &[id], budget) {
                 Some(reach) => {
                     self.held.insert(Held { reach, held_at: shared.tick, opening: operator.open() })
                 }

@@ -245,9 +245,23 @@ pub struct Statistics {
     pub counters: Counters,
 }
 
-/// How often things have happened since the engine started.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Counters {
+macro_rules! counters {
+    ($($(#[$about:meta])* pub $name:ident: u64,)*) => {
+        /// How often things have happened since the engine started.
+        #[derive(Clone, Copy, Debug, Default)]
+        pub struct Counters {
+            $($(#[$about])* pub $name: u64,)*
+        }
+
+        impl std::iter::Sum for Counters {
+            fn sum<I: Iterator<Item = Counters>>(of_workers: I) -> Counters {
+                of_workers.fold(Counters::default(), |a, b| Counters { $($name: a.$name + b.$name,)* })
+            }
+        }
+    };
+}
+
+counters! {
     /// The work of all turns, in units of about a hash lookup.
     pub work: u64,
     pub views_extended: u64,

@@ -11,8 +11,9 @@
 //! changed rows ────────────────────────────────────┘
 //! ```
 //!
-//! Its state is in two parts. One *writer* owns all that does not depend on the subscriber, such as the views. A *worker*
-//! owns the subscriptions, and its tasks only read the rest. There is one worker so far, on the writer's thread.
+//! Its state is in two parts. One *writer* owns all that does not depend on the subscriber, such as the views. *Workers*
+//! own the subscriptions, and only read the rest. The writer and the workers take turns, and the workers can all
+//! [work at once](Engine::work_together) on threads that the driver lends.
 //!
 //! The modules are best read in this order.
 //!
@@ -85,9 +86,11 @@ mod sorted_candidates;
 mod subscriptions;
 mod subset;
 mod tasks;
+mod threads;
 mod tournament;
 mod trail;
 mod tuning;
+mod turns;
 mod views;
 mod window;
 mod worker;
@@ -103,4 +106,6 @@ pub use interface::{
 };
 pub use progress::Progress;
 pub use subset::SubsetRead;
+pub use threads::{OneThread, Share, Threads};
 pub use tuning::{Limits, Pace, TICK, Threshold, Tuning};
+pub use turns::Turns;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use slotmap::SlotMap;
 use sv_model::{Cursor, Group, Item, Position, Priority, Want};
 
-use crate::ids::{LoadId, Map, Set, SubscriptionId, ViewId};
+use crate::ids::{LoadId, Map, Set, SubscriptionId, ViewId, WorkerId};
 use crate::interface::{ReadRequest, Reason};
 use crate::plan::SharedPlan;
 use crate::progress::Span;
@@ -79,7 +79,7 @@ impl Load {
     }
 
     pub fn task(&self, id: LoadId) -> Task {
-        Task { plan: self.asker.task.plan, job: Job::Load(id) }
+        Task { worker: WorkerId::WRITER, plan: self.asker.task.plan, job: Job::Load(id) }
     }
 
     pub fn is_of_rows(&self) -> bool {

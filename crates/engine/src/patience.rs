@@ -37,17 +37,25 @@ pub fn is_patient(
     let (tuning, lease) = (&shared.tuning, shared.tuning.limits.lease);
     let is_short = || !tuning.short_outage.is_reached_by(waited);
     match task.job {
+        Job::Locate | Job::Move(_) | Job::Deliver { .. } => is_live_patient(shared, failure, waited),
         _ if failure == ReadFailure::Unreachable => is_short(),
         Job::FirstSync(_) if failure == ReadFailure::HistoryAway => {
             !tuning.history_outage.is_reached_by(waited)
         }
-        Job::Locate | Job::Move(_) | Job::Deliver { .. } => waited < lease,
         _ if gives_way(catch_ups, task, failure).is_some() => is_short(),
         Job::CatchUp(id) if failure == ReadFailure::Unavailable && catch_ups.was_live(id) => {
             waited < live_patience(shared, worker)
         }
         Job::CatchUp(id) if catch_ups.priority_of(id) == Some(Priority::Move) => waited < 2 * lease,
         _ => is_short(),
+    }
+}
+
+/// The same for a task of live delivery.
+pub fn is_live_patient(Shared { tuning, .. }: &Shared, failure: ReadFailure, waited: Duration) -> bool {
+    match failure {
+        ReadFailure::Unreachable => !tuning.short_outage.is_reached_by(waited),
+        _ => waited < tuning.limits.lease,
     }
 }
 

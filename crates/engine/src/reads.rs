@@ -6,7 +6,7 @@ use std::time::Duration;
 use slotmap::SlotMap;
 use sv_model::{Cursor, Group, Page};
 
-use crate::ids::{Map, ReadId};
+use crate::ids::{Map, ReadId, WorkerId};
 use crate::interface::{Effect, ReadRequest};
 use crate::scheduler::Task;
 use crate::tuning::Tuning;
@@ -46,8 +46,8 @@ enum Outstanding {
     Answered(Answer),
 }
 
-#[derive(Default)]
 pub struct Reads {
+    worker: WorkerId,
     reads: SlotMap<ReadId, Read>,
     by_task: Map<Task, Outstanding>,
     /// When a read began that has failed, if the store has answered none since the failure.
@@ -55,16 +55,16 @@ pub struct Reads {
 }
 
 impl Reads {
+    pub fn new(worker: WorkerId) -> Reads {
+        Reads { worker, reads: SlotMap::default(), by_task: Map::default(), unanswered_since: None }
+    }
+
     pub fn get(&self, id: ReadId) -> Option<&Read> {
-        self.reads.get(id)
+        self.reads.get(id.toggle(self.worker))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Read> {
         self.reads.values()
-    }
-
-    pub fn count(&self) -> usize {
-        self.reads.len()
     }
 
     pub fn is_reading(&self, task: Task) -> bool {
@@ -80,6 +80,7 @@ impl Reads {
     pub fn start(&mut self, task: Task, request: ReadRequest, now: Duration) -> Effect {
         assert!(!request.groups.is_empty(), "a read names at least one group");
         let read = self.reads.insert(Read { task, request: request.clone(), began: now, pause: None });
+        let read = read.toggle(self.worker);
         let earlier = self.by_task.insert(task, Outstanding::Asked(read));
         assert!(earlier.is_none(), "a task has one read at a time");
         Effect::Read { read, request, delay: Duration::ZERO }
@@ -87,7 +88,7 @@ impl Reads {
 
     /// Asks again after a pause, which doubles each time. This is the only place where a read is retried.
     pub fn retry(&mut self, id: ReadId, tuning: &Tuning) -> Effect {
-        let read = &mut self.reads[id];
+        let read = &mut self.reads[id.toggle(self.worker)];
         tuning.first_pause.count(read.pause.is_none());
         let delay = read.pause.map_or(tuning.first_pause.get(), |last| tuning.longest_pause.cap(2 * last));
         read.pause = Some(delay);
@@ -96,8 +97,8 @@ impl Reads {
 
     /// Keeps the page for its task, and returns the task.
     pub fn answer(&mut self, id: ReadId, page: Page) -> Task {
-        let Read { task, request, .. } = self.reads.remove(id).expect("the read is under way");
-        self.unanswered_since = None;
+        let Read { task, request, .. } =
+            self.reads.remove(id.toggle(self.worker)).expect("the read is under way");
         self.by_task.insert(task, Outstanding::Answered(Answer { asked: request.groups, page }));
         task
     }
@@ -113,7 +114,7 @@ impl Reads {
     /// Forgets the task's read or its page.
     pub fn cancel(&mut self, task: Task) -> Option<Effect> {
         let Outstanding::Asked(id) = self.by_task.remove(&task)? else { return None };
-        self.reads.remove(id);
+        self.reads.remove(id.toggle(self.worker));
         Some(Effect::CancelRead(id))
     }
 }

@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use crate::ids::{CohortId, LoadId, Map, MoveId, PageId, PlanId, RequestId, SubscriptionId};
+use crate::ids::{CohortId, LoadId, Map, MoveId, PageId, PlanId, RequestId, SubscriptionId, WorkerId};
 
 /// Small deliveries get this many times the share of any other class.
 const SMALL_DELIVERY_SHARE: u64 = 8;
@@ -20,6 +20,7 @@ const LARGEST_PLAN_SHARE: usize = 16;
 /// that has nothing to do, or that no longer exists, is harmless.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Task {
+    pub worker: WorkerId,
     pub plan: PlanId,
     pub job: Job,
 }
@@ -74,6 +75,12 @@ enum Class {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Lane(Class, PlanId);
 
+impl Lane {
+    pub fn plan(self) -> PlanId {
+        self.1
+    }
+}
+
 impl Task {
     fn lane(self) -> Lane {
         let class = match self.job {
@@ -86,8 +93,11 @@ impl Task {
     }
 }
 
-#[derive(Default)]
+/// The writer has one, and so has each worker.
 pub struct Scheduler {
+    worker: WorkerId,
+    /// Other workers' tasks that have been woken here.
+    foreign: Vec<Task>,
     /// A lane is here for as long as it has tasks or is taking its turn.
     queues: Map<Lane, VecDeque<Job>>,
     /// The lanes that wait for a turn, by the virtual time at which they are due.
@@ -97,12 +107,24 @@ pub struct Scheduler {
 }
 
 impl Scheduler {
+    pub fn new(worker: WorkerId) -> Scheduler {
+        let (foreign, queues, due, now) = Default::default();
+        Scheduler { worker, foreign, queues, due, now }
+    }
+
+    pub fn take_foreign(&mut self) -> Vec<Task> {
+        std::mem::take(&mut self.foreign)
+    }
+
     pub fn has_work(&self) -> bool {
         !self.due.is_empty()
     }
 
     pub fn wake(&mut self, task: Task) {
-        self.queue(task.lane()).push_back(task.job);
+        match task.worker == self.worker {
+            true => self.queue(task.lane()).push_back(task.job),
+            false => self.foreign.push(task),
+        }
     }
 
     /// A task whose turn ended before its work did goes on first in its lane's next turn.
@@ -123,9 +145,14 @@ impl Scheduler {
         })
     }
 
-    /// The plan whose turn is next.
-    pub fn next_plan(&self) -> Option<PlanId> {
-        self.due.first().map(|(_, Lane(_, plan))| *plan)
+    /// The lane whose turn is next, and how far off that is in virtual time.
+    pub fn next(&self) -> Option<(u64, Lane)> {
+        self.due.first().map(|(due, lane)| (due - self.now, *lane))
+    }
+
+    /// Lets virtual time pass while another scheduler on the same thread has its turn. No lane may be due sooner.
+    pub fn wait(&mut self, time: u64) {
+        self.now += time;
     }
 
     pub fn begin_turn(&mut self) -> Option<Lane> {
@@ -135,7 +162,7 @@ impl Scheduler {
     }
 
     pub fn next_task(&mut self, lane: Lane) -> Option<Task> {
-        Some(Task { plan: lane.1, job: self.queues.get_mut(&lane)?.pop_front()? })
+        Some(Task { worker: self.worker, plan: lane.1, job: self.queues.get_mut(&lane)?.pop_front()? })
     }
 
     pub fn end_turn(&mut self, lane: Lane, work: usize, subscriptions_of: impl Fn(PlanId) -> usize) {

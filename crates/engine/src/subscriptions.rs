@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use slotmap::SlotMap;
+use slotmap::SecondaryMap;
 use sv_model::{Catalog, Epoch, Position};
 use sv_query::{Params, Plan};
 
-use crate::ids::{PlanId, SubscriptionId};
+use crate::ids::{Map, PlanId, SubscriptionId};
 use crate::interface::{Ending, Identity};
 
 pub struct Subscription {
@@ -22,9 +22,12 @@ pub struct Subscription {
     pub fell_behind: Option<Duration>,
 }
 
+/// Those of one worker.
 #[derive(Default)]
 pub struct Subscriptions {
-    entries: SlotMap<SubscriptionId, Subscription>,
+    /// They are boxed, since the other workers' subscriptions leave gaps.
+    entries: SecondaryMap<SubscriptionId, Box<Subscription>>,
+    count_by_plan: Map<PlanId, usize>,
     constant_bytes: usize,
 }
 
@@ -44,15 +47,19 @@ impl Subscriptions {
     }
 
     pub fn get(&self, id: SubscriptionId) -> Option<&Subscription> {
-        self.entries.get(id)
+        self.entries.get(id).map(Box::as_ref)
     }
 
     pub fn get_mut(&mut self, id: SubscriptionId) -> Option<&mut Subscription> {
-        self.entries.get_mut(id)
+        self.entries.get_mut(id).map(Box::as_mut)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (SubscriptionId, &Subscription)> {
-        self.entries.iter()
+        self.entries.iter().map(|(id, subscription)| (id, &**subscription))
+    }
+
+    pub fn has_any_of(&self, plan: PlanId) -> bool {
+        self.count_by_plan.contains_key(&plan)
     }
 
     /// The subscription's constants, if it is live and has yet to be given the transaction at this position.
@@ -61,13 +68,18 @@ impl Subscriptions {
         (subscription.delivered? < position).then_some(&subscription.params)
     }
 
-    pub fn insert(&mut self, subscription: Subscription) -> SubscriptionId {
+    pub fn insert(&mut self, id: SubscriptionId, subscription: Subscription) {
         self.constant_bytes += constant_bytes(&subscription.params);
-        self.entries.insert(subscription)
+        *self.count_by_plan.entry(subscription.plan).or_default() += 1;
+        self.entries.insert(id, subscription.into());
     }
 
     pub fn remove(&mut self, id: SubscriptionId) -> Option<Subscription> {
-        self.entries.remove(id).inspect(|removed| self.constant_bytes -= constant_bytes(&removed.params))
+        let removed = *self.entries.remove(id)?;
+        self.constant_bytes -= constant_bytes(&removed.params);
+        let others = self.count_by_plan.remove(&removed.plan).expect("it was counted") - 1;
+        self.count_by_plan.extend((others > 0).then_some((removed.plan, others)));
+        Some(removed)
     }
 }
 

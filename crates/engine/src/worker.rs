@@ -6,22 +6,26 @@ use std::time::Duration;
 
 use sv_model::{Catalog, Page, Position, Priority, Want};
 
-use crate::ids::{Map, ReadId, RequestId, SubscriptionId};
+use crate::budget::Budget;
+use crate::ids::{Map, PlanId, ReadId, RequestId, SubscriptionId, WorkerId};
 use crate::interface::{Counters, Effect, Ending, ReadRequest, Reason};
 use crate::loads::Asker;
 use crate::margins::Windows;
 use crate::probe::Reader;
-use crate::reach::Reach;
+use crate::reach::{Reach, ViewKey};
 use crate::reads::{PageSummary, Reads};
 use crate::requests::{Leaving, Request};
 use crate::scan::Scan;
-use crate::scheduler::{Job, Scheduler, Task};
+use crate::scheduler::{Job, Lane, Scheduler, Task};
 use crate::shared::Shared;
 use crate::subscriptions::{Subscription, Subscriptions, identity, plan_ending};
 use crate::tuning::Tuning;
 use crate::views::Hold;
 
+/// It is aligned so that two workers never write to one cache line.
+#[repr(align(128))]
 pub struct Worker {
+    pub id: WorkerId,
     /// The time that came with the current input.
     pub now: Duration,
     pub subscriptions: Subscriptions,
@@ -33,15 +37,41 @@ pub struct Worker {
     pub counters: Counters,
     /// What the writer has yet to do for it.
     pub requests: Vec<Request>,
+    /// Views that subscriptions have gone live without. Their plans' pipelines have yet to be told to hydrate them.
+    pub to_hydrate: Vec<(PlanId, Vec<ViewKey>)>,
     /// What the current step will return.
     pub effects: Vec<Effect>,
 }
 
 impl Worker {
-    pub fn new(tuning: Arc<Tuning>) -> Worker {
-        let (now, subscriptions, reads, scheduler, parked, counters, requests, effects) = Default::default();
-        let windows = Windows::new(tuning);
-        Worker { now, subscriptions, windows, reads, scheduler, parked, counters, requests, effects }
+    pub fn new(id: WorkerId, tuning: Arc<Tuning>) -> Worker {
+        let (now, subscriptions, parked, counters, requests, to_hydrate, effects) = Default::default();
+        let (windows, reads, scheduler) = (Windows::new(tuning), Reads::new(id), Scheduler::new(id));
+        Worker {
+            id,
+            now,
+            subscriptions,
+            windows,
+            reads,
+            scheduler,
+            parked,
+            counters,
+            requests,
+            to_hydrate,
+            effects,
+        }
+    }
+
+    pub fn task(&self, plan: PlanId, job: Job) -> Task {
+        Task { worker: self.id, plan, job }
+    }
+
+    /// Charges a lane for its turn, of which `budget` is what is left.
+    pub fn end_turn(&mut self, Shared { tuning, plans, .. }: &Shared, lane: Lane, budget: &Budget) {
+        let work = budget.used_of(tuning.turn.get());
+        tuning.turn.count(budget.is_spent());
+        self.counters.work += work as u64;
+        self.scheduler.end_turn(lane, work, |plan| plans.subscriptions_of(plan));
     }
 
     pub fn reader<'a>(&'a self, shared: &'a Shared, id: SubscriptionId) -> Option<Reader<'a>> {

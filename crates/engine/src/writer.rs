@@ -1,6 +1,6 @@
 //! The one owner of [`Shared`]. It applies the log, hydrates and trims views, and does what workers [request](Request).
 //!
-//! A load has no reads or turns of its own yet. It borrows those of the worker, which is why some methods take one.
+//! The [`Worker`] that some methods take is the writer's own. It has the reads and turns of loads, and no subscriptions.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -196,11 +196,7 @@ impl Writer {
                     self.shared.loads.set_apart(task);
                 }
             }
-            Request::Divide(id) => {
-                if !shared.tuning.busy_reads.is_reached_by(worker.reads.count()) {
-                    read_parts(worker, shared.loads.divide(id, &shared.tuning));
-                }
-            }
+            Request::Divide(id) => _ = read_parts(worker, shared.loads.divide(id, &shared.tuning)),
             Request::Watch(groups) => shared.empty.watch(&shared.catalog, &groups, shared.mark.position),
             Request::Learn(answered) => self.learn(&answered.0, &answered.1),
         }

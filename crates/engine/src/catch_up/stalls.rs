@@ -19,7 +19,7 @@ use crate::worker::Worker;
 
 impl CatchUps {
     /// It is called at each tick.
-    pub(super) fn look_for_stalls(&mut self, shared: &Shared, worker: &mut Worker) {
+    pub(super) fn look_for_stalls(&mut self, shared: &Shared, worker: &mut Worker, writer: &Worker) {
         let (now, before) = (worker.now, std::mem::replace(&mut self.last_tick, worker.now));
         if self.running.is_empty() {
             return;
@@ -27,20 +27,22 @@ impl CatchUps {
         let patience = shared.tuning.slow_read.get();
         let spells = |until: Duration, began| until.saturating_sub(began).as_micros() / patience.as_micros();
         let is_of_changes = |read: &Read| matches!(read.request.want, Want::Changes { .. });
-        if worker.reads.iter().any(|read| is_of_changes(read) && now - read.began >= patience / 2) {
+        let reads = || worker.reads.iter().chain(writer.reads.iter());
+        if reads().any(|read| is_of_changes(read) && now - read.began >= patience / 2) {
             self.store_is_slow_until = now + patience;
         }
-        let slow = worker.reads.iter().filter(|read| {
+        let slow = reads().filter(|read| {
             !is_of_changes(read)
                 && shared.tuning.slow_read.count(spells(now, read.began) > spells(before, read.began))
         });
+        let is_busy = shared.tuning.busy_reads.is_reached_by(reads().count());
         let mut cohorts = std::mem::take(&mut self.awaiting_slow_loads);
         cohorts.retain(|id| self.running.get(*id).is_some_and(|(_, it)| it.reading_since().is_none()));
         for (task, began) in Vec::from_iter(slow.map(|read| (read.task, read.began))) {
             match task.job {
                 // By the next tick the store may have answered some of its parts, unless it is slow with everything.
                 Job::Load(id) if now >= self.store_is_slow_until => {
-                    let waiting = self.divide_slow_load(shared, worker, id);
+                    let waiting = self.divide_slow_load(shared, worker, id, is_busy);
                     self.awaiting_slow_loads.extend(waiting);
                 }
                 // If its changes were slow to come too, then nobody would gain by reading them again.
@@ -62,14 +64,21 @@ impl CatchUps {
     }
 
     /// Divides the load if several wait for it. Returns the cohorts that do.
-    fn divide_slow_load(&self, shared: &Shared, worker: &mut Worker, id: LoadId) -> Vec<CohortId> {
+    fn divide_slow_load(
+        &self,
+        shared: &Shared,
+        worker: &mut Worker,
+        id: LoadId,
+        is_busy: bool,
+    ) -> Vec<CohortId> {
         let Some(load) = shared.loads.get(id) else { return Vec::new() };
         let cohort = |waiter: &Task| if let Job::CatchUp(id) = waiter.job { Some(id) } else { None };
-        let cohorts = load.waiters.iter().filter_map(cohort).filter(|id| self.running.contains_key(*id));
+        let own = load.waiters.iter().filter(|waiter| waiter.worker == worker.id);
+        let cohorts = own.filter_map(cohort).filter(|id| self.running.contains_key(*id));
         let cohorts = Vec::from_iter(cohorts);
         let is_shared =
             cohorts.iter().any(|id| load.waiters.len() > 1 || self.running[*id].1.subscriptions() > 1);
-        worker.requests.extend(is_shared.then_some(Request::Divide(id)));
+        worker.requests.extend((is_shared && !is_busy).then_some(Request::Divide(id)));
         cohorts
     }
 

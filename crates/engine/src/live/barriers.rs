@@ -4,14 +4,49 @@
 //! A subscription looks for barriers only when it has something to deliver, so a flip in a view that 50,000
 //! subscriptions share costs the same as a flip in anybody's own.
 
+use std::collections::BTreeMap;
+
 use smallvec::SmallVec;
-use sv_model::{Key, Position};
+use sv_model::{Key, Position, planted};
 use sv_query::Keys;
 
 use crate::budget::{Budget, cheaper_of};
-use crate::ids::{Map, PathId, Set, ViewId};
+use crate::ids::{Map, PathId, PlanId, Set, ViewId};
 use crate::probe::Reader;
 use crate::reach::ViewKey;
+
+/// The barriers of every plan. Only the writer changes them.
+#[derive(Default)]
+pub struct AllBarriers {
+    by_plan: BTreeMap<PlanId, Barriers>,
+    none: Barriers,
+}
+
+impl AllBarriers {
+    pub fn of(&self, plan: PlanId) -> &Barriers {
+        self.by_plan.get(&plan).unwrap_or(&self.none)
+    }
+
+    pub fn plans(&self) -> impl Iterator<Item = PlanId> {
+        self.by_plan.keys().copied()
+    }
+
+    pub fn raise(&mut self, plan: PlanId, view: &ViewKey, position: Position) {
+        self.by_plan.entry(plan).or_default().raise(view, position);
+    }
+
+    pub fn lift(&mut self, plan: PlanId, view: &ViewKey, position: Position) {
+        let barriers = self.by_plan.get_mut(&plan).expect("the barrier was raised");
+        barriers.lift(view, position);
+        if barriers.is_empty() {
+            self.close(plan);
+        }
+    }
+
+    pub fn close(&mut self, plan: PlanId) {
+        self.by_plan.remove(&plan);
+    }
+}
 
 /// For each view with barriers, the positions beyond which they let nothing be delivered.
 #[derive(Default)]
@@ -26,18 +61,23 @@ impl Barriers {
         self.0.values().flat_map(Map::values).map(|positions| positions[0]).min()
     }
 
-    pub fn raise(&mut self, (path, key): &ViewKey, position: Position) {
+    fn raise(&mut self, (path, key): &ViewKey, position: Position) {
         let positions = self.0.entry(*path).or_default().entry(key.clone()).or_default();
         positions.insert(positions.partition_point(|other| *other <= position), position);
     }
 
-    pub fn lift(&mut self, (path, key): &ViewKey, position: Position) {
+    fn lift(&mut self, (path, key): &ViewKey, position: Position) {
         let views = self.0.get_mut(path).expect("the barrier was raised");
         let positions = views.get_mut(key).expect("the barrier was raised");
         positions.remove(positions.binary_search(&position).expect("the barrier was raised"));
         if positions.is_empty() && views.remove(key).is_some() && views.is_empty() {
             self.0.remove(path);
         }
+    }
+
+    /// The furthest that the subscription can be said to have come, if it has a barrier.
+    pub fn holding_back(&self, reader: Reader<'_>) -> Option<Position> {
+        self.first(reader).filter(|_| !planted!("deferred-move-overtaken"))
     }
 
     /// The position of the earliest barrier on a view that the subscription may read. Like routing, this takes

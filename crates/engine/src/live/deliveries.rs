@@ -57,7 +57,6 @@ pub struct Deliveries {
     pending: Map<SubscriptionId, Pending>,
     /// How many bundles they have in all.
     routed: usize,
-    barriers: Barriers,
     /// Subscriptions with rows to decide, by the position of the barrier that they wait at.
     blocked: BTreeMap<Position, Vec<SubscriptionId>>,
     /// The last delivery's events, which the next may share.
@@ -69,8 +68,8 @@ pub struct Deliveries {
 
 impl Deliveries {
     pub fn new(plan: PlanId) -> Deliveries {
-        let (pending, routed, barriers, blocked, previous, fences, twins) = Default::default();
-        Deliveries { plan, pending, routed, barriers, blocked, previous, fences, twins }
+        let (pending, routed, blocked, previous, fences, twins) = Default::default();
+        Deliveries { plan, pending, routed, blocked, previous, fences, twins }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -81,11 +80,9 @@ impl Deliveries {
         self.routed * ROUTED_BYTES
     }
 
-    /// The position up to which a live subscription has been given everything, if that is short of the frontier.
-    pub fn position_of(&self, shared: &Shared, worker: &Worker, id: SubscriptionId) -> Option<Position> {
-        let barrier =
-            self.barriers.first(worker.reader(shared, id)?).filter(|_| !planted!("deferred-move-overtaken"));
-        barrier.into_iter().chain(self.pending.get(&id).and_then(Pending::decided)).min()
+    /// The position up to which a subscription has decided everything, if it has rows left to decide.
+    pub fn decided(&self, id: SubscriptionId) -> Option<Position> {
+        self.pending.get(&id)?.decided()
     }
 
     /// The position up to which the subscription that is furthest behind has decided everything.
@@ -93,31 +90,20 @@ impl Deliveries {
         self.pending.values().filter_map(Pending::decided).min()
     }
 
-    /// A lower bound on [`Deliveries::position_of`] for all subscriptions. It is asked for after every slice of work, so
+    /// A lower bound on [`Deliveries::decided`] for all subscriptions. It is asked for after every slice of work, so
     /// it does not search a storm.
     pub fn held_back(&self) -> Option<Position> {
         const MOST_SEARCHED: usize = 512;
         if self.routed.max(self.pending.len()) > MOST_SEARCHED {
             return Some(Position::default());
         }
-        self.oldest().into_iter().chain(self.barriers.earliest()).min()
+        self.oldest()
     }
 
-    /// Holds back the view's readers at a position.
-    pub fn raise(&mut self, view: &ViewKey, position: Position) {
-        self.barriers.raise(view, position);
-    }
-
-    /// Lets the views' readers go on from a position. All that they were waiting for must be posted in this step.
-    pub fn lift<'v>(
-        &mut self,
-        worker: &mut Worker,
-        views: impl IntoIterator<Item = &'v ViewKey>,
-        position: Position,
-    ) {
-        views.into_iter().for_each(|view| self.barriers.lift(view, position));
+    /// Wakes those who wait at a position, where barriers have been lifted.
+    pub fn unblock(&mut self, worker: &mut Worker, position: Position) {
         for id in self.blocked.remove(&position).into_iter().flatten() {
-            worker.scheduler.wake(self.task(id, Scale::Small));
+            worker.scheduler.wake(self.task(worker, id, Scale::Small));
         }
     }
 
@@ -127,12 +113,16 @@ impl Deliveries {
         &mut self,
         shared: &Shared,
         worker: &mut Worker,
-        span: Span,
-        mut posts: Posts,
+        barriers: &Barriers,
+        (span, Routed { mut posts, by_key }): (Span, Routed),
         is_bulk: bool,
     ) {
+        if !by_key.is_empty() {
+            worker.counters.windows_spared +=
+                self.fences.route(shared, worker, (self.plan, span), &by_key, &mut posts) as u64;
+        }
         if self.operator(shared).has_state() {
-            self.drop_unwatched(shared, worker, span, &mut posts);
+            self.drop_unwatched(shared, worker, barriers, span, &mut posts);
         }
         for (id, bundle) in posts {
             if worker.subscriptions.awaiting(id, span.through).is_some() {
@@ -141,26 +131,13 @@ impl Deliveries {
                 self.routed += 1;
             }
         }
-    }
-
-    /// The same for rows that were routed only as far as keys with many windows.
-    pub fn post_changed(
-        &mut self,
-        shared: &Shared,
-        worker: &mut Worker,
-        span: Span,
-        Routed { mut posts, by_key }: Routed,
-    ) {
-        if !by_key.is_empty() {
-            worker.counters.windows_spared +=
-                self.fences.route(shared, worker, (self.plan, span), &by_key, &mut posts) as u64;
+        if !is_bulk {
+            self.forget_skipped_if_current(barriers);
         }
-        self.post(shared, worker, span, posts, false);
-        self.forget_skipped_if_current();
     }
 
-    fn forget_skipped_if_current(&mut self) {
-        if self.pending.is_empty() && self.barriers.is_empty() {
+    fn forget_skipped_if_current(&mut self, barriers: &Barriers) {
+        if self.pending.is_empty() && barriers.is_empty() {
             self.fences.take_skipped();
         }
     }
@@ -172,22 +149,23 @@ impl Deliveries {
         }
     }
 
-    pub fn tick(&mut self, shared: &Shared, worker: &mut Worker) {
+    pub fn tick(&mut self, shared: &Shared, worker: &mut Worker, barriers: &Barriers) {
         self.twins.tick(shared, worker);
-        self.forget_skipped_if_current();
+        self.forget_skipped_if_current(barriers);
         let old = self.fences.tick(shared);
         self.post_skipped(
             shared,
             worker,
+            barriers,
             if planted!("window-old-skips-dropped") { Vec::new() } else { old },
         );
     }
 
     /// Lets go of all the rows that are kept only because windows were spared them. Returns whether there were any.
-    pub fn release_skipped(&mut self, shared: &Shared, worker: &mut Worker) -> bool {
+    pub fn release_skipped(&mut self, shared: &Shared, worker: &mut Worker, barriers: &Barriers) -> bool {
         let all = self.fences.take_skipped();
         let had_any = !all.is_empty();
-        self.post_skipped(shared, worker, all);
+        self.post_skipped(shared, worker, barriers, all);
         had_any
     }
 
@@ -196,11 +174,11 @@ impl Deliveries {
         &mut self,
         shared: &Shared,
         worker: &mut Worker,
+        barriers: &Barriers,
         mut skipped: Vec<(ViewKey, Vec<Skipped>)>,
     ) {
         if !skipped.is_empty() {
-            let oldest =
-                self.pending.values().filter_map(Pending::decided).chain(self.barriers.earliest()).min();
+            let oldest = self.pending.values().filter_map(Pending::decided).chain(barriers.earliest()).min();
             skipped.retain(|(_, all)| {
                 all.iter().any(|(span, _)| oldest.is_some_and(|oldest| oldest < span.through))
             });
@@ -209,7 +187,9 @@ impl Deliveries {
             for id in shared.router(self.plan).all_readers(&[key]) {
                 // A stage that is running has already looked for those of its own span.
                 let running = self.pending.get(&id).and_then(|it| Some(it.running.as_ref()?.0.through));
-                if let Some(position) = running.or_else(|| self.position_of(shared, worker, id)) {
+                let held_back =
+                    || barriers.first(worker.reader(shared, id)?).into_iter().chain(self.decided(id)).min();
+                if let Some(position) = running.or_else(held_back) {
                     self.post_after(worker, id, position, &bundles);
                 }
             }
@@ -235,7 +215,14 @@ impl Deliveries {
 
     /// Drops the posts to subscriptions that watch none of their rows. One that has anything else to decide keeps them
     /// all, because it may then watch more.
-    fn drop_unwatched(&self, shared: &Shared, worker: &Worker, span: Span, posts: &mut Posts) {
+    fn drop_unwatched(
+        &self,
+        shared: &Shared,
+        worker: &Worker,
+        barriers: &Barriers,
+        span: Span,
+        posts: &mut Posts,
+    ) {
         let operator = self.operator(shared);
         let (mut concerned, budget) = (Set::default(), &mut Budget::new(shared.tuning.sparing_work.get()));
         for (id, bundle) in &*posts {
@@ -243,7 +230,7 @@ impl Deliveries {
                 continue;
             };
             if operator.watches(worker, *id, bundle, budget)
-                || self.barriers.first(reader).is_some_and(|at| at < span.through)
+                || barriers.first(reader).is_some_and(|at| at < span.through)
                     && !planted!("window-behind-barrier-unwatching")
             {
                 concerned.insert(*id);
@@ -256,8 +243,11 @@ impl Deliveries {
     /// Has a subscription that is going live read its operator's state.
     pub fn open(&mut self, shared: &Shared, worker: &mut Worker, id: SubscriptionId) {
         let span = Span { after: shared.frontier(), through: shared.frontier() };
-        let asker =
-            Asker { task: self.task(id, Scale::Opening), priority: Priority::Resume, subscription: None };
+        let asker = Asker {
+            task: self.task(worker, id, Scale::Opening),
+            priority: Priority::Resume,
+            subscription: None,
+        };
         if !planted!("window-opening-unindexed") {
             self.fences.widen(id, worker.reader(shared, id).expect("it is going live"));
         }
@@ -280,7 +270,7 @@ impl Deliveries {
     }
 
     fn pending_of(&mut self, worker: &mut Worker, id: SubscriptionId, scale: Scale) -> &mut Pending {
-        let task = self.task(id, scale);
+        let task = self.task(worker, id, scale);
         self.pending.entry(id).or_insert_with(|| {
             worker.scheduler.wake(task);
             Pending::default()
@@ -291,8 +281,8 @@ impl Deliveries {
         Operator::of(shared.plans.get(self.plan))
     }
 
-    fn task(&self, subscription: SubscriptionId, scale: Scale) -> Task {
-        Task { plan: self.plan, job: Job::Deliver { subscription, scale } }
+    fn task(&self, worker: &Worker, subscription: SubscriptionId, scale: Scale) -> Task {
+        worker.task(self.plan, Job::Deliver { subscription, scale })
     }
 
     /// Takes a subscription as far as its first barrier, or as far as the budget goes.
@@ -300,12 +290,12 @@ impl Deliveries {
         &mut self,
         shared: &Shared,
         worker: &mut Worker,
-        id: SubscriptionId,
-        scale: Scale,
+        barriers: &Barriers,
+        (id, scale): (SubscriptionId, Scale),
         budget: &mut Budget,
     ) {
         budget.charge(OVERHEAD);
-        let task = |scale| Task { plan: self.plan, job: Job::Deliver { subscription: id, scale } };
+        let task = |scale| worker.task(self.plan, Job::Deliver { subscription: id, scale });
         let (small, own) = (task(Scale::Small), task(scale));
         let (Some(pending), Some(reader)) = (self.pending.get_mut(&id), worker.reader(shared, id)) else {
             return;
@@ -314,15 +304,14 @@ impl Deliveries {
             // One that is going live may reach views that live delivery is still hydrating.
             Some(running)
                 if running.1.is_opening()
-                    && let Some(barrier) =
-                        self.barriers.first(reader).filter(|at| *at <= running.0.after) =>
+                    && let Some(barrier) = barriers.first(reader).filter(|at| *at <= running.0.after) =>
             {
                 pending.running = Some(running);
                 return self.blocked.entry(barrier).or_default().push(id);
             }
             Some(running) => *running,
             None => {
-                let barrier = self.barriers.first(reader).filter(|_| !planted!("delivery-passes-a-barrier"));
+                let barrier = barriers.first(reader).filter(|_| !planted!("delivery-passes-a-barrier"));
                 let through = barrier.unwrap_or(shared.frontier());
                 let after = pending.decided().expect("a pending subscription has bundles");
                 let ready = pending.routed.iter().filter(|(after, _)| *after < through);

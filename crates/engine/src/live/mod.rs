@@ -9,14 +9,17 @@
 //! Changed rows are routed at once. While the upper branch waits for the store, the readers of the changed views
 //! wait behind [barriers], and everybody else goes on. Hydration is done in log order, since a view
 //! that is being loaded may be what connects a later change to its subscriptions. Reads of moved rows are
-//! independent of one another. Work that [stalls] is taken out of the others' way.
+//! independent of one another. Work that [stalls] is taken out of the others' way. All but the last step is the
+//! writer's, and the [workers] decide.
 
 mod barriers;
 mod deliveries;
 mod fence_index;
+mod joining;
 mod quiet_views;
 mod stalls;
 mod twins;
+mod workers;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -25,10 +28,12 @@ use std::time::Duration;
 use slotmap::SlotMap;
 use sv_model::{Batch, Position, Priority, planted};
 
-pub use self::deliveries::Deliveries;
+use self::deliveries::Deliveries;
+pub use self::joining::Live;
+pub use self::workers::Workers;
 use crate::budget::Budget;
 use crate::event::Candidate;
-use crate::ids::{MoveId, PlanId, Set};
+use crate::ids::{MoveId, PlanId, Set, WorkerId};
 use crate::loads::Asker;
 use crate::local_moves;
 use crate::meter::{HeldRows, Meter};
@@ -42,7 +47,6 @@ use crate::routing::Made;
 use crate::scheduler::{Job, Task};
 use crate::shared::Shared;
 use crate::tuning::Tuning;
-use crate::worker::Worker;
 
 /// Transactions whose changed rows have been routed, but whose moved rows have not been located.
 struct Unlocated {
@@ -65,10 +69,14 @@ impl Unlocated {
         Unlocated { span, changes: meter.hold([]), views, to_hydrate, has_waited, loading_since }
     }
 
-    fn hold_back(&mut self, deliveries: &mut Deliveries, views: impl IntoIterator<Item = ViewKey>) {
+    fn hold_back(
+        &mut self,
+        (workers, plan): (&mut Workers, PlanId),
+        views: impl IntoIterator<Item = ViewKey>,
+    ) {
         for view in views {
             if self.views.insert(view.clone()) {
-                deliveries.raise(&view, self.span.after);
+                workers.raise(plan, &view, self.span.after);
             }
         }
     }
@@ -98,7 +106,6 @@ pub struct Pipeline {
     /// Whether the first unlocated span waits for one of the moves to end.
     awaits_move: bool,
     meter: Meter,
-    pub deliveries: Deliveries,
 }
 
 impl Pipeline {
@@ -114,7 +121,6 @@ impl Pipeline {
             lock_met: None,
             awaits_move,
             meter,
-            deliveries: Deliveries::new(plan),
         }
     }
 
@@ -126,41 +132,43 @@ impl Pipeline {
             && !self.uncommitted.is_unwanted)
     }
 
-    pub fn is_idle(&self) -> bool {
-        !self.is_waiting() && self.moves.is_empty() && self.deliveries.is_idle()
+    pub fn is_idle(&self, workers: &Workers) -> bool {
+        !self.is_waiting() && self.moves.is_empty() && workers.deliveries(self.plan).next().is_none()
     }
 
     /// Its memory, as if it shared nothing with other plans.
-    pub fn bytes(&self) -> usize {
-        self.meter.bytes() + self.batch_bytes() + self.unshared_bytes()
+    pub fn bytes(&self, workers: &Workers) -> usize {
+        self.meter.bytes() + self.batch_bytes() + self.unshared_bytes(workers)
     }
 
     pub fn batch_bytes(&self) -> usize {
         self.batches.iter().map(|(_, bytes)| bytes).sum()
     }
 
-    pub fn unshared_bytes(&self) -> usize {
-        self.moves.values().map(|(_, rows)| rows.bytes()).sum::<usize>() + self.deliveries.bytes()
+    pub fn unshared_bytes(&self, workers: &Workers) -> usize {
+        self.moves.values().map(|(_, rows)| rows.bytes()).sum::<usize>()
+            + workers.deliveries(self.plan).map(Deliveries::bytes).sum::<usize>()
     }
 
     fn asker(&self, job: Job) -> Asker {
-        Asker { task: Task { plan: self.plan, job }, priority: Priority::Move, subscription: None }
+        let task = Task { worker: WorkerId::WRITER, plan: self.plan, job };
+        Asker { task, priority: Priority::Move, subscription: None }
     }
 
     /// Takes in a batch that the views have already applied, with the rows and the views that it changed.
     pub fn follow(
         &mut self,
         shared: &Shared,
-        worker: &mut Worker,
+        workers: &mut Workers,
         batch: &Arc<Batch>,
         changes: Vec<Arc<Candidate>>,
         views: Vec<ViewKey>,
     ) {
         let span = Span { after: batch.from.frontier(), through: batch.to.frontier() };
-        let (changes, views) = self.commit(shared, worker, span, changes, views);
-        self.deliveries.follow_views(shared, span, &views);
+        let (changes, views) = self.commit(shared, workers, span, changes, views);
+        workers.follow_views(shared, (self.plan, span), &views);
         if self.unlocated.is_empty() && views.is_empty() {
-            return self.route_changed(shared, worker, span, &changes);
+            return self.route_changed(shared, workers, span, &changes);
         }
         let is_first = self.unlocated.is_empty();
         if self.unlocated.len() < 2 {
@@ -168,11 +176,11 @@ impl Pipeline {
         }
         let last = self.unlocated.back_mut().expect("there is one");
         last.span.through = span.through;
-        last.hold_back(&mut self.deliveries, views);
-        self.route_changed(shared, worker, span, &changes);
+        last.hold_back((workers, self.plan), views);
+        self.route_changed(shared, workers, span, &changes);
         self.unlocated.back_mut().expect("there is one").changes.extend(changes);
         if is_first {
-            self.locate(shared, worker, &mut Budget::unlimited());
+            self.locate(shared, workers, &mut Budget::unlimited());
         }
         if !self.unlocated.is_empty() && shared.plans.get(self.plan).sifts_through_views() {
             self.batches.push_back((batch.clone(), batch.bytes()));
@@ -184,7 +192,7 @@ impl Pipeline {
     fn commit(
         &mut self,
         shared: &Shared,
-        worker: &Worker,
+        workers: &Workers,
         span: Span,
         mut changes: Vec<Arc<Candidate>>,
         views: Vec<ViewKey>,
@@ -206,7 +214,7 @@ impl Pipeline {
         whole.extend(changes);
         changed_views.extend(views.into_iter().filter(|_| span.after < span.through));
         let (router, is_awaiting) =
-            (shared.router(self.plan), |id| worker.subscriptions.awaiting(id, span.through).is_some());
+            (shared.router(self.plan), |id| workers.awaiting(id, span.through).is_some());
         let is_read = |(path, key): &ViewKey| router.any_reader((*path, key), is_awaiting);
         (whole, changed_views.into_iter().filter(is_read).collect())
     }
@@ -214,41 +222,41 @@ impl Pipeline {
     fn route_changed(
         &mut self,
         shared: &Shared,
-        worker: &mut Worker,
+        workers: &mut Workers,
         span: Span,
         changes: &[Arc<Candidate>],
     ) {
         let many =
             Operator::of(shared.plans.get(self.plan)).order().map(|_| shared.tuning.indexed_windows.get());
         let routed = shared.router(self.plan).route_to_shared_keys(changes, many, &self.meter);
-        self.deliveries.post_changed(shared, worker, span, routed);
+        workers.post_changed(shared, (self.plan, span), routed, &self.meter);
     }
 
     /// Has views hydrated in log order, and holds back their readers until they are. A subscription can thus go
     /// live under a view that gains values faster than a single client could load the views behind them.
-    pub fn hydrate_later(&mut self, shared: &Shared, worker: &mut Worker, views: Vec<ViewKey>) {
+    pub fn hydrate_later(&mut self, shared: &Shared, workers: &mut Workers, views: Vec<ViewKey>) {
         if self.unlocated.len() < 2 {
             self.unlocated.push_back(Unlocated::new(
                 Span { after: shared.frontier(), through: shared.frontier() },
                 true,
                 &self.meter,
             ));
-            worker.scheduler.wake(self.asker(Job::Locate).task);
+            workers.writer.scheduler.wake(self.asker(Job::Locate).task);
         }
         let last = self.unlocated.back_mut().expect("there is one");
-        last.hold_back(&mut self.deliveries, views.iter().cloned());
+        last.hold_back((workers, self.plan), views.iter().cloned());
         last.to_hydrate.extend(views);
     }
 
     /// Takes the unlocated spans as far as they can go, which is to the start of their reads.
-    pub fn locate(&mut self, shared: &Shared, worker: &mut Worker, budget: &mut Budget) {
-        while let Some(reach) = self.hydrate_first(shared, worker, budget) {
+    pub fn locate(&mut self, shared: &Shared, workers: &mut Workers, budget: &mut Budget) {
+        while let Some(reach) = self.hydrate_first(shared, workers, budget) {
             let mut first = self.unlocated.pop_front().expect("it was just hydrated");
             if first.has_waited {
-                self.look_again(shared, worker, &mut first, &reach);
+                self.look_again(shared, workers, &mut first, &reach);
             }
-            self.start_moves(shared, worker, &first, budget);
-            self.deliveries.lift(worker, &first.views, first.span.after);
+            self.start_moves(shared, workers, &first, budget);
+            workers.lift(self.plan, &first.views, first.span.after);
             let is_needed =
                 |batch: &Batch| !self.unlocated.is_empty() && batch.to.position > first.span.through;
             while self.batches.pop_front_if(|(batch, _)| !is_needed(batch)).is_some() {}
@@ -256,10 +264,15 @@ impl Pipeline {
     }
 
     /// Returns the views that the first span's new values lead to, once they are all hydrated.
-    fn hydrate_first(&mut self, shared: &Shared, worker: &mut Worker, budget: &mut Budget) -> Option<Reach> {
+    fn hydrate_first(
+        &mut self,
+        shared: &Shared,
+        workers: &mut Workers,
+        budget: &mut Budget,
+    ) -> Option<Reach> {
         let (asker, first) = (self.asker(Job::Locate), self.unlocated.front_mut()?);
         // It keeps its batches until the end of a large transaction, whose first parts were sifted without them.
-        if first.has_waited && worker.park_until_commit(shared, asker.task) {
+        if first.has_waited && workers.writer.park_until_commit(shared, asker.task) {
             return None;
         }
         let (plan, mut roots) = (shared.plans.get(self.plan), first.to_hydrate.clone());
@@ -289,18 +302,18 @@ impl Pipeline {
             return Some(reach);
         }
         first.has_waited = true;
-        if reach.missing.is_empty() || worker.park_until_commit(shared, asker.task) {
+        if reach.missing.is_empty() || workers.writer.park_until_commit(shared, asker.task) {
             return None;
-        } else if self.go_on_without(shared, worker, &reach.missing) {
-            return self.hydrate_first(shared, worker, budget);
+        } else if self.go_on_without(shared, workers, &reach.missing) {
+            return self.hydrate_first(shared, workers, budget);
         }
-        worker.load(asker, reach);
+        workers.writer.load(asker, reach);
         None
     }
 
     /// Accounts for views that were not hydrated when the span arrived: their own changes have no barriers yet, and
     /// rows that are routed through them were sifted out.
-    fn look_again(&mut self, shared: &Shared, worker: &mut Worker, first: &mut Unlocated, reach: &Reach) {
+    fn look_again(&mut self, shared: &Shared, workers: &mut Workers, first: &mut Unlocated, reach: &Reach) {
         let plan = shared.plans.get(self.plan);
         if let Some(next) = self.unlocated.front_mut() {
             // The readers of the new views must go on waiting, for the next span has the same gaps.
@@ -310,12 +323,12 @@ impl Pipeline {
                     && view.is_some_and(|it| it.changed_in(first.span))
             };
             next.hold_back(
-                &mut self.deliveries,
+                (workers, self.plan),
                 first.views.iter().filter(led_to_views).chain(&first.to_hydrate).cloned(),
             );
-            next.hold_back(&mut self.deliveries, reach.changed_in(&shared.views, next.span));
+            next.hold_back((workers, self.plan), reach.changed_in(&shared.views, next.span));
         }
-        first.hold_back(&mut self.deliveries, reach.changed_in(&shared.views, first.span));
+        first.hold_back((workers, self.plan), reach.changed_in(&shared.views, first.span));
         let transactions = self.batches.iter().flat_map(|(batch, _)| &batch.transactions);
         let transactions = transactions.filter(|transaction| first.span.contains(transaction.position));
         let (of, changes): (Vec<_>, Vec<_>) =
@@ -330,18 +343,18 @@ impl Pipeline {
         if !planted!("new-view-not-sifted-again") {
             first.changes.extend(sifted);
         }
-        self.route_changed(shared, worker, first.span, &first.changes);
+        self.route_changed(shared, workers, first.span, &first.changes);
     }
 
     fn start_moves(
         &mut self,
         shared: &Shared,
-        worker: &mut Worker,
+        workers: &mut Workers,
         Unlocated { span, changes, views, .. }: &Unlocated,
         budget: &mut Budget,
     ) {
         let (router, span) = (shared.router(self.plan), *span);
-        let params = |id, position| worker.subscriptions.awaiting(id, position);
+        let params = |id, position| workers.awaiting(id, position);
         let locator = Locator {
             router,
             empty: &shared.empty,
@@ -373,69 +386,70 @@ impl Pipeline {
                 (changes, writes.clone()),
                 (shared.tuning.limits.buffer_bytes, false),
             );
-            rows.views().iter().for_each(|view| self.deliveries.raise(view, span.after));
+            rows.views().iter().for_each(|view| workers.raise(self.plan, view, span.after));
             started.push(self.moves.insert((span, rows)));
         }
-        worker.counters.locating_work += spent.used_of(0) as u64;
-        worker.counters.moves_read += started.len() as u64;
-        of_filters.into_iter().for_each(|(id, _)| self.deliveries.fall_behind(worker, id, "filter_failed"));
+        workers.writer.counters.locating_work += spent.used_of(0) as u64;
+        workers.writer.counters.moves_read += started.len() as u64;
+        of_filters.into_iter().for_each(|(id, _)| workers.fall_behind(id, "filter_failed"));
         for (id, _) in unlisted.take_for_pages(shared.plans.get(self.plan)) {
-            self.deliveries.fall_behind(worker, id, "too_many_groups");
+            workers.fall_behind(id, "too_many_groups");
         }
         posts.extend(unlisted.into_cuts(span.through));
-        self.deliveries.post(shared, worker, span, posts, true);
-        started.into_iter().for_each(|id| self.run_move(shared, worker, id, budget));
+        workers.post_moved(shared, (self.plan, span), posts, &self.meter);
+        started.into_iter().for_each(|id| self.run_move(shared, workers, id, budget));
     }
 
     /// Takes in a move's page, if one has come, and then reads the next or routes the rows.
-    pub fn run_move(&mut self, shared: &Shared, worker: &mut Worker, id: MoveId, budget: &mut Budget) {
+    pub fn run_move(&mut self, shared: &Shared, workers: &mut Workers, id: MoveId, budget: &mut Budget) {
         let asker = self.asker(Job::Move(id));
-        let Some((span, rows)) = self.moves.get_mut(id).filter(|_| !worker.reads.is_reading(asker.task))
+        let Some((span, rows)) =
+            self.moves.get_mut(id).filter(|_| !workers.writer.reads.is_reading(asker.task))
         else {
             return;
         };
-        if let Some(Answer { asked, page }) = worker.reads.take(asker.task) {
+        if let Some(Answer { asked, page }) = workers.writer.reads.take(asker.task) {
             self.locked.remove(&id);
             rows.take_page(shared.router(self.plan), &asked, page, budget);
         }
         if *rows.end() != Progress::Through(span.through) {
-            self.abandon_move(shared, worker, id, "out_of_memory");
-        } else if !worker.read_next(shared, asker, rows.scan()) {
-            let (span, rows) = self.end_move(shared, worker, id);
+            self.abandon_move(shared, workers, id, "out_of_memory");
+        } else if !workers.writer.read_next(shared, asker, rows.scan()) {
+            let (span, rows) = self.end_move(shared, workers, id);
             let (views, posts) = (rows.views(), rows.route(shared.router(self.plan), &self.meter));
             budget.charge(2 * posts.len());
-            self.deliveries.lift(worker, &views, span.after);
-            self.deliveries.post(shared, worker, span, posts, true);
+            workers.lift(self.plan, &views, span.after);
+            workers.post_moved(shared, (self.plan, span), posts, &self.meter);
         }
     }
 
-    fn end_move(&mut self, shared: &Shared, worker: &mut Worker, id: MoveId) -> (Span, MovedRows) {
+    fn end_move(&mut self, shared: &Shared, workers: &mut Workers, id: MoveId) -> (Span, MovedRows) {
         if std::mem::take(&mut self.awaits_move) || self.moves.len() >= shared.tuning.concurrent_moves.get() {
-            worker.scheduler.wake(self.asker(Job::Locate).task);
+            workers.writer.scheduler.wake(self.asker(Job::Locate).task);
         }
-        worker.cancel_read(self.asker(Job::Move(id)).task);
+        workers.writer.cancel_read(self.asker(Job::Move(id)).task);
         self.locked.remove(&id);
         self.moves.remove(id).expect("the move is under way")
     }
 
     /// Gives up on a move. The readers of its views will get its rows by catching up, a page at a time.
-    pub fn abandon_move(&mut self, shared: &Shared, worker: &mut Worker, id: MoveId, cause: &'static str) {
-        let (span, rows) = self.end_move(shared, worker, id);
+    pub fn abandon_move(&mut self, shared: &Shared, workers: &mut Workers, id: MoveId, cause: &'static str) {
+        let (span, rows) = self.end_move(shared, workers, id);
         if planted!("abandoned-move-unnoticed") {
-            self.deliveries.lift(worker, &rows.views(), span.after);
+            workers.lift(self.plan, &rows.views(), span.after);
             return;
         }
-        self.fall_behind(shared, worker, &rows.views(), span, cause);
+        self.fall_behind(shared, workers, &rows.views(), span, cause);
     }
 
     /// Gives up on both unlocated spans, since the second depends on the first.
-    pub fn abandon_unlocated(&mut self, shared: &Shared, worker: &mut Worker, cause: &'static str) {
+    pub fn abandon_unlocated(&mut self, shared: &Shared, workers: &mut Workers, cause: &'static str) {
         self.batches.clear();
         for Unlocated { span, views, .. } in std::mem::take(&mut self.unlocated) {
             // A subscription that has gone live since the span ended may be waiting for `to_hydrate`.
             self.fall_behind(
                 shared,
-                worker,
+                workers,
                 &Vec::from_iter(views),
                 Span { through: Position(u64::MAX), ..span },
                 cause,
@@ -446,65 +460,65 @@ impl Pipeline {
     fn fall_behind(
         &mut self,
         shared: &Shared,
-        worker: &mut Worker,
+        workers: &mut Workers,
         views: &[ViewKey],
         span: Span,
         cause: &'static str,
     ) {
         for id in shared.router(self.plan).all_readers(views) {
-            if worker.subscriptions.awaiting(id, span.through).is_some() {
-                self.deliveries.fall_behind(worker, id, cause);
+            if workers.awaiting(id, span.through).is_some() {
+                workers.fall_behind(id, cause);
             }
         }
-        self.deliveries.lift(worker, views, span.after);
+        workers.lift(self.plan, views, span.after);
     }
 
     /// Gives up on all the work that needs the views as they were before a position.
     pub fn abandon_before(
         &mut self,
         shared: &Shared,
-        worker: &mut Worker,
+        workers: &mut Workers,
         position: Position,
         cause: &'static str,
     ) {
         let old: Vec<_> =
             self.moves.iter().filter(|(_, (span, _))| span.after < position).map(|(id, _)| id).collect();
-        old.into_iter().for_each(|id| self.abandon_move(shared, worker, id, cause));
+        old.into_iter().for_each(|id| self.abandon_move(shared, workers, id, cause));
         if self.unlocated.front().is_some_and(|first| first.span.after < position) {
-            self.abandon_unlocated(shared, worker, cause);
+            self.abandon_unlocated(shared, workers, cause);
         }
-        self.deliveries.drop_older_than(worker, position, cause);
+        workers.drop_older_than(self.plan, position, cause);
     }
 
     /// Frees memory by giving up on the largest thing in hand. Whoever was waiting for it must catch up.
-    pub fn shed(&mut self, shared: &Shared, worker: &mut Worker) {
+    pub fn shed(&mut self, shared: &Shared, workers: &mut Workers) {
         const CAUSE: &str = "out_of_memory";
-        if self.deliveries.release_skipped(shared, worker) {
+        if workers.release_skipped(shared, self.plan) {
             return;
         }
         let largest = self.moves.iter().map(|(id, (_, rows))| (rows.bytes(), id)).max();
-        let quarter = self.bytes() / 4;
+        let quarter = self.bytes(workers) / 4;
         if self.uncommitted.changes.bytes() > quarter {
             let changes = self.uncommitted.changes.take();
             // Routing can miss those who are waiting for views.
-            self.abandon_unlocated(shared, worker, CAUSE);
+            self.abandon_unlocated(shared, workers, CAUSE);
             let posts = shared.router(self.plan).route(&changes, None, &self.meter);
             let mut behind = Set::default();
             for (id, _) in posts {
-                self.deliveries.fall_behind(worker, id, CAUSE);
-                behind.extend(worker.subscriptions.get(id).map(|_| id));
+                workers.fall_behind(id, CAUSE);
+                behind.extend(workers.subscription(id).map(|_| id));
             }
             self.uncommitted.is_unwanted =
                 !shared.mark.is_whole() && behind.len() == shared.plans.subscriptions_of(self.plan);
         } else if let Some((_, id)) = largest.filter(|(bytes, _)| *bytes > quarter) {
-            self.abandon_move(shared, worker, id, CAUSE);
+            self.abandon_move(shared, workers, id, CAUSE);
         } else {
-            self.shed_older_half(shared, worker, CAUSE);
+            self.shed_older_half(shared, workers, CAUSE);
         }
     }
 
     /// Cancels its reads, when the plan's last subscription has ended.
-    pub fn close(self, worker: &mut Worker) {
-        self.moves.keys().for_each(|id| worker.cancel_read(self.asker(Job::Move(id)).task));
+    pub fn close(self, workers: &mut Workers) {
+        self.moves.keys().for_each(|id| workers.writer.cancel_read(self.asker(Job::Move(id)).task));
     }
 }

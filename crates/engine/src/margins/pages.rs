@@ -9,7 +9,7 @@ use slotmap::SlotMap;
 use sv_model::{ArrangementId, EvalError, Group, Key, OrderedRange, Page, Position, Row, SortKey};
 
 use super::margin::SortedRow;
-use crate::ids::{FamilyId, Map, PageId, PlanId};
+use crate::ids::{FamilyId, Map, PageId, PlanId, WorkerId};
 use crate::interface::ReadRequest;
 use crate::listing::Listing;
 use crate::meter::{Charge, Meter};
@@ -95,7 +95,7 @@ impl Pages {
             waiters: vec![waiter],
         });
         self.under_way.insert(request, id);
-        (page, Task { plan, job: Job::Page(id) })
+        (page, Task { plan, job: Job::Page(id), ..waiter })
     }
 
     pub fn get_mut(&mut self, id: PageId) -> Option<&mut PageRead> {
@@ -130,9 +130,9 @@ impl Pages {
         waiters
     }
 
-    pub fn reads_of(&self, plan: PlanId) -> Vec<Task> {
+    pub fn reads_of(&self, worker: WorkerId, plan: PlanId) -> Vec<Task> {
         let reads = self.reads.iter().filter(|(_, read)| read.request.plan == plan);
-        reads.map(|(id, _)| Task { plan, job: Job::Page(id) }).collect()
+        reads.map(|(id, _)| Task { worker, plan, job: Job::Page(id) }).collect()
     }
 
     /// Forgets the pages that nobody has asked for since the last call.

@@ -52,7 +52,12 @@ impl Node {
     }
 
     pub fn step(&mut self, input: Input) {
-        for effect in self.engine.step(self.now, input) {
+        let effects = self.engine.step(self.now, input);
+        self.take_effects(effects);
+    }
+
+    pub fn take_effects(&mut self, effects: Vec<Effect>) {
+        for effect in effects {
             match &effect {
                 Effect::Read { read, request, .. } => self.reads.push((*read, request.clone())),
                 Effect::CancelRead(read) => self.reads.retain(|(other, _)| other != read),

@@ -495,6 +495,13 @@ impl Run {
             }
             (2, Some(read)) => self.node.answer(read),
             (4, _) if self.has_slow_rows => (0..self.clients.len()).for_each(|number| self.poll(number)),
+            (3, _) if self.node.engine.busy_workers() > 1 && self.rng.random() => {
+                let turns = self.rng.random_range(1..8);
+                let Node { engine, now, .. } = &mut self.node;
+                let effects =
+                    engine.work_together(*now, |mut worker| (0..turns).for_each(|_| worker.take_one()));
+                self.node.take_effects(effects);
+            }
             (3, _) => self.node.step(Input::Work),
             (4, _) if !self.clients.is_empty() => {
                 let number = self.rng.random_range(0..self.clients.len());
@@ -605,6 +612,10 @@ const OF_OWN_ROWS: [&str; 6] = [
 fn every_state_is_right_on_both_sides_of_every_threshold() {
     let reached = run_seeds(|seed| match seed % 8 {
         0 => Run::of_negated_rows(seed / 8),
+        1 if seed % 32 == 9 => {
+            let run = Run::tuned(seed, false, 11..24, |tuning| tuning.concurrent_parts = Threshold::new(0));
+            Run { frequent_failure: Some(ReadFailure::Locked), ..run.with_teams() }
+        }
         1 => Run { frequent_failure: Some(ReadFailure::Locked), ..Run::new(seed, seed % 16 == 1) },
         2 => Run::of_outages(seed / 8),
         3 => Run::of_slow_rows(seed),

@@ -1,0 +1,18 @@
+//! The engine has no threads of its own. Its driver lends it some.
+
+/// One worker's share of a step.
+pub type Share<'a> = Box<dyn FnOnce() + Send + 'a>;
+
+pub trait Threads: Send + Sync {
+    /// Returns once all the shares have run, in any order or at the same time.
+    fn run(&self, shares: Vec<Share<'_>>);
+}
+
+/// Runs the shares one after another, on the caller's thread.
+pub struct OneThread;
+
+impl Threads for OneThread {
+    fn run(&self, shares: Vec<Share<'_>>) {
+        shares.into_iter().for_each(|share| share());
+    }
+}
