@@ -9,6 +9,9 @@ use clap::Parser;
 use kestrel::report::Verdict;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 #[command(about = "Puts a sync engine under the Kestrel load, and holds it to the gates")]
 enum Command {
@@ -24,7 +27,7 @@ enum Command {
     Meter {
         #[arg(long, value_name = "HOST:PORT")]
         coordinator: String,
-        /// The role is `serve`, `store`, `ingest`, `nats` or `producer`, or `proxy`, which is not the engine's.
+        /// The role is `edge`, `serve`, `store`, `ingest`, `nats` or `producer`, or `proxy`, which is not the engine's.
         #[arg(long, value_name = "ROLE=PID", value_parser = with_role::<u32>)]
         process: Vec<(String, u32)>,
         #[arg(long, value_name = "ROLE=PATH", value_parser = with_role::<PathBuf>)]

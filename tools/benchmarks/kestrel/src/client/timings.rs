@@ -65,9 +65,17 @@ pub struct Timetable {
     pub drift: Drift,
     /// By position, in order.
     pub commits: Vec<(u64, Committed)>,
-    /// Until they are current again, the clients of these nodes are judged by the `failover` gate and not by
-    /// `latency`.
+    pub failovers: Failovers,
+}
+
+/// What is judged by the gates on failover, and not by `latency`.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Failovers {
+    /// The clients of these nodes, until they are current again.
     pub killed_nodes: Vec<u16>,
+    /// The deliveries that are under way from the kill of a serve node behind edges, for as long as its failover may take.
+    /// Clients keep their connections, so nothing shows which of them it had.
+    pub handover: Option<Range<i64>>,
 }
 
 /// Durations, and the load generator's own delay in each.
@@ -116,14 +124,16 @@ impl<Key: Ord + Copy> TimesBy<Key> {
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Timings {
-    /// Each delivery is in one of these four. The first three are by the second of the run in which it was committed.
+    /// Each delivery is in one of these five. The first three are by the second of the run in which it was committed.
     pub ordinary: TimesBy<i64>,
     pub broadcasts: TimesBy<i64>,
     /// Those that have a [`Committed::bare_read_at`].
     pub beside_backfill: TimesBy<i64>,
     /// By the storm's position.
     pub storms: TimesBy<u64>,
-    /// All but the storms, by the kind of query.
+    /// See [`Failovers::handover`].
+    pub handed_over: Times,
+    /// The first three, by the kind of query.
     pub kinds: TimesBy<Kind>,
     /// The same, split at the moment when the source sent the commit to the engine.
     pub in_source: Histogram,
@@ -140,11 +150,18 @@ impl Timings {
         let mut timings = Timings::default();
         for receipt in receipts {
             let found = timetable.commits.binary_search_by_key(&receipt.position, |(position, _)| *position);
-            let failed_over = receipt.lost_node.is_some_and(|node| timetable.killed_nodes.contains(&node));
+            let failed_over =
+                receipt.lost_node.is_some_and(|node| timetable.failovers.killed_nodes.contains(&node));
             let commit = found.ok().map(|index| timetable.commits[index].1);
             if let Some(commit) = commit.filter(|commit| commit.at >= timetable.start && !failed_over) {
                 let second = (commit.at - timetable.start) / SECOND;
-                timings.record(receipt, commit, second, timetable.drift.correct(receipt.at));
+                let received_at = timetable.drift.correct(receipt.at);
+                match &timetable.failovers.handover {
+                    Some(handover) if commit.at < handover.end && handover.start < received_at => {
+                        timings.handed_over.record(received_at - commit.at, receipt.own.into())
+                    }
+                    _ => timings.record(receipt, commit, second, received_at),
+                }
             }
         }
         timings
@@ -184,6 +201,7 @@ impl Timings {
         self.broadcasts.merge(&other.broadcasts);
         self.beside_backfill.merge(&other.beside_backfill);
         self.storms.merge(&other.storms);
+        self.handed_over.merge(&other.handed_over);
         self.kinds.merge(&other.kinds);
         self.in_source.merge(&other.in_source);
         self.in_engine.merge(&other.in_engine);

@@ -37,6 +37,7 @@ pub fn details(results: &Results, storms: &[StormReport]) -> Value {
             "folder": std::env::temp_dir(),
             "tls": options.postgres.tls,
             "postgres_settings": options.postgres.postgres_setting,
+            "edges": results.edges,
             "serve_nodes": results.serve_nodes,
             "store_nodes": results.store_nodes,
             "balancer_prefers_a_node": !options.no_affinity,
@@ -189,7 +190,11 @@ fn fault(results: &Results, injected: &Injected) -> Value {
         |reads| group_reads(reads).filter(|(at, count)| *count > 1 && during.contains(at)).count();
     let groups_read_again = results.history.reads.as_deref().map(read_again);
 
-    let judged_ms = if injected.fault == Fault::KillServe { recovered_ms } else { deliveries.quantile(1.0) };
+    let judged_ms = if injected.fault == Fault::cutting_clients_off(results.edges) {
+        recovered_ms
+    } else {
+        deliveries.quantile(1.0)
+    };
     let in_time =
         judged_ms.is_some_and(|ms| injected.fault.limit().is_none_or(|seconds| ms <= seconds * 1e3));
     let hit_a_store = matches!(injected.fault, Fault::KillStore | Fault::PauseStore | Fault::WipeStore);

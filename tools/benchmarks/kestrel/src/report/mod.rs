@@ -21,9 +21,10 @@ pub use self::backfill::Backfill;
 pub use self::late::Late;
 pub use self::summary::Verdict;
 use self::timed::Target;
+pub use self::timed::failover_limit;
 use crate::client::real::RealOutcome;
 use crate::client::records::{Progress, Wait};
-use crate::client::timings::Timings;
+use crate::client::timings::{Failovers, Timings};
 use crate::meter::{OUTSIDE_ENGINE, Reading, Usage};
 use crate::model::oracle;
 use crate::model::profile::SECOND;
@@ -58,7 +59,7 @@ pub struct Results {
     pub start: i64,
     pub samples: Vec<Sample>,
     pub injected: Vec<Injected>,
-    pub killed_nodes: Vec<u16>,
+    pub failovers: Failovers,
     pub history: History,
     /// The clients' totals once the last delivery had arrived.
     pub last: Progress,
@@ -82,6 +83,7 @@ pub struct Results {
     pub subscriptions: usize,
     pub clients_checked: usize,
     pub states_checked: usize,
+    pub edges: usize,
     pub serve_nodes: usize,
     pub store_nodes: usize,
 }
@@ -111,10 +113,15 @@ impl Results {
         self.load.profile.overload.map_or(0, |overload| overload.recovered_by().into())
     }
 
-    /// Whether a client waited because its serve node was killed.
+    /// The kill of a node that had clients.
+    fn cut_off(&self) -> Option<&Injected> {
+        self.injected.iter().find(|it| it.fault == Fault::cutting_clients_off(self.edges))
+    }
+
+    /// Whether a client waited because its node was killed.
     fn is_failover(&self, wait: &Wait) -> bool {
-        let kill = self.injected.iter().find(|it| it.fault == Fault::KillServe);
-        wait.lost_node().is_some_and(|node| self.killed_nodes.contains(&node))
+        let kill = self.cut_off();
+        wait.lost_node().is_some_and(|node| self.failovers.killed_nodes.contains(&node))
             && kill.is_none_or(|kill| wait.ended >= kill.at && wait.began <= kill.at + 12 * SECOND)
     }
 

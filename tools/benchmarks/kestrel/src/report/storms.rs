@@ -61,7 +61,13 @@ pub fn storms(results: &Results) -> Vec<StormReport> {
             source_queries: results.history.reads.as_ref().map(|reads| reads.iter().filter(caused).count()),
         }
     };
-    storms.map(report).collect()
+    // The gate on failover has judged a storm that was delivered wholly during one.
+    let is_handed_over = |storm: &StormReport| {
+        let at = results.start + (storm.second * 1e6) as i64;
+        let mut handover = results.failovers.handover.iter();
+        storm.clients == 0 && handover.any(|handover| (handover.start - SECOND..handover.end).contains(&at))
+    };
+    storms.map(report).filter(|storm| !is_handed_over(storm)).collect()
 }
 
 /// New clients and ordinary moves read the source all the time. A read is put down to a storm if it is a

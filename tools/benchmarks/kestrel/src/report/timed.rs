@@ -9,7 +9,6 @@ use super::storms::StormReport;
 use crate::client::records::{Cause, Count, Wait};
 use crate::client::timings::{LONG_WAIT, Times};
 use crate::model::profile::{Mix, SECOND};
-use crate::run::faults::Fault;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Target {
@@ -36,6 +35,15 @@ const ROUGH: Limits =
     Limits { p50: Some(15.0), p99: 100.0, broadcast: 250.0, storm: 1e3, first_sync: 250.0, failover: 2e3 };
 const SLOWEST: f64 = 2e3;
 
+fn raised(mix: Mix) -> &'static Limits {
+    if mix == Mix::default() { &STANDARD } else { &ROUGH }
+}
+
+/// In microseconds.
+pub fn failover_limit(mix: Mix) -> i64 {
+    (raised(mix).failover * 1e3) as i64
+}
+
 pub struct Timed<'a> {
     results: &'a Results,
     target: Target,
@@ -47,8 +55,7 @@ impl<'a> Timed<'a> {
     pub fn new(results: &'a Results, target: Target) -> Self {
         let limits = match target {
             Target::First => &FIRST,
-            Target::Raised if results.load.profile.mix == Mix::default() => &STANDARD,
-            Target::Raised => &ROUGH,
+            Target::Raised => raised(results.load.profile.mix),
         };
         Timed { results, target, limits, own_delays: Vec::new() }
     }
@@ -113,6 +120,31 @@ impl<'a> Timed<'a> {
     }
 
     pub fn failover(&mut self) -> Vec<Check> {
+        let results = self.results;
+        if results.edges == 0 {
+            return self.reconnections();
+        }
+        let times = std::slice::from_ref(&results.timings.handed_over);
+        let until = results.cut_off().map_or(i64::MAX, |kill| kill.at);
+        let cut_off = results.failovers.handover.as_ref().map(|handover| {
+            let is_after_kill = |wait: &&Wait| (handover.start..until).contains(&wait.began);
+            results.waits.iter().filter(is_after_kill).filter(|wait| wait.lost_node().is_some()).count()
+                as f64
+        });
+        vec![
+            self.check("slowest delivery at the kill, ms", times, 1.0, self.limits.failover),
+            at_most("clients that lost their connection", cut_off, 0.0),
+        ]
+    }
+
+    pub fn edge_failover(&mut self) -> Vec<Check> {
+        if self.results.edges == 0 {
+            return vec![at_most("last client current elsewhere, ms", None, self.limits.failover)];
+        }
+        self.reconnections()
+    }
+
+    fn reconnections(&mut self) -> Vec<Check> {
         let (results, times) = (self.results, [failovers(self.results)]);
         let happened = |count: u64| (times[0].whole.count() > 0).then_some(count as f64);
         let never = results.waits.iter().filter(|wait| !wait.was_served && results.is_failover(wait));
@@ -124,11 +156,6 @@ impl<'a> Timed<'a> {
             at_most("clients never current again", happened(never.count() as u64), 0.0),
             at_most("refetches", happened(results.last.get(Count::FailoverRefetches)), 0.0),
         ]
-    }
-
-    /// The engine has no `edge` role yet, so there is none to kill.
-    pub fn edge_failover(&self) -> Vec<Check> {
-        vec![at_most("last client current at another edge, ms", None, self.limits.failover)]
     }
 
     /// The waits that a killed node causes have their own limit, which is longer in the rough mix.
@@ -159,9 +186,9 @@ pub fn first_syncs(results: &Results, is_wanted: impl Fn(&Wait) -> bool) -> Time
     waits(results, |wait| matches!(wait.cause, Cause::FirstSync { rows: ..=2_000 }) && is_wanted(wait))
 }
 
-/// How long the clients of killed serve nodes took to be current again, from the kill if the run made it.
+/// How long the clients of killed nodes took to be current again, from the kill if the run made it.
 pub fn failovers(results: &Results) -> Times {
-    let kill = results.injected.iter().find(|it| it.fault == Fault::KillServe).map(|it| it.at);
+    let kill = results.cut_off().map(|it| it.at);
     let mut times = Times::default();
     for wait in results.waits.iter().filter(|wait| results.is_failover(wait)) {
         times.record(wait.ended - kill.unwrap_or(wait.began), wait.own);

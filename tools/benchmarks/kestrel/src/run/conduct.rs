@@ -19,7 +19,7 @@ use crate::report::{Counters, Sample, engine_bytes, engine_cores};
 use crate::source::{History, ProducerRequest};
 use crate::{now, sleep_until};
 
-/// How long the load goes on after the measured run, for the serve node that is killed then.
+/// How long the load goes on after the measured run, for each node that is killed then.
 const FAILOVER_SECONDS: u32 = 8;
 /// After the last write, the run ends once no client has received anything for this long, plus the longest delay
 /// that was seen lately. A change that has not arrived by then is missing.
@@ -105,8 +105,11 @@ impl Stage {
         if self.load.profile.overload.is_some() {
             return (Vec::new(), seconds);
         }
-        if faults.is_empty() && self.deployment.serve.len() > 1 {
-            return (vec![(seconds, Fault::KillServe)], seconds + FAILOVER_SECONDS);
+        let roles = [(Fault::KillServe, &self.deployment.serve), (Fault::KillEdge, &self.deployment.edge)];
+        let kills = roles.iter().filter(|(_, nodes)| nodes.len() > 1).map(|(kill, _)| *kill);
+        let kills = Vec::from_iter((seconds..).step_by(FAILOVER_SECONDS as usize).zip(kills));
+        if let Some(&(last, _)) = kills.last().filter(|_| faults.is_empty()) {
+            return (kills, last + FAILOVER_SECONDS);
         }
         // When the nodes are on other machines, whoever started them must kill one.
         if faults.is_empty() && self.deployment.nodes.len() > 1 {

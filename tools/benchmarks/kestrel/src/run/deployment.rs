@@ -21,10 +21,10 @@ const RESUME_BYTES: &str = "256MiB";
 
 #[derive(Default)]
 pub struct Deployment {
-    /// Where clients connect. These are the serve nodes, until the engine has edges to put in front of them.
+    /// Where clients connect. These are the edges if there are any, and otherwise the serve nodes, in the same order.
     pub nodes: Vec<SocketAddr>,
-    /// The serve nodes, in the order of `nodes`. This and the fields below are empty if somebody else started
-    /// the engine.
+    /// This and the fields below are empty if somebody else started the engine.
+    pub edge: Vec<Engine>,
     pub serve: Vec<Engine>,
     pub store: Vec<Engine>,
     pub ingest: Vec<Engine>,
@@ -68,7 +68,11 @@ impl Deployment {
             base = base.flag("--retention", &retention).flag("--replay-age", &retention);
             base = base.flag("--resume-bytes", RESUME_BYTES);
         }
-        if needs_cluster || wanted.serve_nodes.is_some() {
+        // One more than the clients need, since one is killed.
+        let for_clients = processes_for(sockets) + 1;
+        let needs_edges = sockets > MOST_SOCKETS && wanted.serve_nodes.is_none();
+        let edges = wanted.edges.unwrap_or(if needs_edges { for_clients } else { 0 });
+        if needs_cluster || wanted.serve_nodes.is_some() || edges > 0 {
             let nats = Nats::start(wanted.nats_servers).await?;
             let node = |role: &str, settings: sv_testbed::EngineOptions| {
                 let peer = format!("127.0.0.1:{}", free_port()?);
@@ -84,18 +88,25 @@ impl Deployment {
             let ingester = |url| node("ingest", base.clone().flag("--database-url", url));
             deployment.ingest = database_urls.iter().map(ingester).collect::<Result<_>>()?;
             deployment.store = nodes("store", wanted.store_nodes)?;
-            // One more than the clients need, since one is killed.
-            deployment.serve = nodes("serve", wanted.serve_nodes.unwrap_or(processes_for(sockets) + 1))?;
+            deployment.serve =
+                nodes("serve", wanted.serve_nodes.unwrap_or(if edges > 0 { 2 } else { for_clients }))?;
+            deployment.edge = nodes("edge", edges)?;
             deployment.nats = Some(nats);
         } else {
             deployment.serve = vec![Engine::spawn(base.flag("--database-url", &database_urls[0]))?];
         }
-        deployment.nodes = deployment.serve.iter().map(|node| ([127, 0, 0, 1], node.port()).into()).collect();
+        deployment.nodes =
+            deployment.with_clients().iter().map(|node| ([127, 0, 0, 1], node.port()).into()).collect();
         Ok(deployment)
     }
 
+    /// The processes of [`Deployment::nodes`].
+    pub fn with_clients(&self) -> &[Engine] {
+        if self.edge.is_empty() { &self.serve } else { &self.edge }
+    }
+
     pub async fn wait_until_healthy(&mut self) -> Result<()> {
-        for engine in self.serve.iter_mut().chain(&mut self.store) {
+        for engine in self.serve.iter_mut().chain(&mut self.store).chain(&mut self.edge) {
             engine.wait_until_healthy().await?;
         }
         for node in &self.nodes {
@@ -107,7 +118,8 @@ impl Deployment {
 
     fn engines(&self) -> impl Iterator<Item = (&'static str, &Engine)> {
         let serve = if self.nats.is_some() { "serve" } else { "engine" };
-        let roles = [(serve, &self.serve), ("store", &self.store), ("ingest", &self.ingest)];
+        let roles =
+            [("edge", &self.edge), (serve, &self.serve), ("store", &self.store), ("ingest", &self.ingest)];
         roles.into_iter().flat_map(|(role, engines)| engines.iter().map(move |engine| (role, engine)))
     }
 
@@ -131,7 +143,9 @@ impl Deployment {
 
     /// Adds to [`Deployment::deaths`] the processes that have ended, and that the run did not kill.
     pub fn note_deaths(&mut self) {
-        for engine in self.serve.iter_mut().chain(&mut self.store).chain(&mut self.ingest) {
+        for engine in
+            self.serve.iter_mut().chain(&mut self.store).chain(&mut self.edge).chain(&mut self.ingest)
+        {
             if let Some(status) = engine.exit_status() {
                 let log = engine.log();
                 let lines: Vec<_> = log.lines().collect();
@@ -150,7 +164,11 @@ impl Deployment {
             let counts = ["_total", "_sum", "_count"].iter().any(|ending| name.ends_with(ending));
             counts.then_some((series.to_owned(), value.parse().ok()?))
         };
-        let others = self.store.iter().chain(&self.ingest).map(|node| ([127, 0, 0, 1], node.port()).into());
+        let behind_edges = self.serve.iter().filter(|_| !self.edge.is_empty());
+        let others = behind_edges
+            .chain(&self.store)
+            .chain(&self.ingest)
+            .map(|node| ([127, 0, 0, 1], node.port()).into());
         let scrape =
             async |node| Some(self.get(node, "/metrics").await.ok()?.lines().filter_map(counter).collect());
         join_all(self.nodes.iter().copied().chain(others).map(scrape)).await

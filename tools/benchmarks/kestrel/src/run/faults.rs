@@ -13,6 +13,8 @@ use crate::postgres::Database;
 #[serde(rename_all = "kebab-case")]
 pub enum Fault {
     KillServe,
+    /// It needs --edges, and is not part of `all`.
+    KillEdge,
     KillStore,
     PauseStore,
     WipeStore,
@@ -53,12 +55,17 @@ impl Fault {
     pub const STRIKES_AT: u32 = 3;
     pub const HEALS_AT: u32 = 15;
 
-    /// The longest, in seconds, that a delivery may take during this fault. For a killed serve node, it is the
-    /// time that its clients have to be current again.
+    /// The kill that takes clients' connections with it.
+    pub fn cutting_clients_off(edges: usize) -> Fault {
+        if edges > 0 { Fault::KillEdge } else { Fault::KillServe }
+    }
+
+    /// The longest, in seconds, that a delivery may take during this fault. For a killed node with clients, it is the
+    /// time that they have to be current again.
     pub fn limit(self) -> Option<f64> {
         match self {
             Fault::KillEverything | Fault::KillStores | Fault::All => None,
-            Fault::KillServe | Fault::PauseIngest => Some(5.0),
+            Fault::KillServe | Fault::KillEdge | Fault::PauseIngest => Some(5.0),
             _ => Some(2.0),
         }
     }
@@ -78,6 +85,9 @@ impl Fault {
         let nats = deployment.nats.as_mut().context("faults need a cluster that the run started")?;
         let victim = match self {
             Fault::KillServe => deployment.serve.len() - 1,
+            Fault::KillEdge => {
+                deployment.edge.len().checked_sub(1).context("there is no edge: give --edges")?
+            }
             Fault::KillJetstreamLeader => nats.stream_leader().await?,
             Fault::KillIngest | Fault::PauseIngest => {
                 database.context("a producer has no standby")?.leading_ingester().await?
@@ -90,6 +100,7 @@ impl Fault {
         tokio::task::block_in_place(|| {
             match self {
                 Fault::KillServe => deployment.serve[victim].kill(),
+                Fault::KillEdge => deployment.edge[victim].kill(),
                 Fault::KillStore => deployment.store[victim].kill(),
                 Fault::PauseStore => deployment.store[victim].pause(),
                 Fault::WipeStore => deployment.store[victim].wipe()?,
@@ -116,8 +127,8 @@ impl Fault {
 }
 
 async fn kill_and_restart_everything(deployment: &mut Deployment) -> Result<()> {
-    let Deployment { serve, store, ingest, nats: Some(nats), .. } = deployment else { return Ok(()) };
-    let mut engines: Vec<_> = ingest.iter_mut().chain(store).chain(serve).collect();
+    let Deployment { edge, serve, store, ingest, nats: Some(nats), .. } = deployment else { return Ok(()) };
+    let mut engines: Vec<_> = ingest.iter_mut().chain(store).chain(serve).chain(edge).collect();
     // Killing a process waits for it to end, so all are paused first, to make them stop together.
     engines.iter().for_each(|engine| engine.pause());
     (0..nats.server_count()).filter_map(|index| nats.process(index)).for_each(sv_testbed::Process::pause);
@@ -133,6 +144,7 @@ impl Injected {
     pub async fn heal(self, deployment: &mut Deployment) -> Result<()> {
         match (self.fault, &mut deployment.nats) {
             (Fault::KillServe, _) => deployment.serve[self.victim].respawn()?,
+            (Fault::KillEdge, _) => deployment.edge[self.victim].respawn()?,
             (Fault::KillStore | Fault::WipeStore, _) => deployment.store[self.victim].respawn()?,
             (Fault::PauseStore, _) => deployment.store[self.victim].resume(),
             (Fault::KillJetstreamLeader, Some(nats)) => nats.restart(self.victim).await?,

@@ -9,13 +9,13 @@ use super::Stage;
 use super::conduct::Conducted;
 use super::faults::Fault;
 use crate::client::records::{Outcome, Request};
-use crate::client::timings::{Class, Committed, Receipt, Timetable, Timings};
+use crate::client::timings::{Class, Committed, Failovers, Receipt, Timetable, Timings};
 use crate::control::{Drift, Peer, ask_all};
 use crate::model::oracle::{Claim, Owed, judge};
 use crate::model::screens;
 use crate::model::state::Commit;
 use crate::model::traffic::Storm;
-use crate::report::{Backfill, Late, Results};
+use crate::report::{Backfill, Late, Results, failover_limit};
 use crate::source::{History, ProducerRequest};
 
 /// How many subscriptions Postgres is asked about at the end, which checks the oracle itself.
@@ -27,15 +27,25 @@ impl Stage {
         let Conducted { start, samples, injected, mut history, last, counters, source_connections, real } =
             conducted;
         let mut killed_nodes = self.deployment.dead_nodes().await;
-        killed_nodes
-            .extend(injected.iter().filter(|one| one.fault == Fault::KillServe).map(|one| one.victim as u16));
+        let edges = self.deployment.edge.len();
+        let kills = |fault| injected.iter().filter(move |one| one.fault == fault);
+        killed_nodes.extend(kills(Fault::cutting_clients_off(edges)).map(|one| one.victim as u16));
+        // The faults that a run is asked for are each judged by all the deliveries around them.
+        let is_handed_over = edges > 0 && self.options.faults().is_empty();
+        let allowed = failover_limit(self.load.profile.mix);
+        let handover =
+            kills(Fault::KillServe).find(|_| is_handed_over).map(|kill| kill.at..kill.at + allowed);
+        let failovers = Failovers { killed_nodes, handover };
         let outcomes: Vec<Outcome> = ask_all(&mut self.workers, &Request::Finish).await?;
         let mut drifts = Vec::new();
         for worker in &mut self.workers {
             worker.send(&Request::Clock).await?;
             drifts.push(worker.measure_drift().await?);
         }
-        let (serve_nodes, store_nodes) = (self.deployment.nodes.len(), self.deployment.store.len());
+        let (serve_nodes, store_nodes) = (
+            if edges > 0 { self.deployment.serve.len() } else { self.deployment.nodes.len() },
+            self.deployment.store.len(),
+        );
         let deaths = std::mem::take(&mut self.deployment).deaths;
 
         self.say("reading the source's log".into());
@@ -71,7 +81,7 @@ impl Stage {
         let in_vain =
             Vec::from_iter(verdict.never_delivered.iter().map(|it| Receipt::in_vain(it.0, &owed[it.1])));
         let (timings, late) =
-            self.time_deliveries((&outcomes, &drifts), &in_vain, &history, start, &killed_nodes).await?;
+            self.time_deliveries((&outcomes, &drifts), &in_vain, &history, start, &failovers).await?;
         Ok(Results {
             clock_error: clock_error.unwrap_or(0),
             clock_drift: drifts.iter().map(|drift| drift.micros.abs()).max().unwrap_or(0),
@@ -86,7 +96,7 @@ impl Stage {
             start,
             samples,
             injected,
-            killed_nodes,
+            failovers,
             history,
             last,
             timings,
@@ -98,6 +108,7 @@ impl Stage {
             subscriptions,
             clients_checked,
             states_checked,
+            edges,
             serve_nodes,
             store_nodes,
         })
@@ -109,7 +120,7 @@ impl Stage {
         in_vain: &[Receipt],
         history: &History,
         start: i64,
-        killed_nodes: &[u16],
+        failovers: &Failovers,
     ) -> Result<(Timings, Late)> {
         let backfill = Backfill::of(&self.load.world, history);
         let mut reach = HashMap::<u64, u64>::default();
@@ -132,8 +143,7 @@ impl Stage {
                 log.next_if(|(position, _)| position == wanted).copied()
             };
             let commits = outcome.positions.iter().filter_map(find).collect();
-            let request =
-                Request::Time(Timetable { start, drift, commits, killed_nodes: killed_nodes.to_vec() });
+            let request = Request::Time(Timetable { start, drift, commits, failovers: failovers.clone() });
             anyhow::Ok((worker.host, worker.ask::<Timings>(&request).await?))
         };
         let mut answers =
@@ -147,7 +157,7 @@ impl Stage {
         }
         drop(answers);
         let timetable =
-            Timetable { start, drift: Drift::default(), commits: log, killed_nodes: killed_nodes.to_vec() };
+            Timetable { start, drift: Drift::default(), commits: log, failovers: failovers.clone() };
         timings.merge(&Timings::new(in_vain, &timetable));
         Ok((timings, late))
     }

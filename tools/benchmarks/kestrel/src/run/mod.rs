@@ -133,7 +133,7 @@ impl Stage {
         if let Some(database) = &stage.database {
             database.synchronize_standby().await?;
         }
-        stage.say(format!("{} serve nodes are healthy", stage.deployment.nodes.len()));
+        stage.say(format!("{} nodes are ready for clients", stage.deployment.nodes.len()));
         Ok(stage)
     }
 
@@ -185,28 +185,31 @@ impl Stage {
         Ok(())
     }
 
-    /// Returns the bytes that a serve node needs for one idle connection. This is measured before the clients
+    /// Returns the bytes that a node needs for one idle connection. This is measured before the clients
     /// arrive, while the node has no freed memory to reuse.
     async fn weigh_idle_connections(&mut self) -> Result<Option<f64>> {
         let nobody = Subscription::Visible(self.load.world.users.cold.end);
         let mut connect =
             idle_connection(self.deployment.nodes[0], self.options.hosts.secret.clone(), nobody).await?;
-        let before = self.serve_bytes().await?;
+        let before = self.node_bytes().await?;
         let mut held = Vec::new();
         for _ in 0..IDLE_CONNECTIONS {
             held.push(connect().await?);
         }
         tokio::time::sleep(Duration::from_millis(300)).await;
-        let after = self.serve_bytes().await?;
+        let after = self.node_bytes().await?;
         Ok(before
             .zip(after)
             .map(|(before, after)| after.saturating_sub(before) as f64 / IDLE_CONNECTIONS as f64))
     }
 
-    async fn serve_bytes(&mut self) -> Result<Option<u64>> {
-        let usage = match self.deployment.serve.first() {
+    async fn node_bytes(&mut self) -> Result<Option<u64>> {
+        let usage = match self.deployment.with_clients().first() {
             Some(node) => node.pid().and_then(usage_of),
-            None => self.read_meters().await?.remove("serve"),
+            None => {
+                let mut reading = self.read_meters().await?;
+                reading.remove("edge").or(reading.remove("serve"))
+            }
         };
         Ok(usage.map(|usage| usage.resident_bytes))
     }

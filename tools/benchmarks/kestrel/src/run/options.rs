@@ -84,9 +84,13 @@ pub struct EngineOptions {
     /// One more argument for every engine process.
     #[arg(long, allow_hyphen_values = true)]
     pub engine_argument: Vec<String>,
-    /// Run a cluster with this many. The default is a single process if the clients fit in one.
+    /// Run a cluster with this many. The default is a single process if the clients fit in one, and two behind edges.
     #[arg(long)]
     pub serve_nodes: Option<usize>,
+    /// Put this many edges in front of the serve nodes. Without --serve-nodes, the default is as many as the clients need
+    /// if they do not fit in one process. Give 0 for an engine that has no such role.
+    #[arg(long)]
+    pub edges: Option<usize>,
     /// Hold the engine and NATS to so many cores, and all else to the rest. With --overload the default is 7.
     #[arg(long, conflicts_with = "nodes", value_parser = clap::value_parser!(u16).range(1..))]
     pub engine_cores: Option<u16>,

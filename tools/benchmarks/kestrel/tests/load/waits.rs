@@ -1,6 +1,6 @@
 //! What a client never received counts with its whole wait, and each delivery is held to the right limit.
 
-use kestrel::client::timings::{Class, Committed, Receipt, Timetable, Timings};
+use kestrel::client::timings::{Class, Committed, Failovers, Receipt, Timetable, Timings};
 use kestrel::model::oracle::{Owed, judge};
 use kestrel::model::profile::SECOND;
 use kestrel::model::subscribers::Kind;
@@ -40,7 +40,8 @@ fn each_delivery_is_timed_in_its_class_and_by_its_kind() {
     let commit =
         |(position, class)| (position, Committed { at: START, sent_at: None, bare_read_at: None, class });
     let commits = (0..).zip(classes).map(commit).collect();
-    let timetable = Timetable { start: START, drift: Default::default(), commits, killed_nodes: vec![3] };
+    let failovers = Failovers { killed_nodes: vec![3], handover: None };
+    let mut timetable = Timetable { start: START, drift: Default::default(), commits, failovers };
     let receipt = |position, client, micros: i64, lost_node| Receipt {
         position,
         at: START + micros,
@@ -76,4 +77,15 @@ fn each_delivery_is_timed_in_its_class_and_by_its_kind() {
     let kinds = Vec::from_iter(timings.kinds.0.iter().map(|(kind, times)| (*kind, times.whole.count())));
     assert_eq!(kinds, [(Kind::Labelled, 3), (Kind::Channel, 1)]);
     assert_eq!(Vec::from_iter(timings.kept_waiting.into_keys()), [2, 4, 9]);
+
+    // Behind edges, a serve node's kill is charged with what was under way during its failover, and with nothing else.
+    for (handover, charged, ordinary) in [(START + 200..START + SECOND, 4, 1), (START - SECOND..START, 0, 3)]
+    {
+        timetable.failovers.handover = Some(handover);
+        let timings = Timings::new(&receipts, &timetable);
+        assert_eq!(
+            (timings.handed_over.whole.count(), timings.ordinary.among(0..1).whole.count()),
+            (charged, ordinary)
+        );
+    }
 }
