@@ -70,6 +70,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [A deposit for each read](deposits.md): it stands in for what a lost store node cannot report.
 - [The protocol](protocol.md): a handle and an offset say all that any node needs.
 - [Fan-out](fan-out.md): a live response is written on the bare socket, so that an idle client keeps none of hyper's buffers.
+- [Relays](relays.md): a change is framed once for a query's event streams, and written to them in a loop.
 - [CPU for a write and a node](cpu.md): a batch is routed an index at a time, and wakes one thread unless it has deliveries.
 - [Storms on the wire](storms.md): a large transaction is gzipped once for all its clients, with no compressor for each connection.
 - [Channels](channels.md): many shapes are merged from their ordinary feeds, for about the CPU of one. What a heartbeat costs.

@@ -3,6 +3,7 @@
 //! it can change from one to the other anywhere, even inside a transaction.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use sv_engine::{Event, Progress};
@@ -127,8 +128,29 @@ impl Feed {
         &self.client
     }
 
+    /// Another feed at the same place.
+    pub fn fork(&self) -> Feed {
+        let (client, progress) = (self.client.clone(), self.progress.clone());
+        Feed { client, progress, catching_up: None, drained_at: None, ..*self }
+    }
+
+    /// Goes on after a position, through which its client has been sent every event by way of a [fork](Feed::fork).
+    pub fn skip_to(&mut self, position: Position) {
+        self.progress = self.progress.clone().max(Progress::Through(position));
+    }
+
+    /// Two feeds that exist at once have the same number if they read the same tail.
+    pub fn tail_id(&self) -> usize {
+        Arc::as_ptr(&self.client.shared).addr()
+    }
+
+    /// Whether any other feed or request refers to its subscription.
+    pub fn has_company(&self) -> bool {
+        self.client.shared.clients.load(Relaxed) > 1
+    }
+
     /// Its position, if it is between transactions and is not catching up.
-    pub(crate) fn live_position(&self) -> Option<Position> {
+    pub fn live_position(&self) -> Option<Position> {
         (self.is_current && self.catching_up.is_none() && !self.is_inside_transaction())
             .then(|| self.progress.complete())
     }
@@ -180,8 +202,7 @@ impl Feed {
 
     /// A page of catch-up, with the feed that goes on after it in place of this one.
     pub(crate) fn next_page(&self) -> impl Future<Output = (Feed, Result<Chunk, Refusal>)> + use<> {
-        let (client, progress) = (self.client.clone(), self.progress.clone());
-        let mut feed = Feed { client, progress, catching_up: None, drained_at: None, ..*self };
+        let mut feed = self.fork();
         async move {
             let page = feed.catch_up().await;
             (feed, page)

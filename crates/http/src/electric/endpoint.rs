@@ -58,7 +58,8 @@ impl ShapeRequest {
             Method::POST => Box::pin(read_body(body, gate.config.request_timeout)).await?,
             _ => Bytes::new(),
         };
-        let mut continuation = Continuation { holder, ..parameters.continuation()? };
+        let may_gzip = gate.config.compress && preferences.gzip;
+        let mut continuation = Continuation { holder, may_gzip, ..parameters.continuation()? };
         let queryable_columns = match &mut grant {
             Some(grant) => grant.queryable_columns.take(),
             None => parameters.queryable_columns(),

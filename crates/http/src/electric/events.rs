@@ -1,18 +1,22 @@
 //! Live responses as server-sent events. A client buffers messages until an `up-to-date`, and resumes from the
 //! position in that.
 
+use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_stream::try_stream;
 use bytes::Bytes;
 use sv_model::Position;
-use sv_serve::{Chunk, Feed, Handle, PathChange, Serve};
+use sv_serve::{Chunk, Feed, Handle, PathChange, Refusal, Serve};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
+use super::relay::Relays;
 use crate::stream::framer::Framer;
 use crate::transport::body::Pieces;
+use crate::transport::gzip::Gzip;
 use crate::transport::jitter::jittered;
 
 /// An SSE comment. It keeps the connection open when the node cannot say that the client is up to date.
@@ -22,16 +26,18 @@ const KEEP_ALIVE: Bytes = Bytes::from_static(b": keep-alive\n\n");
 /// on an error: the client reconnects, and the status of that request tells it what is wrong. Inside a
 /// transaction an error aborts the response. If the stream moves to other access paths, a comment names their handle.
 /// No `up-to-date` is sent for a position before `exact_from`.
+///
+/// A [relay](super::relay) may write between the pieces, so they must reach the connection unchanged.
 pub fn events(
     (serve, mut handle, expired): (Serve, Handle, Option<Handle>),
-    mut feed: Feed,
+    (mut feed, relays): (Feed, Arc<Relays>),
     (first, exact_from): (Chunk, Position),
-    mut framer: Framer,
+    (mut framer, may_gzip): (Framer, bool),
     heartbeat: Duration,
     expiry: Option<Instant>,
     mut draining: watch::Receiver<bool>,
 ) -> Pieces {
-    let heartbeat = jittered(heartbeat);
+    let (heartbeat, mut gzip) = (jittered(heartbeat), may_gzip.then(Gzip::default));
     let due = move |sent: Instant| expiry.map_or(sent + heartbeat, |expiry| expiry.min(sent + heartbeat));
     let has_expired = move |now: Instant| expiry.is_some_and(|expiry| expiry <= now);
     Box::pin(try_stream! {
@@ -47,7 +53,7 @@ pub fn events(
                 framer.change(event);
                 if framer.is_full() {
                     for piece in framer.take_text().into_pieces() {
-                        yield piece;
+                        yield encode(&mut gzip, piece);
                         feed.give_way().await;
                     }
                 }
@@ -56,25 +62,49 @@ pub fn events(
             drop(chunk);
             if let Some(through) = through {
                 framer.up_to_date(through);
-                yield framer.take();
+                yield encode(&mut gzip, framer.take());
                 (sent, owes_heartbeat) = (Instant::now(), false);
             }
             let in_transaction = framer.is_open();
-            let mut wants_position = false;
+            let (mut wants_position, mut may_sit) = (false, !in_transaction);
             let outcome = loop {
-                let next_chunk = async { if wants_position { feed.now().await } else { feed.next().await } };
-                tokio::select! {
+                let seat = (may_sit && !owes_heartbeat).then(|| relays.seat((&feed, &framer), (sent, &mut gzip), expiry)).flatten();
+                let next_chunk = async {
+                    match &seat {
+                        Some(seat) => poll_fn(|context| seat.poll_dismissed(context).map(|()| Wake::Dismissed)).await,
+                        None if wants_position => Wake::Chunk(Box::pin(feed.now()).await),
+                        None => Wake::Chunk(feed.next().await),
+                    }
+                };
+                let wake = tokio::select! {
                     biased;
-                    () = &mut drained, if !in_transaction => break None,
-                    () = &mut timer, if !in_transaction => {}
-                    chunk = next_chunk => break Some(chunk),
+                    () = &mut drained, if !in_transaction => Wake::Drained,
+                    () = &mut timer, if !in_transaction => Wake::Timer,
+                    wake = next_chunk => wake,
+                };
+                if let Some(place) = seat.map(|seat| seat.leave()) {
+                    feed.skip_to(place.at);
+                    (sent, gzip) = (place.sent, place.gzip);
+                    yield Bytes::new();
+                }
+                match wake {
+                    Wake::Drained => break None,
+                    Wake::Chunk(chunk) => break Some(chunk),
+                    Wake::Dismissed => {
+                        may_sit = false;
+                        if !has_expired(Instant::now()) {
+                            continue;
+                        }
+                    }
+                    Wake::Timer => {}
                 }
                 let now = Instant::now();
                 if has_expired(now) {
                     break None;
                 }
                 if path_change.advance(&serve, &mut feed, &mut handle, expired) {
-                    yield format!(": electric-handle {}\n\n", framer.lift().handle_text(handle)).into();
+                    let comment = format!(": electric-handle {}\n\n", framer.dialect().lift.handle_text(handle));
+                    yield encode(&mut gzip, comment.into());
                 }
                 owes_heartbeat |= due(sent) <= now;
                 timer.as_mut().reset(due(if owes_heartbeat { now } else { sent }));
@@ -82,11 +112,30 @@ pub fn events(
                 // the store.
                 let is_silent = owes_heartbeat && feed.is_waiting_for_log();
                 if is_silent || wants_position {
-                    yield KEEP_ALIVE;
+                    yield encode(&mut gzip, KEEP_ALIVE);
                 }
                 wants_position = owes_heartbeat && !is_silent;
             };
             next = if in_transaction { outcome.transpose()? } else { outcome.and_then(Result::ok) };
         }
+        if let Some(gzip) = gzip {
+            yield gzip.end().into();
+        }
     })
+}
+
+/// What has woken a stream.
+enum Wake {
+    Drained,
+    Timer,
+    /// Its relay has left something for it to do by itself.
+    Dismissed,
+    Chunk(Result<Chunk, Refusal>),
+}
+
+fn encode(gzip: &mut Option<Gzip>, text: Bytes) -> Bytes {
+    match gzip {
+        Some(gzip) => gzip.piece(&text).into(),
+        None => text,
+    }
 }

@@ -1,7 +1,7 @@
 //! Electric's HTTP shape protocol. `docs/protocol.md` describes it from outside.
 //!
 //! `request` parses the query string. `shapes` then asks the serve role for a page of rows (`page_start`, `pages`),
-//! for the changes since an offset, or for a stream of them (`events`), and `reply` adds the headers.
+//! for the changes since an offset, or for a stream of them (`events`, `relay`), and `reply` adds the headers.
 //!
 //! `subsets` asks it for some of the rows, with the help of `subset_request` and `start`. **Those three are frozen,** and
 //! run only under `--electric-subsets`. No rule on the server covers the races in Electric's client, so add none.
@@ -12,6 +12,7 @@ pub mod events;
 mod fuzz;
 pub mod page_start;
 pub mod pages;
+pub mod relay;
 pub mod reply;
 pub mod request;
 pub mod schema;

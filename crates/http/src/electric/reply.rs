@@ -105,7 +105,9 @@ impl Reply {
         } else {
             headers.insert(CURSOR, value(self.cursor(continuation)));
         }
-        compressed(status, headers, self.body, config.compress && preferences.gzip)
+        // An event stream compresses itself.
+        let is_compressed = continuation.may_gzip && (continuation.mode == Mode::Events || self.body.gzip());
+        response(status, headers, self.body, is_compressed)
     }
 
     /// An event stream gives back the offset that it was asked with, which must stay provisional if it was.
@@ -182,7 +184,7 @@ pub struct SubsetReply {
 }
 
 impl SubsetReply {
-    pub fn into_response(self, preferences: &Preferences, config: &Config) -> Response {
+    pub fn into_response(mut self, preferences: &Preferences, config: &Config) -> Response {
         let headers = HeaderMap::from_iter([
             (HANDLE, self.handle),
             (OFFSET, self.offset),
@@ -192,13 +194,14 @@ impl SubsetReply {
             (header::CONTENT_TYPE, JSON),
             (header::CACHE_CONTROL, HeaderValue::from_static("private, no-store")),
         ]);
-        compressed(StatusCode::OK, headers, self.body, config.compress && preferences.gzip)
+        let is_compressed = config.compress && preferences.gzip && self.body.gzip();
+        response(StatusCode::OK, headers, self.body, is_compressed)
     }
 }
 
-fn compressed(status: StatusCode, mut headers: HeaderMap, mut body: Body, may_gzip: bool) -> Response {
+fn response(status: StatusCode, mut headers: HeaderMap, body: Body, is_compressed: bool) -> Response {
     headers.insert(header::VARY, HeaderValue::from_static("accept-encoding"));
-    if may_gzip && body.gzip() {
+    if is_compressed {
         headers.insert(header::CONTENT_ENCODING, HeaderValue::from_static("gzip"));
     }
     let mut response = Response::new(body);

@@ -55,6 +55,8 @@ pub struct Continuation {
     pub has_no_start: bool,
     pub expired_handle: Option<Handle>,
     pub mode: Mode,
+    /// Whether the response may be compressed. It comes from the request's headers.
+    pub may_gzip: bool,
     /// The client did not ask for a first sync, so a refetch would not make up for changes that it missed.
     pub wants_only_changes: bool,
     pub cursor: cursor::Brought,
@@ -168,6 +170,7 @@ impl Parameters<'_> {
                 .filter(|it| Start::parse(it).is_none())
                 .and_then(handle::parse),
             mode,
+            may_gzip: false,
             lift,
             seen: seen.filter(|_| self.names_full_log()),
             wants_only_changes: self.wants_only_changes(),

@@ -20,6 +20,7 @@ use crate::admission::{Admission, check_expiry};
 use crate::electric::events::events;
 use crate::electric::page_start::{FoundPage, KnownCursors, PageStart};
 use crate::electric::pages::{PageMemory, PageReader};
+use crate::electric::relay::Relays;
 use crate::electric::reply::Reply;
 use crate::electric::request::{Continuation, Due, Mode};
 use crate::electric::start::Start;
@@ -41,6 +42,7 @@ pub struct Shapes {
     page_memory: Arc<PageMemory>,
     known_cursors: KnownCursors,
     cipher: Cipher,
+    relays: Arc<Relays>,
 }
 
 impl Shapes {
@@ -57,6 +59,7 @@ impl Shapes {
             page_memory: PageMemory::new(config.first_sync_bytes, config.page_bytes),
             known_cursors: KnownCursors::default(),
             cipher: access.cipher.clone(),
+            relays: Arc::default(),
             admission,
         }
     }
@@ -286,9 +289,9 @@ impl Shapes {
             let framer = Framer::new(subscription.plan(), Format::Events).speaking(dialect);
             let body = Body::Pieces(events(
                 (self.serve.clone(), handle, expired_handle),
-                feed,
+                (feed, self.relays.clone()),
                 (first, exact_from),
-                framer,
+                (framer, continuation.may_gzip),
                 self.heartbeat,
                 expiry,
                 draining,

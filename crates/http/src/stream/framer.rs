@@ -28,7 +28,7 @@ pub enum Format {
 }
 
 /// How one client's changes differ from those that all others share.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Dialect {
     /// [`sv_serve::Handle::takes_upserts`].
     pub takes_upserts: bool,
@@ -72,8 +72,13 @@ impl Framer {
         Framer { dialect, ..self }
     }
 
-    pub fn lift(&self) -> Lift {
-        self.dialect.lift
+    pub fn dialect(&self) -> Dialect {
+        self.dialect
+    }
+
+    /// An empty one that writes as this one does.
+    pub fn fork(&self) -> Framer {
+        Framer::new(&self.plan, self.format).speaking(self.dialect)
     }
 
     /// Begins the reply with a subset's rows at a position.

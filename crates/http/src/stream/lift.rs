@@ -14,7 +14,7 @@ use crate::stream::handle;
 const ALIGNMENT: u64 = 8;
 
 /// The default shows every position as it is.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Lift(u64);
 
 impl Lift {

@@ -69,6 +69,16 @@ impl Gzip {
         write_blocks(out, text);
     }
 
+    /// A piece for any response that has had one before. Each of them must [count](Gzip::count) the text.
+    pub fn later_piece(text: &[u8]) -> Vec<u8> {
+        Gzip { started: true, ..Gzip::default() }.piece(text)
+    }
+
+    pub fn count(&mut self, text: &[u8]) {
+        assert!(self.started, "the first piece has the header");
+        self.checksum.update(text);
+    }
+
     pub fn end(self) -> Vec<u8> {
         let header = if self.started { &[][..] } else { &HEADER };
         [header, &LAST_BLOCK, &self.checksum.sum().to_le_bytes(), &self.checksum.amount().to_le_bytes()]

@@ -5,6 +5,7 @@ pub mod browsers;
 pub mod callers;
 pub mod gzip;
 pub mod jitter;
+pub mod outlet;
 pub mod problem;
 pub mod response;
 pub mod socket;

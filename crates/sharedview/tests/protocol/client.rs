@@ -125,6 +125,8 @@ impl Page {
 
 pub struct Events {
     pub headers: HeaderMap,
+    /// Whether a keep-alive comment is allowed, and passed over.
+    pub may_keep_alive: bool,
     body: Incoming,
     inflater: Option<GzDecoder<Vec<u8>>>,
     unread: Vec<u8>,
@@ -136,7 +138,7 @@ impl Events {
         let (head, body) = response.into_parts();
         assert_eq!(head.status, 200);
         let inflater = head.headers.get("content-encoding").map(|_| GzDecoder::new(Vec::new()));
-        Events { headers: head.headers, body, inflater, unread: Vec::new() }
+        Events { headers: head.headers, may_keep_alive: false, body, inflater, unread: Vec::new() }
     }
 
     /// The next event's data, or `None` if the stream ends cleanly.
@@ -144,6 +146,9 @@ impl Events {
         loop {
             if let Some(end) = self.unread.windows(2).position(|pair| pair == b"\n\n") {
                 let event: Vec<u8> = self.unread.drain(..end + 2).collect();
+                if self.may_keep_alive && event == b": keep-alive\n\n" {
+                    continue;
+                }
                 return Some(serde_json::from_slice(event.strip_prefix(b"data: ").unwrap()).unwrap());
             } else if let Some(frame) = timeout(PATIENCE, self.body.frame()).await.unwrap() {
                 let bytes = frame.unwrap().into_data().unwrap();

@@ -18,6 +18,7 @@ mod operations;
 mod program;
 mod provisional;
 mod proxies;
+mod relays;
 mod scans;
 mod snapshots;
 mod streams;

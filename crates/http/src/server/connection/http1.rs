@@ -29,6 +29,7 @@ use crate::electric::endpoint::ShapeRequest;
 use crate::server::api::{Api, Request, Routed};
 use crate::transport::body::{Body, Pieces};
 use crate::transport::callers::Caller;
+use crate::transport::outlet::{OUTLET, Outlet, chunk};
 use crate::transport::response::Response;
 
 pub async fn serve<T: Transport>(api: &Arc<Api>, mut transport: T) -> io::Result<()> {
@@ -36,14 +37,14 @@ pub async fn serve<T: Transport>(api: &Arc<Api>, mut transport: T) -> io::Result
         let response = match request {
             Live::Shape(request) => raw.unless_closed(Box::pin(api.answer(request))).await?,
             Live::Events(response) => *response,
-            Live::WebSocket(upgrade) => return Box::pin(upgrade.serve(raw.transport)).await,
+            Live::WebSocket(upgrade) => return Box::pin(upgrade.serve(raw.outlet.into_transport())).await,
         };
         raw.last |= *api.draining.borrow();
         raw.send(response).await?;
         if raw.last {
-            return raw.transport.shutdown().await;
+            return raw.outlet.shutdown().await;
         }
-        transport = raw.transport;
+        transport = raw.outlet.into_transport();
         // Hyper's buffers are allocated only once the next request arrives. Otherwise a change that ends
         // thousands of long polls would allocate them for all at once.
         await_request(api, transport.socket().stream().readable()).await?;
@@ -75,10 +76,11 @@ async fn until_live<T: Transport>(api: &Arc<Api>, transport: T) -> Option<(RawCo
     .await?;
     let parts = connection.into_parts();
     let last = close || version == Version::HTTP_10 || !parts.read_buf.is_empty();
-    let raw = RawConnection { transport: parts.io.into_inner(), version, last };
+    let transport = parts.io.into_inner();
     // A blocked socket means that the client pipelines, and that hyper had not written all of an earlier
     // response. That part is lost, so the connection is closed.
-    (!raw.transport.socket().is_blocked()).then_some((raw, request))
+    (!transport.socket().is_blocked())
+        .then(|| (RawConnection { outlet: Outlet::new(transport), version, last }, request))
 }
 
 /// A request that hyper has parsed, and whose response is to be written directly to the socket.
@@ -138,7 +140,7 @@ async fn respond(
 
 /// A connection that has been taken back from hyper, and is written to directly.
 struct RawConnection<T> {
-    transport: T,
+    outlet: Outlet<T>,
     version: Version,
     /// Whether the connection closes after this response. A client that has pipelined more requests must send
     /// them again.
@@ -153,7 +155,7 @@ impl<T: Transport> RawConnection<T> {
             tokio::select! {
                 biased;
                 done = &mut work => return Ok(done),
-                read = self.transport.read(&mut unwanted) => if read? == 0 {
+                read = self.outlet.read(&mut unwanted) => if read? == 0 {
                     return Err(io::ErrorKind::UnexpectedEof.into());
                 },
             }
@@ -182,26 +184,29 @@ impl<T: Transport> RawConnection<T> {
         };
         head.extend_from_slice(b"transfer-encoding: chunked\r\n\r\n");
         self.write(head).await?;
-        while let Some(piece) = self.unless_closed(pieces.next()).await? {
-            self.write(chunk(piece.map_err(io::Error::other)?)?).await?;
+        let outlet = self.outlet.lend();
+        let mut next =
+            poll_fn(|context| OUTLET.sync_scope(outlet.clone(), || pieces.poll_next_unpin(context)));
+        while let Some(piece) = self.unless_closed(&mut next).await? {
+            self.write(chunk(&piece.map_err(io::Error::other)?)).await?;
         }
         self.write(b"0\r\n\r\n".into()).await
     }
 
     /// Until the body is complete, closing the socket resets the connection, even if the process is killed.
     async fn send_until_close(&mut self, mut head: Vec<u8>, mut pieces: Pieces) -> io::Result<()> {
-        self.transport.socket().reset_on_close(true)?;
+        self.outlet.transport().socket().reset_on_close(true)?;
         head.extend_from_slice(b"\r\n");
         self.write(head).await?;
         while let Some(piece) = self.unless_closed(pieces.next()).await? {
             self.write(piece.map_err(io::Error::other)?.into()).await?;
         }
-        self.transport.socket().reset_on_close(false)
+        self.outlet.transport().socket().reset_on_close(false)
     }
 
     async fn write(&mut self, bytes: Vec<u8>) -> io::Result<()> {
-        self.transport.write_all(&bytes).await?;
-        self.transport.flush().await
+        self.outlet.write_all(&bytes).await?;
+        self.outlet.flush().await
     }
 }
 
@@ -219,15 +224,4 @@ fn head(response: Response, last: bool) -> io::Result<(Vec<u8>, Body)> {
         head.extend_from_slice(b"connection: close\r\n");
     }
     Ok((head, response.into_body()))
-}
-
-fn chunk(piece: bytes::Bytes) -> io::Result<Vec<u8>> {
-    let mut chunk = Vec::with_capacity(piece.len() + 16);
-    // An empty chunk would end the body.
-    if !piece.is_empty() {
-        write!(chunk, "{:x}\r\n", piece.len())?;
-        chunk.extend_from_slice(&piece);
-        chunk.extend_from_slice(b"\r\n");
-    }
-    Ok(chunk)
 }
