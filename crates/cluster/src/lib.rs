@@ -1,6 +1,6 @@
 //! Makes several processes into one engine, with no master and no consensus.
 //!
-//! Store and ingest nodes [announce](ClusterNode::run) themselves, and every node keeps a [`Roster`] of the
+//! Nodes that take calls [announce](ClusterNode::run) themselves, and every node keeps a [`Roster`] of the
 //! announcements that it receives. [`Cluster`] uses that roster and a [`PeerTransport`] to implement the interfaces
 //! that the roles already use: the sharded `Store`, the leading `Ingest`, and a store node's `Peers`. Only [`net`]
 //! does I/O, so the simulation can supply its own transport and carry the announcements itself.
@@ -11,6 +11,7 @@ mod member_list;
 mod merge;
 pub mod net;
 mod node;
+mod relays;
 mod remote_ingest;
 mod roster;
 mod sharded;

@@ -25,7 +25,7 @@ pub(crate) struct MemberList<'a> {
 /// A store node's entry in the list. Until the node itself is heard from, it must be assumed to keep every shard.
 pub(crate) fn entry(node: &Announcement) -> Announcement {
     let shards = Some(ShardStatus { kept: ShardSet::ALL, ..ShardStatus::default() });
-    Announcement { leading: None, shards, leaving: false, ..node.clone() }
+    Announcement { leading: None, shards, leaving: false, relays: false, ..node.clone() }
 }
 
 impl MemberList<'_> {

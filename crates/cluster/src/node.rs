@@ -8,7 +8,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use sv_model::Position;
-use sv_ports::{Ingest, IngestError, NodeId, Outage, Page, Register, StoreCopy, StoreError};
+use sv_ports::{Ingest, IngestError, NodeId, Outage, Page, Register, Relay, StoreCopy, StoreError};
 use tokio::time::{Instant, sleep};
 
 use crate::member_list::{MemberList, entry};
@@ -37,6 +37,7 @@ pub struct ClusterNode {
     address: String,
     ingester: Option<LocalIngester>,
     store: Option<Arc<dyn StoreCopy>>,
+    relay: Option<Arc<dyn Relay>>,
     roster: Arc<Roster>,
     leaving: AtomicBool,
     /// Since when the store's disk has been full or broken.
@@ -58,11 +59,16 @@ impl ClusterNode {
             address,
             ingester,
             store,
+            relay: None,
             roster,
             leaving: AtomicBool::new(false),
             failed_at: Mutex::default(),
             failures: Mutex::default(),
         }
+    }
+
+    pub fn with_relay(self, relay: Option<Arc<dyn Relay>>) -> ClusterNode {
+        ClusterNode { relay, ..self }
     }
 
     /// A store whose disk has failed is treated like a node that is down. It soon says that it is leaving, so that its
@@ -90,6 +96,7 @@ impl ClusterNode {
             leaving: self.leaving.load(Ordering::Relaxed)
                 || has_failed_for(ABSENT)
                 || count >= REPEATED_FAILURES,
+            relays: self.relay.is_some(),
             unknown: Default::default(),
         }
     }
@@ -148,6 +155,9 @@ impl ClusterNode {
     }
 
     pub fn answer(self: Arc<ClusterNode>, request: NodeRequest) -> BoxStream<'static, NodeReply> {
+        if let (NodeRequest::FollowRelay, Some(relay)) = (&request, &self.relay) {
+            return relay.follow().map(NodeReply::Relay).boxed();
+        }
         let NodeRequest::Fill(request) = request else {
             let answer = |request| async move { self.answer_once(request).await };
             return charges::with_answer(request, answer, |reply| reply);
@@ -174,6 +184,9 @@ impl ClusterNode {
             }
             (NodeRequest::Read(_) | NodeRequest::ReadResident(_) | NodeRequest::Copy { .. }, None, _) => {
                 NodeReply::StoreFailed(StoreError::Unavailable(Outage::NotResident))
+            }
+            (NodeRequest::Relay { request, tab, .. }, ..) if let Some(relay) = &self.relay => {
+                NodeReply::Relay(relay.answer(request, tab).await)
             }
             (NodeRequest::Silence, Some(store), _) => {
                 let status = store.status();

@@ -1,4 +1,4 @@
-//! One node's view of which store and ingest nodes there are, and of where each shard belongs.
+//! One node's view of which nodes there are, and of where each shard belongs.
 //!
 //! The nodes need not agree on this. Two nodes with different rosters may send a read to different copies, which can
 //! cost time but changes no answer.
@@ -127,15 +127,6 @@ impl Announcement {
     }
 }
 
-/// Rendezvous hashing: a shard belongs to the nodes that score highest, so a node that comes or goes moves
-/// only its own share. This is SplitMix64's finaliser, and all versions must agree on it.
-fn score(id: NodeId, shard: Shard) -> u64 {
-    let mut bits = id.0 ^ (u64::from(shard.0) + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    bits = (bits ^ bits >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    bits = (bits ^ bits >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    bits ^ bits >> 31
-}
-
 impl Roster {
     pub fn new(patience: Duration) -> Roster {
         Roster { patience: patience.max(ABSENT), state: Mutex::default(), changed: Notify::new() }
@@ -260,6 +251,17 @@ impl Roster {
         state.nodes.values().map(|node| &node.member).filter(|it| it.shards.is_some()).cloned().collect()
     }
 
+    /// Every serve node that takes edges. Silent ones are included, for the same reason.
+    pub(crate) fn relays(&self) -> Vec<NodeId> {
+        self.state
+            .lock()
+            .nodes
+            .values()
+            .filter(|node| node.member.relays)
+            .map(|node| node.member.id)
+            .collect()
+    }
+
     /// The ingesters, in the order in which to ask them. Silent ones are included, since a leader that is cut off
     /// from NATS may still hold the slot.
     pub fn ingesters(&self) -> Vec<MemberInfo> {
@@ -304,7 +306,7 @@ impl Roster {
 
 fn places(nodes: &BTreeMap<NodeId, RosterEntry>, shard: Shard) -> ShardHolders {
     let mut ranked: Vec<_> = nodes.values().filter(|node| node.member.shards.is_some()).collect();
-    ranked.sort_by_cached_key(|node| std::cmp::Reverse(score(node.member.id, shard)));
+    ranked.sort_by_cached_key(|node| std::cmp::Reverse(node.member.id.score(shard.0.into())));
     let staying = ranked.iter().filter(|node| node.liveness != Liveness::Absent && !node.member.leaving);
     let owners: Vec<_> = staying.take(COPIES).map(|node| node.member.clone()).collect();
     ranked.retain(|node| node.member.holds(shard).0 || owners.iter().any(|owner| owner.id == node.member.id));

@@ -45,13 +45,21 @@ pub enum NodeRequest {
     Head,
     ConfirmedHead,
     Snapshot,
-    /// The only request that has more than one reply, apart from a read with a tab.
+    /// It has a reply for each part.
     Fill(FillRequest),
     /// Asks a store node whether the log has stopped reaching it, or an ingester whether NATS has. The call does not
     /// go through NATS, since that may be what has failed.
     Silence,
     IngestHealth,
     StoreHealth,
+    /// An edge's call to a serve node. Only the serve role understands its contents.
+    Relay {
+        priority: Priority,
+        request: Bytes,
+        tab: Option<Tab>,
+    },
+    /// Its replies go on for as long as the edge's session lasts.
+    FollowRelay,
 }
 
 impl NodeRequest {
@@ -70,8 +78,11 @@ impl NodeRequest {
     }
 
     pub(crate) fn tab(&mut self) -> Option<&mut Tab> {
-        let (NodeRequest::Read(read) | NodeRequest::ReadResident(read)) = self else { return None };
-        read.tab.as_mut()
+        match self {
+            NodeRequest::Read(read) | NodeRequest::ReadResident(read) => read.tab.as_mut(),
+            NodeRequest::Relay { tab, .. } => tab.as_mut(),
+            _ => None,
+        }
     }
 
     /// Each priority has a connection of its own.
@@ -79,6 +90,8 @@ impl NodeRequest {
         match self {
             NodeRequest::Read(read) | NodeRequest::ReadResident(read) => read.priority,
             NodeRequest::Fill(fill) => fill.priority,
+            NodeRequest::Relay { priority, .. } => *priority,
+            NodeRequest::FollowRelay => Priority::Move,
             NodeRequest::CommitTimes(_) => Priority::Resume,
             NodeRequest::Copy { priority: Priority::Background, .. } => Priority::Background,
             // Clients are waiting, and a peer that is slow to say what it has is passed over.
@@ -114,9 +127,10 @@ pub enum NodeReply {
     Health(Health),
     /// Bytes to charge to a read's tab.
     Charge(u64),
+    Relay(Bytes),
 }
 
-/// What a store or ingest node tells everyone about itself, twice a second.
+/// What a node that takes calls tells everyone about itself, twice a second.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Announcement {
     pub id: NodeId,
@@ -127,6 +141,9 @@ pub struct Announcement {
     pub shards: Option<ShardStatus>,
     /// The node is about to stop, and should be given no new shards.
     pub leaving: bool,
+    /// Whether it is a serve node that edges can follow.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub relays: bool,
     /// Nodes copy each other's announcements into the member list.
     #[serde(flatten)]
     pub unknown: UnknownFields,

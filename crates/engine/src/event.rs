@@ -154,7 +154,7 @@ pub struct Candidate {
 
 impl Candidate {
     /// A row that the transaction at the cursor's position wrote.
-    pub(crate) fn changed(at: Cursor, xid: Xid, before: Option<Row>, after: Option<Row>) -> Candidate {
+    pub fn changed(at: Cursor, xid: Xid, before: Option<Row>, after: Option<Row>) -> Candidate {
         let Cursor { position, group, primary_key } = at;
         let (encoded, holders, is_charged, is_encoding_charged, sort_keys) = Default::default();
         Candidate {
@@ -177,15 +177,20 @@ impl Candidate {
     }
 
     /// A row that the transaction did not write, though it may have moved it by changing a subquery's result.
-    pub(crate) fn moved(at: Cursor, xid: Xid, row: &Row) -> Candidate {
+    pub fn moved(at: Cursor, xid: Xid, row: &Row) -> Candidate {
         Candidate { is_moved: true, ..Candidate::changed(at, xid, Some(row.clone()), Some(row.clone())) }
     }
 
     /// The same change under another group, or for another plan. It `shares_encoding` if the formats are the same.
-    pub(crate) fn copy(self: &Arc<Candidate>, group: Group, shares_encoding: bool) -> Candidate {
+    pub fn copy(self: &Arc<Candidate>, group: Group, shares_encoding: bool) -> Candidate {
         let at = Cursor { position: self.position, group, primary_key: self.primary_key.clone() };
         let copy = Candidate::changed(at, self.xid, self.before.clone(), self.after.clone());
         Candidate { original: Some(self.clone()), shares_encoding, ..copy }
+    }
+
+    /// What it is a [copy](Candidate::copy) of, and whether it shares that one's encoding.
+    pub fn original(&self) -> Option<(&Arc<Candidate>, bool)> {
+        Some((self.original.as_ref()?, self.shares_encoding))
     }
 
     fn with_originals(&self) -> impl Iterator<Item = &Candidate> {
@@ -221,7 +226,7 @@ impl Candidate {
         (self.position, &self.group, &self.primary_key)
     }
 
-    pub(crate) fn cursor(&self) -> Cursor {
+    pub fn cursor(&self) -> Cursor {
         Cursor { position: self.position, group: self.group.clone(), primary_key: self.primary_key.clone() }
     }
 

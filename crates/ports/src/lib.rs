@@ -12,6 +12,7 @@ mod ingest;
 mod log;
 mod outage;
 mod pace;
+mod relay;
 mod room;
 mod shard;
 mod single_flight;
@@ -28,6 +29,7 @@ pub use log::{
 };
 pub use outage::Outage;
 pub use pace::Pace;
+pub use relay::{Relay, Relays};
 pub use room::{Reserved, Reserving, Room};
 pub use shard::{CopyStatus, NoPeers, NodeId, Peers, SHARDS, Shard, ShardSet, StoreCopy, group_hash};
 pub use single_flight::{SharedReading, SingleFlight};

@@ -73,6 +73,17 @@ impl FromIterator<Shard> for ShardSet {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u64);
 
+impl NodeId {
+    /// Rendezvous hashing: a thing belongs to the nodes that score highest for its number, so a node that comes or goes
+    /// moves only its own share. This is SplitMix64's finaliser, and all versions must agree on it.
+    pub fn score(self, number: u64) -> u64 {
+        let mut bits = self.0 ^ number.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        bits = (bits ^ bits >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        bits = (bits ^ bits >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+        bits ^ bits >> 31
+    }
+}
+
 /// How a store node reaches the other store nodes. Only the store understands the messages.
 #[async_trait]
 pub trait Peers: Send + Sync + 'static {

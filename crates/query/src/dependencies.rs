@@ -4,6 +4,8 @@
 //! as long as those are unchanged. Checking that takes time in proportion to their number, and not to the size
 //! of the filter.
 
+mod outline;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -37,6 +39,11 @@ pub struct Dependency {
 impl Dependencies {
     pub fn new(tables: &[Arc<Table>]) -> Dependencies {
         Dependencies(tables.iter().map(|table| (table.id, Dependency::new(table.clone()))).collect())
+    }
+
+    /// What [`Dependencies::revisions`] depends on.
+    pub fn read_columns(&self) -> impl Iterator<Item = ColumnId> {
+        self.0.iter().flat_map(|(id, it)| it.read.iter().map(|slot| (*id, *slot)))
     }
 
     pub fn on(&mut self, table: TableId) -> &mut Dependency {

@@ -7,9 +7,10 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use sv_model::{Batch, Catalog, Epoch, Mark, Position};
-use sv_ports::{Ingest, Log, Store, watch};
+use sv_ports::{Ingest, Store, watch};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
@@ -19,9 +20,11 @@ use crate::hearing::Hearing;
 use crate::held_pages::HeldPages;
 use crate::kept_shape::Dictionaries;
 use crate::lane::{Frontier, Lane};
+use crate::outbox::{Outbox, Outboxes};
 use crate::recent::RecentFrontiers;
 use crate::refusal::Refusal;
 use crate::registry::Registry;
+use crate::wire::Place;
 use crate::witnesses::Witnesses;
 
 /// How long a request waits for the log, or for its turn, before it is told to try again.
@@ -36,9 +39,13 @@ const CONCURRENT_ENCODERS: usize = 16;
 /// Nobody is waiting for these, and each may have the source fill new groups.
 const CONCURRENT_PATH_CHANGES: usize = 4;
 
+/// [`sv_ports::Log::current_epoch`], which an edge asks a serve node for.
+pub(crate) type CurrentEpoch =
+    Box<dyn Fn() -> BoxFuture<'static, Result<Option<Epoch>, Refusal>> + Send + Sync>;
+
 pub(crate) struct Front {
     pub config: Config,
-    pub log: Arc<dyn Log>,
+    pub current_epoch: CurrentEpoch,
     pub store: Arc<dyn Store>,
     pub ingest: Arc<dyn Ingest>,
     pub registry: RwLock<Registry>,
@@ -49,6 +56,7 @@ pub(crate) struct Front {
     /// The frontier at the last tick, and at the one before.
     at_ticks: [Frontier; 2],
     pub commits: Mutex<Commits>,
+    pub outboxes: Outboxes,
     pub hearing: Hearing,
     pub held_pages: HeldPages,
     pub recent: RecentFrontiers,
@@ -61,7 +69,12 @@ pub(crate) struct Front {
 }
 
 impl Front {
-    pub fn new(config: Config, log: Arc<dyn Log>, store: Arc<dyn Store>, ingest: Arc<dyn Ingest>) -> Front {
+    pub fn new(
+        config: Config,
+        current_epoch: CurrentEpoch,
+        store: Arc<dyn Store>,
+        ingest: Arc<dyn Ingest>,
+    ) -> Front {
         Front {
             commits: Mutex::new(Commits::new(config.subset_rewind.max(config.lease))),
             held_pages: HeldPages::new(config.buffer_bytes),
@@ -69,7 +82,8 @@ impl Front {
             hearing: Hearing::new(config.silence),
             witnesses: Witnesses::new(store.clone(), config.recent_commits),
             config,
-            log,
+            current_epoch,
+            outboxes: Outboxes::default(),
             store,
             ingest,
             registry: RwLock::default(),
@@ -87,20 +101,45 @@ impl Front {
         Arc::new(Lane::new(self.lanes.fetch_add(1, Relaxed), writer.clone()))
     }
 
+    pub fn new_held_lane(&self, writer: &Arc<Frontier>) -> Arc<Lane> {
+        Arc::new(Lane::held(self.lanes.fetch_add(1, Relaxed), writer.clone()))
+    }
+
     /// The node starts afresh from the log. Its subscriptions must have ended, so that none is given a witness of what
     /// follows, and the catalog must have been published.
     pub fn start(&self, epoch: Epoch, position: Position) {
         self.recent.forget();
         self.witnesses.start(position);
-        self.move_to(epoch, Mark::whole(position), Commits::forget);
+        self.move_to(epoch, Mark::whole(position), |commits| {
+            commits.forget();
+            self.outboxes.break_all();
+        });
         self.hearing.note(false);
     }
 
     /// Call it once the batch's catalog has been published, and before any tail or lane gets as far as the batch.
     pub fn advance(&self, batch: &Batch) {
         self.witnesses.note(batch);
-        self.move_to(batch.epoch, batch.to, |commits| commits.note(batch));
+        self.move_to(batch.epoch, batch.to, |commits| {
+            commits.note(batch);
+            self.outboxes.note(batch);
+        });
         self.hearing.note(true);
+    }
+
+    /// Goes on from later in the same history. The store has the times of the commits in between.
+    pub fn skip_to(&self, epoch: Epoch, mark: Mark) {
+        self.witnesses.skip_to(mark.frontier());
+        self.move_to(epoch, mark, Commits::forget);
+    }
+
+    /// An outbox that is given all of the log after the place. There is none until the node has started.
+    pub fn open_outbox(&self) -> Option<(Arc<Outbox>, Place)> {
+        let _no_batch_meanwhile = self.commits.lock();
+        let ((epoch, mark), registry) = (self.progress.get()?, self.registry.read());
+        let place =
+            Place { epoch, mark, catalog: registry.catalog.clone(), catalog_since: registry.catalog_since };
+        (epoch == registry.epoch).then(|| (self.outboxes.open(), place))
     }
 
     fn move_to(&self, epoch: Epoch, mark: Mark, change: impl FnOnce(&mut Commits)) {
@@ -191,7 +230,7 @@ impl Front {
             target = target.into_iter().chain(self.ingest.confirmed_head().await.ok()).min();
             if let Some(target) = target
                 && self.wait(HEAD_INTERVAL, |_, mark| mark.frontier() >= target).await.is_ok()
-                && self.log.current_epoch().await.is_ok_and(|current| current == self.epoch())
+                && (self.current_epoch)().await.is_ok_and(|current| current == self.epoch())
             {
                 return;
             }
@@ -235,7 +274,7 @@ impl Front {
 
     /// A refetch is only ordered by a node that is in the current history, since it names the next handle.
     async fn confirm(&self, epoch: Epoch) -> Result<(), Refusal> {
-        let current = self.log.current_epoch().await?;
+        let current = (self.current_epoch)().await?;
         if current == Some(epoch) {
             return Ok(());
         }

@@ -14,6 +14,7 @@ use sv_query::{Digest, Shape};
 const MOST_DICTIONARIES: usize = 1024;
 const DICTIONARY_BYTES: usize = 4096;
 
+#[derive(Clone)]
 pub(crate) struct KeptShape {
     dictionary: Arc<[u8]>,
     compressed: Box<[u8]>,

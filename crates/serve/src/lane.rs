@@ -24,7 +24,6 @@ impl Frontier {
 /// costs nothing for the lanes that it does not concern.
 pub(crate) struct Lane {
     /// No other lane of the process has the same.
-    #[expect(dead_code, reason = "only a relay needs to name a lane")]
     pub number: u64,
     writer: Arc<Frontier>,
     held_at: Frontier,
@@ -33,6 +32,11 @@ pub(crate) struct Lane {
 impl Lane {
     pub fn new(number: u64, writer: Arc<Frontier>) -> Lane {
         Lane { number, writer, held_at: Frontier(u64::MAX.into()) }
+    }
+
+    /// One that stays at the start of the log until it is held elsewhere, or released.
+    pub fn held(number: u64, writer: Arc<Frontier>) -> Lane {
+        Lane { number, writer, held_at: Frontier::default() }
     }
 
     /// The tail of each of its subscriptions has been given every event through this position.

@@ -14,6 +14,8 @@
 //! The role keeps nothing that matters. A client is a [`Feed`], which is only a place in a stream, so it can go on
 //! from there on any node. `admission` judges the handle that it brings, and `hearing` decides whether it would be
 //! better off on another node. A [`Channel`] merges the feeds of one client's shapes.
+//!
+//! The `edge` role is the feeds' side alone. Its tails are filled by other nodes' [`Relay`]s, over the `wire`.
 
 mod admission;
 mod channel;
@@ -24,6 +26,7 @@ mod commits;
 mod config;
 mod delays;
 mod driver;
+mod edge;
 mod feed;
 mod fetches;
 mod front;
@@ -32,6 +35,7 @@ mod held_pages;
 mod kept_shape;
 mod lane;
 mod node;
+mod outbox;
 mod overload;
 mod path_change;
 mod planner;
@@ -39,6 +43,7 @@ mod reads;
 mod recent;
 mod refusal;
 mod registry;
+mod relay;
 mod replanning;
 mod requests;
 mod resume;
@@ -58,6 +63,7 @@ mod tail;
 mod tail_writer;
 mod timeline;
 mod upkeep;
+mod wire;
 mod witnesses;
 
 pub use admission::{Handle, Received, Rejection, Resumption, Seal, admit};
@@ -68,6 +74,7 @@ pub use feed::Feed;
 pub use overload::Overload;
 pub use path_change::PathChange;
 pub use refusal::Refusal;
+pub use relay::Relay;
 pub use requests::SyncPage;
 pub use scans::ScanPolicy;
 pub use serve::{Serve, Status};

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use sv_model::{Catalog, ColumnId, Epoch};
+use sv_ports::Log;
 
 use crate::column_leases::{ColumnLeases, LEASES_PER_RETENTION};
 use crate::front::Front;
@@ -16,6 +17,7 @@ use crate::state::State;
 
 pub(crate) struct Node {
     pub front: Arc<Front>,
+    pub log: Arc<dyn Log>,
     /// It is never held across an await, and only for a few milliseconds at a time. No feed or channel takes it.
     pub state: RwLock<State>,
     /// What clients have asked for, which the driver has yet to give the engine.
@@ -34,11 +36,12 @@ impl std::ops::Deref for Node {
 }
 
 impl Node {
-    pub fn new(front: Arc<Front>) -> Node {
+    pub fn new(front: Arc<Front>, log: Arc<dyn Log>) -> Node {
         let requests = Arc::<Requests>::default();
         Node {
             state: RwLock::new(State::new(front.clone(), requests.clone())),
             front,
+            log,
             requests,
             overload: OverloadWatch::new(),
             stalls: Mutex::default(),

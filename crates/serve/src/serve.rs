@@ -1,25 +1,29 @@
 //! The serve role's public face.
 
 use std::convert::Infallible;
-use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
+use futures::FutureExt;
 use sv_model::{Catalog, Epoch, Incarnation, Position};
-use sv_ports::{Ingest, Log, Store};
-use sv_query::{Digest, Shape, Subset};
+use sv_ports::{Ingest, Log, Relays, Store};
+use sv_query::{Shape, Subset};
 use tokio::task::JoinSet;
 
 use crate::client::Client;
 use crate::config::Config;
+use crate::edge::Edge;
 use crate::front::Front;
 use crate::node::Node;
 use crate::overload::Overload;
 use crate::planner::Planner;
 use crate::refusal::Refusal;
+use crate::registry::name_of;
+use crate::shared::Shared;
 use crate::source_snapshots::SourceSnapshots;
 use crate::stalls::Stall;
 use crate::subscription::Subscription;
 use crate::subset::SubsetReader;
+use crate::wire::Paths;
 use crate::{driver, hearing};
 
 #[derive(Clone, Debug)]
@@ -32,71 +36,120 @@ pub struct Status {
 
 #[derive(Clone)]
 pub struct Serve {
-    node: Arc<Node>,
-    pub(crate) planner: Arc<Planner>,
+    front: Arc<Front>,
+    source: Source,
     snapshots: Arc<SourceSnapshots>,
     _tasks: Arc<JoinSet<Infallible>>,
+}
+
+/// What fills the tails.
+#[derive(Clone)]
+enum Source {
+    Engine(Arc<Node>, Arc<Planner>),
+    Edge(Arc<Edge>),
 }
 
 impl Serve {
     /// Spawns the tasks that follow the log. They end when the last clone is dropped.
     pub fn start(config: Config, log: Arc<dyn Log>, store: Arc<dyn Store>, ingest: Arc<dyn Ingest>) -> Serve {
-        let node = Arc::new(Node::new(Arc::new(Front::new(config, log, store, ingest))));
-        let (mut tasks, watched) = (JoinSet::new(), node.clone());
-        tasks.spawn(driver::run(node.clone()));
+        let saved = log.clone();
+        let current_epoch = move || {
+            let saved = saved.clone();
+            async move { Ok(saved.current_epoch().await?) }.boxed()
+        };
+        let front = Arc::new(Front::new(config, Box::new(current_epoch), store, ingest));
+        let node = Arc::new(Node::new(front.clone(), log));
+        let source = Source::Engine(node.clone(), Arc::new(Planner::new(node.clone())));
+        Serve::around(front, source, driver::run(node))
+    }
+
+    /// The same for the edge role, which takes its subscriptions from serve nodes.
+    pub fn start_edge(
+        config: Config,
+        relays: Arc<dyn Relays>,
+        store: Arc<dyn Store>,
+        ingest: Arc<dyn Ingest>,
+    ) -> Serve {
+        let edge = Edge::new(config, relays, store, ingest);
+        Serve::around(edge.front.clone(), Source::Edge(edge.clone()), edge.run())
+    }
+
+    fn around(
+        front: Arc<Front>,
+        source: Source,
+        run: impl Future<Output = Infallible> + Send + 'static,
+    ) -> Serve {
+        let (mut tasks, watched, returned) = (JoinSet::new(), front.clone(), front.clone());
+        tasks.spawn(run);
         tasks.spawn(async move {
-            let wake_clients = || watched.wake_all_clients();
-            hearing::watch(&watched.hearing, &*watched.store, wake_clients).await
+            hearing::watch(&watched.hearing, &*watched.store, || watched.wake_all_clients()).await
         });
-        let returned = node.clone();
         tasks.spawn(
             async move { returned.hearing.after_each_return(|| returned.catch_up_with_source()).await },
         );
         let snapshots = Arc::<SourceSnapshots>::default();
-        tasks.spawn(snapshots.clone().run(node.front.clone()));
-        Serve { planner: Arc::new(Planner::new(node.clone())), node, snapshots, _tasks: Arc::new(tasks) }
+        tasks.spawn(snapshots.clone().run(front.clone()));
+        Serve { front, source, snapshots, _tasks: Arc::new(tasks) }
+    }
+
+    pub fn is_edge(&self) -> bool {
+        self.node().is_none()
+    }
+
+    fn node(&self) -> Option<&Node> {
+        if let Source::Engine(node, _) = &self.source { Some(node) } else { None }
+    }
+
+    pub(crate) fn planner(&self) -> Option<&Planner> {
+        if let Source::Engine(_, planner) = &self.source { Some(planner) } else { None }
     }
 
     /// Fails with the reason while the node is starting, is cut off from the log, or is catching up after either.
     pub fn health(&self) -> Result<(), Refusal> {
-        self.node.health()
+        self.front.health()
     }
 
     /// Says why, if live delivery on the node as a whole is far behind. Unlike [`Serve::health`] it refuses nobody,
     /// since the other nodes may be just as busy.
     pub fn overload(&self) -> Option<Overload> {
-        self.node.overload.verdict()
+        self.node()?.overload.verdict()
     }
 
     /// Says so, if the clients of even one subscription have been waiting for their changes for several seconds.
     pub fn stall(&self) -> Option<Stall> {
-        self.node.stalls.lock().verdict()
+        self.node()?.stalls.lock().verdict()
     }
 
     /// Sends the clients away, and takes no more until the log is heard again. It is for a process that knows that
     /// another has taken its place.
     pub fn let_clients_go(&self) {
-        if self.node.hearing.give_up() {
-            self.node.wake_all_clients();
+        if self.front.hearing.give_up() {
+            self.front.wake_all_clients();
         }
     }
 
     pub(crate) fn front(&self) -> &Arc<Front> {
-        &self.node.front
+        &self.front
     }
 
     pub fn catalog(&self) -> Arc<Catalog> {
-        self.node.catalog()
+        self.front.catalog()
     }
 
     pub fn status(&self) -> Status {
-        let engine = &self.node.state.read().engine;
-        let (statistics, frontier) = (engine.statistics(), engine.mark().frontier());
+        let (subscriptions, view_bytes) = match &self.source {
+            Source::Engine(node, _) => {
+                let statistics = node.state.read().engine.statistics();
+                (statistics.subscriptions, statistics.view_bytes)
+            }
+            Source::Edge(edge) => (edge.subscriptions(), 0),
+        };
+        let (epoch, mark) = self.front.progress.get().unzip();
         Status {
-            epoch: self.node.epoch(),
-            frontier,
-            subscriptions: statistics.subscriptions,
-            view_bytes: statistics.view_bytes,
+            epoch,
+            frontier: mark.map_or(Position::default(), |mark| mark.frontier()),
+            subscriptions,
+            view_bytes,
         }
     }
 
@@ -106,14 +159,14 @@ impl Serve {
     pub async fn reach(&self, epoch: Epoch, position: Position) -> Result<(), Refusal> {
         self.health()?;
         if self
-            .node
+            .front
             .progress
             .borrow()
             .is_some_and(|(ours, mark)| ours == epoch && mark.frontier() >= position)
         {
             return Ok(());
         }
-        Box::pin(self.node.hearing.unless_let_go(self.node.reach(epoch, position))).await
+        Box::pin(self.front.hearing.unless_let_go(self.front.reach(epoch, position))).await
     }
 
     /// [`Serve::reach`], and then as far as it takes for [`Subscription::continues`] to judge the client: it may
@@ -128,10 +181,10 @@ impl Serve {
         let reached = self.reach(epoch, position).await;
         match reached {
             Ok(()) if !self.catalog().lineage.includes(incarnation, position) => {
-                Box::pin(self.node.pass_head(epoch)).await
+                Box::pin(self.front.pass_head(epoch)).await
             }
             Err(Refusal::Invalid(_)) => {
-                Box::pin(self.node.pass_head(epoch)).await?;
+                Box::pin(self.front.pass_head(epoch)).await?;
                 if self.catalog().lineage.current() == incarnation {
                     reached
                 } else {
@@ -146,15 +199,15 @@ impl Serve {
     /// its log ends, and so fails while the source is down.
     pub async fn overtake_all_nodes(&self) -> Result<(), Refusal> {
         self.health()?;
-        let epoch = self.node.epoch().ok_or(Refusal::Unavailable("this node is behind the log"))?;
-        self.node.pass_head(epoch).await
+        let epoch = self.front.epoch().ok_or(Refusal::Unavailable("this node is behind the log"))?;
+        self.front.pass_head(epoch).await
     }
 
     /// [`Serve::overtake_all_nodes`] for a client whose history is checked separately. It does not read the saved log,
     /// so it needs only what new commits need.
     pub async fn pass_source(&self, epoch: Epoch) -> Result<(), Refusal> {
-        let pass = async { self.node.pass(epoch, self.node.ingest.head().await?).await };
-        self.node.hearing.unless_let_go(pass).await
+        let pass = async { self.front.pass(epoch, self.front.ingest.head().await?).await };
+        self.front.hearing.unless_let_go(pass).await
     }
 
     /// Call it before choosing the position of a client's first rows, so that their snapshot can include the writes from
@@ -162,31 +215,50 @@ impl Serve {
     pub async fn await_snapshot(&self, subscription: &Subscription) {
         let joined = subscription.plan().tables.iter().map(|table| table.schema_version).max();
         self.snapshots
-            .await_needed(&self.node, subscription.identity().epoch, joined.unwrap_or_default())
+            .await_needed(&self.front, subscription.identity().epoch, joined.unwrap_or_default())
             .await;
     }
 
     /// A transaction's catalog comes with its first part, and only after its last does the frontier follow.
     pub async fn between_transactions(&self) -> Result<(), Refusal> {
-        self.node.between_transactions().await
+        self.front.between_transactions().await
     }
 
     /// Finds or makes the subscription on the best access paths, joining tables and beginning arrangements as needed.
     pub async fn subscribe(&self, shape: &Shape) -> Result<Subscription, Refusal> {
-        self.health()?;
-        let name = name_of(shape);
-        let known = {
-            let registry = self.node.registry.read();
-            registry.find(name, |shared| !shared.is_outdated(&registry.catalog))
+        self.find(shape, Paths::Best).await?.ok_or_else(Refusal::overtaken)
+    }
+
+    pub(crate) async fn find(&self, shape: &Shape, paths: Paths) -> Result<Option<Subscription>, Refusal> {
+        if let Paths::Best = paths {
+            self.health()?;
+        }
+        let known = match &self.source {
+            Source::Engine(..) => self.front.registry.read().find_on(name_of(shape), &paths),
+            Source::Edge(edge) => edge.known(name_of(shape), &paths),
         };
         let shared = match known {
-            Some(shared) => shared,
-            None => {
-                self.node.state.read().check_room_for(name)?;
-                Box::pin(self.node.hearing.unless_let_go(self.planner.subscribe(name, shape, &[]))).await?
-            }
+            None => Box::pin(self.front.hearing.unless_let_go(self.make(shape, paths))).await?,
+            known => known,
         };
-        Ok(Subscription::new(Client::new(self.front().clone(), shared)))
+        Ok(shared.map(|shared| Subscription::new(Client::new(self.front.clone(), shared))))
+    }
+
+    async fn make(&self, shape: &Shape, paths: Paths) -> Result<Option<Arc<Shared>>, Refusal> {
+        let name = name_of(shape);
+        match (&self.source, paths) {
+            (Source::Edge(edge), paths) => edge.subscribe(name, shape, paths).await,
+            (Source::Engine(node, planner), Paths::Best) => {
+                node.state.read().check_room_for(name)?;
+                planner.subscribe(name, shape, &[]).await.map(Some)
+            }
+            (Source::Engine(_, planner), Paths::Except(paths)) => {
+                planner.subscribe(name, shape, &paths).await.map(Some)
+            }
+            (Source::Engine(_, planner), Paths::Exactly(paths)) => {
+                planner.subscribe_on(paths, name, shape).await
+            }
+        }
     }
 
     /// Plans a subset of the shape, whose subscription this is. It may begin an arrangement. If the subset must be read
@@ -198,7 +270,13 @@ impl Serve {
         subset: &Subset,
         at: Option<Position>,
     ) -> Result<SubsetReader, Refusal> {
-        self.node.hearing.unless_let_go(self.planner.plan_subset(shape, &subscription.0, subset, at)).await
+        let plan = async {
+            match &self.source {
+                Source::Engine(_, planner) => planner.plan_subset(shape, &subscription.0, subset, at).await,
+                Source::Edge(edge) => edge.plan_subset(shape, &subscription.0, subset, at).await,
+            }
+        };
+        self.front.hearing.unless_let_go(plan).await
     }
 
     /// Finds or makes the shape's subscription on other access paths than these, which have a group that is too large.
@@ -207,9 +285,7 @@ impl Serve {
         paths: &[u64],
         shape: &Shape,
     ) -> Result<Subscription, Refusal> {
-        let shared =
-            self.node.hearing.unless_let_go(self.planner.subscribe(name_of(shape), shape, paths)).await?;
-        Ok(Subscription::new(Client::new(self.front().clone(), shared)))
+        self.find(shape, Paths::Except(paths.to_vec())).await?.ok_or_else(Refusal::overtaken)
     }
 
     /// Finds or makes the shape's subscription on access paths that earlier statistics chose. It is `None` if those
@@ -219,28 +295,6 @@ impl Serve {
         paths: u64,
         shape: &Shape,
     ) -> Result<Option<Subscription>, Refusal> {
-        let name = name_of(shape);
-        let known = self.node.registry.read().find(name, |shared| shared.paths == paths);
-        let shared = match known {
-            None => self.node.hearing.unless_let_go(self.planner.subscribe_on(paths, name, shape)).await?,
-            known => known,
-        };
-        Ok(shared.map(|shared| Subscription::new(Client::new(self.front().clone(), shared))))
+        self.find(shape, Paths::Exactly(paths)).await
     }
-}
-
-/// Subscriptions are found by their exact words, so that a returning client costs no parsing.
-fn name_of(shape: &Shape) -> Digest {
-    struct Words(Vec<u8>);
-    impl Hasher for Words {
-        fn write(&mut self, bytes: &[u8]) {
-            self.0.extend_from_slice(bytes);
-        }
-        fn finish(&self) -> u64 {
-            0
-        }
-    }
-    let mut words = Words(Vec::with_capacity(512));
-    shape.hash(&mut words);
-    *blake3::hash(&words.0).as_bytes().first_chunk().expect("32 bytes")
 }

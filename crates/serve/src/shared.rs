@@ -9,11 +9,12 @@ use std::task::Context;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use sv_engine::{Ending, Identity, SubscriptionId};
-use sv_model::{Catalog, Lineage, Position};
+use sv_model::{Arrangement, Catalog, Lineage, Position};
 use sv_query::Plan;
 use tokio::sync::Notify;
 
 use crate::kept_shape::KeptShape;
+use crate::outbox::{Key, Outbox};
 use crate::refusal::Refusal;
 use crate::requests::{Inbox, Request};
 use crate::tail::Tail;
@@ -33,6 +34,8 @@ pub(crate) struct Shared {
     /// For its clients it ends with the source's incarnation, so all that it gives is part of this history.
     pub lineage: Arc<Lineage>,
     pub plan: Arc<Plan>,
+    /// On an edge, whose plans have no access paths, the arrangements that the plan reads.
+    pub arrangements: Option<Arc<Vec<Arrangement>>>,
     /// [`Plan::paths_hash`].
     pub paths: u64,
     /// The latest revision of statistics under which planning is known to choose these paths.
@@ -50,6 +53,8 @@ pub(crate) struct Shared {
     changes: AtomicU64,
     /// The channels to wake as well. They stay listed, since waiting anew for each of many shapes would be costly.
     channels: Mutex<BTreeMap<u64, Arc<Wakeup>>>,
+    /// The edges that follow it.
+    outboxes: Mutex<Vec<(Arc<Outbox>, Key)>>,
     /// How many requests and feeds refer to it.
     pub clients: AtomicUsize,
     /// Each client sets it, so that upkeep notices those who come and go between its visits.
@@ -98,6 +103,8 @@ impl Shared {
             identity,
             lineage,
             plan,
+            arrangements: None,
+            outboxes: Mutex::default(),
             paths,
             chosen_at,
             is_usable: OnceLock::new(),
@@ -125,6 +132,9 @@ impl Shared {
         *next.tail.get_mut() = self.change_tail(std::mem::take);
         *next.chosen_at.get_mut() = self.chosen_at.load(Relaxed);
         *next.is_unproved.get_mut() = self.plan.uses_collation_report;
+        next.arrangements = self.arrangements.clone();
+        next.shape = self.shape.clone();
+        *next.was_used.get_mut() = true;
         Arc::new(next)
     }
 
@@ -160,7 +170,24 @@ impl Shared {
     pub fn change_tail<T>(&self, change: impl FnOnce(&mut Tail) -> T) -> T {
         let mut tail = self.tail.lock();
         self.changes.fetch_add(1, Release);
+        self.outboxes.lock().iter().for_each(|(outbox, key)| _ = outbox.changed.lock().insert(*key));
         change(&mut tail)
+    }
+
+    pub fn relay_to(&self, outbox: &Arc<Outbox>, key: Key) {
+        self.outboxes.lock().push((outbox.clone(), key));
+    }
+
+    pub fn stop_relaying_to(&self, outbox: &Arc<Outbox>, key: Key) {
+        self.outboxes.lock().retain(|other| other.1 != key || !Arc::ptr_eq(&other.0, outbox));
+    }
+
+    /// The position from which all the arrangements that it reads have history.
+    pub fn history_start(&self, catalog: &Catalog) -> Option<Position> {
+        match &self.arrangements {
+            Some(arrangements) => catalog.start_of_all(arrangements),
+            None => catalog.start_of_all(&self.plan.arrangements()),
+        }
     }
 
     pub fn end(&self, refusal: Refusal) {

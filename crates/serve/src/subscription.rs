@@ -47,7 +47,7 @@ impl Subscription {
     }
 
     pub(crate) fn history_start(&self) -> Option<Position> {
-        self.0.front.catalog().start_of_all(&self.plan().arrangements())
+        self.0.shared.history_start(&self.0.front.catalog())
     }
 
     /// Where the node was at least `age` ago, or where the subscription's history begins if that is later. It is

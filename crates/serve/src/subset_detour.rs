@@ -8,7 +8,7 @@ use sv_query::{KeyChoice, Shape, Subset};
 use crate::admission::MOST_PATHS_TRIED;
 use crate::refusal::Refusal;
 use crate::serve::Serve;
-use crate::subset::SubsetReader;
+use crate::subset::{Planned, SubsetReader};
 
 impl SubsetReader {
     /// After a 400 for a group that is too large, plans the subset on the next access paths on which a first sync would
@@ -21,6 +21,9 @@ impl SubsetReader {
         subset: &Subset,
         at: Option<Position>,
     ) -> Result<Option<SubsetReader>, Refusal> {
+        if let Planned::Remote(remote) = &self.plan {
+            return remote.divert(&self.client, shape, subset, at).await;
+        }
         let (former, mut unreadable) = (self.subscription(), self.unreadable.clone());
         unreadable.extend((!self.chooses_groups()).then(|| former.paths()));
         if !former.0.shared.has_unreadable_group.load(Relaxed) || unreadable.len() == MOST_PATHS_TRIED {
@@ -37,7 +40,8 @@ impl SubsetReader {
         if at.is_some_and(|at| at < start) {
             return Ok(None);
         }
-        let plan = serve.planner.bind_subset(&other.0, subset, KeyChoice::Any);
+        let plan =
+            serve.planner().expect("it was planned here").bind_subset(&other.0, subset, KeyChoice::Any);
         let plan = serve.front().hearing.unless_let_go(plan).await?;
         let mut reader = SubsetReader::new(other.0, plan, start);
         reader.unreadable = unreadable;

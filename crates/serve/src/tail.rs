@@ -32,6 +32,8 @@ pub(crate) enum Found {
     Behind,
 }
 
+type Delivery = (Position, Arc<[Event]>);
+
 #[derive(Default)]
 pub(crate) struct Tail {
     /// It has every event after this position that has been decided. It is `None` unless the subscription is live.
@@ -40,7 +42,7 @@ pub(crate) struct Tail {
     end: Position,
     lane: Option<Arc<Lane>>,
     /// Each delivery's events, of which there is at least one, and the position that they reach.
-    deliveries: VecDeque<(Position, Arc<[Event]>)>,
+    deliveries: VecDeque<Delivery>,
 }
 
 impl Tail {
@@ -108,6 +110,13 @@ impl Tail {
 
     pub fn reaches_back_to(&self, progress: &Progress) -> bool {
         self.since.is_some_and(|since| since <= progress.complete())
+    }
+
+    /// All that it has after the position, or after its own start if that is later, and which of the two that is. The
+    /// first delivery may also have earlier events.
+    pub fn deliveries_after(&self, position: Position) -> (Position, Vec<Delivery>) {
+        let first = self.deliveries.partition_point(|(through, _)| *through <= position);
+        (position.max(self.since.unwrap_or_default()), self.deliveries.range(first..).cloned().collect())
     }
 
     pub fn after(&self, progress: &Progress) -> Found {

@@ -96,6 +96,23 @@ impl TailWriter {
         self.to_wake.push(shared.clone());
     }
 
+    /// The subscription is complete through the position, and from now on at least as far as the lane.
+    pub fn reach(&mut self, id: SubscriptionId, through: Position, lane: &Arc<Lane>) {
+        self.change(id, |shared| {
+            shared.change_tail(|tail| {
+                tail.push(through, Arc::default());
+                tail.go_live(lane.clone(), through);
+            })
+        });
+    }
+
+    /// Has those who wait for the subscription look at it again, if it has not ended.
+    pub fn prompt(&mut self, id: SubscriptionId) {
+        if self.subscriptions.contains_key(id) {
+            self.change(id, |_| {});
+        }
+    }
+
     /// The subscription is no longer live, so its clients must catch up.
     pub fn fall_behind(&mut self, id: SubscriptionId) {
         self.change(id, |shared| shared.change_tail(|tail| tail.stop()));
@@ -105,7 +122,9 @@ impl TailWriter {
     fn change<T>(&mut self, id: SubscriptionId, change: impl FnOnce(&Shared) -> T) -> T {
         let shared = &self.subscriptions[id].shared;
         shared.forget_await();
-        self.to_wake.push(shared.clone());
+        if !self.to_wake.last().is_some_and(|last| Arc::ptr_eq(last, shared)) {
+            self.to_wake.push(shared.clone());
+        }
         change(shared)
     }
 
@@ -169,6 +188,7 @@ impl TailWriter {
     /// Wakes the clients of all the subscriptions that have changed. Call it once the frontiers are published, so that a
     /// channel finds its other shapes as far as the one that woke it.
     pub fn wake_clients(&mut self) {
+        self.front.outboxes.publish(self.front.frontier());
         std::mem::take(&mut self.to_wake).iter().for_each(|shared| shared.wake_clients());
     }
 

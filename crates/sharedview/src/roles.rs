@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use sv_ingest::{Ingester, Status};
 use sv_log::BatchLog;
-use sv_ports::{Ingest, Log, LogWriter, NoPeers, Peers, ShardSet, Store};
+use sv_ports::{Ingest, Log, LogWriter, NoPeers, Peers, ShardSet};
 use sv_postgres::PostgresSource;
 use sv_serve::Serve;
 use sv_store::{DirectoryDisk, StoreNode};
@@ -19,7 +19,7 @@ use crate::health::HealthCheck;
 pub struct Roles {
     pub ingester: Option<Arc<Ingester>>,
     pub store: Option<Arc<StoreNode>>,
-    /// The serve role, and the interface through which it asks the leading ingester to delete shapes.
+    /// The serve or the edge role, and the interface through which it asks the leading ingester to delete shapes.
     pub serve: Option<(Serve, Arc<dyn Ingest>)>,
 }
 
@@ -31,7 +31,7 @@ impl Roles {
         let ingester = start_ingest(arguments, log.clone())?;
         let shards = Some(ShardSet::ALL);
         let store = start_store(arguments, shards, log.clone(), ingester.clone(), Arc::new(NoPeers)).await?;
-        let serve = start_serve(arguments, log.clone(), store.clone(), ingester.clone())?;
+        let serve = Serve::start(serve_config(arguments)?, log.clone(), store.clone(), ingester.clone());
         let roles = Roles {
             serve: Some((serve, ingester.clone())),
             ingester: Some(ingester.clone()),
@@ -102,13 +102,10 @@ pub async fn start_store(
     Ok(Arc::new(store.context("cannot open the store in --data-dir")?))
 }
 
-pub fn start_serve(
+pub fn serve_config(
     ServeArguments { limits, http, access, text_order, .. }: &ServeArguments,
-    log: Arc<dyn Log>,
-    store: Arc<dyn Store>,
-    ingest: Arc<dyn Ingest>,
-) -> Result<Serve> {
-    let config = sv_serve::Config {
+) -> Result<sv_serve::Config> {
+    Ok(sv_serve::Config {
         page_bytes: limits.page_bytes,
         view_bytes: limits.view_bytes,
         buffer_bytes: limits.buffer_bytes,
@@ -126,6 +123,5 @@ pub fn start_serve(
         lease: http.lease * 3 / 2,
         retention: limits.retention,
         ..sv_serve::Config::default()
-    };
-    Ok(Serve::start(config, log, store, ingest))
+    })
 }

@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use metrics_exporter_prometheus::PrometheusHandle;
 use parking_lot::Mutex;
@@ -94,8 +95,11 @@ async fn serve(arguments: &ServeArguments) -> Result<()> {
             outcome = watch_directory => outcome,
         }
     };
+    let stop = process::stop_signal(http.drain_notice)?.inspect(|_| {
+        node.running.get().and_then(|it| it.membership.as_ref()).into_iter().for_each(Membership::warn_edges)
+    });
     tokio::select! {
-        () = server.run(process::stop_signal(http.drain_notice)?) => {}
+        () = server.run(stop) => {}
         Err(error) = failure => return Err(error),
     }
     if let Some(Running { roles, membership, .. }) = node.running.get() {

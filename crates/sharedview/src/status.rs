@@ -89,8 +89,12 @@ pub async fn of(roles: Roles, health: Health) -> NodeStatus {
         None => None,
     };
     sleep_until(began + SAMPLE).await;
-    let names =
-        [("ingest", roles.ingester.is_some()), ("store", store.is_some()), ("serve", serve.is_some())];
+    let is_edge = roles.serve.as_ref().is_some_and(|(serve, _)| serve.is_edge());
+    let names = [
+        ("ingest", roles.ingester.is_some()),
+        ("store", store.is_some()),
+        (if is_edge { "edge" } else { "serve" }, serve.is_some()),
+    ];
     NodeStatus {
         version: env!("CARGO_PKG_VERSION").to_owned(),
         roles: names.iter().filter(|(_, runs)| *runs).map(|(name, _)| name.to_string()).collect(),
@@ -144,7 +148,7 @@ pub fn print(arguments: &StatusArguments) -> Result<()> {
     for node in &mut nodes {
         node.lag_bytes = head.zip(node.position).map(|(head, position)| head - position);
     }
-    let order = |role: &String| ["ingest", "store", "serve"].iter().position(|name| name == role);
+    let order = |role: &String| ["ingest", "store", "serve", "edge"].iter().position(|name| name == role);
     nodes.sort_by_key(|node| (node.roles.first().map(order), node.address.clone()));
     let text = match arguments.json {
         true => serde_json::to_string_pretty(&nodes)? + "\n",

@@ -13,6 +13,7 @@ use crate::placement::{PATIENCE, SECOND};
 fn node(id: u64, address: &str, is_store: bool) -> Announcement {
     let (shards, leading) = (is_store.then(ShardStatus::default), (!is_store).then_some(false));
     Announcement {
+        relays: false,
         id: NodeId(id),
         address: address.into(),
         shards,

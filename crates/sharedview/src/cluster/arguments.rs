@@ -14,6 +14,7 @@ pub enum Role {
     Ingest,
     Store,
     Serve,
+    Edge,
 }
 
 #[derive(Args)]
@@ -21,10 +22,10 @@ pub enum Role {
 pub struct ClusterArguments {
     #[command(flatten)]
     pub nats: NatsArguments,
-    /// What this node does [default: all three].
+    /// What this node does [default: ingest,store,serve].
     #[arg(long, env = "SHAREDVIEW_ROLES", value_name = "ROLE,...", value_delimiter = ',', requires = "nats")]
     pub roles: Vec<Role>,
-    /// Where to answer other nodes. A node that only serves needs none.
+    /// Where to answer other nodes. An edge needs none, and a serve node needs it only to take edges.
     #[arg(long, env = "SHAREDVIEW_PEER_LISTEN", value_name = "HOST:PORT", requires = "nats")]
     pub peer_listen: Option<String>,
     /// Where other nodes should call [default: --peer-listen, with a wildcard made this host's address].
@@ -55,7 +56,7 @@ pub struct ClusterArguments {
 
 impl ClusterArguments {
     pub fn has(&self, role: Role) -> bool {
-        self.roles.is_empty() || self.roles.contains(&role)
+        self.roles.is_empty() && role != Role::Edge || self.roles.contains(&role)
     }
 
     pub fn role_count(&self) -> usize {

@@ -14,6 +14,7 @@ use sv_cluster::net::{self, AnnouncementChannel, Credentials, Dialer, PeerTls};
 use sv_cluster::wire::Secret;
 use sv_cluster::{Cluster, ClusterNode, LocalIngester, Roster};
 use sv_ports::{Ingest, NodeId};
+use sv_serve::{Relay, Serve};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
@@ -21,7 +22,7 @@ pub use arguments::{ClusterArguments, NatsArguments, Role};
 
 use crate::arguments::{ServeArguments, check_secret_length};
 use crate::health::{ClusterView, HealthCheck};
-use crate::roles::{Roles, log_config, start_ingest, start_serve, start_store};
+use crate::roles::{Roles, log_config, serve_config, start_ingest, start_store};
 use crate::status;
 
 /// How long the other roles wait for ingest to check that the log on NATS belongs to this node's database.
@@ -31,7 +32,8 @@ const ID_FILE: &str = "node-id";
 /// This node's membership of the cluster, with the tasks that keep it up.
 pub struct Membership {
     node: Arc<ClusterNode>,
-    /// It is `None` if the node only serves, and so does not announce itself.
+    relay: Option<Arc<Relay>>,
+    /// It is `None` if the node takes no calls, and so does not announce itself.
     channel: Option<AnnouncementChannel>,
     credentials: Credentials,
     handover_timeout: Duration,
@@ -49,7 +51,15 @@ impl Membership {
         bail!("{problem}. This one now has a new id: start the process again")
     }
 
+    /// Has the edges begin to move to other serve nodes.
+    pub fn warn_edges(&self) {
+        self.relay.iter().for_each(|relay| relay.give_notice());
+    }
+
     pub async fn leave(&self) {
+        if let Some(relay) = &self.relay {
+            relay.leave().await;
+        }
         if tokio::time::timeout(self.handover_timeout, self.node.leave()).await.is_err() {
             tracing::warn!("stopping with the only complete copy of some shards");
         }
@@ -58,6 +68,10 @@ impl Membership {
 
 pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck>, Membership)> {
     let flags = &arguments.cluster;
+    ensure!(
+        !(flags.has(Role::Serve) && flags.has(Role::Edge)),
+        "a serve node takes clients itself: give --roles serve or edge, not both"
+    );
     let credentials = credentials(arguments)?;
     let (listener, address) = listener(arguments).await?;
     let nats = flags.nats.connect(&arguments.source.name, true).await?;
@@ -80,18 +94,23 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck
         roles.store =
             Some(start_store(arguments, None, log.clone(), cluster.clone(), cluster.clone()).await?);
     }
+    let mut relay = None;
     if flags.has(Role::Serve) {
-        roles.serve = Some((
-            start_serve(arguments, log.clone(), cluster.clone(), cluster.clone())?,
-            cluster.clone() as Arc<dyn Ingest>,
-        ));
+        let serve = Serve::start(serve_config(arguments)?, log.clone(), cluster.clone(), cluster.clone());
+        relay = listener.is_some().then(|| Relay::start(serve.clone(), rand::random()));
+        roles.serve = Some((serve, cluster.clone() as Arc<dyn Ingest>));
+    } else if flags.has(Role::Edge) {
+        let edge =
+            Serve::start_edge(serve_config(arguments)?, cluster.clone(), cluster.clone(), cluster.clone());
+        roles.serve = Some((edge, cluster.clone() as Arc<dyn Ingest>));
     }
 
     let ingester = roles.ingester.clone();
     let ingester =
         ingester.map(|it| LocalIngester { ingest: it.clone(), leads: Box::new(move || it.is_leader()) });
     let store = roles.store.clone().map(|store| store as _);
-    let node = Arc::new(ClusterNode::new(credentials.id, address, ingester, store, roster.clone()));
+    let node = ClusterNode::new(credentials.id, address, ingester, store, roster.clone());
+    let node = Arc::new(node.with_relay(relay.clone().map(|relay| relay as _)));
     let channel = AnnouncementChannel::new(nats.client(), nats.prefix(), credentials.secret.clone());
     let mut tasks = JoinSet::new();
     tasks.spawn(channel.clone().hear(roster.clone()));
@@ -112,7 +131,7 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck
     Ok((
         roles,
         health,
-        Membership { node, channel: announcing, credentials, handover_timeout, _tasks: tasks },
+        Membership { node, relay, channel: announcing, credentials, handover_timeout, _tasks: tasks },
     ))
 }
 
@@ -169,13 +188,14 @@ fn new_node_id(data_dir: &Path) -> std::io::Result<NodeId> {
     Ok(NodeId(id))
 }
 
-/// Binds the listener for peers, and returns it with the address to advertise. Nobody calls a node that only
-/// serves, so that has no listener and is known by its `--listen` address.
+/// Binds the listener for peers, and returns it with the address to advertise. Nobody calls an edge, or a serve
+/// node that takes no edges, so those have no listener and are known by their `--listen` addresses.
 async fn listener(
     ServeArguments { cluster, listen, .. }: &ServeArguments,
 ) -> Result<(Option<TcpListener>, String)> {
     let nats = cluster.nats.urls()?;
-    if !cluster.has(Role::Ingest) && !cluster.has(Role::Store) {
+    let takes_edges = cluster.has(Role::Serve) && cluster.peer_listen.is_some();
+    if !cluster.has(Role::Ingest) && !cluster.has(Role::Store) && !takes_edges {
         let address = match listen.parse() {
             Ok(address) => net::reachable(address, nats).await,
             Err(_) => None,

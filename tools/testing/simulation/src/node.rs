@@ -11,7 +11,7 @@ use sv_http::LocalChannels;
 use sv_ingest::Ingester;
 use sv_log::BatchLog;
 use sv_ports::{NodeId, StoreCopy};
-use sv_serve::Serve;
+use sv_serve::{Relay, Serve};
 use sv_store::StoreNode;
 
 use crate::network::Port;
@@ -46,6 +46,11 @@ pub struct Roles {
 }
 
 impl Machine {
+    /// A machine with no other role is an edge.
+    pub fn is_edge(&self) -> bool {
+        !self.ingests && self.disk.is_none() && !self.serves
+    }
+
     pub fn boot(&self, world: &Arc<World>) -> Running {
         let mut running = Running::start(world, Place::Node(self.number));
         running.core.slowness = *[1, 1, 4, 16].choose(&mut *world.random()).expect("there are four");
@@ -60,7 +65,7 @@ impl Machine {
         let log = BatchLog::new(port.clone(), Some(port.clone()), config);
         let roster = Arc::new(Roster::new(PEER_PATIENCE));
         let cluster = Arc::new(Cluster::new(self.id, roster.clone(), port.clone()));
-        let is_drawn = self.serve_config.is_none();
+        let (is_drawn, is_edge) = (self.serve_config.is_none(), self.is_edge());
         let ingester = self.ingests.then(|| {
             let ingest = Ingester::start(
                 if is_drawn {
@@ -86,10 +91,17 @@ impl Machine {
         }
         let config =
             self.serve_config.unwrap_or_else(|| serve_config(random, retention, port.world.draw_tuning()));
-        let serve = self.serves.then(|| Serve::start(config, log.clone(), cluster.clone(), cluster));
+        let serve = match is_edge {
+            true => Some(Serve::start_edge(config, cluster.clone(), cluster.clone(), cluster)),
+            false => self.serves.then(|| Serve::start(config, log.clone(), cluster.clone(), cluster)),
+        };
+        let relay =
+            serve.clone().filter(|_| self.serves).map(|serve| Relay::start(serve, random.random()) as _);
         let copy = store.clone().map(|store| store as Arc<dyn StoreCopy>);
-        let node =
-            Arc::new(ClusterNode::new(self.id, self.number.to_string(), ingester, copy, roster.clone()));
+        let node = Arc::new(
+            ClusterNode::new(self.id, self.number.to_string(), ingester, copy, roster.clone())
+                .with_relay(relay),
+        );
         let channels = serve.clone().map(session::channels);
         let roles = Arc::new(Roles { id: self.id, node, store, serve, channels });
         process.roles.get_or_init(|| Arc::downgrade(&roles));

@@ -105,6 +105,17 @@ impl Run {
         self.boot(number);
     }
 
+    /// Clients reach only the edges, or the serve nodes as well.
+    fn add_edges(&mut self) {
+        if self.random.random_ratio(2, 3) {
+            self.audience.lock().balancer.clear();
+        }
+        for _ in 0..2 {
+            self.audience.lock().balancer.push(Place::Node(self.machines.len()));
+            self.add_machine(false, false, false);
+        }
+    }
+
     pub fn boot(&mut self, node: usize) {
         self.running.insert(node, self.machines[node].boot(&self.world));
     }
@@ -115,6 +126,9 @@ impl Run {
             [&["ist", "ist", "ist"], &["i", "i", "s", "s", "s", "t", "t"], &["is", "s", "it"]];
         for roles in *layouts.choose(&mut self.random)? {
             self.add_machine(roles.contains('i'), roles.contains('s'), roles.contains('t'));
+        }
+        if self.random.random_ratio(1, 3) {
+            self.add_edges();
         }
         if self.retention.is_some() {
             self.audience.lock().forgotten = Position(u64::MAX);

@@ -15,6 +15,8 @@ pub struct ClusterOptions {
     pub ingest: usize,
     pub store: usize,
     pub serve: usize,
+    /// If there are any, clients connect to them and not to the serve nodes.
+    pub edge: usize,
     pub nats: NatsOptions,
     /// For every node.
     pub engine: EngineOptions,
@@ -25,7 +27,7 @@ pub struct ClusterOptions {
 impl Default for ClusterOptions {
     fn default() -> Self {
         let (nats, engine) = Default::default();
-        Self { nats_servers: 3, ingest: 2, store: 3, serve: 3, nats, engine, proxied: false }
+        Self { nats_servers: 3, ingest: 2, store: 3, serve: 3, edge: 0, nats, engine, proxied: false }
     }
 }
 
@@ -62,6 +64,7 @@ impl std::ops::DerefMut for Node {
 
 /// Only ingest nodes are given the database's URL.
 pub struct Cluster {
+    pub edge: Vec<Node>,
     pub serve: Vec<Node>,
     pub store: Vec<Node>,
     pub ingest: Vec<Node>,
@@ -74,12 +77,18 @@ impl Cluster {
     /// Returns once every node is healthy.
     pub async fn start(database_url: &str, options: ClusterOptions) -> Result<Self> {
         let nats = Nats::start_with(options.nats_servers, options.nats.clone()).await?;
-        let counts = [options.ingest, options.store, options.serve];
-        let (serve, store, ingest) = Default::default();
-        let mut cluster = Self { serve, store, ingest, nats, database_url: database_url.into(), options };
+        let counts = [options.ingest, options.store, options.serve, options.edge];
+        let (edge, serve, store, ingest) = Default::default();
+        let mut cluster =
+            Self { edge, serve, store, ingest, nats, database_url: database_url.into(), options };
         let spawn = |roles, count| (0..count).map(|_| cluster.spawn(roles)).collect::<Result<Vec<_>>>();
-        let nodes = (spawn("ingest", counts[0])?, spawn("store", counts[1])?, spawn("serve", counts[2])?);
-        (cluster.ingest, cluster.store, cluster.serve) = nodes;
+        let nodes = (
+            spawn("ingest", counts[0])?,
+            spawn("store", counts[1])?,
+            spawn("serve", counts[2])?,
+            spawn("edge", counts[3])?,
+        );
+        (cluster.ingest, cluster.store, cluster.serve, cluster.edge) = nodes;
         cluster.wait_until_healthy().await?;
         Ok(cluster)
     }
@@ -113,7 +122,7 @@ impl Cluster {
     }
 
     pub fn nodes(&mut self) -> impl Iterator<Item = &mut Node> {
-        self.ingest.iter_mut().chain(&mut self.store).chain(&mut self.serve)
+        self.ingest.iter_mut().chain(&mut self.store).chain(&mut self.serve).chain(&mut self.edge)
     }
 
     /// Waits for every node that has not been killed or stopped.
@@ -126,8 +135,13 @@ impl Cluster {
         Ok(())
     }
 
+    /// The nodes that clients connect to.
+    pub fn front(&self) -> &[Node] {
+        if self.edge.is_empty() { &self.serve } else { &self.edge }
+    }
+
     pub fn serve_urls(&self) -> Vec<String> {
-        self.serve.iter().map(|node| node.url()).collect()
+        self.front().iter().map(|node| node.url()).collect()
     }
 
     /// What `sharedview status --json` says: one object for each node that answers.

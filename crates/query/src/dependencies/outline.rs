@@ -1,0 +1,68 @@
+//! What a node needs of a plan to send its rows, if another node evaluates it.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use sv_model::{Arrangement, ColumnId, DecodeError, Order, Position, Slot, Table, format};
+
+use crate::dependencies::Dependencies;
+use crate::{Digest, Plan, ReplicaMode};
+
+/// The fields are those of [`Plan`].
+#[derive(Serialize, Deserialize)]
+struct PlanOutline {
+    digests: [Digest; 4],
+    since: Position,
+    tables: Vec<Arc<Table>>,
+    columns: Vec<Slot>,
+    window: Option<Order>,
+    replica: ReplicaMode,
+    uses_collation_report: bool,
+    read_columns: Vec<ColumnId>,
+    arrangements: Vec<Arrangement>,
+}
+
+impl Plan {
+    pub fn outline(&self) -> Vec<u8> {
+        format::encode(&PlanOutline {
+            digests: [self.digest, self.unlabelled_digest, self.version, self.format],
+            since: self.since,
+            tables: self.tables.clone(),
+            columns: self.columns.clone(),
+            window: self.window.clone(),
+            replica: self.replica,
+            uses_collation_report: self.uses_collation_report,
+            read_columns: self.dependencies.read_columns().collect(),
+            arrangements: self.arrangements(),
+        })
+    }
+
+    /// A plan that has no selects, and so cannot be run, and the [arrangements](Plan::arrangements) that those read. Of
+    /// what depends on a catalog it can tell only its [revisions](Plan::revisions).
+    pub fn from_outline(encoded: &[u8]) -> Result<(Plan, Vec<Arrangement>), DecodeError> {
+        let outline: PlanOutline = format::decode(encoded)?;
+        let PlanOutline { since, tables, columns, window, replica, uses_collation_report, .. } = outline;
+        let [digest, unlabelled_digest, version, format] = outline.digests;
+        let mut dependencies = Dependencies::new(&tables);
+        outline
+            .read_columns
+            .into_iter()
+            .for_each(|(table, slot)| _ = dependencies.on(table).read.insert(slot));
+        let plan = Plan {
+            digest,
+            unlabelled_digest,
+            version,
+            format,
+            since,
+            table: tables[0].clone(),
+            columns,
+            window,
+            replica,
+            selects: Vec::new(),
+            tables,
+            uses_collation_report,
+            dependencies,
+        };
+        Ok((plan, outline.arrangements))
+    }
+}

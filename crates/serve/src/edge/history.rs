@@ -1,0 +1,148 @@
+//! Merges what the serve nodes say of the log into one history.
+//!
+//! Nodes can be in different futures of the database, after a restore or a promotion. So a node is trusted only once it
+//! has confirmed the edge's position and witness, as it would a client's, and only for as long as its commits and its
+//! incarnations agree with the edge's. The edge is as far as the furthest trusted node. If a node that is in the current
+//! history says that the edge's has been undone, the edge starts afresh, and each client is judged again.
+
+use std::time::Duration;
+
+use sv_engine::Ending;
+use sv_model::{Batch, CommitTime, Transaction, planted};
+use sv_ports::{NodeId, Priority};
+use tokio::time::{Instant, sleep};
+
+use super::link::{Link, RETRY, Trust};
+use super::{Edge, State};
+use crate::outbox::Outline;
+use crate::refusal::Refusal;
+use crate::wire::{Call, Place};
+use crate::witnesses::Purpose;
+
+/// How long the other nodes have to bring the edge as far as a new one, before the edge skips the commits in between.
+const GAP_PATIENCE: Duration = Duration::from_secs(1);
+
+impl Edge {
+    /// Returns once the node is known to be in the edge's history, or the edge has changed over to the node's.
+    pub(super) async fn confirm_history(&self, link: &Link) {
+        loop {
+            let seen = self.change(|state| {
+                let seen =
+                    self.front.epoch().map(|_| (self.front.registry.read().history(), self.front.frontier()));
+                if seen.is_none() {
+                    state.start_from(link.node);
+                }
+                seen
+            });
+            let Some((history, position)) = seen else { return };
+            // A fresh start closes the link, and so cancels all of this.
+            let verdict = match self.front.witnesses.find(history, position, Purpose::Give).await {
+                Ok(witness) => {
+                    let witness =
+                        witness.map(|it| it.number()).filter(|_| !planted!("edge-witness-not-compared"));
+                    link.call(Priority::Move, Call::Confirm { history, position, witness }, None).await.ok()
+                }
+                // The store refuses a dead history. A node can say as much without the witness, but no more.
+                Err(_) => {
+                    let call =
+                        link.call(Priority::Move, Call::Confirm { history, position, witness: None }, None);
+                    call.await.ok().filter(Result::is_err)
+                }
+            };
+            match verdict {
+                Some(Ok(_)) => {
+                    let mut state = self.state.lock();
+                    let upstream = state.upstreams.get_mut(&link.node);
+                    return upstream.into_iter().for_each(|it| it.trust = Trust::Confirmed(Instant::now()));
+                }
+                Some(Err(Refusal::Refetch(reason))) => {
+                    tracing::warn!(reason, "the history that this edge followed has ended: starting afresh");
+                    return self.change(|state| state.start_from(link.node));
+                }
+                _ => sleep(RETRY).await,
+            }
+        }
+    }
+}
+
+impl State {
+    fn start_from(&mut self, node: NodeId) {
+        let Some(upstream) = self.upstreams.get_mut(&node) else { return };
+        upstream.trust = Trust::Trusted;
+        let Place { epoch, mark, catalog, catalog_since } = upstream.place.clone();
+        self.upstreams.retain(|other, _| *other == node);
+        let ended = self.subscriptions.drain().map(|(id, _)| (id, Ending::Restarted.into()));
+        self.tails.change_catalog((epoch, &catalog, catalog_since), ended);
+        self.front.start(epoch, mark.frontier());
+        self.judge_nodes();
+    }
+
+    /// Takes in a node's next stretch of the log. It fails if the node has left the edge's history.
+    pub(super) fn follow_log(&mut self, node: NodeId, log: Option<Outline>) -> Result<(), String> {
+        let has_others = self.upstreams.iter().any(|(other, it)| *other != node && it.is_trusted());
+        let upstream = self.upstreams.get_mut(&node).ok_or("the edge has started afresh")?;
+        let from = upstream.place.mark;
+        let batch = log.map(|Outline { from, to, commits, catalog }| {
+            upstream.place.mark = to;
+            if let Some(new) = catalog {
+                (upstream.place.catalog_since, upstream.place.catalog) = new;
+            }
+            let bare = |(position, xid, committed_at)| Transaction {
+                position,
+                xid,
+                committed_at,
+                catalog: None,
+                changes: Default::default(),
+            };
+            Batch {
+                epoch: upstream.place.epoch,
+                from,
+                to,
+                transactions: commits.into_iter().map(bare).collect(),
+            }
+        });
+        let Some((_, mark)) = self.front.progress.get() else { return Ok(()) };
+        let (has_gap, is_new) = (from.frontier() > mark.frontier(), !upstream.is_trusted());
+        match upstream.trust {
+            Trust::Unknown => return Ok(()),
+            Trust::Confirmed(at) if has_gap && has_others && at.elapsed() < GAP_PATIENCE => return Ok(()),
+            _ => {}
+        }
+        let place = upstream.place.clone();
+        if !self.agrees_with(&place, batch.as_ref()) && !planted!("edge-follows-two-futures") {
+            return Err("it is in another history of the database".into());
+        }
+        if place.catalog_since > self.front.registry.read().catalog_since {
+            self.tails.change_catalog((place.epoch, &place.catalog, place.catalog_since), []);
+        }
+        match batch {
+            _ if has_gap => self.front.skip_to(place.epoch, place.mark),
+            Some(mut batch) if batch.to >= mark => {
+                batch.transactions.retain(|it| it.position > mark.frontier());
+                self.front.advance(&Batch { from: mark, ..batch });
+            }
+            _ => {}
+        }
+        if is_new {
+            self.upstreams.get_mut(&node).expect("it was just found").trust = Trust::Trusted;
+            self.judge_nodes();
+        }
+        Ok(())
+    }
+
+    /// Whether one of the two histories is the start of the other, as far as the edge can tell.
+    fn agrees_with(&self, place: &Place, batch: Option<&Batch>) -> bool {
+        let (registry, frontier) = (self.front.registry.read(), self.front.frontier());
+        let (ours, theirs) = (&registry.catalog.lineage, &place.catalog.lineage);
+        let common = batch.and_then(|it| it.transactions.iter().rfind(|it| it.position <= frontier));
+        let has_our_witness = |commit: &Transaction| {
+            let own =
+                self.front.witnesses.in_memory(frontier.min(place.mark.frontier()).max(commit.position));
+            own.is_none_or(|own| own == CommitTime::of(commit).witness())
+        };
+        place.epoch == registry.epoch
+            && (ours.includes(theirs.current(), place.mark.frontier())
+                || theirs.includes(ours.current(), frontier))
+            && common.is_none_or(has_our_witness)
+    }
+}

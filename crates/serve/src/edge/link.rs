@@ -1,0 +1,191 @@
+//! An edge's session with one serve node.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
+use serde::de::DeserializeOwned;
+use sv_engine::{Map, SubscriptionId};
+use sv_model::format;
+use sv_ports::{NodeId, Outage, Priority, Relays, Tab, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Edge;
+use crate::lane::{Frontier, Lane};
+use crate::outbox::Key;
+use crate::refusal::Refusal;
+use crate::requests::Inbox;
+use crate::shared::Shared;
+use crate::wire::{Answer, Call, Condition, EventReader, Hello, Note, Place, Reply, Update};
+
+/// The pause before a failed call or session is tried again.
+pub(super) const RETRY: Duration = Duration::from_millis(100);
+/// The connection notices a dead node much sooner. This is for one that answers pings, and nothing else.
+const SILENCE: Duration = Duration::from_secs(30);
+
+/// A call got no answer, and can be made again.
+pub(super) struct Unanswered;
+
+/// The part that calls use.
+pub(super) struct Link {
+    pub node: NodeId,
+    session: u64,
+    relays: Arc<dyn Relays>,
+    notes: Inbox<(Key, Note)>,
+    /// How many updates have been applied.
+    applied: watch::Sender<u64>,
+    is_closed: watch::Sender<bool>,
+}
+
+/// The part that is under the edge's lock.
+pub(super) struct Upstream {
+    pub link: Arc<Link>,
+    pub place: Place,
+    pub trust: Trust,
+    pub condition: Condition,
+    pub heard: Instant,
+    pub frontier: Arc<Frontier>,
+    pub lanes: BTreeMap<u64, Arc<Lane>>,
+    pub held_lanes: BTreeSet<u64>,
+    pub subscriptions: Map<Key, SubscriptionId>,
+    /// Subscriptions whose clients wait for a position that this node has yet to reach.
+    pub awaiting: Vec<SubscriptionId>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Trust {
+    Unknown,
+    /// The node confirmed the edge's history at this moment, but has been further than the edge ever since.
+    Confirmed(Instant),
+    /// It gives the edge subscriptions and the log.
+    Trusted,
+}
+
+impl Upstream {
+    pub fn is_trusted(&self) -> bool {
+        self.trust == Trust::Trusted
+    }
+
+    pub fn forget_unused_lanes(&mut self) {
+        self.lanes.retain(|_, lane| Arc::strong_count(lane) > 1);
+    }
+}
+
+impl Drop for Upstream {
+    fn drop(&mut self) {
+        self.link.is_closed.send_replace(true);
+    }
+}
+
+impl Link {
+    pub fn note(&self, key: Key, note: Note) {
+        self.notes.push((key, note));
+    }
+
+    pub fn is_open(&self) -> bool {
+        !self.is_closed.get()
+    }
+
+    async fn closed(&self) {
+        self.is_closed.until(|is_closed| is_closed.then_some(())).await;
+    }
+
+    /// `about` is the subscription that the call names, and whoever pays for it.
+    pub async fn call(
+        &self,
+        priority: Priority,
+        call: Call,
+        about: Option<(&Shared, Option<Tab>)>,
+    ) -> Result<Result<Answer, Refusal>, Unanswered> {
+        let (request, (shared, tab)) = (format::encode(&(self.session, call)).into(), about.unzip());
+        let answer = async {
+            let reply = self.relays.ask(self.node, priority, request, tab.flatten()).await.ok()?;
+            let reply =
+                format::decode(&reply).inspect_err(|error| tracing::warn!(%error, "cannot read an answer"));
+            let Reply::Answer { after_updates, outcome, has_unreadable_group, source_bytes } = reply.ok()?
+            else {
+                return None;
+            };
+            if let Some(shared) = shared {
+                shared.has_unreadable_group.fetch_or(has_unreadable_group, Relaxed);
+                shared.source_bytes.fetch_add(source_bytes, Relaxed);
+            }
+            self.applied.until(|applied| (*applied >= after_updates).then_some(())).await;
+            Some(outcome.map_err(Refusal::from))
+        };
+        tokio::select! {
+            biased;
+            () = self.closed() => Err(Unanswered),
+            answer = answer => answer.ok_or(Unanswered),
+        }
+    }
+
+    /// Returns if a call fails, since nobody can tell which of its notes the node has taken.
+    async fn send_notes(&self) {
+        loop {
+            self.notes.has_work.notified().await;
+            let notes = self.notes.take();
+            if !notes.is_empty() && self.call(Priority::Move, Call::Notes(notes), None).await.is_err() {
+                return;
+            }
+        }
+    }
+}
+
+type Messages = BoxStream<'static, Result<Bytes, Outage>>;
+
+async fn next<T: DeserializeOwned>(messages: &mut Messages) -> Result<T, String> {
+    let message = timeout(SILENCE, messages.next()).await.map_err(|_| "it has gone silent")?;
+    let message = message.ok_or("it has ended the session")?.map_err(|outage| outage.to_string())?;
+    format::decode(&message).map_err(|error| error.to_string())
+}
+
+impl Edge {
+    /// Runs one session with the node.
+    pub(super) async fn follow(self: Arc<Edge>, node: NodeId) {
+        let mut messages = self.relays.follow(node);
+        let Ok(Hello { session, place }) = next(&mut messages).await else { return sleep(RETRY).await };
+        let (notes, applied, is_closed, frontier, lanes, held_lanes, subscriptions, awaiting) =
+            Default::default();
+        let link = Arc::new(Link { node, session, relays: self.relays.clone(), notes, applied, is_closed });
+        let (trust, condition, heard) = (Trust::Unknown, Condition::Behind, Instant::now());
+        let upstream = Upstream {
+            link: link.clone(),
+            place,
+            trust,
+            condition,
+            heard,
+            frontier,
+            lanes,
+            held_lanes,
+            subscriptions,
+            awaiting,
+        };
+        self.state.lock().upstreams.insert(node, upstream);
+        let reason = tokio::select! {
+            biased;
+            () = link.closed() => "the edge has started afresh".to_owned(),
+            Err(reason) = self.apply_updates(&link, messages) => reason,
+            () = self.confirm_history(&link).then(|()| link.send_notes()) => "a call has failed".to_owned(),
+        };
+        tracing::warn!(node = %format_args!("{:016x}", node.0), reason, "lost a serve node");
+        metrics::counter!("sharedview_edge_links_lost_total").increment(1);
+        self.change(|state| state.drop_link(node));
+        self.requests.has_work.notify_one();
+    }
+
+    async fn apply_updates(&self, link: &Link, mut messages: Messages) -> Result<Infallible, String> {
+        let mut events = EventReader::default();
+        loop {
+            let mut update: Update = next(&mut messages).await?;
+            events.add(std::mem::take(&mut update.events)).map_err(|error| error.to_string())?;
+            self.change(|state| state.apply(link.node, update, &events))?;
+            link.applied.send_modify(|applied| *applied += 1);
+        }
+    }
+}

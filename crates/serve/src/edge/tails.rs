@@ -1,0 +1,146 @@
+//! Applies a node's updates to the edge's tails.
+
+use std::sync::Arc;
+
+use sv_engine::{Ending, SubscriptionId};
+use sv_model::{Position, planted};
+use sv_ports::NodeId;
+use tokio::time::Instant;
+
+use super::link::Link;
+use super::{Source, State};
+use crate::outbox::Key;
+use crate::refusal::Refusal;
+use crate::wire::{EventReader, Frontiers, Note, TailChange, Update};
+
+/// A large transaction raises a serve node's bound on its tails by as much. An edge trims to its usual one at each tick.
+const BURST: usize = 8;
+
+impl State {
+    /// It fails if the link must be dropped.
+    pub(super) fn apply(&mut self, node: NodeId, update: Update, events: &EventReader) -> Result<(), String> {
+        let now = Instant::now();
+        if let Some(upstream) = self.upstreams.get_mut(&node) {
+            (upstream.heard, upstream.condition) = (now, update.condition);
+        }
+        self.follow_log(node, update.log)?;
+        for (key, refusal) in update.ended {
+            let Some(&id) = self.upstreams[&node].subscriptions.get(&key) else { continue };
+            // The edge hears of these from the log, if they concern more than that node.
+            match Refusal::from(refusal) {
+                own if [Ending::Restarted, Ending::NewIncarnation].map(Refusal::from).contains(&own) => {
+                    self.detach(id)
+                }
+                refusal => self.end(id, refusal),
+            }
+        }
+        let upstream = self.upstreams.get_mut(&node).expect("its log was just followed");
+        for (key, change) in update.tails {
+            let Some(&id) = upstream.subscriptions.get(&key) else { continue };
+            self.subscriptions[id].source.as_mut().expect("it has a key").is_followed = true;
+            match change {
+                TailChange::NotLive => self.tails.fall_behind(id),
+                // Its lane is further than this, so it joins that only after its events.
+                TailChange::Live(since) => self.tails.go_live(id, self.no_lane.clone(), since),
+                TailChange::Events(through, list) => self.tails.deliver(
+                    id,
+                    through,
+                    events.list(list).map_err(|error| error.to_string())?,
+                    now,
+                ),
+                TailChange::Reached(position, number) => {
+                    let lane = upstream.lanes.entry(number).or_insert_with(|| {
+                        upstream.held_lanes.insert(number);
+                        self.front.new_held_lane(&upstream.frontier)
+                    });
+                    self.tails.reach(id, position, lane);
+                }
+            }
+        }
+        if let Some(Frontiers { node: frontier, held }) = update.frontiers {
+            let former =
+                std::mem::replace(&mut upstream.held_lanes, held.iter().map(|(lane, _)| *lane).collect());
+            for (number, position) in held {
+                upstream.lanes.get(&number).into_iter().for_each(|lane| lane.hold_at(position));
+            }
+            let released =
+                former.difference(&upstream.held_lanes).filter_map(|number| upstream.lanes.get(number));
+            released.for_each(|lane| lane.release());
+            if frontier > upstream.frontier.get() {
+                upstream.frontier.set(frontier);
+                std::mem::take(&mut upstream.awaiting).into_iter().for_each(|id| self.tails.prompt(id));
+            }
+        }
+        self.tails.trim(BURST.saturating_mul(self.front.config.buffer_bytes));
+        Ok(())
+    }
+
+    /// Most such waits are for a node that is a moment behind another, and need no call.
+    pub(super) fn await_position(&mut self, id: SubscriptionId, wanted: Position) {
+        // In all these cases the next update that mentions the subscription has its clients ask again.
+        let Some(Source { link, key, is_followed: true }) =
+            self.subscriptions.get(id).and_then(|it| it.source.as_ref())
+        else {
+            return;
+        };
+        let Some(position) = self.tails[id].tail.lock().position() else { return };
+        let upstream = self.upstreams.get_mut(&link.node).expect("a source's link is open");
+        if position >= wanted {
+            self.tails.prompt(id);
+        } else if position < upstream.frontier.get() {
+            link.note(*key, Note::Await(wanted.min(upstream.frontier.get())));
+        } else {
+            upstream.awaiting.push(id);
+        }
+    }
+
+    /// The link must be open.
+    pub(super) fn attach(&mut self, id: SubscriptionId, link: &Arc<Link>, key: Key) {
+        if self.subscriptions[id].source.is_some() {
+            self.detach(id);
+        }
+        self.upstreams.get_mut(&link.node).expect("the link is open").subscriptions.insert(key, id);
+        self.subscriptions[id].source = Some(Source { link: link.clone(), key, is_followed: false });
+        link.note(key, Note::Follow);
+        self.tails.prompt(id);
+    }
+
+    /// The tail stays where it is, until another node continues it.
+    fn detach(&mut self, id: SubscriptionId) {
+        self.subscriptions[id].checked_through = self.checked_through(id);
+        self.placement.note_orphan();
+        self.release(id);
+        let position =
+            self.tails[id].tail.lock().position().filter(|_| !planted!("moved-tail-keeps-its-lane"));
+        position.into_iter().for_each(|position| self.tails.go_live(id, self.no_lane.clone(), position));
+    }
+
+    fn release(&mut self, id: SubscriptionId) {
+        if let Some(Source { link, key, .. }) = self.subscriptions[id].source.take() {
+            self.upstreams.get_mut(&link.node).expect("a source's link is open").subscriptions.remove(&key);
+            link.note(key, Note::Release);
+        }
+    }
+
+    pub(super) fn end(&mut self, id: SubscriptionId, refusal: Refusal) {
+        self.release(id);
+        self.subscriptions.remove(id);
+        self.tails.end(id, refusal);
+    }
+
+    pub(super) fn drop_link(&mut self, node: NodeId) {
+        let Some(upstream) = self.upstreams.get(&node) else { return };
+        Vec::from_iter(upstream.subscriptions.values().copied()).into_iter().for_each(|id| self.detach(id));
+        self.upstreams.remove(&node);
+        self.judge_nodes();
+    }
+
+    /// The position through which no catalog has ended the subscription. The edge may have a later one from another node.
+    pub(super) fn checked_through(&self, id: SubscriptionId) -> Position {
+        let entry = &self.subscriptions[id];
+        let followed = entry.source.as_ref().filter(|source| source.is_followed);
+        followed
+            .map_or(Position::default(), |it| self.upstreams[&it.link.node].frontier.get())
+            .max(entry.checked_through)
+    }
+}

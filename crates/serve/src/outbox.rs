@@ -1,0 +1,97 @@
+//! What a relay has yet to tell its edge. It has no events, only the numbers of the tails that have changed.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use sv_model::{Batch, Catalog, Mark, Position, Xid, format};
+use tokio::sync::Notify;
+
+use crate::lane::Frontier;
+
+/// An edge that is this many commits behind is cut loose.
+const MOST_COMMITS: usize = 1 << 18;
+
+/// A relay's number for a subscription or a subset that its edge has taken. It is never used again in the session.
+pub(crate) type Key = u64;
+
+/// A stretch of the log without its rows.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Outline {
+    pub from: Mark,
+    pub to: Mark,
+    /// Each with its time. The last may be unfinished.
+    #[serde(with = "format::packed")]
+    pub commits: Vec<(Position, Xid, i64)>,
+    /// The last catalog in the stretch, with its position.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub catalog: Option<(Position, Arc<Catalog>)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    pub changed: Mutex<BTreeSet<Key>>,
+    pub log: Mutex<Unsent>,
+    pub has_news: Notify,
+}
+
+#[derive(Default)]
+pub(crate) struct Unsent {
+    pub outline: Option<Outline>,
+    /// The edge has missed some of the log, or the node has started afresh, so the session must end.
+    pub is_broken: bool,
+}
+
+impl Unsent {
+    fn add(&mut self, batch: &Batch) {
+        let new = || Outline { from: batch.from, to: batch.to, commits: Vec::new(), catalog: None };
+        let outline = self.outline.get_or_insert_with(new);
+        outline.to = batch.to;
+        for it in &batch.transactions {
+            if outline.commits.last().is_none_or(|(last, ..)| *last < it.position) {
+                outline.commits.push((it.position, it.xid, it.committed_at));
+            }
+            if let Some(catalog) = &it.catalog {
+                outline.catalog = Some((it.position, catalog.clone()));
+            }
+        }
+        if self.is_broken || outline.commits.len() > MOST_COMMITS {
+            *self = Unsent { outline: None, is_broken: true };
+        }
+    }
+}
+
+/// Those of all the edges that follow a node.
+#[derive(Default)]
+pub(crate) struct Outboxes {
+    all: Mutex<Vec<Weak<Outbox>>>,
+    /// The node's frontier when its lanes were last published.
+    pub published: Frontier,
+}
+
+impl Outboxes {
+    pub fn open(&self) -> Arc<Outbox> {
+        let outbox = Arc::default();
+        self.all.lock().push(Arc::downgrade(&outbox));
+        outbox
+    }
+
+    pub fn note(&self, batch: &Batch) {
+        self.each(|outbox| outbox.log.lock().add(batch));
+    }
+
+    pub fn break_all(&self) {
+        self.published.set(Position::default());
+        self.each(|outbox| outbox.log.lock().is_broken = true);
+    }
+
+    pub fn publish(&self, frontier: Position) {
+        self.published.set(frontier);
+        self.each(|outbox| outbox.has_news.notify_one());
+    }
+
+    fn each(&self, visit: impl Fn(&Outbox)) {
+        self.all.lock().retain(|outbox| outbox.upgrade().inspect(|outbox| visit(outbox)).is_some());
+    }
+}

@@ -1,0 +1,168 @@
+//! Answers an edge's calls, each as it would be answered for one of the node's own clients.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+use sv_engine::Progress;
+use sv_model::{Position, SourceHistory};
+use sv_ports::Tab;
+use tokio::time::timeout;
+
+use super::session::Session;
+use crate::client::Client;
+use crate::front::PATIENCE;
+use crate::refusal::Refusal;
+use crate::requests::{CaughtUp, Request, SyncPage};
+use crate::serve::Serve;
+use crate::subscription::Subscription;
+use crate::subset::SubsetReader;
+use crate::tail::Found;
+use crate::wire::{Answer, Call, EventWriter, Reply, Subscribed};
+use crate::witnesses::Purpose;
+
+pub(super) async fn reply(serve: &Serve, session: &Mutex<Session>, call: Call, tab: Option<Tab>) -> Reply {
+    let (mut has_unreadable_group, mut source_bytes) = (false, 0);
+    let is_note = matches!(call, Call::Notes(_));
+    let outcome = match call {
+        Call::FirstSync { key, .. }
+        | Call::CatchUp { key, .. }
+        | Call::Hydrate(key)
+        | Call::PlanSubset { key, .. } => {
+            let Some((mut client, subset)) = session.lock().find(key) else { return Reply::NoSession };
+            client.tab = tab;
+            let outcome = answer_for(serve, session, (&client, subset), call).await;
+            has_unreadable_group = client.shared.has_unreadable_group.load(Relaxed);
+            if client.tab.is_some() {
+                source_bytes = client.shared.source_bytes.swap(0, Relaxed);
+            }
+            outcome
+        }
+        call => answer(serve, session, call).await,
+    };
+    let stands_alone = is_note || matches!(outcome, Ok(Answer::Rows(..)));
+    let after_updates = if stands_alone { 0 } else { session.lock().promise_update() };
+    Reply::Answer { after_updates, outcome: outcome.map_err(Into::into), has_unreadable_group, source_bytes }
+}
+
+async fn answer(serve: &Serve, session: &Mutex<Session>, call: Call) -> Result<Answer, Refusal> {
+    let front = serve.front();
+    match call {
+        Call::Confirm { history, position, witness } => confirm(serve, history, position, witness).await?,
+        Call::CurrentEpoch => return Ok(Answer::Epoch((front.current_epoch)().await?)),
+        Call::Notes(notes) => {
+            let mut session = session.lock();
+            notes.into_iter().for_each(|(key, note)| session.note(key, note));
+        }
+        Call::Subscribe { shape, paths, seen: (epoch, position), tail_end } => {
+            front.hearing.unless_let_go(front.pass(epoch, position)).await?;
+            let Some(Subscription(client)) = serve.find(&shape, paths).await? else {
+                return Ok(Answer::Nothing);
+            };
+            if let Some(end) = tail_end {
+                extend_back(&client, end).await?;
+            }
+            let (history, shared) = (client.history(), client.shared.clone());
+            return Ok(Answer::Subscribed(Subscribed {
+                history,
+                query: shared.identity.query,
+                version: shared.identity.version,
+                since: shared.identity.since,
+                paths: shared.paths,
+                chosen_at: Position(shared.chosen_at.load(Relaxed)),
+                plan: shared.plan.outline().into(),
+                key: session.lock().take(client, None, tail_end),
+            }));
+        }
+        _ => unreachable!("the other calls have keys"),
+    }
+    Ok(Answer::Nothing)
+}
+
+async fn answer_for(
+    serve: &Serve,
+    session: &Mutex<Session>,
+    (client, reader): (&Client, Option<SubsetReader>),
+    call: Call,
+) -> Result<Answer, Refusal> {
+    let rows = |SyncPage { rows, more }| Answer::Rows(rows, more);
+    let planned = match (call, reader) {
+        (Call::FirstSync { at, after, .. }, None) => {
+            return client.first_sync(at, after, None).await.map(rows);
+        }
+        (Call::FirstSync { at, after, wanted, .. }, Some(mut reader)) => {
+            client.tab.iter().for_each(|tab| reader.charge_to(tab.clone()));
+            return reader.page(at, after, wanted).await.map(rows);
+        }
+        (Call::CatchUp { from, earlier_pages, .. }, _) => {
+            let (events, reached) = catch_up(client, from.into(), earlier_pages).await?;
+            return Ok(Answer::Events(EventWriter::alone(&events), reached.into()));
+        }
+        (Call::PlanSubset { shape, subset, at, .. }, None) => {
+            Some(serve.plan_subset(&shape, &Subscription::new(client.clone()), &subset, at).await?)
+        }
+        (Call::PlanSubset { shape, subset, at, .. }, Some(former)) => {
+            former.divert(serve, &shape, &subset, at).await?
+        }
+        _ => return Subscription::new(client.clone()).hydrate().await.map(|()| Answer::Nothing),
+    };
+    Ok(planned.map_or(Answer::Nothing, |reader| {
+        let (Subscription(client), since, chooses_groups) =
+            (reader.subscription(), reader.since(), reader.chooses_groups());
+        Answer::Subset {
+            paths: client.shared.paths,
+            since,
+            chooses_groups,
+            key: session.lock().take(client, Some(reader), None),
+        }
+    }))
+}
+
+/// The checks that admission makes of a client's history.
+async fn confirm(
+    serve: &Serve,
+    history: SourceHistory,
+    position: Position,
+    witness: Option<u64>,
+) -> Result<(), Refusal> {
+    serve.retrace(history.epoch, history.incarnation, position).await.map_err(|refusal| match refusal {
+        Refusal::Invalid(_) => Refusal::Refetch("restored"),
+        other => other,
+    })?;
+    if !serve.catalog().lineage.includes(history.incarnation, position) {
+        return Err(Refusal::Refetch("restored"));
+    }
+    let (Some(witness), own) = (witness, serve.front().registry.read().history()) else { return Ok(()) };
+    match serve.front().witnesses.find(own, position, Purpose::Compare).await? {
+        Some(own) if own.number() == witness => Ok(()),
+        _ => Err(Refusal::Refetch("restored")),
+    }
+}
+
+/// The edge's tail begins where the edge took the subscription, so the node's own often has what it lacks.
+async fn catch_up(client: &Client, from: Progress, earlier_pages: u32) -> Result<CaughtUp, Refusal> {
+    client.reach(from.complete()).await?;
+    {
+        let (head, tail) = (client.head(), client.shared.tail.lock());
+        match (tail.after(&from), tail.position().map(Progress::Through)) {
+            (Found::Events(events, reached, false), _) => return Ok((events, reached)),
+            (Found::Events(events, _, true), Some(end)) => return Ok((events, end)),
+            (Found::Nothing, Some(end)) if end > from || end == from && end.complete() >= head => {
+                return Ok((Default::default(), end));
+            }
+            _ => {}
+        }
+    }
+    client.answer(&mut client.ask(|reply| Request::CatchUp { from, earlier_pages, reply })).await
+}
+
+/// Makes the subscription live, with a tail that continues the edge's if one page is enough for that. Otherwise the edge's
+/// clients catch up as any others do, and meet any refusal that is meant for them.
+async fn extend_back(client: &Client, end: Position) -> Result<(), Refusal> {
+    if client.shared.tail.lock().reaches_back_to(&Progress::Through(end)) {
+        return Ok(());
+    }
+    match timeout(PATIENCE, catch_up(client, Progress::Through(end), 0)).await {
+        Ok(Err(refusal @ Refusal::Unavailable(_))) => Err(refusal),
+        _ => Ok(()),
+    }
+}
