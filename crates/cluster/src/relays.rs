@@ -33,7 +33,7 @@ impl Relays for Cluster {
         self.call_relay(node, NodeRequest::FollowRelay)
     }
 
-    async fn ask(
+    async fn request(
         &self,
         node: NodeId,
         priority: Priority,

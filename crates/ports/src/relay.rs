@@ -27,7 +27,7 @@ pub trait Relays: Send + Sync + 'static {
     fn follow(&self, node: NodeId) -> BoxStream<'static, Result<Bytes, Outage>>;
 
     /// No call waits behind one of a lower priority, and nor does [`Relays::follow`].
-    async fn ask(
+    async fn request(
         &self,
         node: NodeId,
         priority: Priority,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use sv_model::{Batch, Catalog, Epoch, Mark, Position};
-use sv_ports::{Ingest, Store, watch};
+use sv_ports::{Ingest, IngestError, SharedReading, Store, watch};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
@@ -48,6 +48,7 @@ pub(crate) struct Front {
     pub current_epoch: CurrentEpoch,
     pub store: Arc<dyn Store>,
     pub ingest: Arc<dyn Ingest>,
+    pub source_head: SharedReading<Result<Position, IngestError>>,
     pub registry: RwLock<Registry>,
     /// How much of the log the node has applied, for those who wait on it. It changes only under the lock of `commits`.
     pub progress: watch::Sender<Option<(Epoch, Mark)>>,
@@ -86,6 +87,7 @@ impl Front {
             outboxes: Outboxes::default(),
             store,
             ingest,
+            source_head: SharedReading::new(Duration::ZERO),
             registry: RwLock::default(),
             progress: watch::Sender::new(None),
             frontier: Frontier::default(),

@@ -206,7 +206,9 @@ impl Serve {
     /// [`Serve::overtake_all_nodes`] for a client whose history is checked separately. It does not read the saved log,
     /// so it needs only what new commits need.
     pub async fn pass_source(&self, epoch: Epoch) -> Result<(), Refusal> {
-        let pass = async { self.front.pass(epoch, self.front.ingest.head().await?).await };
+        let ingest = self.front.ingest.clone();
+        let head = self.front.source_head.get(async move { ingest.head().await });
+        let pass = async { self.front.pass(epoch, head.await?).await };
         self.front.hearing.unless_let_go(pass).await
     }
 

@@ -104,7 +104,7 @@ impl Link {
     ) -> Result<Result<Answer, Refusal>, Unanswered> {
         let (request, (shared, tab)) = (format::encode(&(self.session, call)).into(), about.unzip());
         let answer = async {
-            let reply = self.relays.ask(self.node, priority, request, tab.flatten()).await.ok()?;
+            let reply = self.relays.request(self.node, priority, request, tab.flatten()).await.ok()?;
             let reply =
                 format::decode(&reply).inspect_err(|error| tracing::warn!(%error, "cannot read an answer"));
             let Reply::Answer { after_updates, outcome, has_unreadable_group, source_bytes } = reply.ok()?

@@ -31,6 +31,7 @@ async fn nodes_with_every_role_join_over_tls_and_one_with_another_secret_does_no
         ingest: 0,
         store: 0,
         serve: 0,
+        edge: 0,
         nats,
         engine: engine.clone(),
         proxied: false,
