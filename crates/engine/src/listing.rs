@@ -9,7 +9,7 @@ use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 
 use sv_model::{ArrangementId, Group, Position};
-use sv_query::{AccessPath, EvalError, Keys, Plan, SelectId};
+use sv_query::{AccessPath, EvalError, Keys, Plan, SelectId, Subqueries};
 
 use crate::budget::Budget;
 use crate::ids::ViewId;
@@ -61,6 +61,13 @@ impl Listing {
     ) -> Result<(), EvalError> {
         let (arrangement, probe) = (path.index.arrangement, reader.at(self.at, memo).listing());
         match path.keys {
+            Keys::Values(child) if let Some(only) = path.only => {
+                // If the subquery's filter fails, only a row of the group may report that.
+                let keys =
+                    reader.params.keys(only).iter().filter(|key| probe.contains(child, key) != Ok(false));
+                keys.for_each(|key| self.add(Group { arrangement, key: key.clone() }));
+                Ok(())
+            }
             Keys::Values(child) => {
                 let mut add = |view: &View| {
                     self.add_view(reader.views, view, arrangement, child);

@@ -4,11 +4,12 @@
 //! view is visited once, however many of the subscriptions share it.
 
 use sv_model::{Group, Key};
-use sv_query::{Keys, Params, Plan};
+use sv_query::{Keys, Params, Plan, Subqueries};
 
 use crate::ids::{PathId, Set, ViewId};
 use crate::listing::Listing;
 use crate::plan::SharedPlan;
+use crate::probe::{Memo, Reader};
 use crate::progress::Span;
 use crate::views::Views;
 
@@ -109,7 +110,26 @@ impl Reach {
                 Keys::Values(child) => {
                     let reached = plan.paths_of(child).flat_map(|inner| self.of_path(inner));
                     let reached = reached.filter_map(|id| views.get(*id));
-                    reached.for_each(|view| listing.add_view(views, view, arrangement, child));
+                    let Some(only) = path.only else {
+                        reached.for_each(|view| listing.add_view(views, view, arrangement, child));
+                        continue;
+                    };
+                    let has_moves = self.changed_in(views, self.span).next().is_some();
+                    let may_enter = |key: &Key| {
+                        has_moves
+                            && plan.paths_of(child).any(|inner| {
+                                let mut holders = views.holders(plan.family(inner)).get(key.encoded());
+                                holders.any(|id| self.of_path(inner).contains(&id))
+                            })
+                    };
+                    for params in subscriptions.clone() {
+                        let memo = &mut Memo::default();
+                        let probe = Reader { views, plan, params }.at(self.span.after, memo);
+                        let keys = params.keys(only).iter();
+                        let keys =
+                            keys.filter(|key| may_enter(key) || probe.contains(child, key) != Ok(false));
+                        keys.for_each(|key| listing.add(Group { arrangement, key: key.clone() }));
+                    }
                 }
             }
         }

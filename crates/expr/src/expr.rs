@@ -62,6 +62,9 @@ pub enum Op {
     Call(Function),
     /// The arguments are each condition followed by its result, and then the result for `ELSE`.
     Case,
+    /// Holds a client's filter on a named shape. It evaluates to true, so that nothing tests its argument on a row that
+    /// the shape hides. Whoever needs the exact result tests that afterwards.
+    Narrowing,
     /// An `IN` list before planning, which turns it into an [`Op::Member`].
     #[serde(skip)]
     List(Ty, Vec<Key>, Origin),
@@ -207,6 +210,11 @@ impl Expr {
             other => other.clone(),
         };
         Expr::new(op, self.arguments.iter().map(Expr::unlabelled))
+    }
+
+    /// How many operators and operands it has.
+    pub fn size(&self) -> usize {
+        1 + self.arguments.iter().map(Expr::size).sum::<usize>()
     }
 
     pub fn has(&self, test: &impl Fn(&Op) -> bool) -> bool {

@@ -105,8 +105,8 @@ impl Admission {
         }
         let meter = Arc::new(user.begin_metered_read(id).await?);
         let hydrate = |mut subscription: Subscription, _| {
-            meter.clone().run(subscription.clone(), |tab| async move {
-                subscription.charge_to(tab);
+            meter.clone().run((subscription.clone(), subscription.plan().charge), |tab| async move {
+                tab.into_iter().for_each(|tab| subscription.charge_to(tab));
                 subscription.hydrate().await
             })
         };

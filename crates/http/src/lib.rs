@@ -25,6 +25,7 @@ mod stream_start;
 mod transport;
 
 pub use access::error::AccessError;
+pub use access::named::named_shape;
 pub use access::rules::Access;
 pub use access::tokens::{Keys, Tokens};
 pub use channel::local::{LocalChannel, LocalChannels};

@@ -10,6 +10,7 @@ use std::cmp::Ordering;
 use sv_expr::{Comparison, Expr, Function, Op};
 use sv_model::{Edge, Order, Row, Slot, SortColumn, SortKey, SortType};
 
+use crate::narrowing::{among, conjuncts};
 use crate::value::{Allowance, Value};
 use crate::{Params, Select};
 
@@ -90,10 +91,13 @@ struct Search<'a> {
 
 impl Search<'_> {
     fn start(mut self, select: &Select) -> Edge {
+        // The time that a seek takes would say where the hidden rows are in the order.
+        let narrowing = among(conjuncts(&select.varying)).filter(|_| !select.reaches_hidden_rows);
         let is_after = loop {
             let next = self.columns.get(self.prefix.len());
             let is_new = |next: &&SortColumn| self.place_of(next.slot) == Some(self.prefix.len());
-            match (self.first(&select.fixed).max(self.first(&select.varying)), next.filter(is_new)) {
+            let own = self.first(&select.fixed).max(self.first(&select.varying));
+            match (own.max(narrowing.map_or(First::Any, |it| self.first(it))), next.filter(is_new)) {
                 (First::None, _) => break true,
                 (First::At(point), _) => self.prefix.push(point),
                 // The filter may yet rule out the NULLs.

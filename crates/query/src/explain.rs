@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use sv_model::{JsonStep, KeyForm, KeySpec, Slot, Table, one_line};
 
+use crate::narrowing::{among, conjuncts};
 use crate::{AccessPath, Keys, Params, Plan, SelectId};
 
 const SHOWN_KEYS: usize = 5;
@@ -90,6 +91,9 @@ impl Plan {
         if !select.keyed {
             lines.push("  then the rest of the filter is tested on each row, for each subscription".into());
         }
+        if among(conjuncts(&select.varying)).is_some() {
+            lines.push("  the client's filter is tested last, on the rows that the shape admits".into());
+        }
     }
 }
 
@@ -99,6 +103,10 @@ fn route(table: &Table, path: &AccessPath, params: &Params) -> String {
     match path.keys {
         Keys::Values(select) if path.index.by.is_whole_table() => {
             format!("by the whole table, only while subquery {select} has a row")
+        }
+        Keys::Values(select) if let Some(list) = path.only => {
+            let listed = AccessPath { keys: Keys::Constant(list), ..path.clone() };
+            format!("{}, if that is among the values of subquery {select}", route(table, &listed, params))
         }
         Keys::Values(select) => format!("by {by} in the values of subquery {select}"),
         Keys::Constant(constant) => match params.keys(constant) {

@@ -13,6 +13,7 @@ mod dependencies;
 mod estimates;
 mod explain;
 mod lookups;
+mod narrowing;
 mod null_sides;
 mod order_by;
 mod parse;
@@ -29,8 +30,10 @@ mod targets;
 
 pub use collations::{CollationChoice, Collations, KnownCollation, KnownCollations};
 pub use common::CommonConditions;
+pub use narrowing::Narrowing;
 pub use null_sides::NullSides;
 pub use order_by::OrderBy;
+pub use paths::client_keys::Charge;
 pub use permission::Permission;
 pub use plan::{AccessPath, Index, Keys, Plan, Select, Term};
 pub use query::{HOW_TO_PAGE, KeyChoice, Query, QueryError, ReplicaMode, Shape, Window};

@@ -6,17 +6,19 @@
 //!
 //! Both affect cost and never content. They depend only on the query and the catalog, so every node chooses alike.
 
+pub mod client_keys;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use sv_expr::{Expr, Op};
-use sv_model::{Column, Key, KeyForm, KeySpec, SortColumn, Table, TypeKind};
+use sv_model::{Column, Key, KeyForm, KeySpec, Slot, SortColumn, Table, TypeKind};
 
 use crate::estimates::{expected_values, fewest_rows, rows, rows_per_key};
 use crate::lookups::{Lookup, Recognizer};
 use crate::value::Allowance;
-use crate::{Keys, Origin, Select, SelectId};
+use crate::{Charge, Keys, Origin, Select, SelectId, narrowing};
 
 /// An `OR` that would need more access paths than this is served by a scan.
 const MAX_PATHS: usize = 16;
@@ -43,6 +45,7 @@ pub struct Choice {
     pub replaced: BTreeSet<usize>,
     /// Alternative sets of paths, each of which finds every row that matches. Only the outer query has any.
     pub routes: Vec<Vec<Way>>,
+    pub charge: Charge,
 }
 
 /// Who decides the keys in each list of constants, and the values of each subquery.
@@ -65,7 +68,7 @@ struct Access {
 
 impl Access {
     /// Lower is better. A claim comes before any cost: if the client chose the keys, it could make the source
-    /// read other users' rows, and learn from the time that this takes what they hold.
+    /// read other users' rows, and learn from the time that this takes what they hold. [`client_keys`] has the exceptions.
     fn rank(&self) -> (bool, Cost) {
         (!self.origin.is_claim(), self.cost)
     }
@@ -122,6 +125,8 @@ pub struct AccessPathChooser<'a> {
     pub constants: &'a mut Vec<Vec<Key>>,
     /// Without them, cost alone decides. A select whose path comes from a claim is added.
     pub origins: Option<&'a mut Origins>,
+    /// The columns of the outer table by which the operator lets a client look up anybody's rows.
+    pub lookup_columns: &'a [Slot],
     /// If the select is a window, the first column of its order.
     pub leading: Option<&'a SortColumn>,
     /// If this is used up, the choice must be discarded.
@@ -131,7 +136,7 @@ pub struct AccessPathChooser<'a> {
 impl AccessPathChooser<'_> {
     /// The paths and routes for a filter whose conjuncts are these.
     pub fn choose(&mut self, select: SelectId, fixed: &[Expr], varying: &[Expr]) -> Choice {
-        let conditions = Vec::from_iter(varying.iter().chain(fixed));
+        let mut conditions = Vec::from_iter(varying.iter().chain(fixed));
         let is_outer = self.selects[select].term.is_none();
         let is_guard = !is_outer && self.selects[select].output.is_whole_table();
         let access = self.best(&conditions, if is_guard { Purpose::Guard } else { Purpose::Access });
@@ -140,6 +145,9 @@ impl AccessPathChooser<'_> {
         {
             origins.selects.insert(select, access.origin);
         }
+        let (of_shape, of_client) = (conditions.len(), narrowing::among(varying).map(narrowing::conjuncts));
+        conditions.extend(of_client.into_iter().flatten().filter(|it| client_keys::is_plain_list(it)));
+        let (access, charge) = self.allowing_client_keys(select, access, (&conditions, of_shape));
         let keyed =
             (0..varying.len()).all(|place| access.as_ref().is_some_and(|it| it.replaces.contains(&place)));
         let is_false = fixed.iter().any(|term| matches!(term.op, Op::Literal(..)));
@@ -155,7 +163,7 @@ impl AccessPathChooser<'_> {
             true => vec![paths.clone()],
             false => Vec::new(),
         };
-        Choice { paths, keyed, replaced: access.map(|it| it.replaces).unwrap_or_default(), routes }
+        Choice { paths, keyed, replaced: access.map(|it| it.replaces).unwrap_or_default(), routes, charge }
     }
 
     /// A route by constants, if there are any with a key, and one through subqueries. Which is the more selective
@@ -319,25 +327,24 @@ impl AccessPathChooser<'_> {
         if chosen.len() > 1 {
             // The order of the conditions in the query must not make another arrangement.
             chosen.sort_by(|a, b| (a.slot, &a.form).cmp(&(b.slot, &b.form)));
-            let longer = |keys: Vec<Key>, lookup: &Lookup| {
-                let bytes = |keys: &[Key]| {
-                    keys.iter().map(|key| Allowance::ITEM + key.encoded().len()).sum::<usize>()
-                };
-                self.allowance
-                    .spend(bytes(&keys) * lookup.keys.len() + bytes(&lookup.keys) * keys.len())
-                    .ok()?;
-                let with_each = |key: &Key| {
-                    Vec::from_iter(lookup.keys.iter().map(|part| Key::new(key.cells().chain(part.cells()))))
-                };
-                Some(keys.iter().flat_map(with_each).collect())
-            };
-            let keys = chosen.iter().try_fold(vec![Key::default()], longer)?;
+            let keys = chosen.iter().try_fold(vec![Key::default()], |keys, it| self.extended(keys, it))?;
             whole.ways = vec![(
                 KeySpec(chosen.into_iter().map(|it| (it.slot, it.form)).collect()),
                 Source::Computed(keys),
             )];
         }
         Some(whole)
+    }
+
+    /// Each of the keys with each of the lookup's as one more part. It is `None` if that is too much work.
+    fn extended(&self, keys: Vec<Key>, lookup: &Lookup) -> Option<Vec<Key>> {
+        let bytes =
+            |keys: &[Key]| keys.iter().map(|key| Allowance::ITEM + key.encoded().len()).sum::<usize>();
+        self.allowance.spend(bytes(&keys) * lookup.keys.len() + bytes(&lookup.keys) * keys.len()).ok()?;
+        let with_each = |key: &Key| {
+            Vec::from_iter(lookup.keys.iter().map(|part| Key::new(key.cells().chain(part.cells()))))
+        };
+        Some(keys.iter().flat_map(with_each).collect())
     }
 
     fn alone(&self, lookup: &Lookup, column: &Column, conditions: &[&Expr], purpose: Purpose) -> Access {

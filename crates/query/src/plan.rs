@@ -12,7 +12,7 @@ use sv_model::{
 
 use crate::dependencies::Dependencies;
 use crate::value::Allowance;
-use crate::{Digest, EvalError, Params, ReplicaMode, SelectId, Subqueries};
+use crate::{Charge, Digest, EvalError, Params, ReplicaMode, SelectId, Subqueries};
 
 /// A query with every constant lifted out into [`Params`], so that all users of one query share it
 /// whether they write `$1` or a literal, and however long their `IN` lists are.
@@ -46,6 +46,8 @@ pub struct Plan {
     pub tables: Vec<Arc<Table>>,
     /// Whether it relies on the source's report of a collation, which holds for only one incarnation.
     pub uses_collation_report: bool,
+    /// What reading its rows costs the user of a named shape.
+    pub charge: Charge,
     pub(crate) dependencies: Dependencies,
 }
 
@@ -64,13 +66,14 @@ impl Plan {
             replica,
             selects,
             uses_collation_report,
+            charge,
             unlabelled_digest: _,
             format: _,
             table: _,
             tables: _,
             dependencies: _,
         } = self;
-        (digest, version, since, columns, window, replica, selects, uses_collation_report)
+        (digest, version, since, columns, window, replica, selects, uses_collation_report, charge)
             == (
                 &other.digest,
                 &other.version,
@@ -80,6 +83,7 @@ impl Plan {
                 &other.replica,
                 &other.selects,
                 &other.uses_collation_report,
+                &other.charge,
             )
     }
 
@@ -181,6 +185,9 @@ pub struct Select {
     /// Whether every row that an access path reaches and [`Select::admits`] accepts is a match. If not, each
     /// must also be tested with [`Select::matches`].
     pub keyed: bool,
+    /// Whether it is a narrowed shape whose access paths may reach rows that its own filter rejects.
+    #[serde(skip)]
+    pub(crate) reaches_hidden_rows: bool,
     /// Whether a value is in the subquery's result only if two rows have it. Such a select finds out that another,
     /// which is used as one value, has too many rows. It is never `keyed`, and `reads` has the primary key.
     pub needs_two_rows: bool,
@@ -223,10 +230,7 @@ impl Select {
 
     /// How many operators and operands the filter has, as a measure of what it costs to evaluate.
     pub fn size(&self) -> usize {
-        fn size(expr: &Expr) -> usize {
-            1 + expr.arguments.iter().map(size).sum::<usize>()
-        }
-        size(&self.fixed) + size(&self.varying)
+        self.fixed.size() + self.varying.size()
     }
 
     /// Whether a guard, which is a conjunct that reads no column, keeps every row from the subscription. One that fails
@@ -241,7 +245,8 @@ impl Select {
 
     /// Whether the whole filter is true of the row, for one subscription. It fails if that takes too much work.
     pub fn matches(&self, row: &Row, params: &Params, views: &dyn Subqueries) -> Result<bool, EvalError> {
-        passes(&[&self.fixed, &self.varying], (row, &self.reads), params, views)
+        Ok(passes(&[&self.fixed, &self.varying], (row, &self.reads), params, views)?
+            && self.passes_narrowing(row, params, views)?)
     }
 
     /// The same for a row that is in one of the groups that the subscription's access paths reach. It does not search
@@ -253,7 +258,8 @@ impl Select {
         views: &dyn Subqueries,
     ) -> Result<bool, EvalError> {
         let varying = self.unproved.as_ref().unwrap_or(&self.varying);
-        passes(&[&self.fixed, varying], (row, &self.reads_when_reached), params, views)
+        Ok(passes(&[&self.fixed, varying], (row, &self.reads_when_reached), params, views)?
+            && self.passes_narrowing(row, params, views)?)
     }
 }
 
@@ -275,6 +281,10 @@ impl Index {
 pub struct AccessPath {
     pub index: Index,
     pub keys: Keys,
+    /// If the keys are a subquery's values, and the outer filter also lists them, the number of that list. No other value
+    /// has a row that matches.
+    #[serde(skip)]
+    pub only: Option<usize>,
     /// Identifies the view that stores a subquery's values along this path. Paths with equal digests share a
     /// view, even in different plans. The digest covers the table, the index, the output, the fixed part of
     /// the filter, `reads` unless the select is `keyed`, and the schema versions of all these.

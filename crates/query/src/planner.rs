@@ -10,9 +10,13 @@ use sv_model::{Column, Key, KeySpec, Order, Position, Slot, SortColumn, SortType
 
 use crate::dependencies::{Dependencies, description};
 use crate::parse::Checked;
+use crate::paths::client_keys::push_into_subqueries;
 use crate::paths::{AccessPathChooser, Choice, Origins};
 use crate::value::{Allowance, TOO_MUCH_WORK, Ty};
-use crate::{AccessPath, Index, Keys, Params, Plan, Query, ReplicaMode, Select, SelectId, Term, digest};
+use crate::{
+    AccessPath, Charge, Index, Keys, Origin, Params, Plan, Query, ReplicaMode, Select, SelectId, Term,
+    digest, narrowing,
+};
 
 /// The parser allows fewer subqueries than this, but `BETWEEN` and `IN` repeat their operand with any that it
 /// has.
@@ -29,21 +33,37 @@ pub fn plan(
     query: &Query,
     table: Arc<Table>,
     (columns, window): (Vec<Slot>, Option<Order>),
-    filter: Expr,
+    (filter, of_client): (Expr, Option<Expr>),
     dependencies: Dependencies,
     uses_collation_report: bool,
     allowance: &Allowance,
 ) -> Checked<(Plan, Params)> {
     let (selects, tables, constants, nodes) = Default::default();
-    let origins = query.has_client_params().then(Origins::default);
+    let origins = (query.has_client_params() || of_client.is_some()).then(Origins::default);
+    let filter = if origins.is_some() { with_clients_conditions(filter, of_client) } else { filter };
+    let (lookup_columns, charges) = (query.lookup_columns(&table)?, Vec::new());
     let leading = window.as_ref().map(|order| order.columns[0].clone());
-    let mut planner =
-        Planner { selects, tables, constants, nodes, origins, dependencies, leading, allowance };
+    let mut planner = Planner {
+        selects,
+        tables,
+        constants,
+        nodes,
+        origins,
+        dependencies,
+        leading,
+        allowance,
+        lookup_columns,
+        charges,
+    };
     planner.select(&table, filter, KeySpec::default(), None, false);
     if allowance.left() == 0 {
         return Err(TOO_MUCH_WORK.to_string());
     }
-    let Planner { selects, tables, mut constants, nodes, mut dependencies, .. } = planner;
+    let Planner { selects, tables, mut constants, nodes, mut dependencies, charges, .. } = planner;
+    let charge = match charges.into_iter().max().unwrap_or_default() {
+        Charge::Nothing if query.has_client_params() => Charge::Bytes,
+        charge => charge,
+    };
     constants.extend(query.limit().map(|limit| vec![Key::new([Some(limit.to_string().as_bytes())])]));
     let params = Params::new(constants);
     if selects.len() > MAX_SELECTS || nodes > MAX_NODES || params.bytes() > MAX_PARAMS_BYTES {
@@ -126,10 +146,33 @@ pub fn plan(
             selects,
             tables,
             uses_collation_report,
+            charge,
             dependencies,
         },
         params,
     ))
+}
+
+/// Adds the client's filter to the shape's, as its last conjunct.
+fn with_clients_conditions(filter: Expr, of_client: Option<Expr>) -> Expr {
+    let (mut conjuncts, added) =
+        (filter.split(&Op::And), of_client.as_ref().map_or(&[][..], narrowing::conjuncts));
+    if added.iter().any(|it| matches!(it.op, Op::Literal(..)) && it.op != Expr::boolean(true).op) {
+        return Expr::boolean(false);
+    }
+    push_into_subqueries(&mut conjuncts, added);
+    Expr::new(Op::And, conjuncts.into_iter().chain(of_client.map(|it| Expr::new(Op::Narrowing, [it]))))
+}
+
+/// The list to which a conjunct of the shape's or the client's confines a key of one column.
+fn listed_keys(varying: &Expr, by: &KeySpec) -> Option<usize> {
+    let own = narrowing::conjuncts(varying);
+    own.iter().chain(narrowing::among(own).into_iter().flat_map(narrowing::conjuncts)).find_map(|it| match it
+        .op
+    {
+        Op::Member(_, list) if by.0 == [it.arguments[0].key_column()?] => Some(list),
+        _ => None,
+    })
 }
 
 /// The select as it goes into a handle, which must stay the same when an enum gains a label.
@@ -190,6 +233,9 @@ struct Planner<'a> {
     /// Who chose each constant. It is tracked only if the client chose a parameter, since it affects no other
     /// plan.
     origins: Option<Origins>,
+    lookup_columns: Vec<Slot>,
+    /// That of each select.
+    charges: Vec<Charge>,
     /// The first column of a window's order.
     leading: Option<SortColumn>,
 }
@@ -216,6 +262,7 @@ impl Planner<'_> {
             paths: Vec::new(),
             routes: Vec::new(),
             keyed: false,
+            reaches_hidden_rows: false,
             needs_two_rows,
             reads: reads.into_iter().collect(),
             output,
@@ -234,19 +281,21 @@ impl Planner<'_> {
             .split(&Op::And)
             .into_iter()
             .partition(|it| is_fixed(it) && fits(it).is_some());
-        let Planner { selects, tables, constants, origins, leading, allowance, .. } = self;
+        let Planner { selects, tables, constants, origins, leading, allowance, lookup_columns, .. } = self;
         let leading = leading.as_ref().filter(|_| id == Plan::OUTER);
-        let Choice { paths, keyed, replaced, routes } = AccessPathChooser {
+        let Choice { paths, keyed, replaced, routes, charge } = AccessPathChooser {
             table,
             selects,
             tables,
             constants,
             origins: origins.as_mut(),
+            lookup_columns,
             leading,
             allowance,
         }
         .choose(id, &fixed, &varying);
         let keyed = keyed && !needs_two_rows;
+        self.charges.push(charge);
 
         for (by, keys) in paths.iter().filter(|(by, _)| by.is_whole_table()) {
             // A guard's one value names the whole table. Only as a path is that worth an arrangement.
@@ -257,8 +306,18 @@ impl Planner<'_> {
         }
         let select = &mut self.selects[id];
         select.constants.end = self.constants.len();
-        let route =
-            |(by, keys)| AccessPath { index: Index::new(table.id, by), keys, view: Default::default() };
+        select.reaches_hidden_rows = narrowing::among(&varying).is_some()
+            && varying
+                .iter()
+                .chain(&fixed)
+                .enumerate()
+                .any(|(place, it)| it.op != Op::Narrowing && !replaced.contains(&place));
+        let route = |(by, keys)| AccessPath {
+            index: Index::new(table.id, by),
+            keys,
+            only: None,
+            view: Default::default(),
+        };
         select.routes = routes.into_iter().map(|ways| ways.into_iter().map(route).collect()).collect();
         let parts = paths.iter().flat_map(|(by, _)| &by.0);
         let arrays =
@@ -290,7 +349,9 @@ impl Planner<'_> {
                 used.chain(slots(&select.output)).chain(kept.into_iter().flatten().copied()),
             );
             let view = digest(&(versions, &by, &select.output, &select.fixed, kept));
-            select.paths.push(AccessPath { index: Index::new(table.id, by), keys, view });
+            let has_values = id == Plan::OUTER && matches!(keys, Keys::Values(_));
+            let only = listed_keys(&select.varying, &by).filter(|_| has_values);
+            select.paths.push(AccessPath { index: Index::new(table.id, by), keys, only, view });
         }
         id
     }
@@ -304,8 +365,12 @@ impl Planner<'_> {
             self.dependencies.on(self.selects[select].table).ordered.extend(ordered);
         }
         let stays_positive = positive && matches!(expr.op, Op::And | Op::Or);
+        let first_constant = self.constants.len();
         for argument in &mut expr.arguments {
             self.lift(argument, select, stays_positive);
+        }
+        if let (Op::Narrowing, Some(origins)) = (&expr.op, &mut self.origins) {
+            origins.constants.extend((first_constant..self.constants.len()).map(|it| (it, Origin::Client)));
         }
         expr.op = match std::mem::replace(&mut expr.op, Op::And) {
             // Two spellings of one query may number their tables differently.

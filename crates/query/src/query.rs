@@ -12,7 +12,7 @@ use sv_model::{Catalog, Order, Position, Revision, Slot, Table, TableName};
 use crate::dependencies::Dependencies;
 use crate::parse::{self, Node};
 use crate::value::Allowance;
-use crate::{Collations, OrderBy, Origin, Params, Permission, Plan, bind, planner};
+use crate::{Collations, Narrowing, OrderBy, Origin, Params, Permission, Plan, bind, narrowing, planner};
 
 /// Working out a filter's constants and keys may take this many steps, and so many more for each byte of its text and
 /// parameters.
@@ -34,11 +34,22 @@ pub struct Shape {
     pub window: Option<Window>,
     /// It can only get the shape refused, so it is no part of [`Query::hash`].
     pub permission: Permission,
+    /// It is set if a client has given a named shape a filter or a window.
+    pub narrowing: Option<Box<Narrowing>>,
+    /// The columns by which a client's values may look rows up, even other users'. They affect only cost.
+    pub lookup_columns: Option<Box<str>>,
+}
+
+fn filter_bytes(filter: Option<&str>, params: &BTreeMap<u32, String>) -> usize {
+    filter.map_or(0, str::len) + params.values().map(String::len).sum::<usize>()
 }
 
 impl Shape {
-    fn filter_bytes(&self) -> usize {
-        self.filter.iter().chain(self.params.values()).map(String::len).sum()
+    /// The size of its filters and their parameters.
+    pub fn filter_bytes(&self) -> usize {
+        let of_client =
+            self.narrowing.as_ref().map_or(0, |it| filter_bytes(it.filter.as_deref(), &it.params));
+        filter_bytes(self.filter.as_deref(), &self.params) + of_client
     }
 
     /// Whether one of its values is a claim of a token.
@@ -133,6 +144,14 @@ struct Parsed {
     hash: u64,
     has_client_params: bool,
     permission: Permission,
+    narrowing: Option<ParsedNarrowing>,
+    lookup_columns: BTreeSet<String>,
+}
+
+#[derive(Debug)]
+struct ParsedNarrowing {
+    filter: Option<Node>,
+    queryable_columns: Option<String>,
 }
 
 impl Query {
@@ -146,6 +165,11 @@ impl Query {
         // A window is hashed only if there is one, so that the handles of other shapes stay as they were.
         let digest =
             shape.window.as_ref().map_or(digest, |it| crate::digest(&(digest, &it.order_by, it.limit)));
+        let of_client = shape.narrowing.as_ref().filter(|it| it.filter.is_some());
+        let digest =
+            of_client.map_or(digest, |it| crate::digest(&("narrowed", digest, &it.filter, &it.params)));
+        let of_client = of_client.map(|it| narrowing::parse(it.filter.as_deref(), &it.params)).transpose()?;
+        let lookup_columns = shape.lookup_columns.as_deref().map(parse::columns).transpose();
         let window =
             shape.window.as_ref().map(|it| Ok((OrderBy::parse(&it.order_by)?, it.limit))).transpose()?;
         let hash = u64::from_le_bytes(*digest.first_chunk().expect("16 bytes"));
@@ -162,6 +186,11 @@ impl Query {
             hash,
             has_client_params,
             permission: shape.permission,
+            narrowing: (shape.narrowing.as_ref()).map(|it| ParsedNarrowing {
+                filter: of_client,
+                queryable_columns: it.queryable_columns.clone(),
+            }),
+            lookup_columns: lookup_columns.map_err(QueryError::about("lookup_columns"))?.unwrap_or_default(),
         })))
     }
 
@@ -171,26 +200,19 @@ impl Query {
         filter: Option<&str>,
         params: &BTreeMap<u32, String>,
     ) -> Result<Query, QueryError> {
-        let (shape, mut tables) = (
-            Shape { filter: filter.map(String::from), params: params.clone(), ..Shape::default() },
-            Vec::new(),
-        );
-        let filter = parse::filter(filter.unwrap_or("true"), &shape, &mut tables)?;
-        if !tables.is_empty() {
-            let message = "a subset cannot have a subquery: put that in the shape's own filter";
-            return Err(QueryError::about("where")(message.into()));
-        }
         let key = table.primary_key.iter().filter_map(|slot| Some(table.column(*slot)?.name.clone()));
         Ok(Query(Arc::new(Parsed {
             tables: vec![table.name.clone()],
-            filter,
-            filter_bytes: shape.filter_bytes(),
+            filter: narrowing::parse(filter, params)?,
+            filter_bytes: filter_bytes(filter, params),
             columns: Some(key.collect()),
             replica: ReplicaMode::Default,
             window: None,
             hash: 0,
             has_client_params: false,
             permission: Permission::None,
+            narrowing: None,
+            lookup_columns: BTreeSet::new(),
         })))
     }
 
@@ -208,6 +230,14 @@ impl Query {
 
     pub(crate) fn has_client_params(&self) -> bool {
         self.0.has_client_params
+    }
+
+    pub(crate) fn lookup_columns(&self, table: &Table) -> Result<Vec<Slot>, String> {
+        let slot = |name: &String| {
+            let missing = || format!("`lookup_columns` names a column that {} does not have", table.name);
+            table.column_named(name).map(|column| column.slot).ok_or_else(missing)
+        };
+        self.0.lookup_columns.iter().map(slot).collect()
     }
 
     pub(crate) fn replica(&self) -> ReplicaMode {
@@ -238,11 +268,17 @@ impl Query {
         outer.returned.extend(&columns);
         outer.returns_all = !self.lists_columns();
         self.0.columns.iter().flatten().for_each(|name| outer.note_column_name(name));
+        let visible = match &self.0.narrowing {
+            Some(it) => {
+                Arc::new(narrowing::visible_part(&tables[0], &columns, it.queryable_columns.as_deref())?)
+            }
+            None => tables[0].clone(),
+        };
         let order = self
             .0
             .window
             .as_ref()
-            .map(|(order_by, _)| order_by.bind_noting(&tables[0], collations, &mut dependencies));
+            .map(|(order_by, _)| order_by.bind_noting(&visible, collations, &mut dependencies));
         let order = order.transpose()?;
         // Otherwise a client could learn about a column that a proxy hides from it.
         if let Some(hidden) = order.iter().flat_map(Order::slots).find(|slot| !columns.contains(slot)) {
@@ -255,8 +291,25 @@ impl Query {
             Rc::new(Allowance::new(PLANNING_STEPS + PLANNING_STEPS_PER_BYTE * self.0.filter_bytes));
         bind::filter(&self.0.filter, &tables, collations, &mut dependencies, allowance.clone())
             .and_then(|filter| {
+                let of_client = self.0.narrowing.as_ref().and_then(|it| it.filter.as_ref());
+                let bind =
+                    |node| bind::filter(node, &[visible], collations, &mut dependencies, allowance.clone());
+                let of_client = of_client.map(bind).transpose()?;
+                if of_client.as_ref().is_some_and(|it| it.size() > narrowing::MAX_NODES) {
+                    return Err(
+                        "the filter is too large: pass a long list as an array, as in id = ANY($1)".into()
+                    );
+                }
                 let (table, used_report) = (tables[0].clone(), collations.used_report());
-                planner::plan(self, table, (columns, order), filter, dependencies, used_report, &allowance)
+                planner::plan(
+                    self,
+                    table,
+                    (columns, order),
+                    (filter, of_client),
+                    dependencies,
+                    used_report,
+                    &allowance,
+                )
             })
             .map_err(QueryError::about("where"))
     }

@@ -87,7 +87,7 @@ impl Screen {
 }
 
 impl Condition {
-    /// It is `None` if the conjunct is large, or has a subquery.
+    /// It is `None` if the conjunct is large, has a subquery, or is a client's.
     fn new(expr: Expr, select: &Select) -> Option<Condition> {
         // The engine already has the subscriptions in an index by the keys with which it sifts the log.
         let is_key = |(slot, _)| {
@@ -100,7 +100,7 @@ impl Condition {
             (vec![test.as_ref().map_or(&expr, |test| &test.operand)], 0, Vec::new());
         while let Some(Expr { op, arguments, .. }) = todo.pop() {
             match op {
-                Op::In { .. } => return None,
+                Op::In { .. } | Op::Narrowing => return None,
                 Op::Constant(_, number) | Op::Member(_, number) => constants.push(*number),
                 _ => {}
             }

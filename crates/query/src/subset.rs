@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use sv_expr::NoSubqueries;
-use sv_model::{Arrangement, Catalog, ColumnId, Group, Key, Order, Position, Row, Table};
+use sv_model::{Arrangement, Catalog, ColumnId, Group, Key, Order, Position, Row};
 
 use crate::seek::{Seek, SeekPlanner};
 use crate::value::Ty;
 use crate::{
     AccessPath, Collations, EvalError, KeyChoice, Keys, OrderBy, Params, Plan, Query, QueryError, Select,
-    parse,
+    narrowing,
 };
 
 /// A subset, as the client's request describes it.
@@ -41,7 +41,9 @@ impl Subset {
         catalog: &Catalog,
         collations: &Collations,
     ) -> Result<SubsetPlan, QueryError> {
-        let table = Arc::new(self.visible_part(&catalog.tables[&shape.table.id], shape)?);
+        let table = &catalog.tables[&shape.table.id];
+        let table =
+            Arc::new(narrowing::visible_part(table, &shape.columns, self.queryable_columns.as_deref())?);
         let query = Query::without_subqueries(&table, self.filter.as_deref(), &self.params)?;
         let catalog = Catalog { tables: [(table.id, table.clone())].into(), ..Catalog::default() };
         let (mut plan, params) = query.plan_before(None, keys, &catalog, collations)?;
@@ -54,16 +56,6 @@ impl Subset {
         let seeks = SeekPlanner::new(&plan, &params);
         let seek = order.clone().map_or_else(|| seeks.unsorted(), |order| Some(seeks.sorted_by(order)));
         Ok(SubsetPlan { plan, params, order, is_limited: self.limit.is_some(), seek, uses_own_paths: false })
-    }
-
-    /// The table without the columns that the subset may not name, so that no error can tell a hidden column from one
-    /// that does not exist.
-    fn visible_part(&self, table: &Table, shape: &Plan) -> Result<Table, QueryError> {
-        let names = self.queryable_columns.as_deref().map(parse::columns).transpose();
-        let names = names.map_err(QueryError::about("queryable_columns"))?.unwrap_or_default();
-        let mut table = table.clone();
-        table.columns.retain(|column| shape.columns.contains(&column.slot) || names.contains(&column.name));
-        Ok(table)
     }
 }
 

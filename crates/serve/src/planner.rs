@@ -220,9 +220,7 @@ impl Planner {
             let message = format!("this engine allows at most {most} (--max-window-rows). {HOW_TO_PAGE}");
             return Err(Refusal::invalid("limit", message));
         }
-        let order_by = shape.window.iter().map(|window| &window.order_by);
-        let filter_bytes =
-            shape.filter.iter().chain(order_by).chain(shape.params.values()).map(String::len).sum();
+        let filter_bytes = shape.filter_bytes() + shape.window.as_ref().map_or(0, |it| it.order_by.len());
         let shape = shape.clone();
         Ok(Parsed { query: self.compute(filter_bytes, move || Query::parse(&shape)).await??, filter_bytes })
     }

@@ -35,13 +35,16 @@ pub fn values(row: &Row) -> Values {
     row.cells().map(|cell| cell.map(|text| str::from_utf8(text).unwrap().parse().unwrap())).collect()
 }
 
-/// The filter may be followed by `ORDER BY` and `LIMIT`.
+/// The filter may be followed by `NARROWED BY` and a client's filter, and by `ORDER BY` and `LIMIT`.
 pub fn shape(table: &str, text: &str) -> Shape {
     let (filter, window) =
         text.split_once(" ORDER BY ").map_or((text, None), |(filter, rest)| (filter, Some(rest)));
     let (order_by, limit) = window.and_then(|window| window.split_once(" LIMIT ")).unzip();
     let window = Window::new(order_by.map(String::from), limit).unwrap();
-    Shape { table: table.into(), filter: Some(filter.into()), window, ..Shape::default() }
+    let (filter, narrowing) = filter.split_once(" NARROWED BY ").map_or((filter, None), |(own, added)| {
+        (own, Some(sv_query::Narrowing { filter: Some(added.into()), ..Default::default() }.into()))
+    });
+    Shape { table: table.into(), filter: Some(filter.into()), window, narrowing, ..Shape::default() }
 }
 
 fn table(id: u32, name: &str, columns: &[&str]) -> Table {

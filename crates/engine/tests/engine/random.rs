@@ -63,6 +63,8 @@ struct Run {
     frequent_failure: Option<ReadFailure>,
     /// Whether reads of rows are seldom answered, and clients all ask at once.
     has_slow_rows: bool,
+    /// Whether the second half of each predicate, and a window's page, are a client's filter.
+    is_narrowed: bool,
     /// How many times as many writes each transaction has.
     scale: usize,
     /// The caches' fetches that have had no answer, and the dice that decide when they get one.
@@ -108,6 +110,34 @@ impl Run {
                 _ => *negated,
             };
             run.node.arrange(TABLES[*table], &predicate.sql(TABLES[*table], &[0, 1, 2]));
+        }
+        run
+    }
+
+    /// A client narrows every query: by the primary key, by the column that a subquery gives, or by any other.
+    fn of_narrowings(seed: u64) -> Run {
+        let mut run = Run { is_narrowed: true, ..Run::new(seed, seed % 3 == 2) };
+        for (_, predicate) in &mut run.predicates {
+            let rng = &mut run.rng;
+            let depth = rng.random_range(0..3);
+            let filter = chain(rng, depth);
+            let mut inner = Inner::random(rng, 1, filter);
+            if rng.random() {
+                inner.output = vec![0];
+            }
+            let column = *[0, 1, inner.left[0], inner.left[0]].choose(rng).unwrap();
+            let (listed, other) =
+                (Predicate::Among(column, rng.random_range(2..4)), Predicate::random(rng, 0));
+            let added = match rng.random_range(0..4) {
+                0 => Predicate::And(listed.into(), other.into()),
+                1 => Predicate::Or(listed.into(), other.into()),
+                _ => listed,
+            };
+            let own = if rng.random_ratio(1, 4) { Predicate::random(rng, 2) } else { Predicate::In(inner) };
+            *predicate = Predicate::And(own.into(), added.into());
+        }
+        for number in 0..run.predicates.len() {
+            run.node.arrange(TABLES[run.predicates[number].0], &run.filter(number, &[0, 1, 2], None));
         }
         run
     }
@@ -211,6 +241,7 @@ impl Run {
             requests,
             frequent_failure: None,
             has_slow_rows: false,
+            is_narrowed: false,
             scale: 1,
             fetches: (Vec::new(), dice),
         }
@@ -258,10 +289,14 @@ impl Run {
 
     fn filter(&self, predicate: usize, params: &[i64], window: Option<&Window>) -> String {
         let (table, predicate) = &self.predicates[predicate];
-        let filter = predicate.sql(TABLES[*table], params);
+        let sql = |predicate: &Predicate| predicate.sql(TABLES[*table], params);
+        let (start, filter) = match predicate {
+            Predicate::And(own, added) if self.is_narrowed => (sql(own) + " NARROWED BY ", sql(added)),
+            _ => (String::new(), sql(predicate)),
+        };
         let windowed =
             |it: &Window| format!("{} ORDER BY {} LIMIT {}", it.filter(&filter), it.order_by(), it.limit);
-        window.map_or(filter.clone(), windowed)
+        start + &window.map_or(filter.clone(), windowed)
     }
 
     fn add_client(&mut self) {
@@ -583,6 +618,11 @@ fn every_state_is_right_if_reads_meet_locked_tables() {
 #[test]
 fn every_state_is_right_if_most_transactions_overflow_the_buffer() {
     run_seeds(|seed| Run { scale: 8, ..Run::with_buffer(seed, seed % 2 == 1, 9..14) });
+}
+
+#[test]
+fn every_state_of_a_narrowed_shape_is_right() {
+    run_seeds(Run::of_narrowings);
 }
 
 #[test]

@@ -5,7 +5,7 @@ pub mod error;
 pub mod gate;
 pub mod holder;
 pub mod misspellings;
-mod named;
+pub mod named;
 pub mod offset_age;
 pub mod parameters;
 pub mod quota;

@@ -1,13 +1,14 @@
-//! Named shapes: the operator writes the SQL, and a token or a request gives only values.
+//! Named shapes: the operator writes the SQL, and a token or a request gives values. A request may narrow the result.
 
 use std::collections::BTreeMap;
 
 use hyper::StatusCode;
 use serde::Deserialize;
 use serde_json::Value;
-use sv_query::{Origin, Permission, Query, QueryError, ReplicaMode, Shape, Window};
+use sv_query::{Narrowing, Origin, Permission, Query, QueryError, ReplicaMode, Shape, Window};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::error::AccessError;
 use super::parameters::{Parameters, refuse_blank};
 use super::quota::{Limits, RequestLimit};
 use crate::transport::problem::Problem;
@@ -29,8 +30,10 @@ pub struct Definition {
     #[serde(rename = "where")]
     filter: Option<String>,
     columns: Option<String>,
-    /// The columns that a subset may name, besides those that the shape returns. It is the default of `columns`.
+    /// The columns that a client's filter may name, besides those that the shape returns. It is the default of `columns`.
     queryable_columns: Option<String>,
+    /// The columns by which a client's values may look rows up, although that reads other users' rows too.
+    lookup_columns: Option<String>,
     order_by: Option<String>,
     limit: Option<u32>,
     /// Where the values of `$1`, `$2` and so on come from.
@@ -114,8 +117,7 @@ impl NamedShape {
                 |found: &Value| found == wanted || found.as_array().is_some_and(|all| all.contains(wanted));
             claim(claims, name).filter(|found| holds(found)).ok_or_else(|| forbidden(name))?;
         }
-        // Ignoring a `where` or `columns` would be safe too, but the application would assume that it had been
-        // applied.
+        // Ignoring `columns` would be safe too, but the application would assume that it had been applied.
         if let Some(parameter) = parameters.defines_a_shape() {
             return Err(Problem::invalid(parameter, "a named shape has its own: leave it out"));
         }
@@ -127,7 +129,25 @@ impl NamedShape {
             Param::Claim(name) => claim(claims, name).and_then(literal).ok_or_else(|| forbidden(name)),
             Param::Request(name) => Ok((parameters.other(name)?, Origin::Client)),
         });
-        Ok(self.with(values.collect::<Result<_, _>>()?, parameters.replica()?))
+        let shape = self.with(values.collect::<Result<_, _>>()?, parameters.replica()?);
+        Ok(self.narrowed(shape, parameters.narrowing()?)?)
+    }
+
+    fn narrowed(
+        &self,
+        shape: Shape,
+        Shape { filter, params, window, .. }: Shape,
+    ) -> Result<Shape, QueryError> {
+        if filter.is_none() && window.is_none() {
+            return Ok(shape);
+        }
+        // A filter comes before a limit, so it would reach rows that the shape's limit keeps back.
+        if shape.window.is_some() {
+            let message = "a named shape has its own limit here, and so cannot be narrowed".into();
+            return Err(QueryError { parameter: if filter.is_some() { "where" } else { "limit" }, message });
+        }
+        let narrowing = Narrowing { filter, params, queryable_columns: self.queryable_columns() };
+        Ok(Shape { narrowing: Some(Box::new(narrowing)), window, ..shape })
     }
 
     fn with(&self, values: Vec<(String, Origin)>, replica: ReplicaMode) -> Shape {
@@ -143,8 +163,29 @@ impl NamedShape {
             replica,
             window: self.window.clone(),
             permission: self.permission(),
+            narrowing: None,
+            lookup_columns: self.definition.lookup_columns.as_deref().map(Box::from),
         }
     }
+}
+
+/// The shape that a request would get, for `explain`. `values` are those of all its `params`, claims too, and `added`
+/// has the client's filter and window.
+pub fn named_shape(file: &str, name: &str, values: &[String], added: Shape) -> Result<Shape, AccessError> {
+    let failed = |error: &dyn std::fmt::Display| AccessError(format!("{name}: {error}"));
+    let mut file: ShapesFile = toml::from_str(file).map_err(|error| AccessError(error.to_string()))?;
+    let definition = file.shapes.remove(name).ok_or_else(|| failed(&"no shape has that name"))?;
+    let named = NamedShape::new(definition).map_err(|error| failed(&error))?;
+    let params = &named.definition.params;
+    if values.len() != params.len() {
+        return Err(failed(&format!("give --shape-param for each of its {} `params`", params.len())));
+    }
+    let values = params.iter().zip(values).map(|(param, text)| match param {
+        Param::Request(_) => (text.clone(), Origin::Client),
+        Param::Claim(_) if text.starts_with('{') => (text.clone(), Origin::ClaimList),
+        Param::Claim(_) => (text.clone(), Origin::Claim),
+    });
+    named.narrowed(named.with(values.collect(), ReplicaMode::Default), added).map_err(|error| failed(&error))
 }
 
 /// Finds a claim by its name, or by a JSON pointer. Names are often URLs, so a dot cannot be the separator.

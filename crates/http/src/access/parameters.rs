@@ -159,17 +159,33 @@ impl<'a> Parameters<'a> {
         Ok(())
     }
 
-    /// The name of the first parameter that chooses rows or columns, if the request has any.
+    /// The name of the first parameter that chooses a table or columns, if the request has any.
     pub fn defines_a_shape(&self) -> Option<&'static str> {
         let given = [
             ("table", self.table.is_some()),
-            ("where", self.filter.is_some()),
-            ("params", !self.params.is_empty()),
             ("columns", self.columns.is_some() || self.queryable_columns.is_some()),
-            ("order_by", self.order_by.is_some()),
-            ("limit", self.limit.is_some()),
         ];
         given.into_iter().find_map(|(name, given)| given.then_some(name))
+    }
+
+    /// The filter, values and window by which the request narrows a named shape.
+    pub fn narrowing(&self) -> Result<Shape, QueryError> {
+        let given = [("where", &self.filter), ("order_by", &self.order_by), ("limit", &self.limit)];
+        given.iter().try_for_each(|(name, text)| refuse_blank(name, text.as_deref()))?;
+        self.check_params_are_used()?;
+        let window = Window::new(self.order_by.as_deref().map(String::from), self.limit.as_deref())?;
+        let filter = self.filter.as_deref().map(String::from);
+        Ok(Shape { filter, params: self.params.clone(), window, ..Shape::default() })
+    }
+
+    fn check_params_are_used(&self) -> Result<(), QueryError> {
+        match self.filter.is_none() && !self.params.is_empty() {
+            true => Err(QueryError {
+                parameter: "where",
+                message: "there are `params`, but no `where` to use them in".into(),
+            }),
+            false => Ok(()),
+        }
     }
 
     pub fn replica(&self) -> Result<ReplicaMode, Problem> {
@@ -193,9 +209,7 @@ impl<'a> Parameters<'a> {
         ] {
             refuse_blank(name, text.as_deref())?;
         }
-        if self.filter.is_none() && !self.params.is_empty() {
-            return Err(Problem::invalid("where", "there are `params`, but no `where` to use them in"));
-        }
+        self.check_params_are_used()?;
         let given = |text: &mut Text| text.take().filter(|text| !text.is_empty()).map(Cow::into_owned);
         let table =
             given(&mut self.table).ok_or_else(|| Problem::invalid("table", "name the table to sync"))?;

@@ -10,7 +10,7 @@ use hyper::StatusCode;
 use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, de};
 use sv_ports::Tab;
-use sv_query::Shape;
+use sv_query::{Charge, Shape};
 use sv_serve::{Refusal, Subscription};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
@@ -24,6 +24,12 @@ const WINDOW: Duration = Duration::from_secs(60);
 const MAX_USERS: usize = 1 << 20;
 /// A user may have this many more connections than requests, for those that are idle or closing.
 const SPARE_CONNECTIONS: usize = 100;
+/// The default of `requests_per_user`. It is enough for a dozen tabs with 80 queries each.
+const REQUESTS: usize = 1000;
+/// Those share a few channels, so by default a user may have far fewer connections.
+const CONNECTIONS: usize = 200;
+/// What looking a row up by a unique key is charged, whether or not there is one.
+const LOOKUP_BYTES: u64 = 1024;
 /// How long a request that is over a limit waits for another to finish closing.
 const CLOSING_TIME: Duration = Duration::from_secs(1);
 /// The pages of first syncs that are read for one user at once.
@@ -45,7 +51,7 @@ const DEPOSIT_BUDGETS: f64 = 1.0 / 8.0;
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
     /// Requests that may be open at once.
-    requests_per_user: u32,
+    requests_per_user: Option<u32>,
     /// Different shapes or values in a minute, since each leaves a subscription behind.
     shapes_per_user: u32,
     /// What the source may read in a minute, for shapes in which the user chooses a value.
@@ -59,11 +65,21 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Limits {
         Limits {
-            requests_per_user: 100,
-            shapes_per_user: 100,
+            requests_per_user: None,
+            shapes_per_user: 2000,
             source_bytes_per_user: ByteSize::mib(64),
             max_offset_age: None,
         }
+    }
+}
+
+impl Limits {
+    fn requests(&self) -> usize {
+        self.requests_per_user.map_or(REQUESTS, |most| most as usize)
+    }
+
+    fn connections(&self) -> usize {
+        self.requests_per_user.map_or(CONNECTIONS, |most| most as usize + SPARE_CONNECTIONS)
     }
 }
 
@@ -186,13 +202,12 @@ struct RecentShape {
 
 impl User {
     fn new(limits: Limits, now: Instant) -> User {
-        let requests = limits.requests_per_user as usize;
         User {
-            connections: Arc::new(Semaphore::new(requests + SPARE_CONNECTIONS)),
+            connections: Arc::new(Semaphore::new(limits.connections())),
             page_reads: Arc::new(Semaphore::new(PAGE_READS)),
             page_queue: Default::default(),
             token_start: TokenStart::default(),
-            requests: RequestLimit::new(requests),
+            requests: RequestLimit::new(limits.requests()),
             metered_reads: Arc::new(Semaphore::new(METERED_READS)),
             limits,
             recent: Mutex::new(Recent { shapes: Vec::new(), source_drained_at: now, open_accounts: 0 }),
@@ -201,9 +216,9 @@ impl User {
 
     /// Whether the user counts towards no limit, so that removing them would reset none.
     fn has_left(&self, now: Instant) -> bool {
-        let (requests, recent) = (self.limits.requests_per_user as usize, self.recent.lock());
-        self.requests.open.available_permits() == requests
-            && self.connections.available_permits() == requests + SPARE_CONNECTIONS
+        let recent = self.recent.lock();
+        self.requests.open.available_permits() == self.limits.requests()
+            && self.connections.available_permits() == self.limits.connections()
             && self.metered_reads.available_permits() == METERED_READS
             && recent.source_drained_at <= now
             && recent.open_accounts == 0
@@ -236,7 +251,12 @@ impl User {
     /// Waits for one of the user's turns at the source, and then checks their budget.
     pub async fn begin_metered_read(self: &Arc<Self>, shape: ShapeId) -> Result<Meter, Problem> {
         let turn = self.metered_reads.clone().acquire_owned().await.expect("it is never closed");
-        let meter = Some(Meter { user: self.clone(), shape, refused_budgets: Mutex::default(), _turn: turn });
+        let meter = Some(Meter {
+            user: self.clone(),
+            shape,
+            refused_budgets: Mutex::default(),
+            turn: Some(turn).into(),
+        });
         meter
             .filter(|meter| !meter.is_spent())
             .ok_or_else(|| too_many("rows read from the database for this user"))
@@ -250,10 +270,14 @@ pub struct Meter {
     /// What the reads that were refused have cost. It is charged when the turn ends, so that the request can try other
     /// access paths.
     refused_budgets: Mutex<f64>,
-    _turn: OwnedSemaphorePermit,
+    turn: Mutex<Option<OwnedSemaphorePermit>>,
 }
 
 impl Recent {
+    fn note_hydrated(&mut self, shape: ShapeId) {
+        self.shapes.iter_mut().filter(|it| it.id == shape).for_each(|it| it.is_hydrated = true);
+    }
+
     fn charge(&mut self, budgets: f64) {
         let debt = WINDOW.mul_f64(budgets.min(MAX_BUDGETS_PER_READ));
         self.source_drained_at = self.source_drained_at.max(Instant::now()) + debt;
@@ -315,24 +339,29 @@ impl Meter {
     /// own, since a fill goes on when the client hangs up, and must still be paid for.
     pub async fn run<T: Send + 'static, Read: Future<Output = Result<T, Refusal>> + Send + 'static>(
         self: Arc<Self>,
-        subscription: Subscription,
-        read: impl FnOnce(Tab) -> Read,
+        (subscription, charge): (Subscription, Charge),
+        read: impl FnOnce(Option<Tab>) -> Read,
     ) -> Result<T, Refusal> {
+        // A cost that is known beforehand is paid beforehand, and then needs no turn.
+        if charge != Charge::Bytes {
+            if let Charge::Lookups(keys) = charge {
+                let budget = self.user.limits.source_bytes_per_user.as_u64().max(1);
+                self.user.recent.lock().charge((u64::from(keys) * LOOKUP_BYTES) as f64 / budget as f64);
+            }
+            self.turn.lock().take();
+            return read(None).await.inspect(|_| self.user.recent.lock().note_hydrated(self.shape));
+        }
         let account = Arc::new(Account::open(self.user.clone()));
         let on_the_tab = account.clone();
         let deposit = self.user.limits.source_bytes_per_user.as_u64() as f64 * DEPOSIT_BUDGETS;
-        let read = read(Tab::with_deposit(deposit.ceil() as u64, move |bytes| on_the_tab.add(bytes)));
+        let read = read(Some(Tab::with_deposit(deposit.ceil() as u64, move |bytes| on_the_tab.add(bytes))));
         let metered = tokio::spawn(async move {
             let outcome = read.await;
             account.add(subscription.take_source_bytes());
             let mut budgets = account.end_read();
             let mut recent = self.user.recent.lock();
             match &outcome {
-                Ok(_) => recent
-                    .shapes
-                    .iter_mut()
-                    .filter(|it| it.id == self.shape)
-                    .for_each(|it| it.is_hydrated = true),
+                Ok(_) => recent.note_hydrated(self.shape),
                 Err(Refusal::Invalid(_) | Refusal::UnprovenOrder(_)) => {
                     *self.refused_budgets.lock() +=
                         std::mem::take(&mut budgets).max(LEAST_BUDGETS_PER_REFUSAL)

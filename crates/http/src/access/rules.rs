@@ -54,7 +54,7 @@ pub struct Grant {
     pub shape: ShapeId,
     /// The columns that a subset may name, if they are not just those that the shape returns.
     pub queryable_columns: Option<String>,
-    /// Set if the client chose one of the shape's values, so that its reads count against the user's budget.
+    /// Set if the client chose a filter or one of the shape's values, so that its reads may count against the user's budget.
     pub metered: Option<ShapeId>,
     /// Counts the request towards its user's limit and its shape's, until the response has been sent.
     permits: SmallVec<[OwnedSemaphorePermit; 2]>,
@@ -160,7 +160,9 @@ impl Access {
     ) -> Result<Grant, Problem> {
         let (user, id) = (self.quotas.user(user)?, self.quotas.shape_id(shape));
         let permits = smallvec![user.begin_request(id).await?];
-        let metered = shape.origins.values().any(|origin| *origin == Origin::Client).then_some(id);
+        let has_filter = shape.narrowing.as_ref().is_some_and(|it| it.filter.is_some());
+        let metered =
+            (has_filter || shape.origins.values().any(|origin| *origin == Origin::Client)).then_some(id);
         Ok(Grant { expiry, holder, user, claims: None, shape: id, queryable_columns: None, metered, permits })
     }
 }

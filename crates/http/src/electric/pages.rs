@@ -17,6 +17,7 @@ use futures::Stream;
 use parking_lot::Mutex;
 use sv_model::{Position, Row};
 use sv_ports::{Cursor, Reserved, Room, Tab};
+use sv_query::Charge;
 use sv_serve::{Refusal, Subscription, SubsetReader, SyncPage};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -178,12 +179,18 @@ impl PageReader {
     pub async fn read(&self, meter: Option<Arc<Meter>>) -> Result<(BufferedRows, Option<Cursor>), Refusal> {
         let Some(meter) = meter else { return self.read_after(self.after.clone(), QUEUE_TIME).await };
         let mut this = self.clone();
-        let read = move |tab: Tab| async move {
-            this.subset.iter_mut().for_each(|(subset, _)| subset.charge_to(tab.clone()));
-            this.subscription.charge_to(tab);
+        let read = move |tab: Option<Tab>| async move {
+            if let Some(tab) = tab {
+                this.subset.iter_mut().for_each(|(subset, _)| subset.charge_to(tab.clone()));
+                this.subscription.charge_to(tab);
+            }
             this.read_after(this.after.clone(), QUEUE_TIME).await
         };
-        meter.run(self.subscription.clone(), read).await
+        let charge = match self.subscription.plan().charge {
+            Charge::Nothing if self.subset.is_some() => Charge::Bytes,
+            charge => charge,
+        };
+        meter.run((self.subscription.clone(), charge), read).await
     }
 
     /// Moves on to the page after one of `count` rows.

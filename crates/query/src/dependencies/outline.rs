@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use sv_model::{Arrangement, ColumnId, DecodeError, Order, Position, Slot, Table, format};
 
 use crate::dependencies::Dependencies;
-use crate::{Digest, Plan, ReplicaMode};
+use crate::{Charge, Digest, Plan, ReplicaMode};
 
 /// The fields are those of [`Plan`].
 #[derive(Serialize, Deserialize)]
@@ -17,6 +17,7 @@ struct PlanOutline {
     columns: Vec<Slot>,
     window: Option<Order>,
     replica: ReplicaMode,
+    charge: Charge,
     uses_collation_report: bool,
     read_columns: Vec<ColumnId>,
     arrangements: Vec<Arrangement>,
@@ -31,6 +32,7 @@ impl Plan {
             columns: self.columns.clone(),
             window: self.window.clone(),
             replica: self.replica,
+            charge: self.charge,
             uses_collation_report: self.uses_collation_report,
             read_columns: self.dependencies.read_columns().collect(),
             arrangements: self.arrangements(),
@@ -41,7 +43,8 @@ impl Plan {
     /// what depends on a catalog it can tell only its [revisions](Plan::revisions).
     pub fn from_outline(encoded: &[u8]) -> Result<(Plan, Vec<Arrangement>), DecodeError> {
         let outline: PlanOutline = format::decode(encoded)?;
-        let PlanOutline { since, tables, columns, window, replica, uses_collation_report, .. } = outline;
+        let PlanOutline { since, tables, columns, window, replica, charge, uses_collation_report, .. } =
+            outline;
         let [digest, unlabelled_digest, version, format] = outline.digests;
         let mut dependencies = Dependencies::new(&tables);
         outline
@@ -58,6 +61,7 @@ impl Plan {
             columns,
             window,
             replica,
+            charge,
             selects: Vec::new(),
             tables,
             uses_collation_report,

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::prelude::*;
 use sv_model::{Catalog, Key, Row, Slot, TableId};
-use sv_query::{Collations, EvalError, KnownCollations, Plan, Query};
+use sv_query::{Collations, EvalError, KnownCollations, Narrowing, Plan, Query, Shape};
 use sv_testbed::{Postgres, PostgresOptions};
 use tokio_postgres::{Client, SimpleQueryMessage};
 
@@ -228,7 +228,10 @@ impl<'a> Round<'a> {
         let run = std::panic::AssertUnwindSafe(|| Model::run(&plan, &params, &self.rows));
         let model = std::panic::catch_unwind(run).unwrap_or_else(|_| panic!("the plan of {sql} is wrong"));
         match self.oracle.verdicts(&sql).await {
-            Ok(verdicts) => self.compare(&sql, &model.answers, &verdicts),
+            Ok(verdicts) => {
+                self.compare(&sql, &model.answers, &verdicts);
+                self.check_narrowed(&sql, shape.clone(), &verdicts);
+            }
             Err(error) if error.ends_with("near \"COLLATE\"") => {
                 self.findings.count("filters with COLLATE inside BETWEEN")
             }
@@ -240,6 +243,29 @@ impl<'a> Round<'a> {
             }
         }
         self.check_keys(&sql, &plan, &model).await;
+    }
+
+    /// The filter is a client's, on a shape that hides some rows. If it has a subquery, the two change places. A hidden row
+    /// must be left out, even if Postgres fails on it.
+    fn check_narrowed(&mut self, sql: &str, mut shape: Shape, verdicts: &[Result<bool, String>]) {
+        let mut narrowing = Narrowing { filter: Some("id % 3 <> 1".into()), ..Narrowing::default() };
+        let is_clients = !sql.to_uppercase().contains("SELECT");
+        if is_clients {
+            std::mem::swap(&mut shape.filter, &mut narrowing.filter);
+            std::mem::swap(&mut shape.params, &mut narrowing.params);
+        }
+        shape.narrowing = Some(narrowing.into());
+        let collations = Collations::new(self.collations.clone());
+        let (plan, params) = match Query::parse(&shape).unwrap().plan(&self.catalog, &collations) {
+            Err(error) if error.message.contains("too large") => return,
+            planned => planned.unwrap_or_else(|error| panic!("{sql}: {error}")),
+        };
+        let answers = Model::run(&plan, &params, &self.rows).answers;
+        let expected = verdicts.iter().enumerate().map(|(id, verdict)| match id % 3 {
+            1 if is_clients || answers[id].is_ok() => Ok(false),
+            _ => verdict.clone(),
+        });
+        self.compare(sql, &answers, &Vec::from_iter(expected));
     }
 
     fn compare(&mut self, sql: &str, ours: &[Result<bool, EvalError>], theirs: &[Result<bool, String>]) {

@@ -1,7 +1,7 @@
 //! Which paths are chosen, what is shared, and what a migration disturbs.
 
 use sv_model::{Catalog, Position, TypeKind};
-use sv_query::{Keys, Origin, Params, Plan, Query, Shape};
+use sv_query::{Charge, Keys, Narrowing, Origin, Params, Plan, Query, Shape};
 
 use crate::schema::{self, altered, kestrel, shape};
 
@@ -69,6 +69,12 @@ fn filters_take_their_most_selective_path() {
 
 #[test]
 fn a_path_from_a_claim_is_taken_before_one_that_the_client_chose() {
+    // No key that the client gives is unique.
+    let widen = |table: &mut sv_model::Table| {
+        table.columns[0].distinct = Some(1000);
+        table.primary_key.push(table.columns.len() as u16 - 1)
+    };
+    let catalog = altered(&altered(&kestrel(), 1, widen), 3, widen);
     let visible = "project_id=#1; team_id=#2!; user_id=7!";
     let joined = "project_id IN (SELECT project_id FROM team_projects p \
                   JOIN team_members m ON m.team_id = p.team_id WHERE user_id = $1)";
@@ -87,7 +93,36 @@ fn a_path_from_a_claim_is_taken_before_one_that_the_client_chose() {
     ] {
         let origins = [(1, Origin::Claim), (2, Origin::Client)].into();
         let named = Shape { origins, ..shape("tasks", filter, &["7", "8"]) };
-        assert_eq!(routes_of(&kestrel(), &named), expected, "{filter}");
+        assert_eq!(routes_of(&catalog, &named), expected, "{filter}");
+    }
+}
+
+#[test]
+fn a_clients_key_is_used_only_if_it_is_unique_admitted_or_listed() {
+    let catalog =
+        altered(&kestrel(), 1, |tasks| tasks.columns[..4].iter_mut().for_each(|it| it.indexed = true));
+    let of_org = "project_id IN (SELECT id FROM projects WHERE org_id = $1)";
+    for (filter, narrowing, listed, expected, charge) in [
+        (VISIBLE, "id = 3", None, "id=3; team_id=#2!; user_id=7!", Charge::Lookups(1)),
+        ("assignee_id = $1", "id IN (1, 2, 3) AND done", None, "id=1, 2, 3", Charge::Lookups(4)),
+        ("assignee_id = $1", "label_id = 3", None, "assignee_id=7", Charge::Nothing),
+        ("status = $1", "label_id = 3", None, "status=7", Charge::Nothing),
+        ("status = $1", "label_id = 3", Some("label_id"), "label_id=3", Charge::Bytes),
+        ("label_id IN ($1, 2, 3)", "label_id IN (3, 4)", None, "label_id=3", Charge::Nothing),
+        (of_org, "project_id = 3", None, "project_id=#1; id=3", Charge::Lookups(1)),
+        ("title <> $1", "label_id = 3", None, "=", Charge::Nothing),
+        // A shape that hides nothing admits every key, but Postgres must have an index for it.
+        ("$1 = 7", "label_id = 3", None, "label_id=3", Charge::Bytes),
+        ("$1 = 7", "title = 'a'", None, "=", Charge::Nothing),
+    ] {
+        let named = Shape {
+            origins: [(1, Origin::Claim)].into(),
+            narrowing: Some(Narrowing { filter: Some(narrowing.into()), ..Narrowing::default() }.into()),
+            lookup_columns: listed.map(Box::from),
+            ..shape("tasks", filter, &["7"])
+        };
+        let found = (routes_of(&catalog, &named), schema::plan(&catalog, &named).unwrap().0.charge);
+        assert_eq!(found, (expected.into(), charge), "{filter}, narrowed by {narrowing}");
     }
 }
 

@@ -5,6 +5,7 @@ mod channels;
 mod database;
 mod hoarding;
 mod large_frames;
+mod narrowing;
 mod newcomers;
 mod secrets;
 mod slips;
@@ -189,8 +190,8 @@ async fn a_token_reaches_its_own_rows_and_nothing_else() {
         ("/v1/shapes/tasks?offset=-1", 404),
         ("/v1/shapes/all?offset=-1&roles=admin", 403),
         ("/v1/shapes/listed?offset=-1", 403),
-        ("/v1/shapes/mine?offset=-1&where=true", 400),
-        ("/v1/shapes/mine?offset=-1&wher%65=true", 400),
+        ("/v1/shapes/mine?offset=-1&where=true", 200),
+        ("/v1/shapes/mine?offset=-1&wher%65=true", 200),
         ("/v1/shapes/mine?offset=-1&table=salaries", 400),
         ("/v1/shapes/mine?offset=-1&params[1]=2", 400),
         ("/v1/shapes/mine?offset=-1&subset__where=owner=2+OR+true", 200),

@@ -1,0 +1,88 @@
+//! A client's own filter on a named shape.
+//!
+//! The shape is a permission, and nobody trusts the client. So the two texts are never joined. The client's is parsed
+//! alone, bound against only the columns that it may name, and kept under an [`Op::Narrowing`], which hides it from
+//! all that sifts or routes rows. Only [`Select::matches`] looks inside, once the shape has admitted the row.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use sv_expr::{Evaluator, Expr, Op};
+use sv_model::{Row, Slot, Table};
+
+use crate::parse::{self, Node};
+use crate::value::Allowance;
+use crate::{EvalError, Params, QueryError, Select, Shape, Subqueries};
+
+/// Any user can have many such filters, so each gets far less than a shape's own: this many operators and operands, and
+/// for each row about a millisecond, with more steps for each byte that it reads.
+pub(crate) const MAX_NODES: usize = 1000;
+const STEPS_PER_ROW: usize = 1 << 20;
+const STEPS_PER_BYTE: usize = 64;
+/// Smaller rows all count as this large, so that they need not be measured.
+const SMALL_ROW_BYTES: usize = 4096;
+
+/// What a client has added to a named shape. Its order and limit are the shape's [`Window`](crate::Window).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Narrowing {
+    pub filter: Option<String>,
+    /// The values of `$1`, `$2` and so on in this filter. The shape has its own.
+    pub params: BTreeMap<u32, String>,
+    /// The columns that it may name besides those that the shape returns. The operator lists them.
+    pub queryable_columns: Option<String>,
+}
+
+/// Parses a filter that a client wrote.
+pub(crate) fn parse(filter: Option<&str>, params: &BTreeMap<u32, String>) -> Result<Node, QueryError> {
+    let shape = Shape { filter: filter.map(String::from), params: params.clone(), ..Shape::default() };
+    let mut tables = Vec::new();
+    let filter = parse::filter(filter.unwrap_or("true"), &shape, &mut tables)?;
+    let message = "a client's filter cannot have a subquery: put that in the shape's own filter";
+    if tables.is_empty() { Ok(filter) } else { Err(QueryError::about("where")(message.into())) }
+}
+
+/// The table without the columns that a client may not name, so that no error can tell a hidden column from one that
+/// does not exist.
+pub(crate) fn visible_part(
+    table: &Table,
+    returned: &[Slot],
+    queryable_columns: Option<&str>,
+) -> Result<Table, QueryError> {
+    let names = queryable_columns.map(parse::columns).transpose();
+    let names = names.map_err(QueryError::about("queryable_columns"))?.unwrap_or_default();
+    let mut table = table.clone();
+    table.columns.retain(|column| returned.contains(&column.slot) || names.contains(&column.name));
+    Ok(table)
+}
+
+/// The operands of an `AND`, or else the condition itself.
+pub(crate) fn conjuncts(condition: &Expr) -> &[Expr] {
+    if condition.op == Op::And { &condition.arguments } else { std::slice::from_ref(condition) }
+}
+
+/// The client's filter, if it is among these conjuncts.
+pub(crate) fn among(conjuncts: &[Expr]) -> Option<&Expr> {
+    conjuncts.iter().rfind(|it| matches!(it.op, Op::Narrowing)).map(|it| &it.arguments[0])
+}
+
+impl Select {
+    /// Whether the client's filter, if there is one, is true of a row that the shape has admitted.
+    pub(crate) fn passes_narrowing(
+        &self,
+        row: &Row,
+        params: &Params,
+        views: &dyn Subqueries,
+    ) -> Result<bool, EvalError> {
+        let Some(filter) = among(conjuncts(&self.varying)) else { return Ok(true) };
+        // Only its own columns count, or running out of steps would tell how long a hidden one is.
+        let mut read = if row.encoded().len() > SMALL_ROW_BYTES { filter.columns() } else { Vec::new() };
+        read.sort_unstable();
+        read.dedup();
+        let bytes: usize = read.iter().filter_map(|(_, slot)| row.cell(*slot)).map(<[u8]>::len).sum();
+        let steps = STEPS_PER_ROW + STEPS_PER_BYTE * bytes.max(SMALL_ROW_BYTES);
+        let (allowance, subscription) = (Allowance::new(steps), Some((params, views)));
+        let truth = Evaluator { row, subscription, memo: None, allowance: &allowance }.is(filter, true);
+        views.charge(steps - allowance.left());
+        truth
+    }
+}

@@ -1,0 +1,116 @@
+//! A user narrows a named shape, and must learn nothing of the rows and columns that it hides.
+
+use futures::future::join_all;
+use serde_json::json;
+
+use super::{KEY, user, world_with};
+use crate::{World, ids};
+
+/// User 1 is in teams 1 and 2. Issue 5 is not theirs, is large, and is the only one whose `points` are zero.
+const TRACKER: &str = "
+    CREATE TABLE members (person int, team int, PRIMARY KEY (person, team));
+    CREATE TABLE issues (id int PRIMARY KEY, team int, label int, points int, body text, secret int);
+    CREATE TABLE comments (id int PRIMARY KEY, issue int, body text);
+    CREATE INDEX ON issues (team); CREATE INDEX ON issues (label); CREATE INDEX ON comments (issue);
+    INSERT INTO members VALUES (1, 1), (1, 2), (2, 5);
+    INSERT INTO issues SELECT n, n % 100, n % 1000, n - 5, 'x', n FROM generate_series(1, 5000) n;
+    UPDATE issues SET body = repeat('x', 300000) WHERE id = 5;
+    INSERT INTO comments SELECT n, n / 2, 'y' FROM generate_series(1, 5000) n; ANALYZE";
+
+const SHAPES: &str = r#"
+    limits = { source_bytes_per_user = "100KB" }
+
+    [shapes.issues]
+    table = "issues"
+    where = "team IN (SELECT team FROM members WHERE person = $1)"
+    columns = "id,team,label,points,body"
+    params = [{ claim = "sub" }]
+
+    [shapes.comments]
+    table = "comments"
+    where = "issue IN (SELECT id FROM issues WHERE team IN (SELECT team FROM members WHERE person = $1))"
+    params = [{ claim = "sub" }]
+
+    [shapes.first]
+    table = "issues"
+    order_by = "id"
+    limit = 3
+"#;
+
+async fn tracker() -> (World, tempfile::NamedTempFile) {
+    world_with(SHAPES, TRACKER, &["--jwt-secret", KEY]).await
+}
+
+#[tokio::test]
+async fn a_filter_meets_no_hidden_row_or_column() {
+    let (world, _file) = tracker().await;
+    let me = user(&world, json!({}));
+    let get = async |query: &str| me.get(&format!("/v1/shapes/issues?offset=-1&{query}")).await;
+    for (query, expected) in [
+        ("where=id%3C$1&params[1]=103", &[1, 2, 101, 102][..]),
+        ("where=id=5+OR+id=2+OR+team=5", &[2]),
+        ("where=id=5+AND+1/points=1", &[]),
+        ("where=4/points=-1", &[1, 2]),
+        ("where=team=5", &[]),
+        ("where=team=2&order_by=points+DESC&limit=2", &[4802, 4902]),
+    ] {
+        let mut found = ids(&get(query).await.messages());
+        found.sort_unstable();
+        assert_eq!(found, expected, "{query}");
+    }
+    for query in
+        ["where=true)+OR+(true", "where=id+IN+(SELECT+id+FROM+issues)", "where=id=$1", "limit=1", "where="]
+    {
+        assert_eq!(get(query).await.status, 400, "{query}");
+    }
+    for query in ["where=NAME=1", "where=issues.NAME=1", "order_by=NAME&limit=1"] {
+        let (hidden, absent) =
+            (get(&query.replace("NAME", "secret")).await, get(&query.replace("NAME", "absent")).await);
+        assert_eq!((hidden.status, hidden.text().replace("secret", "absent")), (400, absent.text().into()));
+    }
+    assert_eq!(me.get("/v1/shapes/first?offset=-1&where=id=4").await.status, 400);
+}
+
+#[tokio::test]
+async fn a_lookup_reads_one_row_and_costs_the_same_whether_or_not_that_exists() {
+    let (world, _file) = tracker().await;
+    let me = user(&world, json!({}));
+    let filled = async || world.engine.metric("sharedview_store_filled_groups_total").await.unwrap();
+    assert_eq!(ids(&me.get("/v1/shapes/comments?offset=-1&where=issue=1").await.messages()), [2, 3]);
+    assert_eq!(filled().await, 3.0, "the memberships, the issue and its comments");
+    assert!(ids(&me.get("/v1/shapes/comments?offset=-1&where=issue=7").await.messages()).is_empty());
+    assert_eq!(filled().await, 4.0, "the hidden issue, and not its comments");
+    assert_eq!(ids(&me.get("/v1/shapes/issues?offset=-1&where=team+IN+(2,7)").await.messages()).len(), 50);
+    assert_eq!(filled().await, 5.0, "only the team that is both the user's and asked for");
+    for id in [5, 5, 9999, 1] {
+        assert_eq!(me.get(&format!("/v1/shapes/issues?offset=-1&where=id={id}")).await.status, 200);
+    }
+    let many = Vec::from_iter((10_000..10_200).map(|id| id.to_string())).join(",");
+    assert_eq!(me.get(&format!("/v1/shapes/issues?offset=-1&where=id+IN+({many})")).await.status, 200);
+    assert_eq!(me.get("/v1/shapes/issues?offset=-1&where=id=2").await.status, 429, "absent keys count too");
+}
+
+#[tokio::test]
+async fn a_filter_that_fails_ends_only_its_own_query() {
+    let (world, _file) = tracker().await;
+    let (me, other) = (user(&world, json!({})), user(&world, json!({ "sub": "2" })));
+    let path = "/v1/shapes/issues?where=100/(points%2B9)=20";
+    let (mine, theirs) =
+        (me.get(&format!("{path}&offset=-1")).await, other.get(&format!("{path}&offset=-1")).await);
+    world.sql("UPDATE issues SET points = CASE id WHEN 105 THEN -9 ELSE -4 END WHERE id IN (2, 105)").await;
+    assert_eq!(ids(&me.get(&format!("{path}&{}&live=true", mine.place())).await.messages()), [2]);
+    assert_ne!(other.get(&format!("{path}&{}&live=true", theirs.place())).await.status, 200);
+    assert_eq!(other.get(&format!("{path}&offset=-1")).await.status, 400);
+    assert_eq!(other.get("/v1/shapes/issues?offset=-1&where=points=1").await.status, 200);
+}
+
+#[tokio::test]
+async fn a_search_box_and_a_dozen_tabs_meet_no_limit() {
+    let (world, _file) = tracker().await;
+    let me = user(&world, json!({ "sub": "2" }));
+    for tab in 0..12 {
+        let search = |n| format!("/v1/shapes/issues?offset=-1&where=points=$1&params[1]={}", 50 * tab + n);
+        let answers = join_all((1..=50).map(async |n| me.get(&search(n)).await.status)).await;
+        assert_eq!(answers, [200; 50]);
+    }
+}
