@@ -29,12 +29,17 @@ use crate::tuning::Tuning;
 use crate::turns::Turns;
 use crate::writer::Writer;
 
+/// While the node is [late](Input::Late), a lease lasts this many times as long, unless the views' history fills its memory.
+const LEASES_WHILE_LATE: u32 = 16;
+
 pub struct Engine {
     writer: Writer,
     pipelines: Pipelines,
     workers: Workers,
     /// Each worker's first syncs and catch-ups.
     tasks: Vec<Tasks>,
+    /// The time of the last tick, and the time by which leases were then measured.
+    last_tick: (Duration, Duration),
 }
 
 impl Engine {
@@ -51,6 +56,7 @@ impl Engine {
             pipelines: Pipelines::default(),
             workers: Workers::new(&tuning, threads),
             tasks: (0..tuning.workers).map(|_| Tasks::new(tuning.clone())).collect(),
+            last_tick: Default::default(),
         }
     }
 
@@ -70,8 +76,8 @@ impl Engine {
             Input::FirstSync { request, subscription, at, after, subset } => {
                 match workers.owner_of(subscription).zip(workers.subscription(subscription)) {
                     None => workers.writer.refuse(request, Reason::Ended),
-                    Some((worker, &Subscription { plan, .. })) => {
-                        let task = Task { worker, plan, job: Job::FirstSync(request) };
+                    Some((worker, &Subscription { plan, user, .. })) => {
+                        let task = Task { worker, plan, job: Job::FirstSync { request, user } };
                         let asker =
                             Asker { task, priority: Priority::FirstSync, subscription: Some(subscription) };
                         let first_sync =
@@ -109,6 +115,11 @@ impl Engine {
             Input::Fetched(id, fetched) => self.writer.take_fetched(id, fetched),
             Input::Tick => self.tick(),
             Input::Work => self.work(),
+            Input::WorkOfWriter => self.work_as_writer(),
+            Input::Late(is_late) => workers.iter_mut().for_each(|worker| worker.scheduler.is_late = is_late),
+            Input::ForUser(id, user) => {
+                workers.subscription_mut(id).into_iter().for_each(|it| it.user = user)
+            }
         }
         self.settle();
         std::mem::take(&mut self.workers.writer.effects)
@@ -159,6 +170,14 @@ impl Engine {
         self.workers.iter().any(|worker| worker.scheduler.has_work())
     }
 
+    pub fn writer_has_work(&self) -> bool {
+        self.workers.writer.scheduler.has_work()
+    }
+
+    pub fn is_reading(&self) -> bool {
+        self.workers.iter().any(|worker| worker.reads.iter().next().is_some())
+    }
+
     /// How many workers would run in [`Engine::work_together`].
     pub fn busy_workers(&self) -> usize {
         self.workers.iter().filter(|it| it.id != WorkerId::WRITER && it.scheduler.has_work()).count()
@@ -171,8 +190,8 @@ impl Engine {
 
     /// The plan that the next [`Input::Work`] is for, so that the driver can charge the time to it.
     pub fn next_plan(&self) -> Option<&Arc<Plan>> {
-        let ((_, lane), _) = self.next_turn()?;
-        Some(&self.shared().plans.find(lane.plan())?.plan)
+        let (_, worker) = self.next_turn()?;
+        Some(&self.shared().plans.find(self.workers.get(worker).scheduler.next_plan()?)?.plan)
     }
 
     /// The work of all its turns so far, in units of about a hash lookup.
@@ -219,7 +238,7 @@ impl Engine {
 
     /// The first sync, if the page of a read is for only that one. It keeps none of the rows once it has answered.
     pub fn first_sync_of(&self, read: ReadId) -> Option<RequestId> {
-        let Job::FirstSync(request) = self.workers.get(read.worker()).reads.get(read)?.task.job else {
+        let Job::FirstSync { request, .. } = self.workers.get(read.worker()).reads.get(read)?.task.job else {
             return None;
         };
         Some(request)
@@ -259,7 +278,12 @@ impl Engine {
         self.pipelines.bytes(&self.workers)
     }
 
-    /// The bound on that, which is more than `buffer_bytes` during a large transaction and just after it.
+    /// What the moves that have yet to be read are likely to add to that.
+    pub fn expected_bytes(&self) -> usize {
+        self.workers.expected_bytes()
+    }
+
+    /// The bound on the rows in hand, which is more than `buffer_bytes` during a large transaction and just after it.
     pub fn buffer_limit(&self) -> usize {
         self.pipelines.limit(self.shared())
     }
@@ -295,7 +319,7 @@ impl Engine {
         let (identity, began) = (identity(*epoch, catalog, query, &plan), shared.frontier());
         let Engine { writer, workers, .. } = self;
         let (plan, delivered, fell_behind) = (writer.share_plan(plan), None, None);
-        let subscription = Subscription { plan, params, identity, began, delivered, fell_behind };
+        let subscription = Subscription { plan, params, identity, began, delivered, fell_behind, user: 0 };
         let id = workers.add(&writer.shared().tuning, subscription);
         let params = &workers.subscription(id).expect("it was just added").params;
         let is_new_plan = writer.add_subscriber(plan, id, params);
@@ -304,7 +328,7 @@ impl Engine {
     }
 
     fn end(&mut self, id: SubscriptionId, ending: Ending) {
-        let Engine { writer, pipelines, workers, tasks } = self;
+        let Engine { writer, pipelines, workers, tasks, .. } = self;
         let Some(Subscription { plan, params, .. }) = workers.remove(id) else { return };
         workers.writer.effects.push(Effect::Ended { subscription: id, ending });
         if writer.remove_subscriber(plan, id, &params) {
@@ -333,7 +357,11 @@ impl Engine {
             let ((worker, live), tasks) = (self.workers.with_live(id), &mut self.tasks[id.number()]);
             return Turns { shared: self.writer.shared(), worker, live, tasks }.take_one();
         }
-        let lane = self.workers.writer.scheduler.begin_turn().expect("it has the next turn");
+        self.work_as_writer();
+    }
+
+    fn work_as_writer(&mut self) {
+        let Some(lane) = self.workers.writer.scheduler.begin_turn() else { return };
         let mut budget = Budget::new(self.shared().tuning.turn.get());
         while !budget.is_spent()
             && let Some(task) = self.workers.writer.scheduler.next_task(lane)
@@ -354,7 +382,10 @@ impl Engine {
         if views.bytes() > 2 * tuning.limits.view_bytes {
             self.clear(self.shared().frontier(), Ending::ViewsOutgrewMemory);
         }
-        self.writer.advance_horizon(self.workers.writer.now);
+        let (own, (then, lease_time)) = (&self.workers.writer, self.last_tick);
+        let stretch = if own.scheduler.is_late { LEASES_WHILE_LATE } else { 1 };
+        self.last_tick = (own.now, lease_time + (own.now - then) / stretch);
+        self.writer.advance_horizon(self.last_tick.1);
         self.pipelines.tick(self.writer.shared(), &mut self.workers);
         let (writer, workers) = self.workers.split();
         for ((worker, _), tasks) in workers.zip(&mut self.tasks) {
@@ -387,7 +418,7 @@ impl Engine {
             }
             self.settle();
         }
-        let Engine { writer, pipelines, workers, tasks } = self;
+        let Engine { writer, pipelines, workers, tasks, .. } = self;
         let Some(waited) = workers.writer.reads.get(read).map(|it| workers.writer.now - it.began) else {
             return;
         };

@@ -65,11 +65,18 @@ pub enum Input {
         read: ReadId,
         failure: ReadFailure,
     },
-    /// The outcome of a [fetch](crate::Engine::next_fetch).
+    /// The outcome of a fetch that `Engine::next_fetch` asked for.
     Fetched(FetchId, Fetched),
     Tick,
     /// Does a fraction of a millisecond's work, of whatever is waiting.
     Work,
+    /// The same, but only of what `Engine::work_together` leaves out.
+    WorkOfWriter,
+    /// Says whether the node as a whole is late. While it is, live changes come before resumes, and those before first syncs.
+    /// Leases also last longer, since to drop everybody from live delivery would only add to the work.
+    Late(bool),
+    /// The subscription's next first syncs count towards this user's share of the engine. Zero is nobody in particular.
+    ForUser(SubscriptionId, u32),
 }
 
 pub enum Effect {

@@ -18,7 +18,7 @@ pub fn is_hopeless(task: Task, asker: Task, failure: ReadFailure) -> bool {
         // Live delivery has no client to send the refusal to, and needs only recent history.
         ReadFailure::HistoryAway => {
             !matches!(asker.job, Job::Locate | Job::Move(_) | Job::Deliver { .. })
-                && !matches!(task.job, Job::FirstSync(_))
+                && !matches!(task.job, Job::FirstSync { .. })
         }
         ReadFailure::Unavailable | ReadFailure::Unreachable | ReadFailure::Locked => false,
     }
@@ -39,7 +39,7 @@ pub fn is_patient(
     match task.job {
         Job::Locate | Job::Move(_) | Job::Deliver { .. } => is_live_patient(shared, failure, waited),
         _ if failure == ReadFailure::Unreachable => is_short(),
-        Job::FirstSync(_) if failure == ReadFailure::HistoryAway => {
+        Job::FirstSync { .. } if failure == ReadFailure::HistoryAway => {
             !tuning.history_outage.is_reached_by(waited)
         }
         _ if gives_way(catch_ups, task, failure).is_some() => is_short(),

@@ -6,8 +6,12 @@
 //!
 //! A plan with many subscriptions has a larger share. Otherwise a thousand clients of one query would get no more of a
 //! busy engine than each of fifty clients who have a query to themselves, and would be the last to be served.
+//!
+//! First syncs have one share between them, which is divided among their users in the same way. While the node is late they
+//! and catch-ups get only enough to keep moving.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::hash::Hash;
 
 use crate::ids::{CohortId, LoadId, Map, MoveId, PageId, PlanId, RequestId, SubscriptionId, WorkerId};
 
@@ -15,6 +19,11 @@ use crate::ids::{CohortId, LoadId, Map, MoveId, PageId, PlanId, RequestId, Subsc
 const SMALL_DELIVERY_SHARE: u64 = 8;
 /// A plan's share is the square root of the number of its subscriptions, up to this. So no plan can crowd out the rest.
 const LARGEST_PLAN_SHARE: usize = 16;
+
+/// All first syncs together have this share, whatever their plans.
+const FIRST_SYNC_SHARE: u64 = 8;
+/// While the node is late, the work of a catch-up counts this many times over, and that of a first sync as many again.
+const COST_WHILE_LATE: u64 = 4;
 
 /// A piece of work that can be waiting for its turn, for a page from the store, or for views to load. Running one
 /// that has nothing to do, or that no longer exists, is harmless.
@@ -42,7 +51,10 @@ pub enum Job {
     /// Start the cohorts that are due.
     FormCohorts,
     CatchUp(CohortId),
-    FirstSync(RequestId),
+    FirstSync {
+        request: RequestId,
+        user: u32,
+    },
 }
 
 /// How much work a delivery is part of. Each scale has a queue, so a delivery waits only behind others of its size.
@@ -75,21 +87,60 @@ enum Class {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Lane(Class, PlanId);
 
-impl Lane {
-    pub fn plan(self) -> PlanId {
-        self.1
-    }
-}
-
 impl Task {
     fn lane(self) -> Lane {
         let class = match self.job {
             Job::Deliver { scale, .. } => Class::Deliveries(scale),
-            Job::Locate | Job::Move(_) | Job::Load(_) | Job::Page(_) => Class::Moves,
             Job::FormCohorts | Job::CatchUp(_) => Class::CatchUps,
-            Job::FirstSync(_) => Class::FirstSyncs,
+            Job::FirstSync { .. } => return Lane(Class::FirstSyncs, PlanId::default()),
+            _ => Class::Moves,
         };
         Lane(class, self.plan)
+    }
+
+    /// Whose share a first sync takes. Where there are no users, each plan counts as one.
+    fn payer(self) -> Option<Payer> {
+        let Job::FirstSync { user, .. } = self.job else { return None };
+        Some((user, if user == 0 { self.plan } else { PlanId::default() }))
+    }
+}
+
+type Payer = (u32, PlanId);
+
+/// Queues of tasks, of which the one that has had the least goes next.
+struct FairQueues<K> {
+    /// A queue is here for as long as it has tasks or is taking its turn.
+    queues: Map<K, VecDeque<(PlanId, Job)>>,
+    /// Those that wait for a turn, by the virtual time at which they are due.
+    due: BTreeSet<(u64, K)>,
+    /// The virtual time, which advances with the work that is done.
+    now: u64,
+}
+
+impl<K: Copy + Ord + Hash> FairQueues<K> {
+    fn new() -> Self {
+        FairQueues { queues: Map::default(), due: BTreeSet::new(), now: 0 }
+    }
+
+    fn queue(&mut self, key: K) -> &mut VecDeque<(PlanId, Job)> {
+        self.queues.entry(key).or_insert_with(|| {
+            self.due.insert((self.now + 1, key));
+            VecDeque::new()
+        })
+    }
+
+    fn begin_turn(&mut self) -> Option<K> {
+        let key;
+        (self.now, key) = self.due.pop_first()?;
+        Some(key)
+    }
+
+    fn end_turn(&mut self, key: K, time: u64, has_more: bool) {
+        if has_more || !self.queues[&key].is_empty() {
+            self.due.insert((self.now + 1 + time, key));
+        } else {
+            self.queues.remove(&key);
+        }
     }
 }
 
@@ -98,18 +149,17 @@ pub struct Scheduler {
     worker: WorkerId,
     /// Other workers' tasks that have been woken here.
     foreign: Vec<Task>,
-    /// A lane is here for as long as it has tasks or is taking its turn.
-    queues: Map<Lane, VecDeque<Job>>,
-    /// The lanes that wait for a turn, by the virtual time at which they are due.
-    due: BTreeSet<(u64, Lane)>,
-    /// The virtual time, which advances with the work that a lane does.
-    now: u64,
+    lanes: FairQueues<Lane>,
+    /// The tasks of the first syncs' lane, and whose turn it is while that lane has one.
+    first_syncs: FairQueues<Payer>,
+    payer: Option<Payer>,
+    pub is_late: bool,
 }
 
 impl Scheduler {
     pub fn new(worker: WorkerId) -> Scheduler {
-        let (foreign, queues, due, now) = Default::default();
-        Scheduler { worker, foreign, queues, due, now }
+        let (lanes, first_syncs) = (FairQueues::new(), FairQueues::new());
+        Scheduler { worker, foreign: Vec::new(), lanes, first_syncs, payer: None, is_late: false }
     }
 
     pub fn take_foreign(&mut self) -> Vec<Task> {
@@ -117,65 +167,81 @@ impl Scheduler {
     }
 
     pub fn has_work(&self) -> bool {
-        !self.due.is_empty()
+        !self.lanes.due.is_empty()
     }
 
     pub fn wake(&mut self, task: Task) {
         match task.worker == self.worker {
-            true => self.queue(task.lane()).push_back(task.job),
+            true => self.queue(task).push_back((task.plan, task.job)),
             false => self.foreign.push(task),
         }
     }
 
     /// A task whose turn ended before its work did goes on first in its lane's next turn.
     pub fn resume(&mut self, task: Task) {
-        self.queue(task.lane()).push_front(task.job);
+        self.queue(task).push_front((task.plan, task.job));
     }
 
     /// Resumes a task that has had far more than its share. It takes turns with others of its kind, in a lane where no
     /// ordinary task waits behind it.
     pub fn postpone(&mut self, task: Task) {
-        self.queue(Lane(Class::Costly, task.plan)).push_back(task.job);
+        self.lanes.queue(Lane(Class::Costly, task.plan)).push_back((task.plan, task.job));
     }
 
-    fn queue(&mut self, lane: Lane) -> &mut VecDeque<Job> {
-        self.queues.entry(lane).or_insert_with(|| {
-            self.due.insert((self.now + 1, lane));
-            VecDeque::new()
-        })
+    fn queue(&mut self, task: Task) -> &mut VecDeque<(PlanId, Job)> {
+        let of_lane = self.lanes.queue(task.lane());
+        task.payer().map_or(of_lane, |payer| self.first_syncs.queue(payer))
     }
 
     /// The lane whose turn is next, and how far off that is in virtual time.
     pub fn next(&self) -> Option<(u64, Lane)> {
-        self.due.first().map(|(due, lane)| (due - self.now, *lane))
+        self.lanes.due.first().map(|(due, lane)| (due - self.lanes.now, *lane))
+    }
+
+    pub fn next_plan(&self) -> Option<PlanId> {
+        match self.next()? {
+            (_, Lane(Class::FirstSyncs, _)) => {
+                Some(self.first_syncs.queues[&self.first_syncs.due.first()?.1].front()?.0)
+            }
+            (_, Lane(_, plan)) => Some(plan),
+        }
     }
 
     /// Lets virtual time pass while another scheduler on the same thread has its turn. No lane may be due sooner.
     pub fn wait(&mut self, time: u64) {
-        self.now += time;
+        self.lanes.now += time;
     }
 
     pub fn begin_turn(&mut self) -> Option<Lane> {
-        let lane;
-        (self.now, lane) = self.due.pop_first()?;
+        let lane = self.lanes.begin_turn()?;
+        self.payer = if lane.0 == Class::FirstSyncs { self.first_syncs.begin_turn() } else { None };
         Some(lane)
     }
 
     pub fn next_task(&mut self, lane: Lane) -> Option<Task> {
-        Some(Task { worker: self.worker, plan: lane.1, job: self.queues.get_mut(&lane)?.pop_front()? })
+        let (plan, job) = match &self.payer {
+            Some(payer) => self.first_syncs.queues.get_mut(payer)?.pop_front()?,
+            None => self.lanes.queues.get_mut(&lane)?.pop_front()?,
+        };
+        Some(Task { worker: self.worker, plan, job })
     }
 
     pub fn end_turn(&mut self, lane: Lane, work: usize, subscriptions_of: impl Fn(PlanId) -> usize) {
-        let of_plan = subscriptions_of(lane.1).isqrt().clamp(1, LARGEST_PLAN_SHARE) as u64;
-        let share = match lane.0 {
-            Class::Deliveries(Scale::Small) => SMALL_DELIVERY_SHARE * of_plan,
-            Class::Costly => 1,
-            _ => of_plan,
+        let (work, of_plan) =
+            (work as u64, subscriptions_of(lane.1).isqrt().clamp(1, LARGEST_PLAN_SHARE) as u64);
+        let cost = if self.is_late { COST_WHILE_LATE } else { 1 };
+        let time = match lane.0 {
+            Class::Deliveries(Scale::Small) => work / (SMALL_DELIVERY_SHARE * of_plan),
+            // Small deliveries would otherwise take all of a busy node, since each costs more the sooner it is made.
+            Class::Deliveries(Scale::Bulk(_)) | Class::Moves if self.is_late => {
+                work / (SMALL_DELIVERY_SHARE * of_plan)
+            }
+            Class::Deliveries(_) | Class::Moves => work / of_plan,
+            Class::CatchUps => cost * work / of_plan,
+            Class::FirstSyncs => cost * cost * work / FIRST_SYNC_SHARE,
+            Class::Costly => cost * cost * work,
         };
-        if self.queues[&lane].is_empty() {
-            self.queues.remove(&lane);
-        } else {
-            self.due.insert((self.now + 1 + work as u64 / share, lane));
-        }
+        let payer = self.payer.take().inspect(|payer| self.first_syncs.end_turn(*payer, work, false));
+        self.lanes.end_turn(lane, time, payer.is_some() && !self.first_syncs.due.is_empty());
     }
 }

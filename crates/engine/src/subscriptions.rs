@@ -20,6 +20,8 @@ pub struct Subscription {
     pub delivered: Option<Position>,
     /// When live delivery last gave it up.
     pub fell_behind: Option<Duration>,
+    /// Whose share of the engine its first syncs take.
+    pub user: u32,
 }
 
 /// Those of one worker.

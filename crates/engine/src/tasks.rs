@@ -55,7 +55,7 @@ impl Tasks {
             },
             Job::FormCohorts => self.catch_ups.form_cohorts(shared, worker),
             Job::CatchUp(id) => self.catch_ups.run(shared, worker, live, id, budget),
-            Job::FirstSync(request) => {
+            Job::FirstSync { request, .. } => {
                 let Some(first_sync) = self.first_syncs.get_mut(&request) else { return };
                 match first_sync.run(shared, worker, live, budget) {
                     Ok(false) => {}
@@ -168,7 +168,7 @@ impl Tasks {
                 }
             }
             Job::CatchUp(id) => self.catch_ups.fail(worker, id, reason, is_particular),
-            Job::FirstSync(request) => {
+            Job::FirstSync { request, .. } => {
                 worker.cancel_read(task);
                 self.first_syncs.remove(&request).into_iter().for_each(|_| worker.refuse(request, reason));
             }

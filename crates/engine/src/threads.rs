@@ -3,12 +3,13 @@
 /// One worker's share of a step.
 pub type Share<'a> = Box<dyn FnOnce() + Send + 'a>;
 
-pub trait Threads: Send + Sync {
+pub trait Threads: std::fmt::Debug + Send + Sync {
     /// Returns once all the shares have run, in any order or at the same time.
     fn run(&self, shares: Vec<Share<'_>>);
 }
 
 /// Runs the shares one after another, on the caller's thread.
+#[derive(Debug)]
 pub struct OneThread;
 
 impl Threads for OneThread {

@@ -30,7 +30,7 @@ impl<'a> Turns<'a> {
 
     /// The plan that the next turn is for.
     pub fn next_plan(&self) -> Option<&'a Arc<Plan>> {
-        Some(&self.shared.plans.find(self.worker.scheduler.next()?.1.plan())?.plan)
+        Some(&self.shared.plans.find(self.worker.scheduler.next_plan()?)?.plan)
     }
 
     /// Does a fraction of a millisecond's work.

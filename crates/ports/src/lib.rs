@@ -7,6 +7,7 @@
 //!              └────── Ingest ──────────────┴─Store─┘
 //! ```
 
+mod backlog;
 mod health;
 mod ingest;
 mod log;
@@ -22,6 +23,7 @@ mod tab;
 mod turns;
 pub mod watch;
 
+pub use backlog::with_backlog;
 pub use health::{Health, SourceHealth};
 pub use ingest::{Fill, FillPart, FillRequest, Ingest, IngestError, SourceSnapshot};
 pub use log::{

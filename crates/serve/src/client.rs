@@ -18,13 +18,15 @@ pub(crate) struct Client {
     pub shared: Arc<Shared>,
     /// It is charged for what the source reads for this client's first syncs and views.
     pub tab: Option<Tab>,
+    /// Whose share of the engine its first syncs take, or zero.
+    pub user: u32,
 }
 
 impl Client {
     pub fn new(front: Arc<Front>, shared: Arc<Shared>) -> Client {
         shared.clients.fetch_add(1, Relaxed);
         shared.was_used.store(true, Relaxed);
-        Client { front, shared, tab: None }
+        Client { front, shared, tab: None, user: 0 }
     }
 
     /// The node's frontier, or the subscription's first position if that is later.
@@ -59,7 +61,7 @@ impl Client {
         subset: Option<SubsetRead>,
     ) -> Result<SyncPage, Refusal> {
         Box::pin(self.reach(at)).await?;
-        let wanted = Box::new(PageWanted { tab: self.tab.clone(), at, after, subset });
+        let wanted = Box::new(PageWanted { tab: self.tab.clone(), user: self.user, at, after, subset });
         self.answer(&mut self.ask(|reply| Request::FirstSync(wanted, reply))).await
     }
 
@@ -88,7 +90,7 @@ impl Client {
 impl Clone for Client {
     fn clone(&self) -> Client {
         let mut clone = Client::new(self.front.clone(), self.shared.clone());
-        clone.tab = self.tab.clone();
+        (clone.tab, clone.user) = (self.tab.clone(), self.user);
         clone
     }
 }

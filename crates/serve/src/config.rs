@@ -1,10 +1,12 @@
 //! The serve role's limits.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use sv_engine::{Limits, Tuning};
+use sv_engine::{Limits, OneThread, Threads, Tuning};
 
 use crate::collations::TextOrderPolicy;
+use crate::pool::Pool;
 use crate::scans::ScanPolicy;
 
 #[derive(Clone, Debug)]
@@ -46,6 +48,10 @@ pub struct Config {
     pub silence: Duration,
     /// The engine's thresholds. Its limits are ignored, in favour of those above.
     pub tuning: Tuning,
+    /// Where the engine's workers run, and whether its driver may leave the runtime's threads. By default all of it stays
+    /// in one task, which a test with a paused clock needs. A real node has [`Config::with_workers`].
+    pub threads: Arc<dyn Threads>,
+    pub may_take_a_thread: bool,
 }
 
 impl Default for Config {
@@ -71,11 +77,19 @@ impl Default for Config {
             subset_rewind: Duration::from_secs(10),
             silence: Duration::from_secs(6),
             tuning,
+            threads: Arc::new(OneThread),
+            may_take_a_thread: false,
         }
     }
 }
 
 impl Config {
+    /// Divides the subscriptions among so many workers, each of which has a thread whenever there is enough to do.
+    pub fn with_workers(mut self, workers: usize) -> Config {
+        self.tuning.workers = workers;
+        Config { threads: Arc::new(Pool::new(workers)), may_take_a_thread: true, ..self }
+    }
+
     pub(crate) fn engine_tuning(&self) -> Tuning {
         let Config { page_bytes, view_bytes, buffer_bytes, window_bytes, max_subscriptions, lease, .. } =
             *self;

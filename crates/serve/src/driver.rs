@@ -1,92 +1,208 @@
 //! The one task that feeds the engine: with the log, with the store's answers, with ticks, and with turns to work.
 //!
-//! It works in slices. The lock is therefore never held for long, and the sockets that one slice has woken are
-//! written before the next wakes more.
+//! It works in slices, so the lock is never held for long. While it has little to do it is a task like any other, and a
+//! change reaches its socket without waking a second thread. Once it is busy it moves to a thread of its own, where it
+//! waits behind no socket and holds up none.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{FutureExt, StreamExt, stream};
-use sv_engine::{ReadFailure, TICK};
-use sv_ports::LogEvent;
-use tokio::time::{Instant, MissedTickBehavior, interval};
+use futures::stream::{BoxStream, Peekable};
+use futures::{FutureExt, StreamExt};
+use parking_lot::RwLockWriteGuard;
+use sv_engine::{Input, ReadFailure, TICK};
+use sv_ports::{LogEvent, with_backlog};
+use tokio::runtime::Handle;
+use tokio::task::{JoinHandle, spawn_blocking, yield_now};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
 
 use crate::fetches::Fetches;
+use crate::intake::Intake;
+use crate::lag::{Lag, LagMeter};
 use crate::node::Node;
 use crate::reads::{Finished, Reads};
+use crate::state::{SLICE_ROWS, State};
 use crate::upkeep::Upkeep;
 
-/// A slice ends when the clients that it has woken have about five milliseconds of writing to do.
-const SLICE_ROWS: usize = 8192;
-const SLICE_TIME: Duration = Duration::from_millis(2);
-/// This bounds a slice where time stands still, as it does in the simulation.
-const SLICE_TURNS: usize = 256;
 const BACKLOG_SLICE: Duration = Duration::from_millis(20);
-/// Wide rows take no time to hear, and much memory until they are delivered. So the log waits once one part in this
-/// many of the buffer has been filled in one go, and for at most this many slices of work.
-const BACKLOG_SHARE: usize = 8;
-const SLICES_TO_MAKE_ROOM: usize = 16;
+/// Batches that are waiting are joined, up to one part in this many of the buffer, and routed once.
+const BACKLOG_SHARE: usize = 512;
+/// The driver takes a thread once it has worked for this much of a tick, and keeps it until it has not for so many ticks.
+const BUSY_TIME: Duration = Duration::from_millis(10);
+const TICKS_ON_OWN_THREAD: usize = 50;
+/// On its own thread it gets ahead of the sockets by no more than twice this many rows, or the tails would overflow.
+const UNWRITTEN_ROWS: usize = 8 * SLICE_ROWS;
+
+struct Driver {
+    node: Arc<Node>,
+    log: Peekable<BoxStream<'static, LogEvent>>,
+    reads: Reads,
+    fetches: Fetches,
+    upkeep: Upkeep,
+    ticks: Interval,
+    intake: Intake,
+    meter: LagMeter,
+    lag: Lag,
+    has_work: bool,
+    /// These two are since the last tick.
+    worked_for: Duration,
+    has_heard: bool,
+    ticks_on_own_thread: usize,
+    /// A task that is queued behind the clients that were woken before it, and the rows that others have been woken for since.
+    behind_clients: (Option<JoinHandle<()>>, usize),
+}
 
 pub(crate) async fn run(node: Arc<Node>) -> Infallible {
-    let (mut events, mut reads) = (node.log.follow(None), Reads::new(node.store.clone()));
-    let mut fetches = Fetches::new(node.store.clone());
-    let mut log = stream::poll_fn(|context| {
-        let event = events.poll_next_unpin(context);
-        if event.is_pending() {
-            node.overload.note_log_drained();
-        }
-        event
-    });
-    let (mut upkeep, mut ticks) = (Upkeep::new(node.clone()), interval(TICK));
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let (mut is_busy, mut slices_owed) = (false, 0_usize);
+    let (mut driver, is_wanted) = (Driver::new(node), Arc::new(()));
     loop {
-        let mut is_behind = false;
-        tokio::select! {
-            biased;
-            _ = ticks.tick() => upkeep.tick(),
-            Some(event) = log.next(), if slices_owed == 0 => {
-                let buffered = || node.state.read().engine.buffered_bytes();
-                let enough = buffered() + node.config.buffer_bytes / BACKLOG_SHARE;
-                hear(&node, event);
-                // A node that is behind takes its backlog in one go, so that each client is written to once
-                // for all of it. The busier the node is, the less each change costs.
-                let heard = Instant::now();
-                while !is_behind && buffered() <= enough && let Some(Some(event)) = log.next().now_or_never() {
-                    hear(&node, event);
-                    is_behind = heard.elapsed() > BACKLOG_SLICE;
-                }
-                if buffered() > enough {
-                    (is_behind, slices_owed) = (true, SLICES_TO_MAKE_ROOM);
-                }
+        while driver.ticks_on_own_thread == 0 {
+            // Otherwise it is about to wait anyway, and a yield on an idle runtime wakes another thread for nothing.
+            if driver.step().await {
+                yield_now().await;
             }
-            finished = reads.next() => take_answer(&node, finished),
-            fetched = fetches.next() => node.state.write().step(fetched),
-            () = node.requests.has_work.notified() => {}
-            () = std::future::ready(()), if is_busy => {}
         }
-        while let Some(finished) = reads.next().now_or_never() {
-            take_answer(&node, finished);
-        }
-        fetches.next().now_or_never().into_iter().for_each(|fetched| node.state.write().step(fetched));
-        is_busy = work(&node, &mut reads, &mut fetches);
-        slices_owed = if is_busy { slices_owed.saturating_sub(1) } else { 0 };
-        // Otherwise it is about to wait anyway, and a yield on an idle runtime wakes another thread for nothing.
-        if is_busy || is_behind {
-            tokio::task::yield_now().await;
-        }
+        let is_wanted = Arc::downgrade(&is_wanted);
+        let apart = async move {
+            while driver.ticks_on_own_thread > 0 && is_wanted.strong_count() > 0 {
+                driver.step().await;
+                driver.wait_for_clients().await;
+            }
+            driver
+        };
+        driver = match spawn_blocking(|| Handle::current().block_on(apart)).await {
+            Ok(driver) => driver,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            Err(_shutting_down) => std::future::pending().await,
+        };
     }
 }
 
-fn hear(node: &Node, event: LogEvent) {
-    let mut state = node.state.write();
-    match event {
-        LogEvent::Start(checkpoint) => {
-            node.stalls.lock().forget_positions();
-            state.start(checkpoint);
+impl Driver {
+    fn new(node: Arc<Node>) -> Driver {
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Driver {
+            log: node.log.follow(None).peekable(),
+            reads: Reads::new(node.store.clone(), node.config.lease),
+            fetches: Fetches::new(node.store.clone()),
+            upkeep: Upkeep::new(node.clone()),
+            node,
+            ticks,
+            intake: Intake::default(),
+            meter: LagMeter::default(),
+            lag: Lag::default(),
+            has_work: false,
+            worked_for: Duration::ZERO,
+            has_heard: false,
+            ticks_on_own_thread: 0,
+            behind_clients: (None, 0),
         }
-        LogEvent::Batch(batch) => state.follow(batch),
+    }
+
+    /// Waits for something to do, and does a slice of it. Returns whether there is more.
+    async fn step(&mut self) -> bool {
+        let mut is_behind = false;
+        tokio::select! {
+            biased;
+            _ = self.ticks.tick() => self.tick(),
+            Some(event) = self.log.next(), if self.intake.is_open() => is_behind = self.take_log(event),
+            finished = self.reads.next() => take_answer(&self.node, finished),
+            fetched = self.fetches.next() => self.node.state.write().step(fetched),
+            () = self.node.requests.has_work.notified() => {}
+            () = std::future::ready(()), if self.has_work => {}
+        }
+        while let Some(finished) = self.reads.next().now_or_never() {
+            take_answer(&self.node, finished);
+        }
+        self.work();
+        self.has_work || is_behind
+    }
+
+    /// A node that is behind takes as much of its backlog as it has room for in one go, so that each client is written to
+    /// once for all of it. The busier the node is, the less each change costs. Returns whether there may be more.
+    fn take_log(&mut self, first: LogEvent) -> bool {
+        let (began, mut next) = (Instant::now(), Some(first));
+        let is_behind = loop {
+            let Some(event) = next else { break false };
+            match event {
+                LogEvent::Start(checkpoint) => {
+                    (self.meter, self.lag, self.intake) = Default::default();
+                    self.node.state.write().start(checkpoint);
+                }
+                LogEvent::Batch(batch) => {
+                    let batch =
+                        with_backlog(batch, &mut self.log, self.node.config.buffer_bytes / BACKLOG_SHARE);
+                    self.node.state.write().follow(batch);
+                }
+            }
+            self.intake.review(self.node.state.read().backlog(), &self.lag);
+            if self.intake.is_held() || began.elapsed() > BACKLOG_SLICE {
+                break true;
+            }
+            next = self.log.next().now_or_never().flatten();
+            self.intake.note_poll(next.is_some());
+        };
+        (self.worked_for, self.has_heard) = (self.worked_for + began.elapsed(), true);
+        is_behind
+    }
+
+    /// Does one slice of the engine's work, and starts the reads that it wants.
+    fn work(&mut self) {
+        let (mut state, began) = (self.node.state.write(), Instant::now());
+        state.woken = 0;
+        self.fetches.next().now_or_never().into_iter().for_each(|fetched| state.step(fetched));
+        state.take_requests();
+        state.work_for_a_slice();
+        state.publish();
+        for order in std::mem::take(&mut state.orders) {
+            self.reads.carry_out(order, &state.engine, |id| state.shared(id).map(Arc::downgrade));
+        }
+        self.fetches.start(&mut state.engine);
+        if self.intake.is_held() {
+            self.intake.review(state.backlog(), &self.lag);
+        }
+        self.behind_clients.1 += state.woken;
+        (self.has_work, self.worked_for) = (state.engine.has_work(), self.worked_for + began.elapsed());
+        RwLockWriteGuard::unlock_fair(state);
+    }
+
+    async fn wait_for_clients(&mut self) {
+        if self.behind_clients.1 >= UNWRITTEN_ROWS
+            && let (Some(earlier), _) =
+                std::mem::replace(&mut self.behind_clients, (Some(tokio::spawn(async {})), 0))
+        {
+            _ = earlier.await;
+        }
+    }
+
+    fn tick(&mut self) {
+        let node = self.node.clone();
+        let share = self.worked_for.div_duration_f64(node.lag.lock().0.elapsed());
+        self.intake.tick(self.has_work.then_some(share), &self.lag);
+        self.measure_lag(&mut node.state.write());
+        self.upkeep.tick(&self.lag);
+        if self.intake.is_held() {
+            node.hearing.excuse();
+        }
+        self.ticks_on_own_thread = match std::mem::take(&mut self.worked_for) > BUSY_TIME {
+            true if node.config.may_take_a_thread => TICKS_ON_OWN_THREAD,
+            _ => self.ticks_on_own_thread.saturating_sub(1),
+        };
+    }
+
+    fn measure_lag(&mut self, state: &mut State) {
+        let frontier = state.engine.mark().frontier();
+        let newest = self.node.epoch().and_then(|epoch| self.node.log.newest(epoch)).unwrap_or(frontier);
+        let is_draining = std::mem::take(&mut self.has_heard) && !self.lag.log.is_zero();
+        let is_busy = state.engine.has_work() || self.intake.is_held() || is_draining;
+        let lag = self.meter.tick(state, [frontier, newest], is_busy);
+        if let (None, Some(stall)) = (&self.lag.stall, &lag.stall) {
+            tracing::warn!("{stall}");
+        }
+        state.step(Input::Late(lag.is_general()));
+        *self.node.lag.lock() = (Instant::now(), lag.clone());
+        self.lag = lag;
     }
 }
 
@@ -101,23 +217,4 @@ fn take_answer(node: &Node, finished: Finished) {
             node.state.write().read_failed(read, failure, &error);
         }
     }
-}
-
-/// Does one slice of the engine's work, starts the reads that it wants, and returns whether it has more to do.
-fn work(node: &Node, reads: &mut Reads, fetches: &mut Fetches) -> bool {
-    let (state, began) = (&mut *node.state.write(), Instant::now());
-    state.woken = 0;
-    state.take_requests();
-    for _ in 0..SLICE_TURNS {
-        if !state.engine.has_work() || state.woken >= SLICE_ROWS || began.elapsed() > SLICE_TIME {
-            break;
-        }
-        state.work();
-    }
-    state.publish();
-    for order in std::mem::take(&mut state.orders) {
-        reads.carry_out(order, &state.engine, |id| state.shared(id).map(Arc::downgrade));
-    }
-    fetches.start(&mut state.engine);
-    state.engine.has_work()
 }

@@ -53,6 +53,14 @@ impl Hearing {
         self.alone.store(false, Ordering::Relaxed);
     }
 
+    /// The node is not asking the log for more just now, so its silence means nothing.
+    pub fn excuse(&self) {
+        let mut last = self.last.lock();
+        if self.is_unbroken(*last) {
+            *last = Instant::now();
+        }
+    }
+
     /// Stops keeping clients without waiting for a silence. Returns whether they have yet to be woken.
     pub fn give_up(&self) -> bool {
         let _no_batch_meanwhile = self.last.lock();

@@ -4,15 +4,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
+use sv_engine::TICK;
 use sv_model::{Catalog, ColumnId, Epoch};
 use sv_ports::Log;
+use tokio::time::Instant;
 
 use crate::column_leases::{ColumnLeases, LEASES_PER_RETENTION};
 use crate::front::Front;
-use crate::overload::OverloadWatch;
+use crate::lag::Lag;
 use crate::refusal::Refusal;
 use crate::shared::Requests;
-use crate::stalls::StallWatch;
 use crate::state::State;
 
 pub(crate) struct Node {
@@ -22,8 +23,8 @@ pub(crate) struct Node {
     pub state: RwLock<State>,
     /// What clients have asked for, which the driver has yet to give the engine.
     pub requests: Arc<Requests>,
-    pub overload: OverloadWatch,
-    pub stalls: Mutex<StallWatch>,
+    /// The last measurement, and when it was made. It has a lock of its own, since it is needed while the engine's is held.
+    pub lag: Mutex<(Instant, Lag)>,
     pub column_leases: ColumnLeases,
 }
 
@@ -43,10 +44,14 @@ impl Node {
             front,
             log,
             requests,
-            overload: OverloadWatch::new(),
-            stalls: Mutex::default(),
+            lag: Mutex::new((Instant::now(), Lag::default())),
             column_leases: ColumnLeases::default(),
         }
+    }
+
+    pub fn lag(&self) -> Lag {
+        let (measured, lag) = &*self.lag.lock();
+        lag.overdue_by(measured.elapsed().saturating_sub(2 * TICK))
     }
 
     /// Takes or renews leases on the columns. Any of them that was omitted has been restored by the time this returns.

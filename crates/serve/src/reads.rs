@@ -40,6 +40,7 @@ pub(crate) struct Finished {
 /// and not at a store that is trying to catch up.
 struct Gateway {
     store: Arc<dyn Store>,
+    lease: Duration,
     turns: Turns,
     large_rows: Room,
     is_out_of_reach: SharedReading<bool>,
@@ -53,7 +54,7 @@ pub(crate) struct Reads {
 }
 
 impl Reads {
-    pub fn new(store: Arc<dyn Store>) -> Reads {
+    pub fn new(store: Arc<dyn Store>, lease: Duration) -> Reads {
         let turns = Turns::new(|priority| match priority {
             Priority::Move => 256,
             Priority::Resume | Priority::FirstSync => 128,
@@ -61,7 +62,7 @@ impl Reads {
         });
         let is_out_of_reach = SharedReading::new(Duration::from_millis(250));
         let large_rows = Room::new(LARGE_ROWS_BYTES);
-        let gateway = Arc::new(Gateway { store, turns, large_rows, is_out_of_reach });
+        let gateway = Arc::new(Gateway { store, lease, turns, large_rows, is_out_of_reach });
         Reads { gateway, tasks: JoinSet::new(), running: Map::default() }
     }
 
@@ -172,7 +173,17 @@ impl Gateway {
 
     async fn read(&self, read: Read) -> Result<Page, StoreError> {
         let _turn = self.turn(&read).await?;
-        self.store.read(read).await
+        if read.priority != Priority::Move {
+            return self.store.read(read).await;
+        }
+        // On a node that is late, live delivery outwaits its lease. So a read that may have been lost is asked again.
+        let mut patience = self.lease;
+        loop {
+            match timeout(patience, self.store.read(read.clone())).await {
+                Ok(outcome) => return outcome,
+                Err(_) => patience *= 2,
+            }
+        }
     }
 
     async fn turn(&self, read: &Read) -> Result<Turn, Outage> {
@@ -221,7 +232,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_first_sync_gets_no_huge_row_while_those_of_others_fill_the_room() {
-        let gateway = Reads::new(Arc::new(HugeRow)).gateway;
+        let gateway = Reads::new(Arc::new(HugeRow), QUEUE_TIME).gateway;
         let charged = Cell::new(0);
         let read = |priority| {
             let read = Read {

@@ -40,6 +40,8 @@ pub(crate) enum Request {
 
 pub(crate) struct PageWanted {
     pub tab: Option<Tab>,
+    /// Whose share of the engine it takes, or zero.
+    pub user: u32,
     pub at: Position,
     pub after: Option<Cursor>,
     pub subset: Option<SubsetRead>,

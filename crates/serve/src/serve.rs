@@ -13,14 +13,13 @@ use crate::client::Client;
 use crate::config::Config;
 use crate::edge::Edge;
 use crate::front::Front;
+use crate::lag::{Lag, Overload, Stall};
 use crate::node::Node;
-use crate::overload::Overload;
 use crate::planner::Planner;
 use crate::refusal::Refusal;
 use crate::registry::name_of;
 use crate::shared::Shared;
 use crate::source_snapshots::SourceSnapshots;
-use crate::stalls::Stall;
 use crate::subscription::Subscription;
 use crate::subset::SubsetReader;
 use crate::wire::Paths;
@@ -109,15 +108,20 @@ impl Serve {
         self.front.health()
     }
 
+    /// How late the engine is. An edge has none.
+    pub fn lag(&self) -> Option<Lag> {
+        Some(self.node()?.lag())
+    }
+
     /// Says why, if live delivery on the node as a whole is far behind. Unlike [`Serve::health`] it refuses nobody,
     /// since the other nodes may be just as busy.
     pub fn overload(&self) -> Option<Overload> {
-        self.node()?.overload.verdict()
+        self.lag()?.overload()
     }
 
     /// Says so, if the clients of even one subscription have been waiting for their changes for several seconds.
     pub fn stall(&self) -> Option<Stall> {
-        self.node()?.stalls.lock().verdict()
+        self.lag()?.stall
     }
 
     /// Sends the clients away, and takes no more until the log is heard again. It is for a process that knows that

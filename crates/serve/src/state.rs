@@ -6,6 +6,7 @@ mod answers;
 mod charges;
 mod frontiers;
 mod late_scans;
+mod slices;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,8 +22,11 @@ use tokio::time::Instant;
 
 use self::answers::Asker;
 use self::frontiers::Frontiers;
+pub(crate) use self::slices::SLICE_ROWS;
 use crate::delays::Delays;
 use crate::front::Front;
+use crate::intake::Backlog;
+use crate::lag;
 use crate::reads::Order;
 use crate::refusal::Refusal;
 use crate::requests::SyncPage;
@@ -35,19 +39,9 @@ use crate::tail_writer::TailWriter;
 const WRITE_COST: usize = 16;
 
 struct Entry {
-    last_delivery: Option<Instant>,
     /// Whether live delivery has given up on it, and it has not caught up since.
     has_fallen_behind: bool,
     scanned_tables: Box<[TableName]>,
-}
-
-/// How a sample of the subscriptions is keeping up.
-#[derive(Default)]
-pub(crate) struct Punctuality {
-    pub sampled: usize,
-    pub late: usize,
-    /// Those that are not late, and have recently been given changes.
-    pub served: usize,
 }
 
 pub(crate) struct State {
@@ -76,6 +70,13 @@ pub(crate) struct State {
     pub woken: usize,
     /// It is counted after every turn, since the simulation turns it into time.
     work_done: metrics::Counter,
+    work_counted: u64,
+    events_delivered: u64,
+    /// How many turns each worker may take in a slice in which they all work.
+    turns_together: usize,
+    /// The share of new queries to refuse, and how much of a refusal is owed.
+    pub shed_share: f64,
+    shed_owed: f64,
 }
 
 impl State {
@@ -101,6 +102,11 @@ impl State {
             columns_to_renew: BTreeSet::new(),
             woken,
             work_done: metrics::counter!("sharedview_engine_work_total"),
+            work_counted: 0,
+            events_delivered: 0,
+            turns_together: 1,
+            shed_share: 0.0,
+            shed_owed: 0.0,
         }
     }
 
@@ -112,16 +118,16 @@ impl State {
         }
     }
 
-    /// Gives the engine one turn of work.
-    pub fn work(&mut self) {
-        let scan = self.engine.next_plan().filter(|plan| plan.scanned_tables().next().is_some());
-        let scan = scan.map(|plan| (plan.clone(), Instant::now()));
-        self.scan_limits.count_turn(scan.is_some());
-        let before = self.engine.work_done();
-        self.step(Input::Work);
-        self.work_done.increment(self.engine.work_done() - before);
-        if let Some((plan, began)) = scan {
-            self.scans.charge(&plan, began.elapsed());
+    /// The log should wait once only half a buffer is left, since moves that are under way can add to it.
+    pub fn backlog(&self) -> Backlog {
+        let engine = &self.engine;
+        let limit = engine.buffer_limit() - self.front.config.buffer_bytes / 2;
+        Backlog {
+            room: limit.checked_sub(engine.buffered_bytes()),
+            expected_bytes: engine.expected_bytes(),
+            can_drain: engine.has_work() || engine.mark().is_whole() && engine.is_reading(),
+            events: self.events_delivered,
+            work: self.work_counted,
         }
     }
 
@@ -220,8 +226,7 @@ impl State {
         }
         let (place, lineage) = ((subscription, self.inbox.clone()), self.engine.catalog().lineage.clone());
         let shared = Arc::new(Shared::new(place, identity, lineage, plan, paths));
-        self.subscriptions
-            .insert(subscription, Entry { last_delivery: None, has_fallen_behind: false, scanned_tables });
+        self.subscriptions.insert(subscription, Entry { has_fallen_behind: false, scanned_tables });
         self.tails.add(name, shared.clone());
         Ok(shared)
     }
@@ -268,7 +273,7 @@ impl State {
 
     fn deliver(&mut self, id: SubscriptionId, through: Position, events: Arc<[Event]>, now: Instant) {
         if let Some(first) = events.first() {
-            self.subscriptions[id].last_delivery = Some(now);
+            self.events_delivered += events.len() as u64;
             self.delays.handed_over(first.candidate.position);
             self.woken += self.tails[id].clients.load(Relaxed) * (WRITE_COST + events.len());
         }
@@ -279,44 +284,27 @@ impl State {
     pub fn end_idle_subscriptions(&mut self, linger: Duration) {
         self.tails.take_idle(linger).into_iter().for_each(|id| self.step(Input::Unsubscribe(id)));
     }
+}
 
-    /// Looks at up to `limit` subscriptions. One is late if it has yet to reach `due`, or if its clients were left
-    /// to catch up.
-    pub fn sample_punctuality(&self, limit: usize, due: Position, recently: Instant) -> Punctuality {
-        let mut found = Punctuality::default();
-        for id in self.tails.ids().step_by(self.tails.ids().len().div_ceil(limit).max(1)) {
-            let Some(entry) = self.subscriptions.get(id) else { continue };
-            let is_late = match self.engine.position_of(id) {
-                Some(position) => position < due,
-                None if entry.has_fallen_behind && self.tails[id].clients.load(Relaxed) > 0 => true,
-                None => continue,
-            };
-            found.sampled += 1;
-            found.late += usize::from(is_late);
-            found.served += usize::from(!is_late && entry.last_delivery.is_some_and(|at| at >= recently));
-        }
-        found
+impl lag::Subscriptions for State {
+    fn ids(&self) -> Vec<SubscriptionId> {
+        self.tails.ids().collect()
     }
 
-    pub fn subscription_ids(&self) -> impl Iterator<Item = SubscriptionId> {
-        self.tails.ids()
+    fn position_of(&self, id: SubscriptionId) -> Option<Position> {
+        let is_catching_up = || {
+            self.subscriptions.get(id).is_some_and(|it| it.has_fallen_behind)
+                && self.table_in_use(id).is_some()
+        };
+        self.engine.position_of(id).or_else(|| is_catching_up().then(Position::default))
     }
 
-    /// Whether live delivery has yet to bring the subscription to `due`, or has given up on it.
-    pub fn is_behind(&self, id: SubscriptionId, due: Position) -> bool {
-        let has_fallen_behind = || self.subscriptions.get(id).is_some_and(|entry| entry.has_fallen_behind);
-        self.engine.position_of(id).map_or_else(has_fallen_behind, |position| position < due)
+    fn waiting_for_catch_up(&self, age: Duration) -> Vec<SubscriptionId> {
+        let is_old = |asker: &Asker| matches!(asker, Asker::CatchUp(.., asked) if asked.elapsed() >= age);
+        self.requests.values().filter(|(_, asker)| is_old(asker)).map(|(shared, _)| shared.id).collect()
     }
 
-    /// The subscription of each request for a page of catch-up that is older than `age`.
-    pub fn waiting_for_catch_up(&self, age: Duration) -> impl Iterator<Item = SubscriptionId> {
-        self.requests.values().filter_map(move |(shared, reply)| {
-            matches!(reply, Asker::CatchUp(.., asked) if asked.elapsed() >= age).then_some(shared.id)
-        })
-    }
-
-    /// The table whose rows the subscription gives, if it has a client.
-    pub fn table_in_use(&self, id: SubscriptionId) -> Option<&TableName> {
+    fn table_in_use(&self, id: SubscriptionId) -> Option<&TableName> {
         let shared = self.tails.get(id)?;
         (shared.clients.load(Relaxed) > 0).then(|| &shared.plan.table.name)
     }

@@ -159,6 +159,11 @@ impl Subscription {
         self.0.tab = Some(tab);
     }
 
+    /// Has [`Subscription::first_sync`] take its time from this user's share of the engine. Any hash of the user will do.
+    pub fn act_for(&mut self, user: u32) {
+        self.0.user = user;
+    }
+
     /// How much the source has read for this subscription's first syncs and views with no tab, since the last call.
     pub fn take_source_bytes(&self) -> u64 {
         self.0.shared.source_bytes.swap(0, Ordering::Relaxed)

@@ -75,6 +75,11 @@ impl SubsetReader {
         self.client.tab = Some(tab);
     }
 
+    /// As [`Subscription::act_for`](crate::Subscription::act_for).
+    pub fn act_for(&mut self, user: u32) {
+        self.client.user = user;
+    }
+
     /// The earliest position at which it can be read. That is later than the subscription's if it needed a new
     /// arrangement, or names a column that is newer.
     pub fn since(&self) -> Position {

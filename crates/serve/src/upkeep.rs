@@ -8,6 +8,7 @@ use sv_engine::{Counters, Input, Statistics};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use crate::lag::Lag;
 use crate::node::Node;
 use crate::state::State;
 
@@ -30,7 +31,7 @@ impl Upkeep {
         Upkeep { node, renewed: Instant::now(), renewals, has_renewal_failed, reported }
     }
 
-    pub fn tick(&mut self) {
+    pub fn tick(&mut self, lag: &Lag) {
         let (node, now) = (self.node.clone(), Instant::now());
         let state = &mut *node.state.write();
         let statistics = state.engine.statistics();
@@ -44,9 +45,11 @@ impl Upkeep {
         state.step(Input::Tick);
         state.publish();
         self.renew(state, now);
-        node.overload.tick(state, now);
-        node.stalls.lock().tick(state, now);
-        node.tick(node.overload.verdict().is_none());
+        state.shed_share = lag.shed_share();
+        metrics::gauge!("sharedview_serve_lag_seconds").set(lag.of_node());
+        metrics::gauge!("sharedview_stalled_subscriptions")
+            .set(lag.stall.as_ref().map_or(0, |it| it.subscriptions) as f64);
+        node.tick(lag.overload().is_none());
         state.delays.report(now);
         state.scans.report();
         self.report(state, &statistics);

@@ -105,7 +105,7 @@ pub async fn start_store(
 pub fn serve_config(
     ServeArguments { limits, http, access, text_order, .. }: &ServeArguments,
 ) -> Result<sv_serve::Config> {
-    Ok(sv_serve::Config {
+    let config = sv_serve::Config {
         page_bytes: limits.page_bytes,
         view_bytes: limits.view_bytes,
         buffer_bytes: limits.buffer_bytes,
@@ -123,5 +123,7 @@ pub fn serve_config(
         lease: http.lease * 3 / 2,
         retention: limits.retention,
         ..sv_serve::Config::default()
-    })
+    };
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    Ok(config.with_workers((cores / 2).clamp(1, 4)))
 }

@@ -20,6 +20,7 @@ use crate::reach::ViewKey;
 pub struct AllBarriers {
     by_plan: BTreeMap<PlanId, Barriers>,
     none: Barriers,
+    count: usize,
 }
 
 impl AllBarriers {
@@ -32,19 +33,26 @@ impl AllBarriers {
     }
 
     pub fn raise(&mut self, plan: PlanId, view: &ViewKey, position: Position) {
+        self.count += 1;
         self.by_plan.entry(plan).or_default().raise(view, position);
     }
 
     pub fn lift(&mut self, plan: PlanId, view: &ViewKey, position: Position) {
         let barriers = self.by_plan.get_mut(&plan).expect("the barrier was raised");
         barriers.lift(view, position);
+        self.count -= 1;
         if barriers.is_empty() {
             self.close(plan);
         }
     }
 
     pub fn close(&mut self, plan: PlanId) {
-        self.by_plan.remove(&plan);
+        let Barriers(left) = self.by_plan.remove(&plan).unwrap_or_default();
+        self.count -= left.values().flat_map(Map::values).map(SmallVec::len).sum::<usize>();
+    }
+
+    pub fn count(&self) -> usize {
+        self.count
     }
 }
 

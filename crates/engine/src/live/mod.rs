@@ -416,7 +416,9 @@ impl Pipeline {
             self.abandon_move(shared, workers, id, "out_of_memory");
         } else if !workers.writer.read_next(shared, asker, rows.scan()) {
             let (span, rows) = self.end_move(shared, workers, id);
-            let (views, posts) = (rows.views(), rows.route(shared.router(self.plan), &self.meter));
+            let views = rows.views();
+            workers.note_move(rows.bytes(), views.len());
+            let posts = rows.route(shared.router(self.plan), &self.meter);
             budget.charge(2 * posts.len());
             workers.lift(self.plan, &views, span.after);
             workers.post_moved(shared, (self.plan, span), posts, &self.meter);

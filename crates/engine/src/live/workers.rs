@@ -28,6 +28,9 @@ use crate::threads::{OneThread, Share, Threads};
 use crate::tuning::Tuning;
 use crate::worker::Worker;
 
+/// The expected size of a move is the average over about this many changed views.
+const VIEWS_AVERAGED: usize = 128;
+
 pub struct Workers {
     /// The writer's own reads and turns, for loads and moves. It has no subscriptions, and [collects](Workers::collect)
     /// the others' effects and requests.
@@ -38,6 +41,8 @@ pub struct Workers {
     owners: SlotMap<SubscriptionId, WorkerId>,
     /// The worker that new subscriptions go to, and how many it has had in a row.
     filling: (WorkerId, usize),
+    /// The bytes of the latest moves, and the number of views that they were for.
+    moved: (usize, usize),
     pub threads: Arc<dyn Threads>,
 }
 
@@ -51,6 +56,7 @@ impl Workers {
             barriers: AllBarriers::default(),
             owners: SlotMap::default(),
             filling: (WorkerId::new(0), 0),
+            moved: (0, VIEWS_AVERAGED / 8),
             threads,
         }
     }
@@ -185,6 +191,16 @@ impl Workers {
                 self.writer.effects.append(&mut worker.effects);
             }
         }
+    }
+
+    pub fn note_move(&mut self, bytes: usize, views: usize) {
+        let (bytes, views) = (self.moved.0 + bytes, self.moved.1 + views);
+        self.moved = (bytes / views * views.min(VIEWS_AVERAGED), views.min(VIEWS_AVERAGED));
+    }
+
+    /// The likely size of the rows that the barriers are waiting for.
+    pub fn expected_bytes(&self) -> usize {
+        self.barriers.count() * (self.moved.0 / self.moved.1)
     }
 
     /// Holds back the view's readers at a position.

@@ -40,7 +40,11 @@ impl State {
         let (asker, tab, input) = match up {
             Request::Await(wanted) => return self.report_position(&shared, wanted),
             Request::FirstSync(wanted, reply) => {
-                let PageWanted { tab, at, after, subset } = *wanted;
+                let PageWanted { tab, user, at, after, subset } = *wanted;
+                if after.is_none() {
+                    is_allowed = is_allowed.and_then(|()| self.admit_query());
+                }
+                self.step(Input::ForUser(subscription, user));
                 (Asker::FirstSync(reply), tab, Input::FirstSync { request, subscription, at, after, subset })
             }
             Request::CatchUp { from, earlier_pages, reply } => {
@@ -68,6 +72,17 @@ impl State {
         self.requests.insert(request, (shared, asker));
         self.tabs.extend(tab.map(|tab| ((subscription, request), tab)));
         self.step(input);
+    }
+
+    /// A node that is late refuses an evenly spread share of the first syncs that have yet to begin.
+    fn admit_query(&mut self) -> Result<(), Refusal> {
+        self.shed_owed += self.shed_share;
+        if self.shed_owed < 1.0 {
+            return Ok(());
+        }
+        self.shed_owed -= 1.0;
+        metrics::counter!("sharedview_queries_shed_total").increment(1);
+        Err(Refusal::unavailable("this node is too busy to begin another query"))
     }
 
     /// Most subscriptions that are asked about wait only for their lane.

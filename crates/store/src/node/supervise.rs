@@ -1,15 +1,14 @@
 //! A store node's main loop: open the disk, follow the log, and start again if either fails.
 
 use std::convert::Infallible;
-use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::stream::{BoxStream, Peekable};
-use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use sv_model::{Batch, Checkpoint, Mark};
-use sv_ports::{LogEvent, Priority, watch};
+use sv_model::{Checkpoint, Mark};
+use sv_ports::{LogEvent, Priority, watch, with_backlog};
 use tokio::time::{Instant, sleep};
 
 use super::session::StoreSession;
@@ -24,8 +23,6 @@ const UNREADABLE_PATIENCE: Duration = Duration::from_secs(10);
 const UNREADABLE_MEMORY: Duration = Duration::from_secs(600);
 /// The pause between two steps of the sweep, which keeps it to a small share of a core.
 const SWEEP_PAUSE: Duration = Duration::from_millis(10);
-/// At most this many batches are applied as one.
-const MOST_BATCHES: usize = 256;
 
 type Events = Peekable<BoxStream<'static, LogEvent>>;
 
@@ -223,31 +220,6 @@ async fn follow(session: &Arc<StoreSession>, mut events: Events) -> SessionEnd {
     }
 }
 
-/// Adds the batches that are already waiting, up to about `limit_bytes`. Each application costs a hand-over between
-/// threads and a write, so a node that applied its backlog one batch at a time might never gain on the log.
-fn with_backlog(mut batch: Arc<Batch>, events: &mut Events, limit_bytes: usize) -> Arc<Batch> {
-    let is_plain = |batch: &Batch| batch.transactions.iter().all(|it| it.catalog.is_none());
-    let (mut bytes, most) = (batch.bytes(), if is_plain(&batch) { MOST_BATCHES } else { 1 });
-    for _ in 1..most {
-        let continues = |event: &LogEvent| match event {
-            LogEvent::Batch(next) => (next.epoch, next.from) == (batch.epoch, batch.to) && is_plain(next),
-            LogEvent::Start(_) => false,
-        };
-        if !batch.to.is_whole() || bytes >= limit_bytes {
-            break;
-        }
-        let Some(Some(LogEvent::Batch(next))) = Pin::new(&mut *events).next_if(continues).now_or_never()
-        else {
-            break;
-        };
-        bytes += next.bytes();
-        let joined = Arc::make_mut(&mut batch);
-        joined.transactions.extend_from_slice(&next.transactions);
-        joined.to = next.to;
-    }
-    batch
-}
-
 async fn save(session: &Arc<StoreSession>) -> Infallible {
     let mut last = Instant::now();
     loop {
@@ -288,7 +260,9 @@ async fn repeat_wide_reads(session: &Arc<StoreSession>) -> Infallible {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
     use sv_fixtures::sample;
+    use sv_model::Batch;
     use sv_model::{Position, Transaction};
 
     use super::*;

@@ -116,6 +116,17 @@ impl Machine {
     }
 }
 
+/// Steps the engine's workers one after another, in an order that the seed chooses.
+#[derive(Debug)]
+struct SeededOrder(parking_lot::Mutex<StdRng>);
+
+impl sv_serve::Threads for SeededOrder {
+    fn run(&self, mut shares: Vec<sv_serve::Share<'_>>) {
+        shares.shuffle(&mut *self.0.lock());
+        shares.into_iter().for_each(|share| share());
+    }
+}
+
 /// A random power of two.
 fn sized(random: &mut StdRng, least: u32, most: u32) -> usize {
     1 << random.random_range(least..=most)
@@ -157,6 +168,7 @@ fn serve_config(random: &mut StdRng, retention: Duration, tuning: sv_serve::Tuni
         retention,
         recent_commits: sized(random, 2, 12),
         tuning,
+        threads: Arc::new(SeededOrder(random.clone().into())),
         ..Default::default()
     }
 }

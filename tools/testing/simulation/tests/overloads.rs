@@ -29,19 +29,16 @@ fn a_backlog_that_is_taken_in_order_goes() {
 }
 
 #[test]
-#[should_panic(expected = "NoRecovery")]
-fn known_issue_a_burst_outlasts_its_cause() {
+fn a_burst_ends_when_its_cause_does() {
     assert_recovers(Overload::BURST, "out_of_memory");
 }
 
 #[test]
-#[should_panic(expected = "NoRecovery")]
-fn known_issue_a_slow_serve_node_stays_behind() {
+fn a_serve_node_that_was_slow_catches_up() {
     assert_recovers(Overload::SLOW_SERVE, "out_of_memory");
 }
 
 #[test]
-#[should_panic(expected = "NoRecovery")]
-fn known_issue_slow_stores_leave_clients_behind() {
+fn stores_that_were_slow_leave_nobody_behind() {
     assert_recovers(Overload::SLOW_STORES, "too_slow");
 }

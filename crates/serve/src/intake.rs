@@ -1,0 +1,119 @@
+//! When the driver takes in more of the log.
+//!
+//! The log comes before all other work, for as long as the engine has room for it. A node that cannot keep up then leaves
+//! the rest where it is saved, delivers what it has, and takes the next part. That costs less for each change than keeping
+//! up does. If it took everything, the engine would run out of memory and leave its subscriptions to catch up from the
+//! store, which costs more.
+//!
+//! Holding the log delays every client. So it goes on only while the backlog is the whole node's, and is being delivered.
+//! A locked table or one user's costly filter fails that test, and the engine sheds only those who wait for it.
+//!
+//! A node can also be late with room to spare. A prompt client is written to for each batch, and those writes can take
+//! nearly all of a core, which leaves the engine no time for clients that are behind. The log is then *paced*: it is taken
+//! a few times a second, so that each write carries more.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::lag::Lag;
+
+/// The log waits this long for any backlog, and this much longer without a delivery.
+const GRACE: Duration = Duration::from_millis(500);
+const PATIENCE: Duration = Duration::from_secs(1);
+/// While the log is paced, it is left alone for this long after each time that it has run out.
+const PACE: Duration = Duration::from_millis(200);
+/// A delivery counts only if each of its events took less than this much of the engine's work. Most take about ten.
+const MOST_WORK_PER_EVENT: u64 = 4096;
+/// If this many batches were ready one after another, the node is behind, though no tick has measured that yet.
+const MANY_BATCHES: usize = 2;
+
+/// What the engine has in hand.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Backlog {
+    /// The memory that is left before the log should wait. It is `None` past that point.
+    pub room: Option<usize>,
+    /// The likely size of the moved rows that have yet to be read.
+    pub expected_bytes: usize,
+    /// Whether it has work or reads that need no more of the log.
+    pub can_drain: bool,
+    /// The events that it has delivered so far, and the work that it has done.
+    pub events: u64,
+    pub work: u64,
+}
+
+#[derive(Default)]
+enum State {
+    #[default]
+    Open,
+    Held {
+        since: Instant,
+        /// Whether the backlog has been found to be the whole node's.
+        is_general: bool,
+        last_delivery: (Instant, Backlog),
+    },
+    /// The buffer is still full, but holding the log has not helped.
+    Futile,
+}
+
+#[derive(Default)]
+pub(crate) struct Intake {
+    state: State,
+    batches_in_a_row: usize,
+    /// It is set while the log is paced.
+    next_due: Option<Instant>,
+}
+
+impl Intake {
+    pub fn is_open(&self) -> bool {
+        !self.is_held() && self.next_due.is_none_or(|due| due <= Instant::now())
+    }
+
+    pub fn is_held(&self) -> bool {
+        matches!(self.state, State::Held { .. })
+    }
+
+    /// `share` is how much of the time since the last tick the driver has had, if it still has work.
+    pub fn tick(&mut self, share: Option<f64>, lag: &Lag) {
+        self.next_due = match share.filter(|_| lag.is_anybody_late()) {
+            Some(share) if share < 0.5 && lag.busy_for > GRACE => self.next_due.or(Some(Instant::now())),
+            Some(_) => self.next_due,
+            None => None,
+        };
+    }
+
+    /// The driver has asked the log for another batch.
+    pub fn note_poll(&mut self, was_ready: bool) {
+        self.batches_in_a_row = if was_ready { self.batches_in_a_row + 1 } else { 0 };
+        if !was_ready && let Some(due) = &mut self.next_due {
+            *due = Instant::now() + PACE;
+        }
+    }
+
+    pub fn review(&mut self, backlog: Backlog, lag: &Lag) {
+        // Moves take memory only once they are read, and a backlog of the log can bring thousands before the first is.
+        let is_behind = !lag.log.is_zero() || self.batches_in_a_row >= MANY_BATCHES;
+        let expected = if is_behind { backlog.expected_bytes } else { 0 };
+        if backlog.room >= Some(expected) || !backlog.can_drain {
+            return self.state = State::Open;
+        }
+        let now = Instant::now();
+        match &mut self.state {
+            State::Open => {
+                metrics::counter!("sharedview_log_holds_total").increment(1);
+                self.state =
+                    State::Held { since: now, is_general: false, last_delivery: (now + GRACE, backlog) };
+            }
+            State::Held { since, is_general, last_delivery: (delivered, then) } => {
+                if (backlog.events - then.events) * MOST_WORK_PER_EVENT > backlog.work - then.work {
+                    (*delivered, *then) = (now.max(*delivered), backlog);
+                }
+                *is_general |= lag.of_many_in_engine() >= GRACE / 2 || lag.log > GRACE + 2 * PATIENCE;
+                if now > if *is_general { *delivered + PATIENCE.max(lag.log / 4) } else { *since + GRACE } {
+                    self.state = State::Futile;
+                }
+            }
+            State::Futile => {}
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! The one measure of how late a serve node is: the age of the oldest part of the log that somebody still lacks.
+//!
+//! A position's age counts from the tick at which the process first knew of a later one, so no two clocks are compared.
+//! Health, admission and the [intake](crate::intake) of the log all read the resulting [`Lag`].
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use sv_engine::{SubscriptionId, TICK};
+use sv_model::{Position, TableName};
+use tokio::time::Instant;
+
+/// A node that is this far behind is overloaded, and a subscription is stalled.
+const LIMIT: Duration = Duration::from_secs(5);
+/// A node that is this far behind puts live changes before all other work.
+const LATE: Duration = Duration::from_secs(1);
+/// So few late subscriptions are cheap to catch up, even if they are all that the node has.
+const FEW: usize = 16;
+/// A node begins to refuse new queries at the first lag, and refuses them all at the second.
+const SHEDDING: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(10)];
+/// Each tick looks at this many subscriptions, or at more if a sweep of them all would take over so many ticks.
+const SAMPLE: usize = 256;
+const TICKS_PER_SWEEP: usize = 30;
+/// An hour's worth. Older positions all have the same age.
+const MOST_TICKS: usize = 36_000;
+
+/// Why a node is not keeping up. The text is for the operator.
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+pub enum Overload {
+    #[error("this node is overloaded: it is {0} s behind the log, and is taking its backlog in order")]
+    LogUnread(u64),
+    #[error("this node is overloaded: {late} of {sampled} sampled subscriptions are over {LIMIT:?} behind")]
+    DeliveriesLate { late: usize, sampled: usize },
+}
+
+/// It is a warning and not a failure. The usual cause, such as a locked table, is the same on every node, and one user's
+/// query must not take them all out of the load balancer.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[error(
+    "changes are over {LIMIT:?} late for {subscriptions} of this node's subscriptions, such as one to {table}"
+)]
+pub struct Stall {
+    pub subscriptions: usize,
+    pub table: TableName,
+}
+
+/// How late a node was at its last tick.
+#[derive(Clone, Debug, Default)]
+pub struct Lag {
+    /// The age of the engine's frontier. Every subscription is at least this late.
+    pub log: Duration,
+    /// The lags of a sample of the subscriptions, the greatest first.
+    sample: Vec<Duration>,
+    /// How many of them are short of the engine's frontier.
+    behind_frontier: usize,
+    /// For how long the engine has had work at every tick.
+    pub(crate) busy_for: Duration,
+    pub stall: Option<Stall>,
+}
+
+impl Lag {
+    /// The lag that is due to the node's own load: that of the latest tenth of its subscriptions, for as long as the engine
+    /// has been busy. A few slow subscriptions do not count, and nor does an idle wait for a locked table.
+    pub fn of_node(&self) -> Duration {
+        self.exceeded_by((self.sample.len() / 10).max(1)).max(self.log).min(self.busy_for)
+    }
+
+    /// The greatest lag that more than `count` of the sampled subscriptions have.
+    fn exceeded_by(&self, count: usize) -> Duration {
+        self.sample.get(count).copied().unwrap_or_default()
+    }
+
+    /// The lag of the latest quarter of the subscriptions, if they are many.
+    fn of_many(&self) -> Duration {
+        self.exceeded_by((self.sample.len() / 4).max(FEW))
+    }
+
+    /// The same if they have yet to be given what the engine has already taken in, and otherwise zero.
+    pub(crate) fn of_many_in_engine(&self) -> Duration {
+        if self.behind_frontier > (self.sample.len() / 4).max(FEW) { self.of_many() } else { Duration::ZERO }
+    }
+
+    /// Whether the node as a whole is late, through its own load or the store's.
+    pub(crate) fn is_general(&self) -> bool {
+        self.of_many().max(self.of_node()) > LATE
+    }
+
+    pub(crate) fn is_anybody_late(&self) -> bool {
+        self.exceeded_by(0) > LATE || self.stall.is_some()
+    }
+
+    pub fn overload(&self) -> Option<Overload> {
+        let (late, sampled) = (self.sample.partition_point(|lag| *lag > LIMIT), self.sample.len());
+        (self.of_node() > LIMIT).then_some(match self.log > LIMIT / 2 {
+            true => Overload::LogUnread(self.log.as_secs_f64().round() as u64),
+            false => Overload::DeliveriesLate { late, sampled },
+        })
+    }
+
+    /// The share of new queries that the node refuses, from zero to one.
+    pub(crate) fn shed_share(&self) -> f64 {
+        let [first, all] = SHEDDING;
+        self.of_node().saturating_sub(first).div_duration_f64(all - first).min(1.0)
+    }
+
+    /// The same, some time after a tick was due. The driver has been stuck in one step for that long.
+    pub(crate) fn overdue_by(&self, time: Duration) -> Lag {
+        Lag { log: self.log + time, busy_for: self.busy_for + time, ..self.clone() }
+    }
+}
+
+/// What the meter needs to know of the engine's side.
+pub(crate) trait Subscriptions {
+    fn ids(&self) -> Vec<SubscriptionId>;
+    /// How far its clients can have come, if it is live or has clients that were left to catch up.
+    fn position_of(&self, id: SubscriptionId) -> Option<Position>;
+    /// Those with a request for a page of catch-up that is older than `age`.
+    fn waiting_for_catch_up(&self, age: Duration) -> Vec<SubscriptionId>;
+    /// The table whose rows the subscription gives, if it has a client.
+    fn table_in_use(&self, id: SubscriptionId) -> Option<&TableName>;
+}
+
+#[derive(Default)]
+pub(crate) struct LagMeter {
+    /// The newest position that the process had heard of, at each tick at which that had grown.
+    heard: VecDeque<(Position, Instant)>,
+    last_tick: Option<Instant>,
+    busy_since: Option<Instant>,
+    /// The subscriptions of this sweep, and how many of its ticks are left. Each tick takes every so-manyth.
+    sweep: Vec<SubscriptionId>,
+    ticks_left: usize,
+    /// Those that had long been waiting for a page of catch-up when the sweep began. They are sorted.
+    catching_up: Vec<SubscriptionId>,
+    /// What this sweep has found, and the last. A stall is reported until a whole sweep has found none.
+    stalls: [Option<Stall>; 2],
+}
+
+impl LagMeter {
+    fn age_of(&self, position: Position, now: Instant) -> Duration {
+        let later = self.heard.get(self.heard.partition_point(|(heard, _)| *heard <= position));
+        later.map_or(Duration::ZERO, |(_, then)| now - *then)
+    }
+
+    fn hear(&mut self, newest: Position, now: Instant) {
+        // A new leader may not repeat all that the old one broadcast.
+        let undone = self.heard.split_off(self.heard.partition_point(|(heard, _)| *heard < newest));
+        self.heard.push_back((newest, undone.front().map_or(now, |(_, then)| *then)));
+        self.heard.drain(..self.heard.len().saturating_sub(MOST_TICKS));
+    }
+
+    /// `newest` is the end of the log, and `frontier` is how much of it the engine has taken in.
+    pub fn tick(
+        &mut self,
+        all: &impl Subscriptions,
+        [frontier, newest]: [Position; 2],
+        is_busy: bool,
+    ) -> Lag {
+        let now = Instant::now();
+        // What a late tick finds may have been so since the tick was due.
+        let due = self.last_tick.replace(now).map_or(now, |last| now.min(last + TICK));
+        self.hear(newest.max(frontier), due);
+        self.busy_since = is_busy.then(|| self.busy_since.unwrap_or(due));
+        if self.ticks_left == 0 {
+            (self.sweep, self.catching_up) = (all.ids(), all.waiting_for_catch_up(LIMIT));
+            self.catching_up.sort_unstable();
+            self.stalls = [None, self.stalls[0].take()];
+        }
+        let stride = self.sweep.len().div_ceil(SAMPLE).clamp(1, TICKS_PER_SWEEP);
+        self.ticks_left = self.ticks_left.checked_sub(1).unwrap_or(stride - 1);
+        let (mut sample, mut behind_frontier) = (Vec::new(), 0);
+        for id in self.sweep.iter().skip(self.ticks_left).step_by(stride) {
+            let position = all.position_of(*id);
+            behind_frontier += usize::from(position.is_some_and(|position| position < frontier));
+            let lag = position.map(|position| self.age_of(position, now));
+            sample.extend(lag);
+            if (lag > Some(LIMIT) || self.catching_up.binary_search(id).is_ok())
+                && let Some(table) = all.table_in_use(*id)
+            {
+                let first = || Stall { subscriptions: 0, table: table.clone() };
+                self.stalls[0].get_or_insert_with(first).subscriptions += 1;
+            }
+        }
+        sample.sort_unstable_by(|a, b| b.cmp(a));
+        Lag {
+            log: self.age_of(frontier, now),
+            sample,
+            behind_frontier,
+            busy_for: self.busy_since.map_or(Duration::ZERO, |since| now - since),
+            stall: self.stalls.iter().flatten().max_by_key(|stall| stall.subscriptions).cloned(),
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! A slice of the engine's work. It begins on the driver's thread, since most slices end before another thread would have
+//! woken, and goes on with all the workers at once if there is more to do.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sv_engine::{Effect, Input, Turns};
+use sv_query::Plan;
+use tokio::time::Instant;
+
+use super::{State, WRITE_COST};
+
+/// A slice ends when the clients that it has woken have about five milliseconds of writing to do.
+pub(crate) const SLICE_ROWS: usize = 8192;
+const SLICE_TIME: Duration = Duration::from_millis(2);
+/// This bounds a slice where time stands still, as it does in the simulation.
+const SLICE_TURNS: usize = 256;
+/// Other threads are woken after the work of this many full turns.
+const TURNS_ALONE: u64 = 2;
+
+/// A turn that is for a plan that scans a table, and when it began.
+fn begin_scan(plan: Option<&Arc<Plan>>) -> Option<(Arc<Plan>, Instant)> {
+    plan.filter(|plan| plan.scanned_tables().next().is_some()).map(|plan| (plan.clone(), Instant::now()))
+}
+
+/// The writing that an effect causes, in rows, if it has one client.
+fn rows_of(effect: &Effect) -> usize {
+    match effect {
+        Effect::Deliver { events, .. } | Effect::CaughtUp { events, .. } => WRITE_COST + events.len(),
+        Effect::Synced { rows, .. } => rows.len(),
+        _ => 0,
+    }
+}
+
+impl State {
+    pub fn work_for_a_slice(&mut self) {
+        let began = Instant::now();
+        let alone_until = self.engine.work_done() + TURNS_ALONE * self.front.config.tuning.turn.get() as u64;
+        for _ in 0..SLICE_TURNS {
+            if !self.engine.has_work() || self.woken >= SLICE_ROWS || began.elapsed() > SLICE_TIME {
+                return;
+            } else if self.work_counted >= alone_until && self.engine.busy_workers() > 1 {
+                return self.work_together();
+            }
+            let scan = begin_scan(self.engine.next_plan());
+            self.step(Input::Work);
+            self.count_work();
+            self.count_turn(scan.map(|(plan, began)| (plan, began.elapsed())));
+        }
+    }
+
+    /// The writer goes first, since deliveries wait for its moves. It and the workers each have half of a slice's time.
+    fn work_together(&mut self) {
+        let deadline = Instant::now() + SLICE_TIME / 2;
+        for _ in 0..SLICE_TURNS {
+            if !self.engine.writer_has_work() || Instant::now() > deadline {
+                break;
+            }
+            self.step(Input::WorkOfWriter);
+            self.count_work();
+        }
+        let (now, most_turns, turns) = (Instant::now(), self.turns_together, Mutex::new(Vec::new()));
+        let effects = self.engine.work_together(now - self.started, |mut worker: Turns<'_>| {
+            let (mut own, mut rows) = (Vec::new(), 0);
+            while worker.has_work()
+                && own.len() < most_turns
+                && rows < SLICE_ROWS
+                && (own.is_empty() || now.elapsed() < SLICE_TIME / 2)
+            {
+                let (scan, known) = (begin_scan(worker.next_plan()), worker.effects().len());
+                worker.take_one();
+                rows += worker.effects()[known..].iter().map(rows_of).sum::<usize>();
+                own.push(scan.map(|(plan, began)| (plan, began.elapsed())));
+            }
+            turns.lock().append(&mut own);
+        });
+        self.count_work();
+        // The simulation's clock moves only here, so the turns that fit in the time are learnt from the last slice.
+        let fits = if now.elapsed() > SLICE_TIME { most_turns / 2 } else { most_turns + 1 };
+        self.turns_together = fits.clamp(1, SLICE_TURNS / 8);
+        turns.into_inner().into_iter().for_each(|scan| self.count_turn(scan));
+        let now = Instant::now();
+        effects.into_iter().for_each(|effect| self.carry_out(effect, now, None));
+    }
+
+    fn count_work(&mut self) {
+        let done = self.engine.work_done();
+        self.work_done.increment(done - std::mem::replace(&mut self.work_counted, done));
+    }
+
+    fn count_turn(&mut self, scan: Option<(Arc<Plan>, Duration)>) {
+        self.scan_limits.count_turn(scan.is_some());
+        scan.into_iter().for_each(|(plan, time)| self.scans.charge(&plan, time));
+    }
+}
