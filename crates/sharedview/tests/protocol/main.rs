@@ -7,6 +7,7 @@ mod client;
 mod connections;
 mod data_directory;
 mod dev;
+mod edges;
 mod flag_values;
 #[cfg(target_os = "linux")]
 mod installed;
@@ -43,7 +44,7 @@ impl World {
     async fn new(schema: &str, flags: &[&str]) -> World {
         let postgres = Postgres::start().await.unwrap();
         postgres.execute(schema).await.unwrap();
-        let engine = Engine::start_with(options(flags).flag("--database-url", postgres.url())).await.unwrap();
+        let engine = edges::engine_or_edge(&postgres, options(flags)).await.unwrap();
         World { client: Client::new(engine.port()), engine, postgres }
     }
 

@@ -93,6 +93,20 @@ impl Cluster {
         Ok(cluster)
     }
 
+    /// A healthy edge, which can stand in for a single process. It owns NATS, and one node with the other roles.
+    pub async fn start_edge(database_url: &str, engine: EngineOptions) -> Result<Engine> {
+        let engine = engine.flag("--peer-secret", "the-secret-of-the-nodes");
+        let options =
+            ClusterOptions { nats_servers: 1, ingest: 0, store: 0, serve: 0, engine, ..Default::default() };
+        let mut cluster = Cluster::start(database_url, options).await?;
+        let (node, mut edge) = (cluster.spawn("ingest,store,serve")?, cluster.spawn("edge")?.engine);
+        cluster.serve.push(node);
+        cluster.wait_until_healthy().await?;
+        edge.behind = Some(Box::new(cluster));
+        edge.wait_until_healthy().await?;
+        Ok(edge)
+    }
+
     /// One more node, such as `"store"` or `"store,serve"`, for the caller to keep. It is not waited for.
     pub fn spawn(&self, roles: &str) -> Result<Node> {
         self.spawn_with(roles, self.options.engine.clone())

@@ -59,6 +59,8 @@ pub struct Engine {
     pub starts: Vec<SystemTime>,
     port: u16,
     scratch: Scratch,
+    /// Whatever must run for as long as it does.
+    pub(crate) behind: Option<Box<dyn Send + Sync>>,
 }
 
 impl Engine {
@@ -81,6 +83,7 @@ impl Engine {
             starts: Vec::new(),
             port: free_port()?,
             scratch: Scratch::new("engine")?,
+            behind: None,
         };
         engine.respawn()?;
         Ok(engine)
@@ -95,6 +98,7 @@ impl Engine {
             starts: Vec::new(),
             port: self.port,
             scratch: Scratch::new("engine")?,
+            behind: None,
         };
         twin.respawn()?;
         Ok(twin)

@@ -4,6 +4,7 @@
 mod channels;
 mod demo;
 mod ecosystem;
+mod edges;
 mod large;
 mod log;
 mod long_keys;

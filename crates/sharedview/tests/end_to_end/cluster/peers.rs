@@ -57,6 +57,13 @@ async fn nodes_with_every_role_join_over_tls_and_one_with_another_secret_does_no
         );
     }
 
+    let mut edge = cluster
+        .spawn_with("edge", engine.clone().flag("--secret", SECRET).flag("--database-url", postgres.url()))?;
+    edge.wait_until_healthy().await?;
+    let (status, body) = edge.get(&path).await?;
+    assert_eq!((status, body.matches("insert").count()), (200, 30));
+    assert_eq!(cluster.status().await?[3]["roles"], serde_json::json!(["edge"]));
+
     let stranger = cluster.spawn_with(
         "serve",
         engine.flag("--secret", SECRET).flag("--peer-secret", "a-guess-at-the-peer-secret"),
