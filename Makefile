@@ -83,7 +83,7 @@ faults:
 cluster:
 	cargo build --release --locked -p sharedview -p sv-testbed --bin sharedview --bin cluster
 	@exec $(or $(CARGO_TARGET_DIR),target)/release/cluster --nats $(or $(NATS),3) --ingest $(or $(INGEST),2) \
-		--store $(or $(STORE),3) --serve $(or $(SERVE),3) $(if $(PORT),--port $(PORT))
+		--store $(or $(STORE),3) --serve $(or $(SERVE),3) --edge $(or $(EDGE),0) $(if $(PORT),--port $(PORT))
 
 # Kestrel (docs/kestrel.md): make bench PROFILE=machine JSON=run.json ARGS='--seed 7'
 # `smoke` would fit in one process, but the failover gate needs two.

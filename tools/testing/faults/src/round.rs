@@ -106,6 +106,7 @@ impl Round {
         let Timetable { episodes, period, .. } = timetable;
         let until_period = |number: usize| sleep((*period * number as u32).saturating_sub(started.elapsed()));
         let mut urls = self.world.cluster.serve_urls();
+        urls.extend(workload.edges.then(|| self.world.cluster.serve[2].url()));
         urls.extend(self.world.cluster.ingest.iter().filter(|_| workload.is_awkward).map(|node| node.url()));
         let nodes = Nodes::new(urls, self.world.recorder.clone())?;
         let span =
@@ -286,6 +287,9 @@ impl Round {
             let name = format!("{node:?}").to_lowercase().replace('(', "-").replace(')', "");
             let node = self.world.node(node);
             fs::copy(node.log_path(), folder.join(format!("{name}-port-{}.log", node.port())))?;
+        }
+        for edge in &self.world.cluster.edge {
+            fs::copy(edge.log_path(), folder.join(format!("edge-port-{}.log", edge.port())))?;
         }
         for server in 0..3 {
             fs::copy(self.world.cluster.nats.log_path(server), folder.join(format!("nats-{server}.log")))?;

@@ -40,6 +40,9 @@ pub struct Workload {
     /// Commits a second that a round must average. The writers aim higher, as Postgres is sometimes down.
     #[arg(long, default_value_t = 2000)]
     pub commits: u32,
+    /// Clients connect to two edges. One takes the place of the third serve node, and so suffers that node's faults.
+    #[arg(long)]
+    pub edges: bool,
     /// Adds the requests behind past bugs: queries that look alike, rows in many groups, and concurrent first subsets.
     #[arg(skip)]
     pub is_awkward: bool,

@@ -6,8 +6,8 @@ use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use sv_checker::{Capture, Clients, Entry, Position, Recorder, migrate};
 use sv_testbed::{
-    Cluster, ClusterOptions, Link, NatsOptions, Postgres, PostgresOptions, Proxy, eventually, free_port,
-    libraries,
+    Cluster, ClusterOptions, EngineOptions, Link, NatsOptions, Postgres, PostgresOptions, Proxy, eventually,
+    free_port, libraries,
 };
 use tokio::task::block_in_place;
 
@@ -94,6 +94,12 @@ impl World {
             disks.extend(has_power_cuts.then(|| Disk::attach(&mut options)).transpose()?);
             match node {
                 Node::Store(_) => cluster.store.push(cluster.spawn_with("store", options)?),
+                Node::Serve(2) if workload.edges => {
+                    let mut spared = EngineOptions::default().with_subsets();
+                    spared.environment.extend(libraries::environment()?);
+                    cluster.edge.push(cluster.spawn_with("edge", spared)?);
+                    cluster.serve.push(cluster.spawn_with("edge", options)?);
+                }
                 Node::Serve(_) => cluster.serve.push(cluster.spawn_with("serve", options)?),
                 Node::Ingest(_) => {
                     let proxy = Proxy::start(postgres.port())?;

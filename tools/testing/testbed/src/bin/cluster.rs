@@ -23,6 +23,9 @@ struct Options {
     /// Serve nodes.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
     serve: u16,
+    /// Edges. If there are any, the load balancer sends clients to them.
+    #[arg(long, default_value_t = 0)]
+    edge: u16,
     /// The load balancer's port [default: 3000 if it is free]
     #[arg(long)]
     port: Option<u16>,
@@ -42,15 +45,21 @@ async fn run(options: Options) -> Result<()> {
         ingest: options.ingest.into(),
         store: options.store.into(),
         serve: options.serve.into(),
+        edge: options.edge.into(),
         ..Default::default()
     };
     let cluster = Cluster::start(&postgres.admit("sync").await?, counts).await?;
     let usual = std::net::TcpListener::bind("127.0.0.1:3000").is_ok().then_some(3000);
     let port = options.port.or(usual).map_or_else(free_port, Ok)?;
-    let balancer = Balancer::start(port, cluster.serve.iter().map(|node| node.port())).await?;
+    let balancer = Balancer::start(port, cluster.front().iter().map(|node| node.port())).await?;
 
     println!("\n{:<8}{:<9}{:<24}LOG", "ROLE", "PID", "HEALTH AND METRICS");
-    for (role, nodes) in [("ingest", &cluster.ingest), ("store", &cluster.store), ("serve", &cluster.serve)] {
+    for (role, nodes) in [
+        ("ingest", &cluster.ingest),
+        ("store", &cluster.store),
+        ("serve", &cluster.serve),
+        ("edge", &cluster.edge),
+    ] {
         for node in nodes {
             println!(
                 "{role:<8}{:<9}{:<24}{}",
