@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use sv_model::{Key, Position, SortKey, Xid};
 
 use crate::budget::Budget;
-use crate::event::Candidate;
+use crate::event::{Candidate, Event};
 use crate::ids::{Map, Set};
 use crate::meter::{HeldRows, Meter};
 use crate::plan::SharedPlan;
@@ -17,11 +17,15 @@ use crate::sorted_candidates::SortedCandidates;
 /// It is set when a window first needs it.
 type Sorted = OnceLock<Option<Box<SortedCandidates>>>;
 
+/// The events that the bundle is for every subscription that has been posted it. It is `None` if each must decide for
+/// itself, and is unset until the first needs it. A part of a union says nothing about those who are posted the union.
+pub type Decided = OnceLock<Option<Arc<[Event]>>>;
+
 pub enum Bundle {
     /// Candidates with one routing key, in the order of the stream. There is at least one.
-    Rows { rows: HeldRows, sorted: Sorted },
+    Rows { rows: HeldRows, sorted: Sorted, decided: Decided },
     /// The union of other bundles.
-    Union { parts: Vec<Arc<Bundle>>, rows: usize, sorted: Sorted },
+    Union { parts: Vec<Arc<Bundle>>, rows: usize, sorted: Sorted, decided: Decided },
     /// Only a window is given these.
     Cuts(Vec<Cut>),
 }
@@ -45,13 +49,16 @@ impl Copies {
         if let Some([_, copy]) = self.0.get(&address) {
             return copy.clone();
         }
-        let sorted = Sorted::new();
+        let (sorted, decided) = (Sorted::new(), undecided(false));
         let copy = Arc::new(match &**bundle {
-            Bundle::Rows { rows, .. } => Bundle::Rows { rows: meter.hold(rows.iter().cloned()), sorted },
+            Bundle::Rows { rows, .. } => {
+                Bundle::Rows { rows: meter.hold(rows.iter().cloned()), sorted, decided }
+            }
             Bundle::Union { parts, rows, .. } => Bundle::Union {
                 parts: parts.iter().map(|it| self.of(it, meter)).collect(),
                 rows: *rows,
                 sorted,
+                decided,
             },
             Bundle::Cuts(cuts) => Bundle::Cuts(cuts.clone()),
         });
@@ -60,9 +67,18 @@ impl Copies {
     }
 }
 
+fn undecided(is_certain: bool) -> Decided {
+    if is_certain { Decided::new() } else { None.into() }
+}
+
 impl Bundle {
-    /// Makes one bundle for each key, in the order of the keys.
-    pub fn by_key(mut keyed: Vec<(Key, &Arc<Candidate>)>, meter: &Meter) -> Vec<(Key, Arc<Bundle>)> {
+    /// Makes one bundle for each key, in the order of the keys. They must not be made [certain](Bundle::is_certain)
+    /// unless they are routed along the access path.
+    pub fn by_key(
+        mut keyed: Vec<(Key, &Arc<Candidate>)>,
+        is_certain: bool,
+        meter: &Meter,
+    ) -> Vec<(Key, Arc<Bundle>)> {
         // Each key's rows are usually in order already, and comparing two of them means waiting for memory.
         keyed.sort_by(|(a, _), (b, _)| a.cmp(b));
         for same in keyed.chunk_by_mut(|a, b| a.0 == b.0) {
@@ -70,7 +86,10 @@ impl Bundle {
         }
         let bundle = |same: &[(Key, &Arc<Candidate>)]| {
             let rows = meter.hold(same.iter().map(|(_, row)| Arc::clone(row)));
-            (same[0].0.clone(), Arc::new(Bundle::Rows { rows, sorted: Sorted::new() }))
+            (
+                same[0].0.clone(),
+                Arc::new(Bundle::Rows { rows, sorted: Sorted::new(), decided: undecided(is_certain) }),
+            )
         };
         keyed.chunk_by(|a, b| a.0 == b.0).map(bundle).collect()
     }
@@ -81,10 +100,22 @@ impl Bundle {
             1 => parts.remove(0),
             _ => Arc::new(Bundle::Union {
                 rows: parts.iter().map(|part| part.rows()).sum::<usize>().min(most_rows),
+                decided: undecided(parts.iter().all(|part| part.is_certain())),
                 parts: parts.into_vec(),
                 sorted: Sorted::new(),
             }),
         }
+    }
+
+    /// Whether whoever is posted it reaches the groups of all its rows, both before and after their transactions.
+    pub fn is_certain(&self) -> bool {
+        matches!(self, Bundle::Rows { decided, .. } | Bundle::Union { decided, .. } if !matches!(decided.get(), Some(None)))
+    }
+
+    /// The same rows, for subscriptions that may not reach them.
+    pub fn uncertain(self: Arc<Bundle>) -> Arc<Bundle> {
+        let (rows, sorted, decided) = (self.rows(), Sorted::new(), undecided(false));
+        Arc::new(Bundle::Union { parts: vec![self], rows, sorted, decided })
     }
 
     /// Its candidates in the order of its plan, which must be a window's. It is `None` for cuts, and for a union that is
@@ -97,7 +128,7 @@ impl Bundle {
             Bundle::Rows { rows, sorted, .. } => {
                 sorted.get_or_init(|| Some(SortedCandidates::new(plan, rows.iter()).into()))
             }
-            Bundle::Union { parts, rows, sorted } => sorted.get_or_init(|| {
+            Bundle::Union { parts, rows, sorted, .. } => sorted.get_or_init(|| {
                 let parts = parts.iter().map(|part| own_rows(part)).collect::<Option<Vec<_>>>()?;
                 (!plan.tuning.small_part.count(*rows > plan.tuning.small_part.get() * parts.len()))
                     .then(|| SortedCandidates::new(plan, parts.into_iter().flatten()).into())

@@ -6,6 +6,7 @@
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use sv_model::{Position, Row, planted};
 use sv_query::{EvalError, Plan};
 
@@ -13,6 +14,7 @@ use crate::budget::Budget;
 use crate::bundle::Bundle;
 use crate::event::{Candidate, Event, Operation};
 use crate::ids::Set;
+use crate::plan::SharedPlan;
 use crate::probe::{Memo, Probe, Reader};
 use crate::progress::Progress;
 
@@ -44,19 +46,69 @@ pub fn decide(
         (Some(row), None) => probe.includes(row),
     };
     let earlier = if planted!("old-row-by-new-views") { now } else { earlier };
-    let (was, is) = (includes(earlier, &candidate.before, 0)?, includes(now, &candidate.after, 1)?);
-    let columns = reader.plan.plan.columns.iter().copied();
-    let (operation, probe, sent) = match (&candidate.before, &candidate.after) {
-        (Some(old), Some(new)) if was && is && old.agrees_with(new, columns) => return Ok(None),
-        (_, Some(new)) if is => (if was { Operation::Update } else { Operation::Insert }, now, new),
-        (Some(old), _) if was => (Operation::Delete, earlier, old),
-        _ => return Ok(None),
-    };
+    let is = includes(now, &candidate.after, 1);
+    // Most updates change nothing that the filter reads, and most transactions none of the values that it looks up.
+    let reads_alike = |(old, new): (&Row, &Row)| old.agrees_with(new, outer.reads.iter().copied());
+    let is_alike = firsts.is_none()
+        && !now.saw_change()
+        && candidate.before.as_ref().zip(candidate.after.as_ref()).is_some_and(reads_alike);
+    let (was, is) = (if is_alike { is } else { includes(earlier, &candidate.before, 0) }?, is?);
+    let Some((operation, sent)) = operation(&reader.plan.plan, candidate, was, is) else { return Ok(None) };
+    let probe = if is { now } else { earlier };
     let is_sent = match firsts {
         Some(firsts) => firsts[usize::from(is)] == Some(&candidate.group),
         None => probe.sends_under(&candidate.group, sent)?,
     };
     Ok(is_sent.then_some(operation))
+}
+
+/// What a subscription is told, and of which row, given whether the row was in its result and whether it is.
+fn operation<'c>(plan: &Plan, candidate: &'c Candidate, was: bool, is: bool) -> Option<(Operation, &'c Row)> {
+    match (&candidate.before, &candidate.after) {
+        (Some(old), Some(new)) if was && is && old.agrees_with(new, plan.columns.iter().copied()) => None,
+        (_, Some(new)) if is => Some((if was { Operation::Update } else { Operation::Insert }, new)),
+        (Some(old), _) if was => Some((Operation::Delete, old)),
+        _ => None,
+    }
+}
+
+/// The events of a [certain](Bundle::is_certain) bundle, which the first subscription works out for all. There are none if
+/// a row has come from another group or gone to one, since only some may reach that.
+fn decide_for_all<'b>(
+    plan: &SharedPlan,
+    bundle: &'b Bundle,
+    budget: &mut Budget,
+) -> Option<&'b Arc<[Event]>> {
+    let (Bundle::Rows { decided, .. } | Bundle::Union { decided, .. }) = bundle else { return None };
+    let decide = || {
+        let mut events = Vec::new();
+        match bundle {
+            _ if plan.tuning.rows_decided_once.is_exceeded_by(bundle.rows()) => return None,
+            Bundle::Rows { rows, .. } => {
+                let by = &plan.only_index()?.by;
+                for candidate in rows.iter() {
+                    budget.charge(plan.cost(1, candidate.row_bytes()));
+                    candidate.rows().all(|row| by.has_key(row, &candidate.group.key)).then_some(())?;
+                    let [was, is] = [&candidate.before, &candidate.after]
+                        .map(|row| row.as_ref().is_some_and(|row| plan.outer().admits(row)));
+                    let told = operation(&plan.plan, candidate, was, is);
+                    events.extend(told.map(|(operation, _)| Event::of_row(operation, candidate)));
+                }
+            }
+            Bundle::Union { parts, .. } => {
+                for part in parts {
+                    events.extend_from_slice(decide_for_all(plan, part, budget)?);
+                    // Parts that overlap are cheaper to open one by one.
+                    (events.len() <= 2 * bundle.rows()).then_some(())?;
+                }
+                budget.charge(events.len());
+            }
+            Bundle::Cuts(_) => return None,
+        }
+        Event::put_in_order(&mut events);
+        Some(events.into())
+    };
+    decided.get_or_init(decide).as_ref()
 }
 
 /// The work of a decision, apart from the steps that its probes count. The two rows are compared once, but the filter may
@@ -92,21 +144,26 @@ pub struct Evaluation {
     /// The subscription already has everything up to here.
     after: Progress,
     /// A stack of bundles, each with the number of its rows or parts that are done.
-    todo: Vec<(Arc<Bundle>, usize)>,
+    todo: SmallVec<[(Arc<Bundle>, usize); 1]>,
+    /// How many at the bottom of the stack were posted to the subscription, and have not been looked at.
+    posted: usize,
     /// The addresses of the parts that have been opened. Nested subqueries can lead to one in many ways.
     opened: Set<usize>,
     /// The moved rows that have been decided, if there are several bundles. Each changed view can lead to the same ones.
     decided: Option<Set<Offer>>,
     memo: Memo,
     events: Vec<Event>,
+    /// All the events instead, if they are just those of a bundle that was decided for everybody.
+    shared: Option<Arc<[Event]>>,
 }
 
 impl Evaluation {
     pub fn new(after: Progress, bundles: impl Iterator<Item = Arc<Bundle>>) -> Evaluation {
-        let mut todo: Vec<_> = bundles.map(|bundle| (bundle, 0)).collect();
+        let mut todo: SmallVec<_> = bundles.map(|bundle| (bundle, 0)).collect();
         todo.reverse();
         let decided = (todo.len() > 1).then(Set::default);
-        Evaluation { after, todo, opened: Set::default(), decided, memo: Memo::default(), events: Vec::new() }
+        let (opened, memo, events, shared) = Default::default();
+        Evaluation { after, posted: todo.len(), todo, opened, decided, memo, events, shared }
     }
 
     /// Returns whether every candidate has been decided.
@@ -115,7 +172,24 @@ impl Evaluation {
         let moves_whole_groups = reader.plan.outer().keyed && reader.plan.only_index().is_some();
         // Under one or two subqueries, deciding a row again is about as quick as finding that it has been decided.
         let may_repeat = reader.plan.plan.selects.len() > 3;
-        while let Some((bundle, done)) = self.todo.last_mut() {
+        while let (depth, Some((bundle, done))) = (self.todo.len(), self.todo.last_mut()) {
+            if depth == self.posted {
+                if budget.is_spent() {
+                    return Ok(false);
+                }
+                self.posted -= 1;
+                if let Some(events) = decide_for_all(reader.plan, bundle, budget) {
+                    let had = events.iter().take_while(|event| event.is_within(&self.after)).count();
+                    if had == 0 && depth == 1 && self.events.is_empty() {
+                        self.shared = Some(events.clone());
+                    } else {
+                        budget.charge(1 + events.len());
+                        self.events.extend_from_slice(&events[had..]);
+                    }
+                    self.todo.pop();
+                    continue;
+                }
+            }
             let rows = match &**bundle {
                 Bundle::Rows { rows, .. } => &rows[*done..],
                 Bundle::Union { parts, .. } => {
@@ -166,7 +240,9 @@ impl Evaluation {
     /// can be.
     pub fn finish(mut self, previous: &mut Arc<[Event]>) -> Arc<[Event]> {
         assert!(self.todo.is_empty(), "the evaluation has not run to its end");
-        if !Event::are_same(&self.events, previous) {
+        if let Some(events) = self.shared {
+            return events;
+        } else if !Event::are_same(&self.events, previous) {
             Event::put_in_order(&mut self.events);
         }
         Event::share(self.events, previous)

@@ -181,6 +181,13 @@ impl SharedPlan {
         self.paths_of(Plan::OUTER).next().filter(|_| is_side && self.term_indexes().next().is_some())
     }
 
+    /// Whether a row that passes the fixed conditions is in the result of exactly the subscriptions that reach its group.
+    pub fn is_decided_by_reach(&self) -> bool {
+        self.plan.window.is_none()
+            && self.only_index().is_some()
+            && self.plan.selects.iter().all(|it| it.keyed)
+    }
+
     /// The indexes of the outer table in which subqueries' values are looked up.
     pub fn term_indexes(&self) -> impl Iterator<Item = &Index> {
         self.children(Plan::OUTER).filter_map(|child| self.term(child).index.as_ref())

@@ -12,6 +12,7 @@ use sv_query::{EvalError, Keys, Params, Plan, RowMemo, SelectId, Subqueries, mig
 use crate::budget::filter_units;
 use crate::ids::{FamilyId, Map, PathId, Set};
 use crate::plan::{SharedPlan, groups_in};
+use crate::progress::Span;
 use crate::views::{LongRows, Supports, View, Views};
 
 /// The second check, behind hydration: a view was read at a position for which it cannot answer. Giving up
@@ -47,6 +48,7 @@ pub struct Memo {
     /// The work of filters in the latest probe.
     filter_work: usize,
     cheap_answers: usize,
+    saw_change: bool,
 }
 
 impl Memo {
@@ -79,10 +81,21 @@ impl<'a> Reader<'a> {
     pub fn at(self, position: Position, memo: &'a mut Memo) -> Probe<'a> {
         assert!(position <= self.views.frontier(), "the views have not reached {position}");
         let (answers, steps) = (Cell::from_mut(&mut memo.answers), Cell::from_mut(&mut memo.steps));
-        memo.filter_work = 0;
+        (memo.filter_work, memo.saw_change) = (0, false);
+        let saw_change = Cell::from_mut(&mut memo.saw_change);
         let filter_work = Cell::from_mut(&mut memo.filter_work);
         let (cheap_answers, is_listing, shared_row) = (memo.cheap_answers, false, None);
-        Probe { reader: self, position, answers, cheap_answers, steps, filter_work, is_listing, shared_row }
+        Probe {
+            reader: self,
+            position,
+            answers,
+            cheap_answers,
+            steps,
+            filter_work,
+            saw_change,
+            is_listing,
+            shared_row,
+        }
     }
 }
 
@@ -94,6 +107,7 @@ pub struct Probe<'a> {
     cheap_answers: usize,
     steps: &'a Cell<usize>,
     filter_work: &'a Cell<usize>,
+    saw_change: &'a Cell<bool>,
     /// Whether it may find too many values. That is safe for groups, since each of their rows is tested afterwards.
     is_listing: bool,
     shared_row: Option<(&'a Row, &'a RowMemo)>,
@@ -112,6 +126,20 @@ impl<'a> Probe<'a> {
     /// The probe for the state that the transaction at this position started from.
     pub fn before(self) -> Probe<'a> {
         Probe { position: self.position.before(), ..self }
+    }
+
+    /// Whether any of its answers so far may have been different [before](Probe::before) the transaction.
+    pub fn saw_change(&self) -> bool {
+        self.saw_change.get()
+    }
+
+    /// The rows behind one of a view's values, which is looked up by itself.
+    fn supports(&self, view: &'a View, value: &Key) -> Option<&'a Supports> {
+        let supports = view.values.get(value.encoded());
+        if view.since >= self.position || supports.is_some_and(|it| it.total().changed_at(self.position)) {
+            self.saw_change.set(true);
+        }
+        supports
     }
 
     /// The probe for testing a row that many of the plan's subscriptions test, with what they have found out about it.
@@ -298,6 +326,9 @@ impl<'a> Probe<'a> {
 
     fn any_value(&self, select: SelectId, test: Test<'_, Key>) -> Result<bool, EvalError> {
         self.any_view(select, &mut |view| {
+            if view.since >= self.position || view.changed_in(Span::of(self.position)) {
+                self.saw_change.set(true);
+            }
             any(view.values.iter(), |(value, supports)| {
                 Ok(self.is_supported(select, supports)? && test(value)?)
             })
@@ -337,6 +368,7 @@ impl<'a> Probe<'a> {
         let has_room = answers.len() < self.cheap_answers;
         self.answers.set(answers);
         if let Some(answer) = known {
+            self.saw_change.set(true);
             return answer;
         }
         let began = self.steps.get();
@@ -380,7 +412,7 @@ impl<'a> Probe<'a> {
     /// those that have the value.
     fn any_holder(&self, path: PathId, value: &Key, test: Test<'_, Supports>) -> Result<bool, EvalError> {
         let mut test_key =
-            |key: &Key| self.view(path, key)?.values.get(value.encoded()).map_or(Ok(false), &mut *test);
+            |key: &Key| self.supports(self.view(path, key)?, value).map_or(Ok(false), &mut *test);
         let Reader { views, plan, params } = self.reader;
         let keys = plan.path(path).keys;
         if let Keys::Constant(constant) = keys
@@ -402,7 +434,7 @@ impl<'a> Probe<'a> {
         // The holders are the views that have had the value at any time. Most can be ruled out without recursion.
         any(holders.filter_map(|id| views.get(id)), |view| {
             self.step();
-            let supports = view.values.get(value.encoded()).filter(|it| it.total().present_at(self.position));
+            let supports = self.supports(view, value).filter(|it| it.total().present_at(self.position));
             let is_hydrated = view.is_hydrated_at(self.position);
             if is_hydrated && supports.is_none() || !self.reaches(keys, &view.key)? {
                 return Ok(false);

@@ -3,13 +3,16 @@
 //! Think of a plan's subscriptions as one more relation, whose columns are their constants. Routing joins rows
 //! against it. It ignores positions and filters, so it may find a subscription that the row does not concern,
 //! but it never misses one whose views are hydrated.
+//!
+//! If each view on the way has had its value all through the rows' transactions, the walk has also proved that the
+//! subscription reaches them. Their bundle then stays [certain](Bundle::is_certain), and is decided once for everybody.
 
 use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use sv_model::{Change, Cursor, Group, Key, Row, Transaction};
+use sv_model::{Change, Cursor, Group, Key, Row, Transaction, planted};
 use sv_query::{Keys, Params, Plan, Select};
 
 use crate::budget::{Budget, cheapest_of};
@@ -19,6 +22,7 @@ use crate::ids::{Map, PathId, Set, SubscriptionId, ViewId};
 use crate::index::Index;
 use crate::meter::Meter;
 use crate::plan::{SharedPlan, groups_in};
+use crate::progress::Span;
 use crate::reach::{Reach, ViewKey, constants};
 use crate::tuning::Threshold;
 use crate::views::{View, Views};
@@ -61,6 +65,9 @@ impl Subscribers {
 
 /// Which subscription is to decide which bundle.
 pub type Posts = Vec<(SubscriptionId, Arc<Bundle>)>;
+
+/// Bundles that a walk has brought as far as some keys.
+type Keyed<'k> = Vec<(&'k Key, Arc<Bundle>)>;
 
 /// The outcome of a walk that may stop one step short of the subscriptions.
 #[derive(Default)]
@@ -296,17 +303,20 @@ impl<'a> Router<'a> {
                 candidates.iter().cloned().partition(|it| it.spread.is_some());
             let mut routed = self.route_until((most_rows, many), &others, moved_by, meter)?;
             let paths = Vec::from_iter(self.plan.paths_of(Plan::OUTER));
-            for (path, bundles) in paths.iter().zip(self.bundle(&paths, &spread, meter)) {
+            for (path, bundles) in paths.iter().zip(self.bundle(&paths, &spread, false, meter)) {
                 let keyed = bundles.iter().map(|(key, it)| (key, it.clone())).collect();
-                self.join(*path, (keyed, usize::MAX), &mut Budget::unlimited(), (None, &mut routed))?;
+                self.join(*path, (keyed, usize::MAX, None), &mut Budget::unlimited(), (None, &mut routed))?;
             }
             return Some(routed);
         }
-        let routes = self.plan.routes();
+        let (routes, positions) = (self.plan.routes(), candidates.iter().map(|it| it.position));
+        let span =
+            || Some(Span { after: positions.clone().min()?.before(), through: positions.clone().max()? });
+        let to_prove = (moved_by.is_none() && self.plan.is_decided_by_reach()).then(span).flatten();
         // Most batches are routed by the first route, so the bundles for another are made only when it is tried.
         let bundles = Vec::from_iter(routes.iter().map(|_| OnceCell::new()));
         let bundles_of = |route: usize| -> &Vec<Vec<(Key, Arc<Bundle>)>> {
-            bundles[route].get_or_init(|| self.bundle(&routes[route], candidates, meter))
+            bundles[route].get_or_init(|| self.bundle(&routes[route], candidates, to_prove.is_some(), meter))
         };
         let attempt = |way: usize, budget: &mut Budget| {
             let Some(route) = routes.get(way) else {
@@ -326,7 +336,7 @@ impl<'a> Router<'a> {
             for (path, bundles) in route.iter().zip(bundles_of(way)) {
                 self.join(
                     *path,
-                    (bundles.iter().map(|(key, it)| (key, it.clone())).collect(), usize::MAX),
+                    (bundles.iter().map(|(key, it)| (key, it.clone())).collect(), usize::MAX, to_prove),
                     budget,
                     (many, &mut routed),
                 )?;
@@ -342,6 +352,7 @@ impl<'a> Router<'a> {
         self,
         route: &[PathId],
         candidates: &[Arc<Candidate>],
+        is_proving: bool,
         meter: &Meter,
     ) -> Vec<Vec<(Key, Arc<Bundle>)>> {
         // A candidate can only be sent under its own group, so if the route is the access paths it has no other key.
@@ -357,7 +368,7 @@ impl<'a> Router<'a> {
                 }
             }
             keyed.retain(|(key, _)| self.may_concern(*path, key.encoded()));
-            Bundle::by_key(keyed, meter)
+            Bundle::by_key(keyed, is_proving && is_access, meter)
         };
         route.iter().map(bundle).collect()
     }
@@ -375,11 +386,11 @@ impl<'a> Router<'a> {
     }
 
     /// Goes a level at a time and unites the bundles that meet in a view, so that a team's members are listed
-    /// once however many of its projects have changed rows.
+    /// once however many of its projects have changed rows. If any bundle is certain, `to_prove` is the span of them all.
     fn join(
         self,
         path: PathId,
-        (mut keyed, most_rows): (Vec<(&Key, Arc<Bundle>)>, usize),
+        (mut keyed, most_rows, to_prove): (Keyed<'_>, usize, Option<Span>),
         budget: &mut Budget,
         (many, routed): (Option<usize>, &mut Routed),
     ) -> Option<()> {
@@ -400,15 +411,41 @@ impl<'a> Router<'a> {
         };
         let rows = keyed.iter().map(|(_, bundle)| bundle.rows()).sum::<usize>().min(most_rows);
         for inner in self.plan.paths_of(child) {
-            let mut by_view = Map::<ViewId, (&Key, SmallVec<[Arc<Bundle>; 1]>)>::default();
-            for (key, bundle) in &keyed {
-                for (id, view) in self.holders(inner, key) {
+            let through = |view: &View, key, bundle: &Arc<Bundle>| {
+                let is_lost = |span| {
+                    bundle.is_certain() && !view.keeps(key, span) && !planted!("flip-taken-as-certain")
+                };
+                if to_prove.is_some_and(is_lost) { bundle.clone().uncertain() } else { bundle.clone() }
+            };
+            let mut united = Vec::new();
+            if let [(key, bundle)] = &keyed[..] {
+                for (_, view) in self.holders(inner, key) {
                     budget.spend(1)?;
-                    by_view.entry(id).or_insert((&view.key, SmallVec::new())).1.push(bundle.clone());
+                    united.push((&view.key, through(view, key, bundle)));
                 }
+            } else {
+                let mut by_view = Map::<ViewId, (&Key, SmallVec<[Arc<Bundle>; 1]>)>::default();
+                for (key, bundle) in &keyed {
+                    for (id, view) in self.holders(inner, key) {
+                        budget.spend(1)?;
+                        by_view
+                            .entry(id)
+                            .or_insert((&view.key, SmallVec::new()))
+                            .1
+                            .push(through(view, key, bundle));
+                    }
+                }
+                // A team's members mostly have the same parts, and then share one union with its events.
+                let mut unions = Map::<SmallVec<[usize; 4]>, Arc<Bundle>>::default();
+                united.extend(by_view.into_values().map(|(key, parts)| match parts.len() {
+                    2.. if to_prove.is_some() => {
+                        let addresses = parts.iter().map(|part| Arc::as_ptr(part).addr()).collect();
+                        (key, unions.entry(addresses).or_insert_with(|| Bundle::union(parts, rows)).clone())
+                    }
+                    _ => (key, Bundle::union(parts, rows)),
+                }));
             }
-            let united = by_view.into_values().map(|(key, parts)| (key, Bundle::union(parts, rows)));
-            self.join(inner, (united.collect(), rows), budget, (many, routed))?;
+            self.join(inner, (united, rows, to_prove), budget, (many, routed))?;
         }
         Some(())
     }

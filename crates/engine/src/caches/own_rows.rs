@@ -66,8 +66,7 @@ impl OwnRows {
 
     /// A plan's rows at a position, unless it has none here or the position is too old.
     pub fn at(&self, plan: PlanId, position: Position) -> Option<PlanRows<'_>> {
-        let join =
-            self.joins.get(&plan).filter(|it| it.since <= position || planted!("own-rows-backdated"))?;
+        let join = self.joins.get(&plan).filter(|it| it.since <= position)?;
         Some(PlanRows { views: &self.views, join, position })
     }
 

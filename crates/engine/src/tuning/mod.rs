@@ -180,6 +180,8 @@ tuning! {
         long_row_bytes: fixed(4096) >= 0,
         /// Beyond this many candidates for a change, only the first of each format is offered to later plans.
         shared_candidates: fixed(32) >= 0,
+        /// A bundle with more rows than this is decided by each subscription, which can pause.
+        rows_decided_once: work(1 << 14) >= 0,
 
         // Moves
 

@@ -23,6 +23,10 @@ impl Versions {
         self.first_change_after(position).unwrap_or(self.now) > 0
     }
 
+    pub fn changed_at(&self, position: Position) -> bool {
+        self.changes.as_ref().is_some_and(|all| all.binary_search_by_key(&position, |(at, _)| *at).is_ok())
+    }
+
     /// True if it is present at either end of the span or in between, and perhaps if it only changed in it.
     pub fn present_during(&self, span: Span) -> bool {
         self.present_at(span.after) || self.changes_in(span).next().is_some()

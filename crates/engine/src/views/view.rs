@@ -93,6 +93,13 @@ impl View {
         self.deltas.range(first..).take_while(move |delta| delta.position <= span.through)
     }
 
+    /// Whether it is certain to have had a value throughout the span. It must be among the value's holders.
+    pub fn keeps(&self, value: &Key, span: Span) -> bool {
+        let stays = || self.values.get(value.encoded()).is_some_and(|it| it.total().present_throughout(span));
+        // A value that has left a view stays among its values only as long as the delta does.
+        self.is_hydrated_at(span.after) && (self.deltas.is_empty() || stays())
+    }
+
     pub fn changed_in(&self, span: Span) -> bool {
         self.deltas_in(span).next().is_some()
     }
