@@ -99,9 +99,10 @@ impl Database {
             server.restart().await?;
         }
 
-        // The engine refuses to make a slot that could fill the disk.
+        // The engine refuses to make a slot that could fill the disk. And whoever fills a GIN index's pending list must merge
+        // it, which at the default size puts that writer 2 s behind its schedule.
         let for_running = "wal_level=logical max_wal_senders=16 fsync=on checkpoint_timeout=30min max_wal_size=16GB \
-            max_slot_wal_keep_size=256GB";
+            max_slot_wal_keep_size=256GB gin_pending_list_limit=256kB";
         let settings = for_running.split(' ').chain(options.postgres_setting.iter().map(String::as_str));
         settings
             .filter_map(|setting| setting.split_once('='))
