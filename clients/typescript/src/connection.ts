@@ -25,7 +25,7 @@ export interface ConnectionEvents {
   rejected(error: QueryError): void
 }
 
-/** All times are in milliseconds. This one doubles while attempts fail. */
+/** All times are in milliseconds. This one doubles while attempts run out of it. */
 const CONNECT_TIME = 3000
 /** How late a heartbeat may be at the least. A late one costs only a resume, but many at once are a burden. */
 const MIN_LATENESS = 1000
@@ -52,6 +52,8 @@ export class Connection {
   #position?: string
   /** The attempts since the last checkpoint that have failed. */
   #failures = 0
+  /** Those of them that ran out of time. A refusal is no sign of a slow network. */
+  #timeouts = 0
   #transport = 0
   /** Whether the first transport has ever worked, so that the second was only reached during an outage. */
   #hasFirstWorked = false
@@ -109,7 +111,7 @@ export class Connection {
     if (this.#link) this.stop(true)
     const attempt = ++this.#attempt
     // Each transport has two attempts before it is given longer, since one may have met the same dead node.
-    const time = CONNECT_TIME * 2 ** Math.min(this.#failures >> 2, 5)
+    const time = CONNECT_TIME * 2 ** Math.min(this.#timeouts >> 2, 5)
     this.#silence = 0
     this.#expectFrameWithin(2 * time)
     const isCurrent = () => attempt === this.#attempt && !this.#isClosed
@@ -148,7 +150,7 @@ export class Connection {
     if (frame.type === "checkpoint") {
       // A link's first checkpoint may only repeat the cursor, with the large frame still to come.
       if (frame.position !== this.#position || this.#isSettled) this.#silentSockets = 0
-      ;[this.#failures, this.#position] = [0, frame.position]
+      ;[this.#failures, this.#timeouts, this.#position] = [0, 0, frame.position]
     }
     if (frame.type === "checkpoint" || frame.type === "heartbeat") this.#isSettled = true
     this.#hasFirstWorked ||= this.#isSettled && this.#transport === 0
@@ -161,6 +163,7 @@ export class Connection {
   #expectFrameWithin(time: number) {
     this.#schedule(time, () => {
       if (this.#isWebSocket && this.#silence > 0) this.#silentSockets++
+      this.#timeouts++
       this.retry()
     })
   }

@@ -1,7 +1,16 @@
 export type Timer = ReturnType<typeof setTimeout>
 
-/** A random number of milliseconds, up to a limit that doubles with each failure, from 100 ms to 3.2 s. */
-export const backOff = (failures: number): number => Math.random() * 100 * 2 ** Math.min(failures, 5)
+/**
+ * How many milliseconds to wait after so many failures in a row.
+ *
+ * The first waits are anything up to 100, 200, 400 and 800 ms, which spreads out clients that failed together. After that
+ * they stay spread, so a wait varies little: its mean sets the load on the nodes, and its maximum how late a client is.
+ * It is about 1 s for the first quarter of a minute, and then about 1.6 s.
+ */
+export function backOff(failures: number): number {
+  if (failures < 4) return Math.random() * 100 * 2 ** failures
+  return (failures < 18 ? 750 : 1350) + Math.random() * 500
+}
 
 /** Ends early if the signal is aborted. */
 export function sleep(time: number, signal: AbortSignal): Promise<void> {
