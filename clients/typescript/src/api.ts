@@ -1,6 +1,7 @@
 // The client as an app sees it. docs/client.md is the manual.
 
 import type { Delta, QueryKey, RowKey, Store } from "./delta.js"
+import type { DeviceStore } from "./device/attachment.js"
 
 export type Row = Readonly<Record<string, unknown>>
 
@@ -25,7 +26,12 @@ export interface ClientOptions {
   token?: string | (() => string | null | undefined | Promise<string | null | undefined>)
   /** The engine's secret, for queries that name a table. It must never reach a browser. */
   secret?: string
-  store?: Store
+  store?: Store | DeviceStore
+  /**
+   * Says at once who is signed in, for a store on the device. It must differ whenever the same query would give other
+   * rows. Without it the token's claims say that, so saved rows wait for the token.
+   */
+  user?: () => string | number | null | undefined
   /** Leaves every value as Postgres's text. */
   raw?: boolean
   /** More parsers, or others, by the name of the type. */
@@ -129,8 +135,8 @@ export interface Client {
   refresh(): Promise<void>
   /** Resolves when the store has the present state, and rejects if that write fails. */
   saved(): Promise<void>
-  /** Disconnects for good. The store keeps its rows. It resolves when the last write to the store has ended. */
-  close(): Promise<void>
+  /** Disconnects for good, and resolves when the last write to the store has ended. `erase` empties the store. */
+  close(options?: { erase?: boolean }): Promise<void>
 }
 
 /** The engine, or the app's proxy, has refused a query. */

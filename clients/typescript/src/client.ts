@@ -1,8 +1,9 @@
 // Joins the core to the network, the store and the app.
 
 import type { Checkpoint, Client, ClientOptions, NamedQuery, ProxiedQuery, Query, Row, TableQuery } from "./api.js"
-import { Core, type Effect, type Event } from "./core.js"
+import { Core, type Event } from "./core.js"
 import type { Delta, QueryKey, RowKey, Store } from "./delta.js"
+import type { Attachment, ClientParts, Publication } from "./device/attachment.js"
 import { keyOf } from "./keys.js"
 import { Network } from "./network.js"
 import { type Host, LiveQuery, listen } from "./query.js"
@@ -32,9 +33,12 @@ export class LiveClient implements Client {
   readonly #events: Event[] = []
   readonly #closed = new AbortController()
   readonly #restored: Promise<void>
+  readonly #device?: Attachment
   #saver?: Saver
   /** The client goes on without a store that it could not read, so nothing is ever saved. */
   #loadFailure?: { error: unknown }
+  /** What the store had, if the client was closed before it could take that on. */
+  #unused?: Delta
   #hold?: Timer
   #held: QueryKey[] = []
   #heldSince?: number
@@ -42,15 +46,19 @@ export class LiveClient implements Client {
 
   constructor(options: ClientOptions) {
     this.#options = options
-    this.#network = new Network(options, this.#core, this.#dispatch, this.#report)
+    this.#network = new Network(options, this.#core, this.#dispatch, this.#report, (user) =>
+      this.#device?.identify(user),
+    )
     this.#host = {
       core: this.#core,
       results: new Results(this.#core.state, options.parsers ?? {}),
-      release: (query) => this.#release(query),
+      release: (query, keep) => this.#release(query, keep),
       call: (listeners, argument) => this.#call(listeners, argument),
     }
-    this.#restored = options.store ? this.#restore(options.store) : Promise.resolve()
-    if (!options.store) this.#dispatch({ type: "restore", saved: undefined })
+    const { store } = options
+    this.#restored = store && "load" in store ? this.#restore(store) : Promise.resolve()
+    if (store && !("load" in store)) this.#device = store.attach(this.#parts())
+    if (!store) this.#dispatch({ type: "restore", saved: undefined })
   }
 
   query<T>(definition: string | ProxiedQuery | TableQuery, options?: NamedQuery): Query<T> {
@@ -58,6 +66,11 @@ export class LiveClient implements Client {
     const key = keyOf(definition, options)
     const { raw = this.#options.raw ?? false, patience = this.#patience } =
       typeof definition === "string" ? (options ?? {}) : definition
+    return this.#open(key, raw, patience) as Query as Query<T>
+  }
+
+  #open(key: QueryKey, raw: boolean, patience: number): LiveQuery {
+    this.#device?.opening(key)
     const use = this.#uses.get(key) ?? { count: 0 }
     clearTimeout(use.closing)
     this.#uses.set(key, { count: use.count + 1 })
@@ -65,7 +78,7 @@ export class LiveClient implements Client {
     this.#queries.add(query)
     this.#setHold(this.#held)
     this.#dispatch({ type: "open", query: key })
-    return query as Query as Query<T>
+    return query
   }
 
   get position(): bigint | undefined {
@@ -94,6 +107,12 @@ export class LiveClient implements Client {
   }
 
   async refresh(): Promise<void> {
+    this.#device?.refreshed()
+    await this.#refresh().finally(() => this.#device?.erased())
+  }
+
+  async #refresh() {
+    this.#device?.identify()
     await this.#network.token.refresh()
     this.#dispatch({ type: "refresh" })
     await this.#network.refreshTickets()
@@ -102,10 +121,11 @@ export class LiveClient implements Client {
   async saved(): Promise<void> {
     await this.#restored
     if (this.#loadFailure) throw this.#loadFailure.error
-    await this.#saver?.flush()
+    await (this.#device?.saved() ?? this.#saver?.flush())
   }
 
-  async close(): Promise<void> {
+  async close({ erase = false } = {}): Promise<void> {
+    const detached = this.#device?.close(erase)
     this.#closed.abort()
     this.#network.close()
     clearTimeout(this.#hold)
@@ -116,7 +136,29 @@ export class LiveClient implements Client {
       this.#guard(() => listener(undefined))
     }
     await this.#restored
-    await this.#saver?.close()
+    if (erase && this.#saver) {
+      const { state } = this.#core
+      if (state.seq === 0 && this.#unused) state.restore(this.#unused)
+      const erasure = state.apply(new Map(Array.from(state.results.keys(), (key) => [key, null])), { version: 1 })
+      if (erasure) this.#saver.add(erasure)
+    }
+    await (detached ?? this.#saver?.close())
+  }
+
+  #parts(): ClientParts {
+    return {
+      options: this.#options,
+      core: this.#core,
+      token: this.#network.token,
+      dispatch: this.#dispatch,
+      report: this.#report,
+      open: () => this.#patiences(),
+      use: (key, patience) => {
+        const query = this.#open(key, true, patience)
+        return (keep) => query.end(keep)
+      },
+      refresh: () => this.#refresh(),
+    }
   }
 
   async #restore(store: Store) {
@@ -131,13 +173,15 @@ export class LiveClient implements Client {
     if (saved) {
       await Promise.race([this.#network.token.update().catch(() => {}), sleep(USER_PATIENCE, this.#closed.signal)])
     }
+    if (this.#closed.signal.aborted && saved) this.#unused = saved
     this.#dispatch({ type: "restore", saved })
   }
 
-  #release(query: LiveQuery) {
+  #release(query: LiveQuery, keep = this.#options.keep ?? 0) {
     this.#queries.delete(query)
+    this.#device?.changed()
     this.#setHold(this.#held)
-    if (--this.#uses.get(query.key)!.count === 0) this.#closeIn(query.key, this.#options.keep ?? 0)
+    if (--this.#uses.get(query.key)!.count === 0) this.#closeIn(query.key, keep)
   }
 
   #closeIn(key: QueryKey, time: number) {
@@ -171,13 +215,12 @@ export class LiveClient implements Client {
     const effects = this.#core.step(event)
     if (event.type === "restore") {
       this.#network.resume()
-      const { results, seq } = this.#core.state
-      for (const key of results.keys()) if (!this.#uses.has(key)) this.#closeIn(key, SAVED_QUERY_TIME)
-      if (seq > 0 && this.#deltaListeners.size > 0) this.#call(this.#deltaListeners, this.state())
+      for (const key of this.#core.state.results.keys()) if (!this.#uses.has(key)) this.#closeIn(key, SAVED_QUERY_TIME)
+      if (event.saved && this.#deltaListeners.size > 0) this.#call(this.#deltaListeners, this.state())
     }
     for (const effect of effects) {
       if (this.#closed.signal.aborted) return
-      if (effect.type === "publish") this.#publish(effect, event.type === "restore")
+      if (effect.type === "publish") this.#publish(effect, event.type === "restore" && event.saved !== undefined)
       else if (effect.type === "hold") this.#setHold(effect.queries)
       else this.#network.carryOut(effect)
     }
@@ -187,14 +230,19 @@ export class LiveClient implements Client {
     return this.#options.patience ?? this.#options.store?.patience ?? PATIENCE
   }
 
+  #patiences(): Map<QueryKey, number> {
+    const asked = new Map<QueryKey, number>()
+    for (const { key, patience } of this.#queries) asked.set(key, Math.max(patience, asked.get(key) ?? 0))
+    return asked
+  }
+
   /** The time counts from when publishing stopped, or queries that refetch in turn could stop it for ever. */
   #setHold(keys: QueryKey[]) {
     clearTimeout(this.#hold)
     this.#held = keys
     this.#heldSince = keys.length > 0 ? (this.#heldSince ?? Date.now()) : undefined
     if (keys.length === 0 || this.#closed.signal.aborted) return
-    const asked = new Map<QueryKey, number>()
-    for (const { key, patience } of this.#queries) asked.set(key, Math.max(patience, asked.get(key) ?? 0))
+    const asked = this.#patiences()
     const patienceOf = (key: QueryKey) => asked.get(key) ?? this.#patience
     const least = Math.min(...keys.map(patienceOf))
     if (least > MAX_TIME) return
@@ -204,7 +252,9 @@ export class LiveClient implements Client {
   }
 
   /** The listeners of deltas have been given a restored state whole. */
-  #publish({ delta, isCheckpoint }: Extract<Effect, { type: "publish" }>, isRestored: boolean) {
+  #publish(publication: Publication, isRestored: boolean) {
+    const { delta, isCheckpoint } = publication
+    this.#device?.published(publication)
     if (delta) this.#saver?.add(delta)
     if (delta && !isRestored) this.#call(this.#deltaListeners, delta)
     for (const query of this.#queries) this.#guard(() => query.notify())

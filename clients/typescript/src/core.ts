@@ -14,7 +14,7 @@ import type { Column, Delta, QueryKey, ResumeToken, RowKey, SavedQuery, Table } 
 import { isPersonal, isProxied } from "./keys.js"
 import type { CheckpointFrame, Cursor, EndedFrame, Message, NodeFrame, Schema } from "./protocol.js"
 import { describe, isTransient, MAX_SHAPES, refusesOffset } from "./protocol.js"
-import { type Advance, type Edit, State } from "./state.js"
+import { type Advance, type Changes, type Edit, State } from "./state.js"
 
 /** A whole response to a `fetch` effect. */
 export interface Page {
@@ -27,9 +27,31 @@ export interface Page {
 
 type Refusal = Omit<EndedFrame, "type">
 
+/** Why a query has no result in the tab that leads. Unless it is final, that tab is trying again. */
+export interface Failure {
+  message: string
+  status: number
+  isFinal: boolean
+}
+
+/** What another client has published, or has saved on the device. Without `changes`, this one has lost track of it. */
+interface Copy {
+  changes?: Changes
+  resume?: ResumeToken
+  /** Any query that `changes` lacks is withdrawn. */
+  isWhole?: boolean
+  isLive?: boolean
+  isCheckpoint?: boolean
+  failures?: ReadonlyMap<QueryKey, Failure | undefined>
+}
+
 export type Event =
-  /** It comes once, and nothing is fetched before it. */
+  /** The client leads from now on: it resumes from `saved`, or from what it has copied. Only then does it fetch. */
   | { type: "restore"; saved: Delta | undefined }
+  /** The client fetches nothing more until the next `restore`. It keeps its rows, unless its user has changed. */
+  | { type: "follow"; isNewUser?: boolean }
+  /** It comes only while the client does not lead. */
+  | ({ type: "copy" } & Copy)
   | { type: "open" | "close"; query: QueryKey }
   | { type: "user"; user: string }
   /** There is a new token, so queries that were denied access try again. */
@@ -69,8 +91,8 @@ export type Effect =
   | { type: "renew"; id?: number }
   /** Nothing is published until these queries have been refetched, or `impatient` names them. It replaces the last. */
   | { type: "hold"; queries: QueryKey[] }
-  /** Statuses may have changed too. */
-  | { type: "publish"; delta?: Delta; isCheckpoint: boolean }
+  /** Statuses may have changed too. `changes` are what made the delta, and make the same of another client's state. */
+  | { type: "publish"; delta?: Delta; changes?: Changes; isCheckpoint: boolean }
 
 /** One query, from a first sync to a refetch. Its id is never used again. */
 interface Life {
@@ -97,6 +119,8 @@ interface QueryRecord {
   /** Its requests that have failed since it was last a member. */
   failures: number
   wasUnauthorized?: boolean
+  /** The tab that leads is trying again after `error`. */
+  isLoadingElsewhere?: boolean
 }
 
 /** How often in a row the whole channel resumes for the sake of one member, before the others go on without it. */
@@ -129,9 +153,14 @@ export class Core {
     return this.#effects.splice(0)
   }
 
+  get isLeading(): boolean {
+    return this.#isRestored
+  }
+
   status(key: QueryKey): Status {
     const query = this.#queries.get(key)
     if (this.state.results.has(key)) return this.#isCurrent && this.#awaited.length === 0 ? "live" : "behind"
+    if (query?.isLoadingElsewhere) return "loading"
     return query?.error && !query.life ? "error" : "loading"
   }
 
@@ -151,6 +180,8 @@ export class Core {
   #handle(event: Event): void {
     const life = "id" in event ? this.#lives.get(event.id) : undefined
     if (event.type === "restore") this.#restore(event.saved)
+    else if (event.type === "follow") this.#follow(event.isNewUser)
+    else if (event.type === "copy") this.#copy(event)
     else if (event.type === "open") this.#open(event.query)
     else if (event.type === "close") this.#close(event.query)
     else if (event.type === "user") this.#changeUser(event.user)
@@ -170,9 +201,11 @@ export class Core {
   }
 
   #restore(saved: Delta | undefined) {
-    if (saved) {
-      const isWhole = this.state.restore(saved)
-      const { version, cursor, cursorHandle, cursorCheck, user } = saved.resume
+    ;[this.#cursor, this.#isCurrent] = [{}, false]
+    for (const key of this.#queries.keys()) this.#queries.set(key, { key, failures: 0 })
+    if (saved || this.state.results.size > 0) {
+      const isWhole = !saved || this.state.restore(saved)
+      const { version, cursor, cursorHandle, cursorCheck, user } = this.state.resume
       const isUsable = isWhole && version === 1 && cursor !== undefined
       if (isUsable) this.#cursor = { cursor, cursor_handle: cursorHandle, cursor_check: cursorCheck }
       this.#user ??= user
@@ -188,11 +221,35 @@ export class Core {
         this.#hasNewCheckpoint = true
       }
       // No listener may see what is about to be withdrawn, so the store alone is told of that.
-      const erasure = this.state.apply(this.#takeWithdrawn(), isUsable ? this.state.resume : { version: 1 })
-      if (erasure) this.#effects.push({ type: "publish", delta: erasure, isCheckpoint: false })
+      const changes = this.#takeWithdrawn()
+      const erasure = this.state.apply(changes, isUsable ? this.state.resume : { version: 1 })
+      if (erasure) this.#effects.push({ type: "publish", delta: erasure, changes, isCheckpoint: false })
     }
     this.#isRestored = true
     for (const query of this.#queries.values()) if (!query.life) this.#begin(query)
+  }
+
+  #follow(isNewUser = false) {
+    for (const query of this.#queries.values()) this.#end(query)
+    for (const key of this.#queries.keys()) this.#queries.set(key, { key, failures: 0 })
+    ;[this.#isRestored, this.#hasNewCheckpoint, this.#awaited] = [false, false, []]
+    this.#effects.push({ type: "hold", queries: [] })
+    if (isNewUser) this.#user = undefined
+    this.#copy(isNewUser ? { isWhole: true, resume: { ...this.state.resume, user: undefined } } : {})
+  }
+
+  #copy({ resume = this.state.resume, isWhole, isLive = false, isCheckpoint = false, failures, ...given }: Copy) {
+    const changes = new Map(given.changes)
+    if (isWhole) for (const key of this.state.results.keys()) if (!changes.has(key)) changes.set(key, null)
+    for (const query of failures ? this.#queries.values() : []) {
+      const failure = failures!.get(query.key)
+      if (failure?.isFinal) changes.set(query.key, null)
+      if (failure?.message !== query.error?.message)
+        query.error = failure && new QueryError(failure.message, failure.status)
+      query.isLoadingElsewhere = !failure?.isFinal
+    }
+    this.#isCurrent = isLive
+    this.#apply(changes, resume, isCheckpoint)
   }
 
   #open(key: QueryKey) {
@@ -416,9 +473,13 @@ export class Core {
       resume = { version: 1, cursor, cursorHandle: cursor_handle, cursorCheck: cursor_check, user: this.#user }
       this.#hasNewCheckpoint = false
     }
+    this.#apply(changes, resume, isCheckpoint)
+  }
+
+  #apply(changes: Changes, resume: ResumeToken, isCheckpoint: boolean) {
     const isEmpty = this.state.results.size === 0 && ![...changes.values()].some(Boolean)
     const delta = isEmpty ? undefined : this.state.apply(changes, resume)
-    this.#effects.push({ type: "publish", delta, isCheckpoint: isCheckpoint && this.state.results.size > 0 })
+    this.#effects.push({ type: "publish", delta, changes, isCheckpoint: isCheckpoint && this.state.results.size > 0 })
   }
 
   #advance(life: Life): Advance {

@@ -44,7 +44,13 @@ export class Network {
   readonly #lives = new Map<number, Requests>()
   readonly #closed = new AbortController()
 
-  constructor(options: ClientOptions, core: Core, dispatch: (event: Event) => void, report: (error: unknown) => void) {
+  constructor(
+    options: ClientOptions,
+    core: Core,
+    dispatch: (event: Event) => void,
+    report: (error: unknown) => void,
+    identify: (user?: string) => void,
+  ) {
     const { transport, fetch = (url, init) => globalThis.fetch(url, init) } = options
     const WebSocket = (options.WebSocket ?? globalThis.WebSocket) as typeof globalThis.WebSocket | undefined
     if (transport === "websocket" && !WebSocket) throw new TypeError("this runtime has no WebSocket: pass one")
@@ -58,7 +64,10 @@ export class Network {
     this.#core = core
     this.#dispatch = dispatch
     this.token = new Token(options.token, {
-      user: (user) => dispatch({ type: "user", user }),
+      user: (user) => {
+        identify(user)
+        dispatch({ type: "user", user })
+      },
       changed: (token) => this.#sendToken(token),
       renewed: () => dispatch({ type: "retry" }),
       error: report,
@@ -75,7 +84,10 @@ export class Network {
           )
         },
         frame: (frame) => {
-          if (frame.type === "checkpoint") this.token.checkUser()
+          if (frame.type === "checkpoint") {
+            identify()
+            this.token.checkUser()
+          }
           dispatch(frame)
         },
         disconnected: (isPlanned) => dispatch({ type: "disconnected", isPlanned }),

@@ -10,7 +10,7 @@ const NO_ROWS: Rows = { rows: Object.freeze([]), keys: Object.freeze([]), source
 export interface Host {
   core: Core
   results: Results
-  release(query: LiveQuery): void
+  release(query: LiveQuery, keep?: number): void
   call<Argument>(listeners: Set<(argument: Argument) => void>, argument: Argument): void
 }
 
@@ -89,8 +89,12 @@ export class LiveQuery implements Query {
     return listen(this.#listeners, listener)
   }
 
-  /** A closed query keeps no rows, since nothing would withdraw them. */
   close() {
+    this.end()
+  }
+
+  /** A closed query keeps no rows, since nothing would withdraw them. `keep` replaces the client's option. */
+  end(keep?: number) {
     if (this.#closed) return
     this.#rows = NO_ROWS
     this.#closed = {
@@ -102,7 +106,7 @@ export class LiveQuery implements Query {
     this.#snapshot = undefined
     this.#listeners.clear()
     this.#settle()
-    this.#host.release(this)
+    this.#host.release(this, keep)
   }
 
   /** The client calls it whenever the core has published. */

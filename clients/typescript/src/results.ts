@@ -2,7 +2,7 @@
 
 import type { Parsers, Row } from "./api.js"
 import type { Column, RowKey, TextRow } from "./delta.js"
-import { columnsOf, type Result, type SharedRow, type State } from "./state.js"
+import { columnsOf, type Patch, type Result, type SharedRow, type State } from "./state.js"
 import { type Reader, reader } from "./values.js"
 
 /** Some columns, parsed or raw. Queries with equal ones share it, and so share their rows' objects. */
@@ -18,6 +18,9 @@ export interface Rows {
   readonly sources: readonly SharedRow[]
   readonly revision?: number
 }
+
+/** `indexOf` is much faster than a lookup for each row of a result, but is needed once for each row that has changed. */
+const MAX_SEARCHES = 64
 
 export class Results {
   readonly #state: State
@@ -40,24 +43,13 @@ export class Results {
   rowsOf({ members, saved, revision, patch }: Result, isRaw: boolean, former?: Rows): Rows {
     const projection = this.#projection(saved.columns, isRaw)
     const isOrdered = Boolean(members.values().next().value)
-    if (isOrdered || !patch || patch.revision !== former?.revision) {
-      const keys = [...members.keys()]
-      // The engine's sort keys are ASCII, and no two are equal.
-      if (isOrdered) keys.sort((a, b) => (members.get(a)! < members.get(b)! ? -1 : 1))
-      const sources = keys.map((key) => this.#state.rows.get(key)!)
-      return { revision, keys, sources, rows: sources.map((source) => project(source, projection)) }
+    const read = (source: SharedRow) => project(source, projection)
+    if (patch && patch.revision === former?.revision) {
+      return { ...patched(former, patch, read, isOrdered && members), revision }
     }
-    const [keys, sources, rows] = [former.keys.slice(), former.sources.slice(), former.rows.slice()]
-    for (const [key, source] of patch.rows) {
-      const index = sources.indexOf(source!)
-      if (members.has(key)) {
-        const at = index < 0 ? keys.length : index
-        ;[keys[at], sources[at], rows[at]] = [key, source!, project(source!, projection)]
-      } else if (index >= 0) {
-        for (const list of [keys, sources, rows]) list.splice(index, 1)
-      }
-    }
-    return { revision, keys, sources, rows }
+    const keys = isOrdered ? [...members].sort(bySortKey).map(([key]) => key) : [...members.keys()]
+    const sources = keys.map((key) => this.#state.rows.get(key)!)
+    return { revision, keys, sources, rows: sources.map(read) }
   }
 
   #projection(columns: readonly Column[], isRaw: boolean): Projection {
@@ -71,6 +63,61 @@ export class Results {
     known.set(columns, projection)
     return projection
   }
+}
+
+/** The engine's sort keys are ASCII, and no two are equal. */
+const bySortKey = (a: [unknown, string], b: [unknown, string]) => (a[1] < b[1] ? -1 : 1)
+
+/** Copies only the arrays that change, and those in whole runs, which the runtime does at the speed of memory. */
+function patched(former: Rows, patch: Patch, read: (source: SharedRow) => Row, order: Result["members"] | false): Rows {
+  const places = placesOf(former.sources, patch.rows)
+  if (patch.moves.size === 0) {
+    const rows = former.rows.slice()
+    for (const at of places) rows[at] = read(former.sources[at]!)
+    return { ...former, rows }
+  }
+  const hasMoved = (at: number) => patch.moves.has(former.keys[at]!)
+  /** Finds the former place before which a row belongs. Only the rows that have stayed are known to be in order. */
+  const placeFor = (sortKey: string) => {
+    let [low, high] = [order ? 0 : former.keys.length, former.keys.length]
+    while (order && low < high) {
+      const middle = (low + high) >> 1
+      let at = middle
+      while (at < high && hasMoved(at)) at++
+      if (at < high && order.get(former.keys[at]!)! < sortKey) low = at + 1
+      else high = middle
+    }
+    return low
+  }
+  const entering = [...patch.rows].flatMap(([source, key]): [SharedRow, string][] => {
+    const sortKey = patch.moves.get(key)
+    return sortKey == null ? [] : [[source, sortKey]]
+  })
+  if (order) entering.sort(bySortKey)
+  // Each replaces `count` former rows. The sort is stable, so what enters at a place comes first.
+  const splices = [
+    ...entering.map(([source, sortKey]) => ({ at: placeFor(sortKey), count: 0, source })),
+    ...places.map((at) => ({ at, count: 1, source: hasMoved(at) ? undefined : former.sources[at] })),
+  ].sort((a, b) => a.at - b.at)
+  function spliced<Item>(list: readonly Item[], itemOf: (source: SharedRow) => Item): Item[] {
+    const runs: Item[][] = []
+    let from = 0
+    for (const { at, count, source } of splices) {
+      runs.push(list.slice(from, at), source ? [itemOf(source)] : [])
+      from = at + count
+    }
+    return ([] as Item[]).concat(...runs, list.slice(from))
+  }
+  return {
+    keys: spliced(former.keys, (source) => patch.rows.get(source)!),
+    sources: spliced(former.sources, (source) => source),
+    rows: spliced(former.rows, read),
+  }
+}
+
+function placesOf(sources: readonly SharedRow[], changed: Patch["rows"]): number[] {
+  if (changed.size > MAX_SEARCHES) return [...sources.keys()].filter((at) => changed.has(sources[at]!))
+  return Array.from(changed.keys(), (source) => sources.indexOf(source)).filter((at) => at >= 0)
 }
 
 function project(shared: SharedRow, { columns, read, rows }: Projection): Row {

@@ -13,14 +13,24 @@ export interface Advance {
   isWhole: boolean
 }
 
+/** Some queries advance, and those with `null` are withdrawn. */
+export type Changes = ReadonlyMap<QueryKey, Advance | null>
+
 export interface Result {
   saved: SavedQuery
   /** Each row's sort key. */
   readonly members: Map<RowKey, string>
   /** It changes whenever one of the rows does. */
   revision: number
-  /** The rows in which it differs from the revision before, if they are few. */
-  patch?: { revision: number; rows: [RowKey, SharedRow | undefined][] }
+  /** How it differs from the revision before, if that is in few rows. */
+  patch?: Patch
+}
+
+export interface Patch {
+  revision: number
+  rows: Map<SharedRow, RowKey>
+  /** Those that have entered or moved, with their sort keys, and those that have left, with `null`. */
+  moves: ReadonlyMap<RowKey, string | null>
 }
 
 /** Queries at one position agree about a row, so it is kept once, with the columns of all that hold it. */
@@ -30,8 +40,8 @@ export interface SharedRow {
   holders: Result[]
 }
 
-/** Each row of a patch costs a scan of the result, which for many is slower than listing it again. */
-const MAX_PATCH_ROWS = 64
+/** With more, listing a result again is about as fast as patching it. */
+const MAX_PATCH_ROWS = 1000
 
 export class State {
   seq = 0
@@ -70,8 +80,8 @@ export class State {
     }
   }
 
-  /** Advances some queries and withdraws others, which are `null`. Returns nothing if that changes nothing. */
-  apply(changes: ReadonlyMap<QueryKey, Advance | null>, resume: ResumeToken): Delta | undefined {
+  /** Returns nothing if that changes nothing. */
+  apply(changes: Changes, resume: ResumeToken): Delta | undefined {
     const queries = new Map<QueryKey, SavedQuery | null>()
     const members = new Map<QueryKey, Map<RowKey, string | null>>()
     const touched = new Map<RowKey, RowChange>()
@@ -115,7 +125,7 @@ export class State {
         this.results.delete(query)
         continue
       }
-      if (advance.isWhole || advance.edits.size > 0) this.#revise(result, advance)
+      if (advance.isWhole || advance.edits.size > 0) this.#revise(result, advance, moves)
       result.saved = advance.saved
       this.results.set(query, result)
     }
@@ -137,10 +147,12 @@ export class State {
     return { after: this.seq, seq: ++this.seq, resume, rows, queries, members }
   }
 
-  #revise(result: Result, { edits, isWhole }: Advance) {
-    const isSmall = !isWhole && edits.size <= MAX_PATCH_ROWS
-    const rows = () => Array.from(edits.keys(), (key): [RowKey, SharedRow | undefined] => [key, this.rows.get(key)])
-    result.patch = isSmall ? { revision: result.revision, rows: rows() } : undefined
+  #revise(result: Result, { edits, isWhole }: Advance, moves: Patch["moves"]) {
+    result.patch = undefined
+    if (!isWhole && edits.size <= MAX_PATCH_ROWS) {
+      result.patch = { revision: result.revision, rows: new Map(), moves }
+      for (const key of edits.keys()) if (this.rows.has(key)) result.patch.rows.set(this.rows.get(key)!, key)
+    }
     result.revision = ++this.#revisions
   }
 }

@@ -44,6 +44,11 @@ export class Token {
     this.#events = events
   }
 
+  /** Without one, other claims may mean another user. */
+  get hasSubject(): boolean {
+    return claimsOf(this.text)?.sub != null
+  }
+
   /** Asks the app, or shares a call that is under way. It rejects if the app's function does. */
   update(): Promise<void> {
     return this.#call && Date.now() - this.#calledAt < SHARING_TIME ? this.#call : this.#begin()
@@ -162,5 +167,5 @@ function userOf(token: string | null | undefined): string {
 }
 
 /** It is the same for a token that has only been renewed. */
-const rightsOf = (token: string | null | undefined) =>
+export const rightsOf = (token: string | null | undefined) =>
   JSON.stringify({ ...claimsOf(token), exp: 0, iat: 0, nbf: 0, jti: 0 })

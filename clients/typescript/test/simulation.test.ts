@@ -2,11 +2,9 @@
 
 import assert from "node:assert/strict"
 import { readFile } from "node:fs/promises"
-import { basename } from "node:path"
 import { test } from "node:test"
-import { fileURLToPath } from "node:url"
 import { gzipSync } from "node:zlib"
-import { build, type Plugin } from "esbuild"
+import { bundle, type Patch } from "./model/bundle.js"
 import { simulate } from "./model/simulate.js"
 
 const [FIRST, COUNT] = [Number(process.env.SEED ?? 0), Number(process.env.SEEDS ?? 60)]
@@ -20,27 +18,6 @@ test("every state that is published or saved is the model's at its position", as
   t.diagnostic(`${judged} results were judged`)
   assert(judged > 100 * COUNT)
 })
-
-/** A file, a text that is in it once, and what takes its place. */
-type Patch = [string, string, string]
-
-async function bundle(patches: Patch[], minify = false): Promise<string> {
-  const unused = new Set(patches)
-  const setup: Plugin["setup"] = ({ onLoad }) =>
-    onLoad({ filter: /\.ts$/ }, async ({ path }) => {
-      let contents = await readFile(path, "utf8")
-      for (const patch of patches) {
-        const parts = contents.split(patch[1])
-        if (patch[0] === basename(path) && parts.length === 2 && unused.delete(patch)) contents = parts.join(patch[2])
-      }
-      return { contents, loader: "ts" }
-    })
-  const entryPoints = [fileURLToPath(new URL("../src/index.ts", import.meta.url))]
-  const plugins = [{ name: "patch", setup }]
-  const { outputFiles } = await build({ entryPoints, plugins, bundle: true, format: "esm", write: false, minify })
-  assert.deepEqual([...unused], [], "these patches no longer apply")
-  return outputFiles[0]!.text
-}
 
 const MUTANTS: Record<string, Patch[]> = {
   "rule 1: a page moves the cursor": [
@@ -119,7 +96,7 @@ for (const [name, patches] of Object.entries(MUTANTS)) {
 
 test("the client is under 20 KB compressed, and imports no other package", async (t) => {
   const manifest = JSON.parse(await readFile(new URL("../package.json", import.meta.url), "utf8"))
-  const { length } = gzipSync(await bundle([], true))
+  const { length } = gzipSync(await bundle([], { minify: true }))
   t.diagnostic(`${length} bytes`)
   assert(length < 20_000)
   assert.equal(manifest.dependencies, undefined)

@@ -155,3 +155,14 @@ async fn each_adapter_shows_only_what_postgres_had_under_faults() -> Result<()> 
 async fn a_page_with_fifty_queries_is_never_torn_while_nodes_are_killed() -> Result<()> {
     run("browser", Some(install::chromium()?)).await
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn tabs_render_and_save_only_what_postgres_had_while_tabs_and_nodes_die() -> Result<()> {
+    run("tabs", Some(install::chromium()?)).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "a benchmark"]
+async fn the_speed_of_the_client_in_chromium() -> Result<()> {
+    run("speed", Some(install::chromium()?)).await
+}

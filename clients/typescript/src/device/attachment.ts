@@ -1,0 +1,44 @@
+// How a device's store is joined to a client. These are only types, so an app with no such store bundles none of it.
+
+import type { ClientOptions } from "../api.js"
+import type { Core, Effect, Event } from "../core.js"
+import type { QueryKey } from "../delta.js"
+import type { Token } from "../token.js"
+
+export type Publication = Extract<Effect, { type: "publish" }>
+
+/** What `indexedDbStore`, `sqliteStore` and `deviceStore` return. An app only passes it to `createClient`. */
+export interface DeviceStore {
+  readonly patience?: undefined
+  attach(client: ClientParts): Attachment
+}
+
+export interface ClientParts {
+  readonly options: ClientOptions
+  readonly core: Core
+  readonly token: Token
+  dispatch(event: Event): void
+  report(error: unknown): void
+  /** The queries that are open, each with its patience. */
+  open(): Map<QueryKey, number>
+  /** Opens a query for another tab. The result closes it, after it has been kept for so many milliseconds. */
+  use(key: QueryKey, patience: number): (keep: number) => void
+  /** The client's `refresh`, without telling other tabs. */
+  refresh(): Promise<void>
+}
+
+export interface Attachment {
+  /** The app is about to open a query. It throws if the query's rows could reach another user. */
+  opening(key: QueryKey): void
+  /** The set of open queries has changed. */
+  changed(): void
+  /** Looks whether the user has changed. `user` is whom a new token names, and the core has yet to hear of it. */
+  identify(user?: string): void
+  published(publication: Publication): void
+  /** The app has called `refresh`. */
+  refreshed(): void
+  /** Resolves when the rows of all former users have been erased. */
+  erased(): Promise<unknown>
+  saved(): Promise<void>
+  close(erase: boolean): Promise<void>
+}

@@ -1,0 +1,158 @@
+// A tab that follows holds a copy of the leader's whole state, with its cursor, so it can lead at any moment.
+//
+// It applies a report only if it has applied the one before, or if the report is a whole state that takes nothing back
+// from what the tab has shown. Otherwise it keeps its rows, which are exact at their own position.
+
+import type { QueryKey } from "../delta.js"
+import type { Timer } from "../timing.js"
+import { isHidden, type Report, type Request } from "./messages.js"
+import type { Session } from "./session.js"
+
+/** In milliseconds. Time is counted in ticks, so that a tab that was itself frozen does not blame the leader. */
+const TICK = 250
+/** How many ticks a leader may be silent, and how many it may be of no use. */
+const [SILENT_TICKS, USELESS_TICKS] = [4, 8]
+const REPORTS_PER_REQUEST = 100
+
+export interface FollowerEvents {
+  send(request: Request): void
+  takeOver(): void
+  /** How many times longer than usual a leader is given. */
+  leniency(): number
+}
+
+export class Follower {
+  /** The last report that was applied, unless one has been missed since. */
+  #last?: { run: string; number: number }
+  /** The run in place of which the whole state has been asked for. */
+  #abandoned?: string
+  #version = 0
+  #wholes = 0
+  #saves = 0
+  #opened: QueryKey[] = []
+  #isSending = false
+  #savers: { saves: number; settle(outcome?: Promise<void>): void }[] = []
+  #timer?: Timer
+  #silence = 0
+  /** For how many ticks this tab might have done better than the leader. */
+  #uselessness?: number
+  /** Whether this tab has led since the leader was last well. If so, it would do no better. */
+  #hasTried = false
+
+  constructor(
+    private readonly session: Session,
+    private readonly tab: string,
+    private readonly events: FollowerEvents,
+  ) {}
+
+  start() {
+    clearTimeout(this.#timer)
+    ;[this.#silence, this.#uselessness] = [0, undefined]
+    this.#timer = setTimeout(() => this.#tick(), TICK * (1 + Math.random()))
+    this.#send()
+  }
+
+  /** Introduces the tab to a new leader. */
+  greet() {
+    if (this.#timer) this.start()
+  }
+
+  /** The leader is alive, though it has nothing to report yet. */
+  heard() {
+    this.#silence = 0
+  }
+
+  /** `saved` takes the leader's place for those who wait. */
+  stop(saved: () => Promise<void>) {
+    clearTimeout(this.#timer)
+    this.#timer = this.#last = undefined
+    this.#hasTried = true
+    for (const { settle } of this.#savers.splice(0)) settle(saved())
+  }
+
+  changed(opened?: QueryKey) {
+    this.#version++
+    if (opened && this.#timer) this.#opened.push(opened)
+    this.#send()
+  }
+
+  saved(): Promise<void> {
+    this.#send()
+    return new Promise((settle) => this.#savers.push({ saves: ++this.#saves, settle }))
+  }
+
+  take(report: Report) {
+    const { run, number, changes, resume, isLive, isCheckpoint, saved } = report
+    if (!this.#timer || !this.session.admits(changes.size > 0 ? resume.user : undefined)) return
+    this.session.follow()
+    this.#silence = 0
+    const isNext = run === this.#last?.run && number === this.#last.number + 1 && !this.#hasCrossed(report)
+    const isWelcome = isNext || this.#losesNothingBy(report)
+    const isApplied = isNext || (isWelcome && number === 0)
+    this.#last = isApplied ? { run, number } : undefined
+    if (isWelcome && !isApplied && this.#abandoned !== run) {
+      this.#abandoned = run
+      this.#wholes++
+      this.#send()
+    } else if (number % REPORTS_PER_REQUEST === REPORTS_PER_REQUEST - 1) this.#send()
+    const failures = report.version === this.#version ? report.missing : undefined
+    const copy = isApplied && { changes, resume, isWhole: number === 0, isLive, isCheckpoint }
+    this.session.client.dispatch({ type: "copy", failures, ...copy })
+    this.#uselessness = this.#isLeaderStuck(report) || (isLive && !isWelcome) ? (this.#uselessness ?? 0) : undefined
+    while (saved && this.#savers[0] && this.#savers[0].saves <= saved.saves) {
+      this.#savers.shift()!.settle(saved.error ? Promise.reject(new Error(saved.error)) : undefined)
+    }
+  }
+
+  /** Whether the leader has closed a query before hearing that this tab has opened it, and so is showing it. */
+  #hasCrossed({ changes, version, missing }: Report): boolean {
+    if (version === this.#version) return false
+    return [...this.session.client.open().keys()].some((key) => changes.get(key) === null && !missing.has(key))
+  }
+
+  /** A later position counts only once the engine has confirmed it, since a restore of Postgres may have undone it. */
+  #losesNothingBy({ resume, isLive, version, missing }: Report): boolean {
+    const { results, resume: own } = this.session.client.core.state
+    if (results.size === 0) return true
+    if (version !== this.#version || [...missing].some(([key, it]) => results.has(key) && !it?.isFinal)) return false
+    if (resume.cursor === own.cursor && resume.cursorCheck === own.cursorCheck) return true
+    return isLive && BigInt(resume.cursor!) >= BigInt(own.cursor!)
+  }
+
+  /** The fault may be the leader's own, such as a token that has expired, or timers that hardly run. */
+  #isLeaderStuck(report: Report): boolean {
+    const hasRows = this.session.client.core.state.results.size > 0
+    const isRefused = [...report.missing.values()].some((it) => it?.status === 401 || it?.status === 503)
+    const isUnwell = isRefused || (hasRows && !report.isLive)
+    if (report.isLive && !isUnwell && report.missing.size === 0) this.#hasTried = false
+    return isUnwell && !isHidden() && (report.isHidden || !this.#hasTried)
+  }
+
+  #tick() {
+    this.#timer = setTimeout(() => this.#tick(), TICK)
+    const leniency = this.events.leniency()
+    if (this.#uselessness !== undefined) this.#uselessness++
+    if (++this.#silence > SILENT_TICKS * leniency || (this.#uselessness ?? 0) > USELESS_TICKS * leniency) {
+      ;[this.#silence, this.#uselessness] = [0, undefined]
+      this.events.takeOver()
+    } else if (this.#silence > 1) this.#send()
+  }
+
+  #send() {
+    if (this.#isSending) return
+    this.#isSending = true
+    queueMicrotask(() => {
+      this.#isSending = false
+      if (!this.#timer) return
+      this.events.send({
+        type: "request",
+        tab: this.tab,
+        version: this.#version,
+        queries: this.session.client.open(),
+        opened: this.#opened.splice(0),
+        wholes: this.#wholes,
+        saves: this.#saves,
+      })
+    })
+  }
+}

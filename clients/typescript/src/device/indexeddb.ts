@@ -1,0 +1,66 @@
+import { HEAD, type Records } from "./records.js"
+
+const TABLE = "records"
+
+/** Keeps each record under the key `[owner, name]`. */
+export function indexedDbRecords(name: string): Records {
+  /** A connection lasts for one transaction, so it never blocks another tab, nor outlives an eviction. */
+  async function transact<Result>(mode: IDBTransactionMode, work: (table: IDBObjectStore) => Promise<Result>) {
+    const opening = indexedDB.open(name)
+    opening.onupgradeneeded = () => opening.result.createObjectStore(TABLE)
+    const database = await resultOf(opening)
+    try {
+      if (!database.objectStoreNames.contains(TABLE)) indexedDB.deleteDatabase(name)
+      // A power cut may undo the last writes, which leaves an older state.
+      const transaction = database.transaction(TABLE, mode, { durability: "relaxed" })
+      const ended = new Promise((resolve, reject) => {
+        transaction.oncomplete = resolve
+        transaction.onabort = () => reject(transaction.error ?? new Error("IndexedDB has aborted a transaction"))
+      })
+      const working = work(transaction.objectStore(TABLE))
+      // Aborting throws if the transaction has ended by itself.
+      working.catch(() => transaction.abort()).catch(() => {})
+      return (await Promise.all([working, ended]))[0]
+    } finally {
+      database.close()
+    }
+  }
+
+  return {
+    read: (owner) =>
+      transact("readonly", async (table) => {
+        const range = rangeOf(owner)
+        const [keys, texts] = await Promise.all([resultOf(table.getAllKeys(range)), resultOf(table.getAll(range))])
+        return new Map((keys as Key[]).map(([, name], index) => [name, texts[index]]))
+      }),
+
+    write: (owner, records, head) =>
+      transact("readwrite", async (table) => {
+        if (head === undefined) table.delete(rangeOf(owner))
+        else if ((await resultOf(table.get([owner, HEAD]))) !== head) return false
+        for (const [name, text] of records) {
+          if (text === null) table.delete([owner, name])
+          else table.put(text, [owner, name])
+        }
+        return true
+      }),
+
+    owners: () =>
+      transact("readonly", async (table) => {
+        const keys = (await resultOf(table.getAllKeys())) as Key[]
+        return [...new Set(keys.map(([owner]) => owner))]
+      }),
+  }
+}
+
+type Key = [owner: string, name: string]
+
+/** An array sorts after every text. */
+const rangeOf = (owner: string) => IDBKeyRange.bound([owner], [owner, []])
+
+function resultOf<Result>(request: IDBRequest<Result>): Promise<Result> {
+  return new Promise((resolve, reject) => {
+    request.onsuccess = () => resolve(request.result)
+    request.onerror = () => reject(request.error)
+  })
+}

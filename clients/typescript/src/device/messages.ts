@@ -1,0 +1,51 @@
+// What tabs say to each other. Tabs of two builds can be open at once, so any change here, or to `Advance`, needs a
+// new `PROTOCOL`. Each build's tabs then have a leader of their own.
+
+import type { Failure } from "../core.js"
+import type { QueryKey, ResumeToken } from "../delta.js"
+import type { Changes } from "../state.js"
+
+export const PROTOCOL = "sharedview 1"
+
+/** All that a follower wants, so that any one of these is enough for a new leader. The leader answers each. */
+export interface Request {
+  type: "request"
+  /** The name of the channel on which the tab takes reports, and of a lock that it holds for as long as it lives. */
+  tab: string
+  /** It rises when `queries` change. */
+  version: number
+  /** Each has its patience. */
+  queries: Map<QueryKey, number>
+  /** Those that the app has just opened, which try again if they had failed. */
+  opened: QueryKey[]
+  /** How often the tab has asked for the whole state. */
+  wholes: number
+  /** How often the app has called `saved`. */
+  saves: number
+}
+
+/**
+ * It goes to all the tabs of one user. A tab that has the lock says `loading` while it reads the store, then `leading`,
+ * and `deposed` if it finds that the lock was stolen.
+ */
+export type Notice = Request | { type: "loading" | "leading" | "deposed" | "refresh" | "signed out" }
+
+/** It goes from the leader to one follower. */
+export interface Report {
+  /** It names a run of reports that begins with the whole state. Their numbers count from 0. */
+  run: string
+  number: number
+  changes: Changes
+  resume: ResumeToken
+  isLive: boolean
+  isCheckpoint: boolean
+  /** A browser slows the timers of a hidden tab, to as little as one a minute. */
+  isHidden: boolean
+  /** That of the request which `missing` is about. */
+  version: number
+  /** The follower's queries that have no result. */
+  missing: Map<QueryKey, Failure | undefined>
+  saved?: { saves: number; error?: string }
+}
+
+export const isHidden = (): boolean => globalThis.document?.hidden ?? false

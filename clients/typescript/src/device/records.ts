@@ -1,0 +1,36 @@
+/** The name of the record that lists all the others of its owner. */
+export const HEAD = "head"
+
+/** All that saving needs of a device: texts, each under an owner and a name. Every call is one transaction. */
+export interface Records {
+  /** Returns an owner's records, by name. */
+  read(owner: string): Promise<Map<string, string>>
+  /**
+   * Puts records, and removes those that are `null`. With `head`, it does nothing and returns false unless the owner's
+   * record called "head" has that text. Without, it first removes all of the owner's records.
+   */
+  write(owner: string, records: ReadonlyMap<string, string | null>, head?: string): Promise<boolean>
+  /** Returns everybody who has a record. */
+  owners(): Promise<string[]>
+}
+
+/** In milliseconds. Nothing is fetched while a read lasts, whereas a write holds up only `saved` and `close`. */
+const [READ_TIME, WRITE_TIME] = [3000, 15_000]
+
+/** Makes a call fail if it does not end, as when another program has locked the database. */
+export function withTimeLimits(records: Records): Records {
+  function within<Result>(time: number, call: () => Promise<Result>): Promise<Result> {
+    return new Promise((resolve, reject) => {
+      const timer = setTimeout(() => reject(new Error(`the store has not answered for ${time / 1000} s`)), time)
+      Promise.resolve()
+        .then(call)
+        .then(resolve, reject)
+        .finally(() => clearTimeout(timer))
+    })
+  }
+  return {
+    read: (owner) => within(READ_TIME, () => records.read(owner)),
+    write: (...given) => within(WRITE_TIME, () => records.write(...given)),
+    owners: () => within(READ_TIME, () => records.owners()),
+  }
+}

@@ -1,0 +1,119 @@
+// One user's time on one client. The client either leads, and then has the connection and writes the store, or follows
+// another tab. Without tabs it always leads.
+
+import type { ClientParts, Publication } from "./attachment.js"
+import type { Records } from "./records.js"
+import type { Tabs } from "./tabs.js"
+import { Writer } from "./writer.js"
+
+/** Only the owners that begin with this hold copies, which can be downloaded again. No others are ever erased. */
+export const ROWS = "rows "
+
+export interface Device {
+  readonly records: Records
+  readonly maxSize: number
+  readonly tabs?: {
+    join(session: Session): Tabs
+    /** The owners that have a tab open. */
+    owners(): Promise<string[]>
+  }
+}
+
+export class Session {
+  readonly tabs?: Tabs
+  /** Whom the token names, or else whose the first rows were. */
+  user?: string
+  #writer?: Writer
+  #leading?: Promise<void>
+  /** It changes whenever the client begins or ceases to lead. */
+  #turn = 0
+  #isErased = false
+  readonly #swept: Promise<void>
+
+  constructor(
+    readonly client: ClientParts,
+    private readonly device: Device,
+    readonly owner: string,
+    /** Whether the session goes on, and may show rows that were fetched with this user's token. If not, it has ended. */
+    readonly admits: (user: string | undefined) => boolean,
+  ) {
+    this.tabs = device.tabs?.join(this)
+    if (!this.tabs) void this.lead()
+    // A store that cannot do this is reported when it is read or written.
+    this.#swept = sweep(device, owner).catch(() => {})
+  }
+
+  /** Resumes from the rows that the client has, or else from the store. */
+  lead(): Promise<void> {
+    this.#leading ??= this.#lead()
+    return this.#leading
+  }
+
+  follow() {
+    void this.#stopWriting()
+    if (this.client.core.isLeading) this.client.dispatch({ type: "follow" })
+  }
+
+  published(publication: Publication) {
+    if (publication.delta) this.#writer?.note(publication.changes!)
+    this.tabs?.published(publication)
+  }
+
+  async saved() {
+    await (this.tabs?.saved() ?? this.flush())
+  }
+
+  async flush() {
+    await this.#leading
+    if (this.#isErased) throw new Error("nothing is saved, since the user has signed out in another tab")
+    await this.#writer?.flush()
+  }
+
+  /** Removes the owner's records, and saves no more. */
+  async erase() {
+    this.#isErased = true
+    await this.#writer?.stop()
+    await this.device.records.write(this.owner, new Map()).catch(this.client.report)
+  }
+
+  /** Other tabs hear nothing more of this client once it has been called. */
+  async end(rows: "save" | "leave" | "erase") {
+    const release = this.tabs?.leave(rows === "erase")
+    if (rows === "save") await this.#writer?.flush().catch(() => {})
+    await this.#stopWriting()
+    if (rows === "erase") await this.erase()
+    release?.()
+    await this.#swept
+  }
+
+  async #lead() {
+    const { core, dispatch, report } = this.client
+    const writer = new Writer(this.device.records, this.owner, this.device.maxSize, core.state, report)
+    const turn = ++this.#turn
+    const hasRows = core.state.results.size > 0
+    const saved = await (hasRows || core.isLeading || this.#isErased ? undefined : writer.load())
+    if (turn !== this.#turn || !this.admits(saved?.resume.user)) return
+    if (saved) dispatch({ type: "copy", ...saved })
+    // A listener may have ended the session.
+    if (turn !== this.#turn) return
+    if (!this.#isErased) this.#writer = writer
+    if (hasRows) this.#writer?.note(new Map())
+    if (!core.isLeading) dispatch({ type: "restore", saved: undefined })
+  }
+
+  #stopWriting() {
+    const writer = this.#writer
+    this.#writer = this.#leading = undefined
+    this.#turn++
+    return writer?.stop()
+  }
+}
+
+/** Erases the rows of all users who have no tab open, but for `kept`. They may have signed out by a redirect. */
+export async function sweep({ records, tabs }: Device, kept?: string) {
+  const owners = await records.owners()
+  const present = [kept, ...((await tabs?.owners()) ?? [])]
+  for (const owner of owners) {
+    if (owner.startsWith(ROWS) && !present.includes(owner)) await records.write(owner, new Map())
+  }
+}

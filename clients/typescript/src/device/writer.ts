@@ -1,0 +1,108 @@
+// Keeps one owner's records close behind the client's state. It queues no changes, and only notes which rows differ, so
+// a store that is slow or failing costs no memory, and one that was lost is filled again from the state.
+
+import type { Changes, State } from "../state.js"
+import type { Timer } from "../timing.js"
+import { Ledger } from "./format.js"
+import type { Records } from "./records.js"
+
+/** In milliseconds. The pause between writes doubles with each failure, since the next write is then a whole one. */
+const [PAUSE, MAX_PAUSE] = [100, 60_000]
+
+export class Writer {
+  #ledger: Ledger
+  #isDue = false
+  #isStopped = false
+  #writing?: Promise<void>
+  #timer?: Timer
+  #setbacks = 0
+  #hasReported = false
+
+  constructor(
+    private readonly records: Records,
+    private readonly owner: string,
+    private readonly maxSize: number,
+    private readonly state: State,
+    private readonly report: (error: unknown) => void,
+  ) {
+    this.#ledger = new Ledger(owner, maxSize)
+  }
+
+  /** Returns what was saved, if it can be read. It must come before any `note`. */
+  async load() {
+    try {
+      return this.#ledger.read(await this.records.read(this.owner))
+    } catch (error) {
+      this.#forget()
+      this.#reportOnce(error)
+    }
+  }
+
+  note(changes: Changes) {
+    this.#ledger.note(changes)
+    this.#isDue = true
+    this.#schedule()
+  }
+
+  /** Resolves when the present state is written. */
+  async flush() {
+    await this.#writing?.catch(() => {})
+    await (this.#writing ?? this.#begin())
+  }
+
+  /** Begins no more writes. It resolves when the last has ended. */
+  async stop() {
+    this.#isStopped = true
+    clearTimeout(this.#timer)
+    await this.#writing?.catch(() => {})
+  }
+
+  #schedule() {
+    if (!this.#isDue || this.#writing || this.#isStopped) return
+    this.#timer ??= setTimeout(() => this.#begin(), Math.min(PAUSE * 2 ** this.#setbacks, MAX_PAUSE))
+  }
+
+  #begin(): Promise<void> | undefined {
+    clearTimeout(this.#timer)
+    this.#timer = undefined
+    if (!this.#isDue || this.#isStopped) return
+    this.#writing = this.#write().finally(() => {
+      this.#writing = undefined
+      this.#schedule()
+    })
+    this.#writing.catch((error) => this.#reportOnce(error))
+    return this.#writing
+  }
+
+  async #write() {
+    try {
+      while (!this.#isStopped) {
+        const { head } = this.#ledger
+        this.#isDue = false
+        if (await this.records.write(this.owner, this.#ledger.plan(this.state), head)) {
+          if (head) [this.#setbacks, this.#hasReported] = [0, false]
+          return
+        }
+        if (!head) throw new Error("the store's write must return true when it has written")
+        // The records have been evicted, or somebody else has written them.
+        this.#forget()
+      }
+    } catch (error) {
+      this.#forget()
+      this.#isDue = true
+      // What is there may have rows that the user has since lost access to.
+      await this.records.write(this.owner, new Map()).catch(() => {})
+      throw error
+    }
+  }
+
+  #forget() {
+    this.#ledger = new Ledger(this.owner, this.maxSize)
+    this.#setbacks++
+  }
+
+  #reportOnce(error: unknown) {
+    if (!this.#hasReported) this.report(error)
+    this.#hasReported = true
+  }
+}

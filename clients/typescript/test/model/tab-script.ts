@@ -1,0 +1,9 @@
+// What each tab of the model runs: `indexedDbStore`, with other records.
+
+import { keep } from "../../src/device/keeper.js"
+import { tabsOf } from "../../src/device/tabs.js"
+import type { Records } from "../../src/device.js"
+import { type ClientOptions, createClient } from "../../src/index.js"
+
+export const start = (options: ClientOptions, records: Records) =>
+  createClient({ ...options, store: keep(records, {}, tabsOf("app")) })

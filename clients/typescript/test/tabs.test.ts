@@ -1,0 +1,257 @@
+// Tabs that share a connection and a store, in a model of a browser. SEED and SEEDS choose other runs.
+
+import assert from "node:assert/strict"
+import { test } from "node:test"
+import { Browser, scriptWith, type Tab } from "./model/browser.js"
+import type { Patch } from "./model/bundle.js"
+import { NAMES } from "./model/database.js"
+import { story } from "./model/story.js"
+import { tokenOf, World } from "./model/world.js"
+
+const SCRIPT = await scriptWith()
+const seeds = Array.from(
+  { length: Number(process.env.SEEDS ?? 30) },
+  (_, index) => Number(process.env.SEED ?? 0) + index,
+)
+
+async function simulate(seed: number, script: string): Promise<number> {
+  const world = new World(seed)
+  const [{ random, engine, clock }, browser] = [world, new Browser(world, script)]
+  const any = <Item>(items: Iterable<Item>): Item | undefined => [...items][random([...items].length || 1)]
+  const inTab = (action: (tab: Tab) => unknown) => () => {
+    const tab = any([...browser.tabs].filter(({ isFrozen }) => !isFrozen))
+    return tab && action(tab)
+  }
+  function openTab() {
+    if (browser.tabs.size >= 4) any(browser.tabs)!.crash()
+    const tab: Tab = browser.open(random(5) ? "ada" : "ben", [any(NAMES)!], seed % 2 ? { user: () => tab.user } : {})
+  }
+  function toggle(tab: Tab) {
+    if (random(4) < tab.queries.size) tab.close(any(tab.queries)!)
+    else tab.query(any(NAMES)!)
+  }
+  /** One tab opens a query just as another closes it. */
+  function handOver(tab: Tab) {
+    const query = any(tab.queries)
+    if (!query) return
+    tab.close(query)
+    inTab((other) => other.query(query.key.match(/\w+$/)![0]))()
+  }
+  /** All tabs freeze just after a change, and a new one resumes from the store, on a node that lags and does not say so. */
+  async function leadFromBehind() {
+    await world.run(400)
+    world.write()
+    await world.run(40)
+    const tabs = [...browser.tabs]
+    for (const tab of tabs) tab.isFrozen = true
+    openTab()
+    await clock.pass(1800)
+    for (const link of [...engine.links]) {
+      link.listen()
+      link.advance((least) => least)
+      for (const frame of link.outgoing) Object.assign(frame, { behind: false })
+      link.deliver()
+    }
+    for (const tab of tabs) tab.wake()
+    await clock.pass(300)
+  }
+  const actions: [number, () => unknown][] = [
+    [24, () => world.write()],
+    [30, () => any(engine.requests)?.answer()],
+    [20, () => any(engine.links)?.listen()],
+    [20, () => any(engine.links)?.advance((least, head) => least + random(head - least + 1))],
+    [30, () => any(engine.links)?.deliver(1 + random(8))],
+    [30, () => clock.pass(random(8) ? random(60) : random(3000))],
+    [8, () => world.run(200 + random(400))],
+    [8, inTab(toggle)],
+    [3, inTab(handOver)],
+    [5, openTab],
+    [1, leadFromBehind],
+    [3, () => any(browser.tabs)?.crash()],
+    [4, inTab((tab) => (tab.isFrozen = true))],
+    [8, () => any(browser.tabs)?.wake()],
+    [2, inTab((tab) => (tab.document.hidden = !tab.document.hidden))],
+    [1, inTab((tab) => browser.tabs.delete(tab) && void tab.client.close())],
+    [1, inTab((tab) => tab.signIn(tab.user === "ada" ? "ben" : "ada"))],
+    [3, () => any(engine.links)?.cut()],
+    [1, () => world.truncate(random(2) ? "a" : "b")],
+    [1, () => browser.records.byOwner.clear()],
+  ]
+  const choices = actions.flatMap(([weight, action]) => Array<() => unknown>(weight).fill(action))
+  try {
+    world.start()
+    for (let tabs = 0; tabs < 3; tabs++) openTab()
+    for (let step = 0; step < 500; step++) {
+      await any(choices)!()
+      await clock.pass(0)
+      world.judge()
+      for (const tab of browser.tabs) tab.judge()
+    }
+    for (const tab of browser.tabs) tab.wake()
+    await browser.agrees(30_000)
+    assert(engine.links.size <= new Set(Array.from(browser.tabs, ({ user }) => user)).size, "a user has two links")
+    await browser.end()
+    await world.end()
+    return world.judged
+  } finally {
+    clock.restore()
+  }
+}
+
+test("every state that a tab shows or saves is the model's at its position", async (t) => {
+  let judged = 0
+  for (const seed of seeds) {
+    judged += await simulate(seed, SCRIPT).catch((cause) => Promise.reject(new Error(`seed ${seed} failed`, { cause })))
+  }
+  t.diagnostic(`${judged} results were judged`)
+  assert(judged > 500 * seeds.length)
+})
+
+const MUTANTS: Record<string, Patch> = {
+  "a tab applies a report from another run": ["follower.ts", "isWelcome && number === 0", "isWelcome"],
+  "a tab takes an earlier state from a new leader": [
+    "follower.ts",
+    "BigInt(resume.cursor!) >= BigInt(own.cursor!)",
+    "true",
+  ],
+  "a tab takes a state that lacks a query which it shows": ["follower.ts", "results.has(key) && !it?.isFinal", "false"],
+  "a tab loses a query that the leader closed as it opened it": ["follower.ts", " && !this.#hasCrossed(report)", ""],
+  "users share tabs": [
+    "keeper.ts",
+    "Session(this.client, this.device, owner,",
+    'Session(this.client, this.device, "rows ada",',
+  ],
+  "a leader that was deposed stays connected": ["session.ts", "this.client.core.isLeading) this", "false) this"],
+  "a change is not saved": ["format.ts", "unsaved.add(row)", ";"],
+  "changes are written to an evicted store": [
+    "writer.ts",
+    "this.#ledger.plan(this.state), head)",
+    "this.#ledger.plan(this.state))",
+  ],
+}
+
+for (const [name, patch] of Object.entries(MUTANTS)) {
+  test(`the simulation fails if ${name}`, async (t) => {
+    const script = await scriptWith([patch])
+    for (const seed of seeds) {
+      const failure = await simulate(seed, script).then(
+        () => undefined,
+        (error: Error) => error,
+      )
+      if (!failure) continue
+      assert(failure instanceof assert.AssertionError, failure)
+      return t.diagnostic(`seed ${seed}: ${failure.message.split("\n")[0]}`)
+    }
+    assert.fail("no seed has noticed")
+  })
+}
+
+/** It begins with a tab of ada's that leads, and one that follows. */
+function tabStory(name: string, tell: (browser: Browser, leader: Tab, follower: Tab) => Promise<void>) {
+  const told = async (world: World) => {
+    const browser = new Browser(world, SCRIPT)
+    const leader = browser.open("ada", ["mine", "least"])
+    await browser.agrees()
+    const follower = browser.open("ada", ["mine", "others"])
+    await browser.agrees()
+    assert.deepEqual([leader.isConnected, follower.isConnected, world.firstSyncs], [true, false, 3])
+    await tell(browser, leader, follower)
+    await browser.end()
+  }
+  story(name, told, { transport: "websocket" })
+}
+
+tabStory("a tab goes on at once when the leader crashes, and downloads nothing", async (browser, leader) => {
+  leader.crash()
+  await browser.agrees(200)
+  assert.equal(browser.world.firstSyncs, 3)
+})
+
+tabStory("a tab goes on within 2 s when the leader freezes, which follows when it wakes", async (browser, leader) => {
+  leader.isFrozen = true
+  await browser.agrees(1900)
+  leader.wake()
+  await browser.agrees()
+  assert.deepEqual([leader.isConnected, browser.world.firstSyncs], [false, 3])
+})
+
+tabStory("a follower that was frozen for long catches up, and deposes nobody", async (browser, leader, follower) => {
+  follower.isFrozen = true
+  for (let rounds = 0; rounds < 30; rounds++) await browser.agrees()
+  follower.wake()
+  await browser.agrees()
+  assert(leader.isConnected)
+})
+
+tabStory("tabs that are offline do not keep deposing each other", async (browser, leader, follower) => {
+  const { clock, engine } = browser.world
+  const holder = () => browser.locks.find(({ name, isHeld }) => isHeld && /^sharedview 1 .*rows/.test(name))?.tab
+  let [changes, last] = [0, holder()]
+  for (let time = 0; time < 120_000; time += 200) {
+    for (const link of [...engine.links]) link.cut()
+    await clock.pass(200)
+    changes += Number(last !== holder())
+    last = holder()
+  }
+  assert(changes <= 2, `the leader changed ${changes} times`)
+  const third = browser.open("ada", ["others"])
+  await clock.pass(100)
+  for (const tab of [leader, follower, third]) for (const { status } of tab.queries) assert.equal(status, "behind")
+  await browser.agrees(2000)
+})
+
+tabStory("a tab with a good token takes over from one whose token has expired", async (browser, ...tabs) => {
+  for (const tab of tabs) tab.crash()
+  browser.open("ada", ["mine"], { token: tokenOf("ada", { exp: Date.now() / 1000 - 1 }) }).judge = () => {}
+  await browser.world.run(3000)
+  browser.open("ada", ["mine"])
+  await browser.agrees(5000)
+})
+
+tabStory("signing out in a follower erases the store, and the leader notices", async (browser, leader, follower) => {
+  leader.user = undefined
+  leader.judge = () => {}
+  await follower.signIn(undefined)
+  await browser.world.clock.pass(200)
+  assert.equal(browser.records.byOwner.size, 0)
+  for (const { rows } of [...leader.queries, ...follower.queries]) assert.deepEqual(rows, [])
+})
+
+tabStory("a tab that stays signed in goes on, and saves nothing again", async (browser, _, follower) => {
+  browser.tabs.delete(follower)
+  void follower.client.close({ erase: true })
+  await browser.agrees(3000)
+  assert.equal(browser.records.byOwner.size, 0)
+})
+
+tabStory("another user's tab shares nothing, and erases only those who have gone", async (browser, ...tabs) => {
+  browser.open("ben", ["mine"])
+  await browser.agrees()
+  assert.deepEqual([browser.world.engine.links.size, browser.records.byOwner.size], [2, 2])
+  for (const tab of tabs) tab.crash()
+  browser.open("ben", ["mine"])
+  await browser.agrees()
+  assert.match([...browser.records.byOwner.keys()].join(), /^(?!.*ada).*ben/)
+})
+
+tabStory("two users whom `user` does not tell apart are told apart by their tokens", async (browser) => {
+  for (const name of ["ada", "ben"]) {
+    browser.open(name, ["mine"], { user: () => "anybody" })
+    await browser.agrees()
+  }
+})
+
+tabStory("a follower's `saved` waits for the leader's write, and fails with it", async (browser, leader, follower) => {
+  leader.crash()
+  const { world, records } = browser
+  await browser.agrees()
+  const { client } = browser.open("ada", ["mine"])
+  await browser.agrees(200)
+  await Promise.all([client.saved(), world.clock.pass(90)])
+  assert(records.only.get("head")!.includes(`"cursor":"${follower.client.position}"`))
+  records.before = () => assert.fail("the disk is full")
+  world.errors.push = () => 0
+  await browser.agrees()
+  await Promise.all([assert.rejects(client.saved(), /disk is full/), world.clock.pass(200)])
+  Reflect.deleteProperty(world.errors, "push")
+})
