@@ -75,6 +75,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [Storms on the wire](storms.md): a large transaction is gzipped once for all its clients, with no compressor for each connection.
 - [Channels](channels.md): many shapes are merged from their ordinary feeds, for about the CPU of one. What a heartbeat costs.
 - [A client of our own](own-client.md): it owns its state and follows five rules, where the old package guessed at another library's.
+- [Saved state and tabs](saved-state.md): checksummed segments for each query, nothing read until the user is known, and tabs that can each lead from memory.
 - [The real clients](clients.md): what four libraries needed, how a first sync confirms a write, and Electric's own test suites.
 - [Adapters](adapters.md): TanStack DB's collections change inside one listener, and the PGlite store keeps its own copy and writes as a replica does.
 - [A second reading of the client](client-second-reading.md): the five rules held, and the faults were in listeners, in changes of user and in who owns a store. Sort keys stay on for every client.

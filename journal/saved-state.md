@@ -1,0 +1,55 @@
+# Saved state and tabs
+
+## The problem
+
+A reload downloaded every query again, and each tab had its own connection. The only store was PGlite, which takes [2.5 s to load 100,000 rows](adapters.md#pglite). The first version landed in `c0d50b98`.
+
+## What is written
+
+Only the last was built. The others were rejected on paper.
+
+| layout | verdict |
+|---|---|
+| A record for each row and membership, behind the existing `Store` | IndexedDB's cost is per record. A store that is given only deltas also cannot refill itself after an eviction, nor leave out a query that does not fit. |
+| Rows hashed into buckets | Each change rewrites a bucket, and the client needs an index from buckets to keys. |
+| One snapshot and a log of deltas | One damaged byte costs every query, and compaction rewrites queries that never change. |
+| **For each query, a base and later segments, under one head with checksums** | A change writes two small records. A row that two queries hold is saved twice. |
+
+The writer reads the client's state, and remembers only which keys differ. Eviction, a failed write, another writer and a new leader then all have one cure: replace everything.
+
+## Whose rows
+
+The older rule showed saved rows if the token had not come in 2 s, and took all users of a cookie for one. Either can show one person another's rows, once a store is as easy as one line.
+So these stores read nothing until the user is known. That is by all the token's lasting claims, since `sub` alone would let two tabs in two organizations share rows. An app whose token needs the network says `user` instead.
+Tokens with a nonce would then change group at every request, and never finish a sync. So new claims for one `sub` make the client lead alone, until they have lasted 5 s.
+
+## Tabs
+
+| question | chosen | rejected |
+|---|---|---|
+| Who has the connection? | The tab with a Web Lock | A SharedWorker, which needs a second bundle, and cannot call the app's `token` or `fetch` |
+| What does a follower get? | The edits that made the leader's delta, which it applies with the same code | Deltas, whose numbers and `before` values would have to be rewritten at each change of leader |
+| How much does it hold? | Everything | Its own queries, after which a new leader would download the others' |
+| Where does a new leader resume? | From its memory | From the store, which is 100 ms older than its screen |
+| How are reports sent? | On a channel for each tab | One channel, on which a frozen tab's queue has no bound |
+| What shuts out a deposed leader? | Nothing. Its states are exact too. | Terms. A follower must refuse an earlier state anyway, and that is enough. |
+
+## Tests
+
+`test/tabs.test.ts` runs a copy of the client for each tab in a model of a browser, with eight planted faults. `test/live/tabs.test.ts` judged 872 rendered and 321 saved states in one run in Chromium. Its full disk is imitated.
+
+- No seed noticed a follower that took an earlier state, since the model's lagging nodes always say that they are behind. It took a step in which all tabs freeze, and a new one resumes from the store on a node that does not.
+- At first every planted fault was "noticed", by timers that the model's crashed tabs had left running. The unpatched run failed the same way, which showed it.
+
+## The back-off
+
+A wait of anything up to 3.2 s made [a change 2.3 s late](promises.md). The mean wait sets the load on the nodes, and the longest sets the lateness, so a full range pays twice. It is needed only at first, to spread clients out.
+These figures are from drawing the waits of 150,000 clients, scaled to 1.5 million. No fleet was run.
+
+| wait | latest after an outage of 12 s | attempts a second then | latest after 60 s | attempts a second then |
+|---|--:|--:|--:|--:|
+| 0 to 3.2 s, as before | 3.2 s, and 14% over 2 s | 0.9 million | 3.2 s | 0.9 million |
+| 0 to 1.25 s | 1.25 s | 2.3 million | 1.25 s | 2.3 million |
+| **0.75 to 1.25 s, and after 15 s 1.35 to 1.85 s** | 1.25 s | 1.5 million | 1.85 s | 0.9 million |
+
+So a short outage does end with 60% more attempts a second. No schedule has everybody back in 1.25 s with under 1.2 million.
