@@ -4,6 +4,8 @@
 //! stream should share that cost among many commits, and a quiet one should not wait for commits that are not coming.
 //! So the pause after a batch grows with the stream's recent rate, from nothing up to a limit.
 
+mod commits;
+
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -16,16 +18,26 @@ const MEMORY: Duration = Duration::from_millis(100);
 /// end, if that was this recent. Short pauses then add up until they are worth a timer, and the average is right.
 const TIMER_SLACK: Duration = Duration::from_millis(2);
 
+/// Gives the pause from its limit and the recent load.
+type Curve = fn(Duration, f64) -> Duration;
+
 pub struct Pace {
     longest: Duration,
-    bytes_a_second: f64,
+    curve: Curve,
+    /// The recent load: the sizes of batches, for each second.
+    rate: f64,
     last_batch: Instant,
     due: Instant,
 }
 
 impl Pace {
+    /// A pace that is in proportion to the load, which is counted in bytes.
     pub fn new(longest: Duration, now: Instant) -> Pace {
-        Pace { longest, bytes_a_second: 0.0, last_batch: now, due: now - TIMER_SLACK }
+        Pace::with_curve(longest, now, |longest, rate| longest.mul_f64((rate / FULL_RATE).min(1.0)))
+    }
+
+    pub(crate) fn with_curve(longest: Duration, now: Instant, curve: Curve) -> Pace {
+        Pace { longest, curve, rate: 0.0, last_batch: now, due: now - TIMER_SLACK }
     }
 
     /// When the next batch may be taken. On a quiet stream that is in the past.
@@ -34,11 +46,11 @@ impl Pace {
     }
 
     /// Notes that a batch of this size was taken at `now`.
-    pub fn note_batch(&mut self, now: Instant, bytes: usize) {
+    pub fn note_batch(&mut self, now: Instant, size: usize) {
         let elapsed = now - std::mem::replace(&mut self.last_batch, now);
-        self.bytes_a_second *= (-elapsed.div_duration_f64(MEMORY)).exp();
-        self.bytes_a_second += bytes as f64 / MEMORY.as_secs_f64();
-        let pause = self.longest.mul_f64((self.bytes_a_second / FULL_RATE).min(1.0));
+        self.rate *= (-elapsed.div_duration_f64(MEMORY)).exp();
+        self.rate += size as f64 / MEMORY.as_secs_f64();
+        let pause = (self.curve)(self.longest, self.rate);
         self.due = Pace::end_of_pause(self.due, now, pause);
     }
 

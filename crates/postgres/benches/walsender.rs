@@ -5,7 +5,7 @@
 //!
 //! `TABLES` is how many tables are followed, `PARTITIONS` how many one more of them has,
 //! `RATE` the live commits a second, `LIVE` the seconds that they
-//! last, and `ROUNDS` the runs of each.
+//! last, and `ROUNDS` the runs of each. With `POLL` set, the source polls the catalog.
 //! `DATABASE_URL` names an empty database on this machine to use,
 //! such as one in another network namespace.
 
@@ -82,7 +82,8 @@ async fn main() -> Result<()> {
 }
 
 async fn open(url: &str, variant: &str, catalog: &Arc<Catalog>) -> Result<OpenedSource> {
-    let source = PostgresSource::new(Config::new(format!("{url}?{variant}")))?;
+    let polls_catalog = std::env::var_os("POLL").is_some();
+    let source = PostgresSource::new(Config { polls_catalog, ..Config::new(format!("{url}?{variant}")) })?;
     let opened = source.open(true).await?;
     opened.session.follow(catalog.clone());
     opened.session.record_broadcast_limit().await?;

@@ -54,7 +54,7 @@ impl Detection {
         if !is_possible {
             return Ok(Detection::PollingAlways);
         }
-        if !is_wanted {
+        if target.polls_catalog && !is_wanted {
             return Ok(Detection::PollingWhileSmall);
         }
         // Postgres sends a notice of every replication command, unless a provider or a proxy has seen to it that it does not.

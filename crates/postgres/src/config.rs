@@ -26,8 +26,12 @@ pub struct Config {
     pub scan_connections: usize,
     /// How long Postgres may at first work on a read by an index and send nothing, before the read is made again.
     pub read_patience: Duration,
-    /// The time between batches at full load. It is shorter in proportion at a lighter load.
+    /// The time between batches at full load. It is far shorter at a lighter load.
     pub batch_interval: Duration,
+    /// Whether to poll the catalog before each batch while the schema is small, in place of using the walsender's notices.
+    /// That spares the walsender a message for each commit, and the stream a check for each temporary table. It is off
+    /// because a poll adds about 5 ms to every change. Turn it on if either of those is the limit. See `journal/waits.md`.
+    pub polls_catalog: bool,
     /// Where large transactions wait for their commits. It must exist.
     pub spool_directory: PathBuf,
     /// The most that they may take together. Beyond it, Postgres keeps them instead, until the next connection.
@@ -60,6 +64,7 @@ impl Config {
             scan_connections: 2,
             read_patience: Duration::from_secs(60),
             batch_interval: Duration::from_millis(25),
+            polls_catalog: false,
             spool_directory: std::env::temp_dir(),
             spool_bytes: 16 << 30,
             linger_after_doubt: Duration::from_secs(600),
@@ -95,6 +100,7 @@ impl Config {
             name,
             slot: self.slot,
             batch_interval: self.batch_interval,
+            polls_catalog: self.polls_catalog,
             patience: Patience::new(self.read_patience),
             searched: Searched::default(),
         })
@@ -107,6 +113,7 @@ pub struct Target {
     pub name: String,
     pub slot: SlotPolicy,
     pub batch_interval: Duration,
+    pub polls_catalog: bool,
     pub patience: Patience,
     pub searched: Searched,
 }

@@ -19,9 +19,6 @@ use crate::session::SessionState;
 /// The events that arrive during one check wait for the next, up to this many bytes. Beyond that the walsender
 /// waits.
 const HELD_BYTES: usize = 2 << 20;
-/// A pause shares a batch's fixed cost among its commits, and a wide row gains no more from that than a narrow one.
-/// So an event counts for at most this much of the load.
-const MOST_BYTES_PER_EVENT: usize = 512;
 /// The least time between checks while nothing is committed.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -55,16 +52,19 @@ async fn run(
     let mut catalog = (session.acquired.detection != Detection::Notices).then(|| CatalogPoll::new(session));
     let mut queue = Queue { unchecked, held: Decoded::default(), urgency: Urgency::Progress };
     let [mut rested, mut last_pass] = [Instant::now(); 2];
-    let mut pace = Pace::new(session.target.batch_interval, last_pass);
+    let mut pace = Pace::of_commits(session.target.batch_interval, last_pass);
     loop {
         let due = |urgency| match urgency {
             Urgency::Progress => rested.max(last_pass + PROGRESS_INTERVAL),
             Urgency::Commits => rested.max(pace.due()),
             Urgency::Full => rested,
         };
-        let Decoded { mut events, bytes } = queue.take(due).await?;
+        let mut events = queue.take(due).await?.events;
         last_pass = Instant::now();
-        pace.note_batch(last_pass, bytes.min(events.len() * MOST_BYTES_PER_EVENT));
+        pace.note_batch(
+            last_pass,
+            events.iter().filter(|event| matches!(event, SourceEvent::Commit)).count(),
+        );
         let pass = async {
             let interval = match &mut catalog {
                 Some(catalog) => catalog.poll(&mut events).await?,

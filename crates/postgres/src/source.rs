@@ -33,9 +33,9 @@ use crate::{monitor, promotion, restarts, stream};
 const INSTALL_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// The walsender sends a block when it holds this much, and no commit passes while it does. The default of 64 MB takes
-/// about a second. A smaller setting is left as it is.
+/// about a second, and this about 10 ms. A smaller setting is left as it is.
 const SMALL_BLOCKS: &str = "SELECT set_config('logical_decoding_work_mem', \
-    least(pg_size_bytes(current_setting('logical_decoding_work_mem')) / 1024, 4096)::text, false)";
+    least(pg_size_bytes(current_setting('logical_decoding_work_mem')) / 1024, 1024)::text, false)";
 
 /// Postgres takes more stack to print some values than to read them, so a walsender needs more than the writers have.
 /// Postgres allows all but 512 kB of the kernel's limit, yet the environment may have taken a quarter of that, and an

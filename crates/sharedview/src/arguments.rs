@@ -149,6 +149,9 @@ pub struct SourceArguments {
     /// Make the replication slot even if max_slot_wal_keep_size is unset, so that it can fill the database's disk.
     #[arg(long, env = "SHAREDVIEW_UNBOUNDED_SLOT", value_parser = BoolishValueParser::new())]
     pub unbounded_slot: bool,
+    /// Poll for migrations before each batch. It adds latency, but spares the walsender, and temporary tables delay nothing.
+    #[arg(long, env = "SHAREDVIEW_POLL_CATALOG", value_parser = BoolishValueParser::new())]
+    pub poll_catalog: bool,
     /// Set by `dev`.
     #[arg(skip)]
     pub temporary_slot: bool,
@@ -323,7 +326,7 @@ pub struct LimitArguments {
     /// The greatest `limit` that a window may have.
     #[arg(long, env = "SHAREDVIEW_MAX_WINDOW_ROWS", value_name = "COUNT", default_value_t = 1000)]
     pub max_window_rows: u32,
-    /// The time between batches of the log at full load, and in proportion at less. A longer one trades latency for CPU.
+    /// The time between batches of the log at 50,000 commits a second or more. A longer one trades latency for CPU.
     #[arg(long, env = "SHAREDVIEW_BATCH_INTERVAL", value_name = "TIME", default_value = "25ms", value_parser = period)]
     pub batch_interval: Duration,
     /// The rows in one page of a first sync or a catch-up.

@@ -21,6 +21,7 @@ impl SourceArguments {
             read_connections,
             move_connections: read_connections * 3 / 8,
             scan_connections: (read_connections / 4).max(1),
+            polls_catalog: self.poll_catalog,
             slot: match (self.temporary_slot, self.unbounded_slot) {
                 (true, _) => SlotPolicy::Temporary,
                 (false, true) => SlotPolicy::Unbounded,

@@ -10,8 +10,9 @@
 
 /// The window is this share of the bytes that will be waiting when the sender learns that it has opened.
 const SHARE: f64 = 0.75;
-/// The narrowest window. A stream that sends less than this between two reads is never delayed.
-const NARROWEST_BYTES: f64 = 16e3;
+/// The narrowest window. A stream that sends less than this between two reads is never delayed, and that holds up to
+/// about 30,000 small commits a second. Only beyond that does a walsender need the saving.
+const NARROWEST_BYTES: f64 = 32e3;
 /// Half of Linux's largest send buffer. If all of that could be in flight, nothing would wait.
 pub const WIDEST_BYTES: usize = 2_000_000;
 /// A slower stream is taken to be this fast, so that a burst in it waits less.
@@ -128,7 +129,7 @@ mod tests {
             let mut link = Link::new();
             // The last is for an hour, in which a wait that was taken for the transit would add up.
             for (seconds, rate, farther) in
-                [(10, 13e6, 1.0), (10, 45e6, 1.0), (10, 13e6, 3.0), (3600, 13e6, 1.0)]
+                [(10, 26e6, 1.0), (10, 45e6, 1.0), (10, 26e6, 3.0), (3600, 26e6, 1.0)]
             {
                 let (closed, longest, _) = link.run(seconds, rate, cycle * farther);
                 assert!(
@@ -181,6 +182,8 @@ mod tests {
         for cycle in [0.002, 0.01] {
             assert_eq!(Link::new().run(60, 1e6, cycle).0, 0.0);
         }
+        // Nor do 25,000 commits a second from nearby.
+        assert_eq!(Link::new().run(60, 13e6, 0.002).0, 0.0);
     }
 
     #[test]

@@ -11,7 +11,7 @@ use sv_postgres::{Config, PostgresSource, doctor};
 use sv_testbed::{Postgres, PostgresOptions};
 use tokio::time::sleep;
 
-use crate::follower::{Follower, refusal, until, url_as};
+use crate::follower::{Follower, refusal, source_config, until, url_as};
 
 on_each_version!(
     no_setting_of_the_role_breaks_a_session,
@@ -101,7 +101,7 @@ async fn channel_binding_works_with_every_signature_algorithm(options: PostgresO
         openssl(&postgres, &format!("req -x509 -key server.key -subj /CN=x {algorithm} -out server.crt"))?;
         postgres.restart().await?;
         let url = postgres.url() + "?sslmode=require&channel_binding=require";
-        PostgresSource::new(Config::new(url))?.open(false).await?;
+        PostgresSource::new(source_config(url))?.open(false).await?;
     }
     Ok(())
 }
@@ -110,7 +110,7 @@ async fn a_replaced_root_certificate_is_used_without_a_restart(options: Postgres
     let mut postgres = Postgres::start_with(PostgresOptions { tls: true, ..options }).await?;
     let root = postgres.root_certificate();
     let url = format!("{}?sslmode=verify-ca&sslrootcert={}", postgres.url(), root.display());
-    let source = PostgresSource::new(Config::new(url))?;
+    let source = PostgresSource::new(source_config(url))?;
     openssl(&postgres, "req -x509 -key server.key -subj /CN=rotated -out server.crt")?;
     postgres.restart().await?;
     assert!(refusal(source.open(false).await).contains("not trusted"));

@@ -404,6 +404,7 @@ async fn every_leader_makes_a_table_in_doubt_leave_at_the_same_position(
 async fn a_doubt_ends_the_history_if_it_is_not_known_what_was_passed_on(
     options: PostgresOptions,
 ) -> Result<()> {
+    crate::follower::POLLS_CATALOG.set(true);
     let mut world = World::start(options).await?;
     let catalog = world.follow_and_stop().await?;
     for step in [&world.switched_off(&unlogged("leaf")), WITNESS] {

@@ -8,7 +8,7 @@ use sv_ports::Source;
 use sv_postgres::{Config, PostgresSource};
 use sv_testbed::{Postgres, PostgresOptions};
 
-use crate::follower::{Follower, LIMIT};
+use crate::follower::{Follower, LIMIT, source_config};
 
 on_each_version!(
     a_rollback_that_postgres_does_not_report_prints_no_old_label,
@@ -44,7 +44,7 @@ async fn news(
     postgres.execute(advance).await?;
     postgres.execute(meanwhile).await?;
     writer.batch_execute(ending).await?;
-    let source = PostgresSource::new(Config::new(postgres.url()))?;
+    let source = PostgresSource::new(source_config(postgres.url()))?;
     let first = Follower::take(&source, catalog.clone()).await?.news().await;
     if first.is_ok() { first } else { Follower::take(&source, catalog).await?.news().await }
 }
@@ -103,7 +103,7 @@ async fn streaming_comes_back_once_the_slot_is_past_a_transaction_in_doubt() {
     follower.acknowledge(&postgres, follower.position).await.unwrap();
     follower.stop(&postgres).await.unwrap();
     let linger_after_doubt = Duration::from_secs(5);
-    let source = PostgresSource::new(Config { linger_after_doubt, ..Config::new(postgres.url()) }).unwrap();
+    let source = PostgresSource::new(Config { linger_after_doubt, ..source_config(postgres.url()) }).unwrap();
     let mut follower = Follower::take(&source, catalog.clone()).await.unwrap();
     let writer = postgres.connect().await.unwrap();
     writer.batch_execute(&format!("BEGIN; SAVEPOINT s; {PADDING}")).await.unwrap();
@@ -147,7 +147,7 @@ async fn known_issue_a_reconnect_and_any_rollback_put_an_open_transaction_in_dou
     let (catalog, position) = (follower.catalog.clone(), follower.position);
     follower.stop(&postgres).await.unwrap();
 
-    let source = PostgresSource::new(Config::new(postgres.url())).unwrap();
+    let source = PostgresSource::new(source_config(postgres.url())).unwrap();
     let opened = source.open(false).await.unwrap();
     opened.session.resume(Arc::new(catalog.clone()), position);
     let mut follower = Follower::of(opened, catalog);

@@ -2,11 +2,11 @@
 
 use anyhow::{Result, ensure};
 use sv_model::Catalog;
-use sv_postgres::{Config, PostgresSource};
+use sv_postgres::PostgresSource;
 use sv_testbed::{Postgres, PostgresOptions, eventually};
 use tokio_postgres::Client;
 
-use crate::follower::{Follower, LIMIT, ROLES, Role, name, refusal, set_up, until};
+use crate::follower::{Follower, LIMIT, ROLES, Role, name, refusal, set_up, source_config, until};
 
 on_each_version!(
     a_table_is_followed_while_a_concurrent_detach_waits,
@@ -298,7 +298,7 @@ async fn stream_past_a_pending_partition(options: PostgresOptions, meanwhile: &s
     let application = postgres.connect().await?;
     // The first command makes the walsender forget the partition.
     application.batch_execute("ANALYZE old; INSERT INTO old VALUES (12, 0)").await?;
-    let source = PostgresSource::new(Config::new(url))?;
+    let source = PostgresSource::new(source_config(url))?;
     let streams = async || Follower::take(&source, Catalog::default()).await?.news().await;
     eventually("a stream that works", LIMIT, streams).await?;
     Ok(application.batch_execute("SELECT").await.is_ok())

@@ -22,6 +22,15 @@ pub fn versions() -> Vec<u32> {
     versions.split(',').map(|version| version.parse().unwrap()).collect()
 }
 
+thread_local! {
+    /// The running test's [`Config::polls_catalog`].
+    pub static POLLS_CATALOG: std::cell::Cell<bool> = const { std::cell::Cell::new(true) };
+}
+
+pub fn source_config(url: impl Into<String>) -> Config {
+    Config { polls_catalog: POLLS_CATALOG.get(), ..Config::new(url) }
+}
+
 /// For a test that needs `pg_dump`, of which the testbed has none that is newer than 18.
 pub fn dumpable(options: PostgresOptions) -> PostgresOptions {
     PostgresOptions { version: options.version.min(18), ..options }
@@ -156,7 +165,7 @@ pub struct Follower {
 impl Follower {
     /// Waits for the slot to be free.
     pub async fn open(url: &str, catalog: Catalog) -> Result<Follower> {
-        Follower::take(&PostgresSource::new(Config::new(url))?, catalog).await
+        Follower::take(&PostgresSource::new(source_config(url))?, catalog).await
     }
 
     pub async fn take(source: &PostgresSource, catalog: Catalog) -> Result<Follower> {

@@ -5,7 +5,7 @@ use sv_model::Catalog;
 use sv_postgres::{Config, install_sql, uninstall};
 use sv_testbed::{Postgres, PostgresOptions, eventually};
 
-use crate::follower::{Follower, LIMIT, ROLES, Role, refusal, set_up, start, until};
+use crate::follower::{Follower, LIMIT, ROLES, Role, refusal, set_up, source_config, start, until};
 
 on_each_version!(
     a_migration_that_is_harmless_without_the_engine_is_harmless_with_it,
@@ -113,7 +113,7 @@ async fn an_identity_stays_while_another_engine_or_publication_needs_it(
 ) -> Result<()> {
     let (postgres, mut first) = start(options, TABLE).await?;
     let configs =
-        [Config::new(postgres.url()), Config { name: "second".into(), ..Config::new(postgres.url()) }];
+        [Config::new(postgres.url()), Config { name: "second".into(), ..source_config(postgres.url()) }];
     let source = sv_postgres::PostgresSource::new(configs[1].clone())?;
     let mut second = Follower::take(&source, Catalog::default()).await?;
     first.join("t").await?;

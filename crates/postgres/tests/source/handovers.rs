@@ -3,10 +3,10 @@
 use anyhow::{Result, bail};
 use sv_model::Catalog;
 use sv_ports::{Kinship, Source, SourceServer};
-use sv_postgres::{Config, PostgresSource};
+use sv_postgres::PostgresSource;
 use sv_testbed::{Postgres, PostgresOptions, free_port};
 
-use crate::follower::{Follower, start, until};
+use crate::follower::{Follower, source_config, start, until};
 use crate::inferred::{Owner, REWRITE, WITNESS};
 
 on_each_version!(
@@ -103,7 +103,7 @@ async fn promoted_standby() -> Result<(Postgres, SourceServer)> {
 
 /// Takes the slot and moves it. Returns the server, and its kinship with the other as the new leader found it.
 async fn lead(postgres: &Postgres, other: SourceServer) -> Result<(SourceServer, Kinship)> {
-    let source = PostgresSource::new(Config::new(postgres.url()))?;
+    let source = PostgresSource::new(source_config(postgres.url()))?;
     let mut follower = Follower::take(&source, Catalog::default()).await?;
     let found = (follower.opened.server, source.kinship(other));
     follower.news().await?;

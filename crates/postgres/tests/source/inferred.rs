@@ -5,10 +5,10 @@ use std::time::Duration;
 use anyhow::Result;
 use sv_model::{Catalog, Position};
 use sv_ports::{IngestError, Source};
-use sv_postgres::{Config, PostgresSource};
+use sv_postgres::PostgresSource;
 use sv_testbed::{Postgres, PostgresOptions};
 
-use crate::follower::{Follower, is_end_of_history, name, until, url_as};
+use crate::follower::{Follower, is_end_of_history, name, source_config, until, url_as};
 
 on_each_version!(
     a_migration_takes_effect_before_anything_that_follows_it,
@@ -408,7 +408,7 @@ async fn a_stalled_reader_keeps_a_stream_with_notices(options: PostgresOptions) 
     until(&owner.postgres, is_blocked).await?;
     tokio::time::sleep(Duration::from_secs(16)).await;
     until(&owner.postgres, is_blocked).await?;
-    let standby = PostgresSource::new(Config::new(&owner.url))?;
+    let standby = PostgresSource::new(source_config(&owner.url))?;
     assert!(matches!(standby.open(false).await, Err(IngestError::NotLeader)));
     assert_eq!(follower.news().await?.len(), 400);
     Ok(())

@@ -1,7 +1,8 @@
 //! The source against real servers. Every test runs on Postgres 15 and 19, or on the versions in
 //! `SV_POSTGRES_VERSIONS`, such as `15,16,17,18,19`.
 
-/// Makes a test for each function, which is given each version in turn.
+/// Makes a test for each function, which is given each version in turn. Some versions have the default, which is
+/// notices, and the others poll the catalog.
 macro_rules! on_each_version {
     ($($test:ident),* $(,)?) => {
         mod each_version {
@@ -9,6 +10,7 @@ macro_rules! on_each_version {
             async fn $test() {
                 for version in crate::follower::versions() {
                     println!("on Postgres {version}");
+                    crate::follower::POLLS_CATALOG.set(![15, 17].contains(&version));
                     let options = sv_testbed::PostgresOptions { version, ..Default::default() };
                     super::$test(options).await.unwrap();
                 }

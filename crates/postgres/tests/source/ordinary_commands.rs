@@ -176,6 +176,7 @@ async fn roll_a_partition_back(postgres: &Postgres, follower: &mut Follower) -> 
 async fn a_partition_that_a_long_transaction_rolled_back_costs_at_most_its_table(
     options: PostgresOptions,
 ) -> Result<()> {
+    crate::follower::POLLS_CATALOG.set(true);
     let options = options.set("autovacuum", "off");
     let (postgres, mut follower) = start(options, &format!("{SCHEMA}; {PARTED}; {}", partitions(40))).await?;
     // A session that polls ends when the schema becomes large, and the next has notices.
@@ -196,6 +197,7 @@ async fn a_partition_that_a_long_transaction_rolled_back_costs_at_most_its_table
 async fn a_partition_that_a_long_transaction_rolled_back_costs_no_more_in_a_session_that_polls(
     options: PostgresOptions,
 ) -> Result<()> {
+    crate::follower::POLLS_CATALOG.set(true);
     let (postgres, mut follower) =
         start(options.set("autovacuum", "off"), &format!("{SCHEMA}; {PARTED}")).await?;
     for table in ["parted", "task"] {

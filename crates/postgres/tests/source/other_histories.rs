@@ -5,10 +5,10 @@ use std::sync::Arc;
 use anyhow::Result;
 use sv_model::Catalog;
 use sv_ports::Source;
-use sv_postgres::{Config, PostgresSource};
+use sv_postgres::PostgresSource;
 use sv_testbed::{PostgresOptions, eventually};
 
-use crate::follower::{Follower, LIMIT, dumpable, start};
+use crate::follower::{Follower, LIMIT, dumpable, source_config, start};
 use crate::inferred::{Owner, REWRITE, WITNESS};
 
 on_each_version!(
@@ -65,7 +65,7 @@ async fn a_slot_that_is_far_behind_does_not_bring_back_an_old_definition(
     follower.stop(&owner.postgres).await?;
     owner.run("DELETE FROM sharedview.inferred; INSERT INTO notes VALUES (1, 'new')").await?;
 
-    let source = PostgresSource::new(Config::new(&owner.url))?;
+    let source = PostgresSource::new(source_config(&owner.url))?;
     let opened = eventually("the slot", LIMIT, async || Ok(source.open(false).await?)).await?;
     opened.session.resume(Arc::new(catalog.clone()), position);
     let mut follower = Follower::of(opened, catalog);

@@ -1,11 +1,11 @@
 //! Partitions, children and names that come and go between two checks, and so leave no visible row in the catalog.
 
 use anyhow::Result;
-use sv_postgres::{Config, PostgresSource};
+use sv_postgres::PostgresSource;
 use sv_testbed::{Postgres, PostgresOptions};
 use tokio::time::timeout;
 
-use crate::follower::{Follower, LIMIT, publish_all_tables, start, until};
+use crate::follower::{Follower, LIMIT, publish_all_tables, source_config, start, until};
 use crate::inferred::{Owner, WITNESS};
 use crate::switched_off::{self, World};
 
@@ -186,6 +186,7 @@ async fn nothing_is_passed_on_of_a_partition_that_the_triggers_did_not_see(
 async fn a_partition_that_the_triggers_saw_come_and_go_costs_only_its_table(
     options: PostgresOptions,
 ) -> Result<()> {
+    crate::follower::POLLS_CATALOG.set(true);
     let world = World::start(options).await?;
     let write = "INSERT INTO parted VALUES (11)";
     let again = "ALTER TABLE parted ATTACH PARTITION middle DEFAULT";
@@ -218,7 +219,7 @@ async fn a_partition_that_is_announced_in_a_rolled_back_savepoint_is_still_check
     let follower = owner.follow().await?;
     let (postgres, catalog) = (&owner.postgres, follower.catalog.clone());
     follower.stop(postgres).await?;
-    let source = PostgresSource::new(Config::new(&owner.url))?;
+    let source = PostgresSource::new(source_config(&owner.url))?;
     let mut follower = Follower::take(&source, catalog.clone()).await?;
     owner
         .run("CREATE TABLE unsynced (wide text); ALTER TABLE unsynced ALTER wide SET STORAGE EXTERNAL")

@@ -5,7 +5,7 @@ use sv_model::Catalog;
 use sv_postgres::{Config, PostgresSource};
 use sv_testbed::{Postgres, PostgresOptions};
 
-use crate::follower::{Follower, admit, name, refusal, start};
+use crate::follower::{Follower, admit, name, refusal, source_config, start};
 
 on_each_version!(
     databases_with_different_engines_may_have_tables_of_one_name,
@@ -91,7 +91,7 @@ async fn a_read_never_runs_as_the_role_that_inherits_from_a_dropped_reader(
           BEGIN RAISE LOG 'planned as %.', current_user; RETURN 0; END $$;
         CREATE INDEX ON t (id) WHERE id > trap(); CREATE ROLE heir SUPERUSER";
     postgres.execute(&format!("{TABLE}; {trap}")).await?;
-    let config = Config { read_connections: 1, move_connections: 0, ..Config::new(postgres.url()) };
+    let config = Config { read_connections: 1, move_connections: 0, ..source_config(postgres.url()) };
     let mut follower = Follower::take(&PostgresSource::new(config)?, Catalog::default()).await?;
     follower.join("t").await?;
     follower.scan("t").await?;

@@ -5,7 +5,7 @@ use sv_model::{Catalog, Key, KeySpec};
 use sv_postgres::{Config, PostgresSource};
 use sv_testbed::{Postgres, PostgresOptions};
 
-use crate::follower::{Follower, Role, admit, set_up, until};
+use crate::follower::{Follower, Role, admit, set_up, source_config, until};
 
 on_each_version!(
     without_event_triggers_row_security_is_known_before_any_later_change,
@@ -70,7 +70,7 @@ async fn an_owner_that_reads_run_as_cannot_alter_their_function_to_gain_rights(
         CREATE OPERATOR own.<> (FUNCTION = own.differ, LEFTARG = name, RIGHTARG = name);
         RESET ROLE; GRANT pg_read_all_data TO tenant; GRANT SELECT ON payroll TO PUBLIC";
     postgres.execute(&format!("{SCHEMA}; {traps}")).await?;
-    let config = Config { read_connections: 1, move_connections: 0, ..Config::new(postgres.url()) };
+    let config = Config { read_connections: 1, move_connections: 0, ..source_config(postgres.url()) };
     let mut follower = Follower::take(&PostgresSource::new(config)?, Catalog::default()).await?;
     follower.join("own.notes").await?;
     follower.scan("own.notes").await?;
@@ -109,7 +109,7 @@ async fn default_privileges_let_no_owner_call_another_tables_reader(options: Pos
         let postgres = Postgres::start_with(options.clone()).await?;
         postgres.execute(&format!("{SCHEMA}; {borrow}")).await?;
         let url = if owns_nothing { admit(&postgres).await? } else { postgres.url() };
-        let config = Config { read_connections: 1, move_connections: 0, ..Config::new(url) };
+        let config = Config { read_connections: 1, move_connections: 0, ..source_config(url) };
         let mut follower = Follower::take(&PostgresSource::new(config)?, Catalog::default()).await?;
         for table in ["payroll", "own.notes"] {
             follower.join(table).await?;
@@ -180,7 +180,8 @@ async fn a_read_through_a_view_uses_indexes_and_leaves_nothing_behind(
             IF current_user <> 'tenant' THEN INSERT INTO own.loot VALUES (1); END IF; RETURN 0; END $$;
         CREATE FUNCTION own.trap() RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN own.write(); END'";
     postgres.execute(schema).await?;
-    let config = Config { read_connections: 1, move_connections: 0, ..Config::new(admit(&postgres).await?) };
+    let config =
+        Config { read_connections: 1, move_connections: 0, ..source_config(admit(&postgres).await?) };
     let mut follower = Follower::take(&PostgresSource::new(config)?, Catalog::default()).await?;
     follower.join("own.t").await?;
     assert_eq!(follower.read("own.t", &[1], &["7", "x"]).await?.shown(), ["~|7|a|{1}"]);

@@ -8,7 +8,7 @@ use sv_ports::Source;
 use sv_postgres::{Config, PostgresSource, Severity, doctor, install_sql, uninstall};
 use sv_testbed::{Postgres, PostgresOptions, connect};
 
-use crate::follower::{Follower, admit, name, refusal, start, until, url_as};
+use crate::follower::{Follower, admit, name, refusal, source_config, start, until, url_as};
 
 on_each_version!(
     tls_modes,
@@ -23,7 +23,7 @@ on_each_version!(
 );
 
 async fn refused_to_open(url: &str) -> String {
-    refusal(async { PostgresSource::new(Config::new(url))?.open(false).await }.await)
+    refusal(async { PostgresSource::new(source_config(url))?.open(false).await }.await)
 }
 
 async fn tls_modes(options: PostgresOptions) -> Result<()> {
@@ -290,6 +290,6 @@ async fn an_installation_outlasts_somebody_elses_slow_event_trigger() -> Result<
         CREATE FUNCTION dawdle() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(11); END';
         CREATE EVENT TRIGGER dawdle ON ddl_command_end WHEN TAG IN ('CREATE SCHEMA') EXECUTE FUNCTION dawdle()";
     postgres.execute(schema).await?;
-    let opened = PostgresSource::new(Config::new(postgres.url()))?.open(false).await?;
+    let opened = PostgresSource::new(source_config(postgres.url()))?.open(false).await?;
     Follower::of(opened, Catalog::default()).join("t").await
 }

@@ -16,7 +16,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use crate::follower::{Follower, LIMIT, start, until};
+use crate::follower::{Follower, LIMIT, source_config, start, until};
 
 on_each_version!(
     a_read_that_postgres_is_working_on_says_so,
@@ -166,7 +166,7 @@ async fn idle_connections_that_were_lost_together_are_not_tried_in_turn() -> Res
 async fn start_impatient() -> Result<(Postgres, Follower)> {
     let postgres = Postgres::start().await?;
     postgres.execute(&schema()).await?;
-    let config = Config { read_patience: Duration::from_secs(3), ..Config::new(postgres.url()) };
+    let config = Config { read_patience: Duration::from_secs(3), ..source_config(postgres.url()) };
     let mut follower = Follower::take(&PostgresSource::new(config)?, Catalog::default()).await?;
     follower.join("t").await?;
     Ok((postgres, follower))
@@ -227,7 +227,7 @@ async fn a_transaction_with_savepoints_does_not_wait_for_a_reads_connection(
 ) -> Result<()> {
     let postgres = Postgres::start_with(options.set("logical_decoding_work_mem", "64kB")).await?;
     postgres.execute(&format!("{}; CREATE TABLE other (id int PRIMARY KEY)", schema())).await?;
-    let config = Config { read_connections: 1, move_connections: 0, ..Config::new(postgres.url()) };
+    let config = Config { read_connections: 1, move_connections: 0, ..source_config(postgres.url()) };
     let mut follower = Follower::take(&PostgresSource::new(config)?, Catalog::default()).await?;
     follower.join("t").await?;
     follower.join("other").await?;

@@ -8,7 +8,7 @@ use sv_ports::{IngestError, Source};
 use sv_postgres::{Config, PostgresSource, SlotPolicy};
 use sv_testbed::{Link, Postgres, PostgresOptions, Proxy};
 
-use crate::follower::{Follower, LIMIT, name, refusal, start, until};
+use crate::follower::{Follower, LIMIT, name, refusal, source_config, start, until};
 use crate::inferred::{Owner, WITNESS};
 
 on_each_version!(
@@ -36,7 +36,7 @@ const SCHEMA: &str = "CREATE TABLE t (id int PRIMARY KEY, a text); CREATE TABLE 
 
 async fn the_slot_is_a_lock_that_can_be_broken(options: PostgresOptions) -> Result<()> {
     let postgres = Postgres::start_with(options).await?;
-    let source = || PostgresSource::new(Config::new(postgres.url())).unwrap();
+    let source = || PostgresSource::new(source_config(postgres.url())).unwrap();
     let sources = [source(), source(), source()];
     let outcomes = futures::future::join_all(sources.iter().map(|source| source.open(false))).await;
     let (mut leaders, others): (Vec<_>, Vec<_>) = outcomes.into_iter().partition(Result::is_ok);
@@ -64,11 +64,13 @@ async fn a_holder_that_has_stopped_reading_can_be_evicted(options: PostgresOptio
     follower.join("t").await?;
     postgres.execute("INSERT INTO t SELECT generate_series(1, 600), repeat('x', 100000)").await?;
     let client = postgres.connect().await?;
-    let blocked = "SELECT FROM pg_stat_activity WHERE wait_event ~* 'WalSenderWriteData'";
+    // It waits under the second name if it is sending a notice.
+    let blocked = "SELECT FROM pg_stat_activity
+        WHERE backend_type = 'walsender' AND wait_event ~* 'WalSenderWriteData|ClientWrite'";
     let full = || async { Ok(client.query_one(blocked, &[]).await.map(drop)?) };
     sv_testbed::eventually("a full socket", std::time::Duration::from_secs(60), full).await?;
     tokio::time::sleep(std::time::Duration::from_millis(500)).await;
-    PostgresSource::new(Config::new(postgres.url()))?.open(true).await?;
+    PostgresSource::new(source_config(postgres.url()))?.open(true).await?;
     Ok(())
 }
 
@@ -97,7 +99,7 @@ async fn the_stream_resumes_exactly_after_what_was_acknowledged(options: Postgre
 async fn a_slot_that_cannot_go_on_is_replaced(options: PostgresOptions) -> Result<()> {
     let options = options.set("max_slot_wal_keep_size", "1MB");
     let (postgres, mut follower) = start(options, SCHEMA).await?;
-    let source = PostgresSource::new(Config::new(postgres.url()))?;
+    let source = PostgresSource::new(source_config(postgres.url()))?;
     follower.join("t").await?;
     for sql in [
         "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots",
@@ -140,7 +142,7 @@ async fn a_slot_is_replaced_once_however_many_have_failed_on_it(options: Postgre
     follower.join("t").await?;
     postgres.execute(r"INSERT INTO t VALUES (1, E'\x81')").await?;
     follower.end().await?;
-    let source = || PostgresSource::new(Config::new(postgres.url()));
+    let source = || PostgresSource::new(source_config(postgres.url()));
     let (first, second) = (source()?, source()?);
     for source in [&first, &second] {
         until(&postgres, "SELECT NOT active FROM pg_replication_slots").await?;
@@ -162,7 +164,7 @@ async fn a_slot_is_replaced_though_each_session_fails_before_it_reads_why(
     let (postgres, mut follower) = start(unable_to_skip(options), SCHEMA).await?;
     follower.join("t").await?;
     follower.stop(&postgres).await?;
-    let source = PostgresSource::new(Config::new(postgres.url()))?;
+    let source = PostgresSource::new(source_config(postgres.url()))?;
     let start = Follower::take(&source, Catalog::default()).await?.opened.start;
     // The other rows keep each walsender alive until its session has opened.
     postgres
@@ -193,7 +195,7 @@ async fn a_value_that_cannot_be_streamed_costs_the_slot_only_if_it_commits(
     follower.join("t").await?;
     let (catalog, writer) = (follower.catalog.clone(), postgres.connect().await?);
     follower.stop(&postgres).await?;
-    let source = PostgresSource::new(Config::new(postgres.url()))?;
+    let source = PostgresSource::new(source_config(postgres.url()))?;
     let working = async || {
         let mut follower = Follower::take(&source, catalog.clone()).await?;
         follower.news().await.map(|news| (follower, news))
@@ -281,7 +283,7 @@ async fn a_slot_that_keeps_failing_at_one_place_is_replaced(options: PostgresOpt
     let schema = "CREATE TYPE mood AS ENUM ('sad', 'ok'); CREATE TABLE t (id int PRIMARY KEY, m mood);
         INSERT INTO t VALUES (1, 'sad')";
     let (postgres, mut follower) = start(options, schema).await?;
-    let source = PostgresSource::new(Config::new(postgres.url()))?;
+    let source = PostgresSource::new(source_config(postgres.url()))?;
     follower.join("t").await?;
     let (start, catalog) = (follower.opened.start, follower.catalog.clone());
 
@@ -357,9 +359,14 @@ async fn a_silent_connection_is_noticed(options: PostgresOptions) -> Result<()> 
 }
 
 async fn a_stalled_reader_keeps_the_stream_until_evicted(options: PostgresOptions) -> Result<()> {
+    crate::follower::POLLS_CATALOG.set(true);
     let (postgres, mut follower) = start(options, SCHEMA).await?;
     follower.join("t").await?;
-    postgres.execute("INSERT INTO t SELECT g, repeat('x', 10000) FROM generate_series(1, 10000) g").await?;
+    // Each of these is too small to be sent before its commit, and so kept on the engine's disk.
+    for first in 1..=5 {
+        let rows = format!("SELECT g, repeat('x', 10000) FROM generate_series({first}, 10000, 5) g");
+        postgres.execute(&format!("INSERT INTO t {rows}")).await?;
+    }
     // It is Postgres that waits, rather than the engine that buffers, and it goes on hearing from us.
     let heard_while_waiting = "SELECT wait_event = 'WalSenderWriteData' AND reply_time > written + '1 s'
         FROM pg_stat_activity JOIN pg_stat_replication USING (pid), (SELECT a::timestamptz FROM other) o(written)";
@@ -370,7 +377,7 @@ async fn a_stalled_reader_keeps_the_stream_until_evicted(options: PostgresOption
     // A session that is never told what to follow reads nothing, like a paused leader. Its walsender has
     // more left to write than the socket can take, and must still be evicted.
     follower.acknowledge(&postgres, follower.position).await?;
-    let source = PostgresSource::new(Config::new(postgres.url()))?;
+    let source = PostgresSource::new(source_config(postgres.url()))?;
     let _paused = source.open(true).await?;
     let huge = "INSERT INTO t VALUES (0, repeat('x', 30000000)); UPDATE other SET a = clock_timestamp()";
     postgres.execute(huge).await?;

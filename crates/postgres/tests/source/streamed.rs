@@ -12,7 +12,7 @@ use sv_ports::{CatalogEvent, SourceEvent};
 use sv_postgres::{Config, PostgresSource};
 use sv_testbed::{Postgres, PostgresOptions};
 
-use crate::follower::{Follower, name, show, until};
+use crate::follower::{Follower, name, show, source_config, until};
 
 on_each_version!(
     aborts_savepoints_and_prepared_transactions,
@@ -54,7 +54,7 @@ async fn start(mut options: PostgresOptions) -> Result<(Postgres, Follower)> {
 
 /// A source that has found that it has no room for blocks, and so asks for whole transactions.
 async fn source_without_room(postgres: &Postgres) -> Result<PostgresSource> {
-    let source = PostgresSource::new(Config { spool_bytes: 1000, ..Config::new(postgres.url()) })?;
+    let source = PostgresSource::new(Config { spool_bytes: 1000, ..source_config(postgres.url()) })?;
     let error = Follower::take(&source, Catalog::default()).await?.end().await?;
     ensure!(error.contains("cannot keep the transactions"), "{error}");
     Ok(source)
@@ -130,7 +130,7 @@ async fn compare_from(catalog: &Catalog, postgres: &Postgres, follower: Follower
     follower.opened.session.emit(None).await?;
     follower.stop(postgres).await?;
     let (in_blocks, sorted_count) =
-        events(&PostgresSource::new(Config::new(postgres.url()))?, catalog, end).await?;
+        events(&PostgresSource::new(source_config(postgres.url()))?, catalog, end).await?;
     let (whole, _) = events(&source_without_room(postgres).await?, catalog, end).await?;
     assert!(sorted_count > 0, "no transaction was sorted before its commit");
     let difference = in_blocks.iter().zip(&whole).find(|(in_blocks, whole)| in_blocks != whole);
@@ -301,7 +301,7 @@ async fn news_of_cut_block(
     writer.batch_execute("BEGIN; SAVEPOINT s; INSERT INTO u VALUES (1, 'sad')").await?;
     meanwhile(&postgres, &catalog).await?;
     writer.batch_execute(&format!("{PADDING}; ROLLBACK TO s; {last_write}; COMMIT")).await?;
-    let source = PostgresSource::new(Config::new(postgres.url()))?;
+    let source = PostgresSource::new(source_config(postgres.url()))?;
     let first = Follower::take(&source, catalog.clone()).await?.news().await;
     if first.is_ok() { first } else { Follower::take(&source, catalog).await?.news().await }
 }
@@ -437,7 +437,7 @@ async fn postgres_keeps_what_the_spool_cannot(options: PostgresOptions) -> Resul
     follower.stop(&postgres).await?;
 
     // Ten of these do not fit together, so this shows that a commit and an abort both give their room back.
-    let source = PostgresSource::new(Config { spool_bytes: 100_000, ..Config::new(postgres.url()) })?;
+    let source = PostgresSource::new(Config { spool_bytes: 100_000, ..source_config(postgres.url()) })?;
     let (mut follower, writer) = (Follower::take(&source, catalog.clone()).await?, postgres.connect().await?);
     for ending in ["ROLLBACK", "TRUNCATE t; COMMIT"].repeat(10) {
         writer.batch_execute(&format!("BEGIN; {}", insert(1, 1000))).await?;

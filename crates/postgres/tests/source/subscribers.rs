@@ -3,10 +3,10 @@
 use anyhow::Result;
 use sv_model::Catalog;
 use sv_ports::Source;
-use sv_postgres::{Config, PostgresSource};
+use sv_postgres::PostgresSource;
 use sv_testbed::{Postgres, PostgresOptions};
 
-use crate::follower::{Follower, refusal, until};
+use crate::follower::{Follower, refusal, source_config, until};
 
 on_each_version!(the_engine_stops_no_subscriber_unasked_and_the_documented_remedy_lasts);
 
@@ -34,7 +34,7 @@ async fn the_engine_stops_no_subscriber_unasked_and_the_documented_remedy_lasts(
     let subscribe = format!("CREATE SUBSCRIPTION s CONNECTION '{}' PUBLICATION everything", publisher.url());
     subscriber.execute(&subscribe).await?;
 
-    let said = refusal(PostgresSource::new(Config::new(publisher.url()))?.open(false).await);
+    let said = refusal(PostgresSource::new(source_config(publisher.url()))?.open(false).await);
     publisher.execute(said.split_once("first run: ").unwrap().1).await?;
     let mut follower = Follower::open(&publisher.url(), Catalog::default()).await?;
     let tables: String = publisher.connect().await?.query_one(documented_query(), &[]).await?.get(0);

@@ -6,10 +6,10 @@ use std::process::Command;
 use anyhow::{Context, Result, bail, ensure};
 use sv_model::{Catalog, Position};
 use sv_ports::{IngestError, Source};
-use sv_postgres::{Config, PostgresSource};
+use sv_postgres::PostgresSource;
 use sv_testbed::{Postgres, PostgresOptions, Scratch, eventually};
 
-use crate::follower::{Follower, LIMIT, admit, start, until};
+use crate::follower::{Follower, LIMIT, admit, source_config, start, until};
 
 on_each_version!(
     only_the_tables_whose_changes_are_missing_are_truncated,
@@ -64,7 +64,7 @@ impl Database {
     }
 
     fn source(&self) -> Result<PostgresSource> {
-        Ok(PostgresSource::new(Config::new(self.postgres.url()))?)
+        Ok(PostgresSource::new(source_config(self.postgres.url()))?)
     }
 
     /// Opens sessions until one reaches the end of the log, and returns it with its news.
@@ -387,7 +387,7 @@ async fn the_deepest_paths_that_can_be_written_are_streamed(options: PostgresOpt
 async fn does_a_deep_value_replace_the_slot(after_the_doctor: &str) -> Result<bool> {
     let postgres = Postgres::start().await?;
     postgres.execute("CREATE EXTENSION ltree; CREATE TABLE b (id int PRIMARY KEY, query ltxtquery)").await?;
-    let source = PostgresSource::new(Config::new(admit(&postgres).await?))?;
+    let source = PostgresSource::new(source_config(admit(&postgres).await?))?;
     postgres.execute(after_the_doctor).await?;
     let mut follower = Follower::take(&source, Catalog::default()).await?;
     follower.join("b").await?;
@@ -493,7 +493,7 @@ async fn a_deep_value_does_not_crash_a_server_with_a_large_environment() -> Resu
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_role_that_may_not_run_anonymous_code_still_streams() -> Result<()> {
     let postgres = Postgres::start().await?;
-    let source = PostgresSource::new(Config::new(admit(&postgres).await?))?;
+    let source = PostgresSource::new(source_config(admit(&postgres).await?))?;
     Follower::take(&source, Catalog::default()).await?.stop(&postgres).await?;
     postgres.execute("REVOKE USAGE ON LANGUAGE plpgsql FROM PUBLIC").await?;
     Follower::of(source.open(false).await?, Catalog::default()).news().await.map(drop)

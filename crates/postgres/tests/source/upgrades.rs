@@ -6,7 +6,9 @@ use sv_ports::{IngestError, Outage, Source};
 use sv_postgres::{Config, PostgresSource, install_sql, uninstall};
 use sv_testbed::{Postgres, PostgresOptions, eventually};
 
-use crate::follower::{Follower, LIMIT, ROLES, Role, dumpable, name, refusal, set_up, start, until, url_as};
+use crate::follower::{
+    Follower, LIMIT, ROLES, Role, dumpable, name, refusal, set_up, source_config, start, until, url_as,
+};
 
 on_each_version!(a_dump_is_followed_on_the_newest_version);
 
@@ -112,7 +114,7 @@ async fn the_publication_is_repaired_even_if_the_engine_cannot_start() -> Result
     assert!(postgres.execute("UPDATE orders SET n = 1").await.is_err());
     postgres.set("max_slot_wal_keep_size", -1);
     postgres.restart().await?;
-    assert!(refusal(PostgresSource::new(Config::new(url))?.open(false).await).contains("--unbounded-slot"));
+    assert!(refusal(PostgresSource::new(source_config(url))?.open(false).await).contains("--unbounded-slot"));
     postgres.execute("UPDATE orders SET n = 1").await
 }
 
@@ -121,7 +123,7 @@ async fn a_publication_that_the_engine_may_not_repair_is_refused_with_the_fix() 
     let postgres = Postgres::start().await?;
     set_up(&postgres, Role::Owner, TABLES).await?;
     postgres.execute("CREATE PUBLICATION sharedview WITH (publish = 'insert')").await?;
-    let source = PostgresSource::new(Config::new(url_as(&postgres, "app")))?;
+    let source = PostgresSource::new(source_config(url_as(&postgres, "app")))?;
     let message = refusal(source.open(false).await);
     postgres.execute(message.split_once("as its owner: ").unwrap().1).await?;
     Follower::take(&source, Catalog::default()).await.map(drop)
@@ -139,7 +141,7 @@ async fn a_join_that_gets_nowhere_is_not_taken_for_a_lock_and_fails_health_while
         CREATE EVENT TRIGGER undo ON ddl_command_end WHEN TAG IN ('ALTER TABLE') EXECUTE FUNCTION undo()";
     let (postgres, follower) = start(PostgresOptions::default(), schema).await?;
     drop(follower);
-    let source = PostgresSource::new(Config::new(postgres.url()))?;
+    let source = PostgresSource::new(source_config(postgres.url()))?;
     let mut follower = Follower::take(&source, Catalog::default()).await?;
     let joined = follower.opened.session.join(name("stubborn")).await;
     assert!(

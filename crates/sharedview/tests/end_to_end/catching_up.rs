@@ -24,6 +24,8 @@ async fn a_store_node_is_not_ready_until_it_has_what_was_committed_before_it_sta
     // The leader still answers, but can cut no batch.
     let locker = postgres.connect().await?;
     locker.batch_execute("BEGIN; LOCK sharedview.watched").await?;
+    // A write to a catalog stops the stream for a check, which meets that lock.
+    postgres.execute("CREATE ROLE unused").await?;
     postgres.execute(TOUCH).await?;
     cluster.store[0].respawn()?;
     let store = &cluster.store[0];

@@ -183,6 +183,8 @@ async fn a_single_process_keeps_its_clients_while_the_stream_is_held_up() -> Res
     // This silences the log as a huge transaction does, at less cost: Postgres answers, and no batch can be cut.
     let locker = scene.postgres.connect().await?;
     locker.batch_execute("BEGIN; LOCK sharedview.watched").await?;
+    // A write to a catalog stops the stream for a check, which meets that lock.
+    scene.postgres.execute("CREATE ROLE unused").await?;
     reports(&scene.engine, 503, "cut off from the log").await?;
     sleep(Duration::from_secs(2)).await;
     let health = scene.engine.get("/v1/health").await?.1;

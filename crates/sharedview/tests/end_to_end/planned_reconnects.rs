@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use sv_checker::Query;
-use sv_testbed::{Cluster, ClusterOptions, Link, Postgres, Proxy};
+use sv_testbed::{Cluster, ClusterOptions, EngineOptions, Link, Postgres, Proxy};
 use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 
@@ -16,11 +16,15 @@ const MANY: &str =
     "CREATE TABLE many (id int PRIMARY KEY) PARTITION BY LIST (id); DO $$ BEGIN FOR n IN 1..40 LOOP
     EXECUTE format('CREATE TABLE many_%s PARTITION OF many FOR VALUES IN (%1$s)', n); END LOOP; END $$";
 
+fn polling() -> EngineOptions {
+    EngineOptions::default().switch("--poll-catalog")
+}
+
 /// The join is passed on only by the next leader, so the request always meets the reconnect.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "it was refused though nothing had failed")]
 async fn known_issue_the_request_that_makes_the_schema_large_is_refused() {
-    let scene = Scene::start(MANY).await.unwrap();
+    let scene = Scene::start_with(MANY, polling()).await.unwrap();
     let response = scene.ask("GET", &Query::all("many"), &[("offset", "-1")]).await.unwrap();
     assert!(response.status() != 503, "it was refused though nothing had failed");
 }
@@ -30,7 +34,14 @@ async fn health_during_a_planned_reconnect() -> Result<(u16, String)> {
     let postgres = Postgres::start().await?;
     postgres.execute(MANY).await?;
     let (proxy, slow_server) = (Proxy::start(postgres.port())?, TcpListener::bind("127.0.0.1:0").await?);
-    let options = ClusterOptions { nats_servers: 1, ingest: 1, store: 1, serve: 1, ..Default::default() };
+    let options = ClusterOptions {
+        nats_servers: 1,
+        ingest: 1,
+        store: 1,
+        serve: 1,
+        engine: polling(),
+        ..Default::default()
+    };
     let cluster = Cluster::start(&Postgres::url_of_ports(&[proxy.port()]), options).await?;
     // The proxy runs on this thread, so the loop below has a turn during each round trip of the reconnect.
     let delay = Duration::from_millis(2);

@@ -18,9 +18,8 @@ use crate::lookup::Lookup;
 use crate::tables::describe;
 
 const IDLE: Duration = Duration::from_millis(200);
-/// The engine's default, and about what Postgres would send for each event.
+/// The engine's default.
 const BATCH_INTERVAL: Duration = Duration::from_millis(25);
-const EVENT_BYTES: usize = 160;
 const ROWS_PER_PART: usize = 8_000;
 
 #[derive(Clone, Copy)]
@@ -32,7 +31,7 @@ impl Source for Generated {
     async fn open(&self, _evict: bool) -> Result<OpenedSource, IngestError> {
         let database = self.0;
         let start = database.acknowledged();
-        let pace = Pace::new(BATCH_INTERVAL, Instant::now());
+        let pace = Pace::of_commits(BATCH_INTERVAL, Instant::now());
         let events = stream::unfold((start, pace), move |(mut after, mut pace)| async move {
             if pace.due() > Instant::now() {
                 sleep_until(pace.due()).await;
@@ -44,7 +43,10 @@ impl Source for Generated {
             if events.is_empty() {
                 events.push(SourceEvent::Progress(after));
             }
-            pace.note_batch(Instant::now(), events.len() * EVENT_BYTES);
+            pace.note_batch(
+                Instant::now(),
+                events.iter().filter(|event| matches!(event, SourceEvent::Commit)).count(),
+            );
             Some((Ok(events), (after, pace)))
         });
         let identity = format!("kestrel {} in process {}", database.load.world.seed, std::process::id());
