@@ -46,6 +46,9 @@ pub struct Config {
     /// After this long without a batch, the node takes itself to be cut off from the log. Its clients stay
     /// while the store hears nothing either, and this much longer.
     pub silence: Duration,
+    /// Has an edge keep each subscription live on a second node, so that a failover reads nothing. It is off because it
+    /// doubles the serve nodes' work. Turn it on only to measure that: see `journal/edges.md`.
+    pub warm_spares: bool,
     /// The engine's thresholds. Its limits are ignored, in favour of those above.
     pub tuning: Tuning,
     /// Where the engine's workers run, and whether its driver may leave the runtime's threads. By default all of it stays
@@ -75,6 +78,7 @@ impl Default for Config {
             resume_grace: Duration::from_secs(30),
             resume_bytes: 8 << 20,
             subset_rewind: Duration::from_secs(10),
+            warm_spares: false,
             silence: Duration::from_secs(6),
             tuning,
             threads: Arc::new(OneThread),

@@ -122,6 +122,7 @@ pub fn serve_config(
         // trimmed.
         lease: http.lease * 3 / 2,
         retention: limits.retention,
+        warm_spares: std::env::var_os("SV_WARM_SPARES").is_some(),
         ..sv_serve::Config::default()
     };
     let cores = std::thread::available_parallelism().map_or(1, usize::from);

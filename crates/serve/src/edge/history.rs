@@ -83,7 +83,9 @@ impl State {
         let upstream = self.upstreams.get_mut(&node).ok_or("the edge has started afresh")?;
         let from = upstream.place.mark;
         let batch = log.map(|Outline { from, to, commits, catalog }| {
-            upstream.place.mark = to;
+            if std::mem::replace(&mut upstream.place.mark, to) < to {
+                upstream.advanced = Instant::now();
+            }
             if let Some(new) = catalog {
                 (upstream.place.catalog_since, upstream.place.catalog) = new;
             }
@@ -113,6 +115,10 @@ impl State {
             return Err("it is in another history of the database".into());
         }
         if place.catalog_since > self.front.registry.read().catalog_since {
+            if place.catalog.lineage.current() != self.front.catalog().lineage.current() {
+                // Another node may go on in the former incarnation, and must answer for nothing in this one.
+                Vec::from_iter(self.subscriptions.keys()).into_iter().for_each(|id| self.detach(id));
+            }
             self.tails.change_catalog((place.epoch, &place.catalog, place.catalog_since), []);
         }
         match batch {

@@ -48,7 +48,10 @@ pub(super) struct Upstream {
     pub place: Place,
     pub trust: Trust,
     pub condition: Condition,
+    pub opened: Instant,
     pub heard: Instant,
+    /// When its place last changed.
+    pub advanced: Instant,
     pub frontier: Arc<Frontier>,
     pub lanes: BTreeMap<u64, Arc<Lane>>,
     pub held_lanes: BTreeSet<u64>,
@@ -153,13 +156,15 @@ impl Edge {
         let (notes, applied, is_closed, frontier, lanes, held_lanes, subscriptions, awaiting) =
             Default::default();
         let link = Arc::new(Link { node, session, relays: self.relays.clone(), notes, applied, is_closed });
-        let (trust, condition, heard) = (Trust::Unknown, Condition::Behind, Instant::now());
+        let (trust, condition, heard) = (Trust::Unknown, Condition::Stuck, Instant::now());
         let upstream = Upstream {
             link: link.clone(),
             place,
             trust,
             condition,
+            opened: heard,
             heard,
+            advanced: heard,
             frontier,
             lanes,
             held_lanes,

@@ -12,6 +12,7 @@ mod link;
 mod placement;
 mod plans;
 mod requests;
+mod spares;
 mod subsets;
 mod tails;
 
@@ -27,7 +28,7 @@ use sv_model::{Epoch, Position};
 use sv_ports::{Ingest, NodeId, Priority, Relays, Store};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use self::link::{Link, Upstream};
 use self::placement::Placement;
@@ -60,6 +61,7 @@ struct State {
     subscriptions: SlotMap<SubscriptionId, Entry>,
     upstreams: BTreeMap<NodeId, Upstream>,
     placement: Placement,
+    last_burst: Option<Instant>,
     /// The lane of the tails that no node is filling. It never advances.
     no_lane: Arc<Lane>,
     /// The pages that have been asked for, by subscription, incarnation and start, each with all who wait for it.
@@ -73,6 +75,8 @@ struct Entry {
     /// No catalog up to this position has ended the subscription.
     checked_through: Position,
     is_moving: bool,
+    spare: Option<spares::Spare>,
+    is_warming: bool,
 }
 
 #[derive(Clone)]
@@ -105,6 +109,7 @@ impl Edge {
                 subscriptions,
                 upstreams,
                 placement,
+                last_burst: None,
                 no_lane,
                 catch_ups,
             };
@@ -137,6 +142,11 @@ impl Edge {
                 self.take_requests(state, &mut tasks);
                 for id in state.take_misplaced(is_tick) {
                     tasks.spawn(self.clone().resume(id));
+                }
+                if is_tick && self.front.config.warm_spares {
+                    for (id, link) in state.take_spareless() {
+                        tasks.spawn(self.clone().make_spare(id, link));
+                    }
                 }
             });
         }
@@ -179,7 +189,7 @@ impl State {
         for id in self.tails.take_idle(self.front.config.linger / 4) {
             self.end(id, sv_engine::Ending::Unsubscribed.into());
         }
-        self.tails.trim(self.front.config.buffer_bytes);
+        self.trim_tails();
         self.upstreams.values_mut().for_each(Upstream::forget_unused_lanes);
         self.judge_nodes();
         self.front.tick(self.placement.is_settled());

@@ -27,7 +27,7 @@ use crate::wire::{Answer, Call, Condition, Note, Paths, Subscribed};
 pub(super) const CONCURRENT_RESUMES: usize = 2048;
 /// A node is behind if it has said nothing for this long, or has yet to reach where the edge was then.
 const LAG: Duration = Duration::from_millis(1200);
-/// Subscriptions move between nodes that are both fit only once no node's condition has changed for this long, and then
+/// Subscriptions move between nodes that both work only once no node's condition has changed for this long, and then
 /// only so many in a tick.
 const CALM: Duration = Duration::from_secs(3);
 const CALM_MOVES: usize = 32;
@@ -37,6 +37,8 @@ pub(super) struct Placement {
     /// The trusted nodes that are in the best condition, and when that last changed.
     best: Vec<NodeId>,
     changed: Option<Instant>,
+    /// Those that may keep their subscriptions for now. Emptying a busy node at once would only overload the next.
+    usable: Vec<NodeId>,
     /// Whether some subscription may be on none of those, and whether some may be on the wrong one.
     has_orphans: bool,
     is_uneven: bool,
@@ -53,6 +55,11 @@ impl Placement {
     /// Whether clients that are behind have only themselves to blame.
     pub fn is_settled(&self) -> bool {
         !self.has_orphans
+    }
+
+    pub fn second_for(&self, hash: u64) -> Option<NodeId> {
+        let first = self.node_for(hash);
+        self.best.iter().copied().filter(|node| Some(*node) != first).max_by_key(|node| node.score(hash))
     }
 
     fn node_for(&self, hash: u64) -> Option<NodeId> {
@@ -82,14 +89,30 @@ impl State {
         }
         let due =
             frontiers.front().filter(|it| is_old(it)).map_or(Position::default(), |(_, frontier)| *frontier);
-        let condition = |it: &Upstream| match now - it.heard > LAG || it.frontier.get() < due {
-            true => it.condition.max(Condition::Behind),
+        let condition = |it: &Upstream| match it.frontier.get() < due {
+            is_late if now - it.heard > LAG || is_late && now - it.advanced > LAG => {
+                it.condition.max(Condition::Stuck)
+            }
+            true => it.condition.max(Condition::Busy),
             false => it.condition,
         };
+        // Otherwise the first node to answer after a cut would be given all the subscriptions that the others still have.
+        let is_joining = |it: &Upstream| {
+            now - it.opened < LAG / 4 && (!it.is_trusted() || condition(it) != Condition::Fit)
+        };
+        if self.placement.best.is_empty() && self.upstreams.values().any(is_joining) {
+            return;
+        }
         let trusted = || self.upstreams.values().filter(|it| it.is_trusted());
         let least = trusted().map(condition).min();
         let best = Vec::from_iter(trusted().filter(|it| Some(condition(it)) == least).map(|it| it.link.node));
-        if best != self.placement.best {
+        let usable = Vec::from_iter(
+            trusted()
+                .filter(|it| Some(condition(it)) <= least.max(Some(Condition::Busy)))
+                .map(|it| it.link.node),
+        );
+        if (&best, &usable) != (&self.placement.best, &self.placement.usable) {
+            self.placement.usable = usable;
             (self.placement.best, self.placement.changed, self.placement.is_uneven) = (best, Some(now), true);
             self.placement.note_orphan();
         }
@@ -106,7 +129,7 @@ impl State {
         let (mut misplaced, mut has_orphans, mut uneven) = (Vec::new(), false, 0);
         for (id, entry) in &mut self.subscriptions {
             let (shared, node) = (&self.tails[id], entry.source.as_ref().map(|it| it.link.node));
-            let must_move = if node.is_some_and(|node| placement.best.contains(&node)) {
+            let must_move = if node.is_some_and(|node| placement.usable.contains(&node)) {
                 let is_misplaced = is_calm && node != placement.node_for(entry.hash);
                 uneven += usize::from(is_misplaced);
                 is_misplaced && uneven <= CALM_MOVES
@@ -142,7 +165,7 @@ impl State {
 }
 
 /// A subscription that a node has made for the edge. It is given back unless it is attached.
-struct Offer {
+pub(super) struct Offer {
     link: Arc<Link>,
     subscribed: Subscribed,
     plan: EdgePlan,
@@ -157,9 +180,15 @@ impl Offer {
         self.link.is_open() && self.subscribed.history == state.front.registry.read().history()
     }
 
+    pub fn keep(mut self) -> crate::outbox::Key {
+        self.link.note(self.subscribed.key, Note::Keep);
+        self.is_attached = true;
+        self.subscribed.key
+    }
+
     fn attach(mut self, state: &mut State, id: SubscriptionId) {
         state.attach(id, &self.link, self.subscribed.key);
-        state.placement.has_orphans |= !state.placement.best.contains(&self.link.node);
+        state.placement.has_orphans |= !state.placement.usable.contains(&self.link.node);
         self.is_attached = true;
     }
 }
@@ -214,8 +243,18 @@ impl Edge {
         paths: Paths,
         tail_end: Option<Position>,
     ) -> Result<Result<Option<Offer>, Refusal>, Unanswered> {
-        let (link, (epoch, mark)) =
-            self.state.lock().link_for(hash).zip(self.front.progress.get()).ok_or(Unanswered)?;
+        let link = self.state.lock().link_for(hash).ok_or(Unanswered)?;
+        self.ask_node(link, shape, paths, tail_end).await
+    }
+
+    pub(super) async fn ask_node(
+        &self,
+        link: Arc<Link>,
+        shape: &Shape,
+        paths: Paths,
+        tail_end: Option<Position>,
+    ) -> Result<Result<Option<Offer>, Refusal>, Unanswered> {
+        let (epoch, mark) = self.front.progress.get().ok_or(Unanswered)?;
         let call = Call::Subscribe {
             shape: Box::new(shape.clone()),
             paths,
@@ -224,7 +263,7 @@ impl Edge {
         };
         let is_passed_over = async {
             sleep(LAG).await;
-            while self.state.lock().placement.best.contains(&link.node) {
+            while self.state.lock().placement.usable.contains(&link.node) {
                 sleep(LAG / 4).await;
             }
         };
@@ -267,6 +306,8 @@ impl Edge {
             source: None,
             checked_through: offer.seen,
             is_moving: false,
+            spare: None,
+            is_warming: false,
         });
         let (lineage, plan) = (self.front.catalog().lineage.clone(), offer.plan.plan.clone());
         let mut shared = Shared::new((id, self.requests.clone()), identity, lineage, plan, *paths);

@@ -1,6 +1,7 @@
 //! Applies a node's updates to the edge's tails.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use sv_engine::{Ending, SubscriptionId};
 use sv_model::{Position, planted};
@@ -13,13 +14,14 @@ use crate::outbox::Key;
 use crate::refusal::Refusal;
 use crate::wire::{EventReader, Frontiers, Note, TailChange, Update};
 
-/// A large transaction raises a serve node's bound on its tails by as much. An edge trims to its usual one at each tick.
+/// A large transaction raises the bound on the tails by this factor and for this long, as it does on a serve node.
 const BURST: usize = 8;
+const BURST_TIME: Duration = Duration::from_secs(10);
 
 impl State {
     /// It fails if the link must be dropped.
     pub(super) fn apply(&mut self, node: NodeId, update: Update, events: &EventReader) -> Result<(), String> {
-        let now = Instant::now();
+        let (now, former_bytes) = (Instant::now(), self.tails.bytes());
         if let Some(upstream) = self.upstreams.get_mut(&node) {
             (upstream.heard, upstream.condition) = (now, update.condition);
         }
@@ -71,8 +73,16 @@ impl State {
                 std::mem::take(&mut upstream.awaiting).into_iter().for_each(|id| self.tails.prompt(id));
             }
         }
-        self.tails.trim(BURST.saturating_mul(self.front.config.buffer_bytes));
+        if self.tails.bytes() - former_bytes > self.front.config.buffer_bytes / BURST {
+            self.last_burst = Some(now);
+        }
+        self.trim_tails();
         Ok(())
+    }
+
+    pub(super) fn trim_tails(&mut self) {
+        let factor = if self.last_burst.is_some_and(|at| at.elapsed() < BURST_TIME) { BURST } else { 1 };
+        self.tails.trim(self.front.config.buffer_bytes.saturating_mul(factor));
     }
 
     /// Most such waits are for a node that is a moment behind another, and need no call.
@@ -106,7 +116,7 @@ impl State {
     }
 
     /// The tail stays where it is, until another node continues it.
-    fn detach(&mut self, id: SubscriptionId) {
+    pub(super) fn detach(&mut self, id: SubscriptionId) {
         self.subscriptions[id].checked_through = self.checked_through(id);
         self.placement.note_orphan();
         self.release(id);

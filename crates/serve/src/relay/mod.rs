@@ -91,10 +91,11 @@ impl sv_ports::Relay for Relay {
         let updates = stream::unfold(state, |state| async move {
             let (session, outbox, serve, is_leaving) = &state;
             loop {
-                let condition = match serve.health().is_ok() && serve.overload().is_none() {
+                let condition = match serve.overload() {
                     _ if is_leaving.load(Relaxed) => Condition::Leaving,
-                    true => Condition::Fit,
-                    false => Condition::Behind,
+                    Some(_) => Condition::Busy,
+                    None if serve.health().is_err() => Condition::Stuck,
+                    None => Condition::Fit,
                 };
                 let update = session.lock().next_update(condition).ok()?;
                 match update {

@@ -101,6 +101,10 @@ impl Session {
         };
         let must_report = match note {
             Note::Follow if std::mem::replace(is_followed, true) || subset.is_some() => false,
+            Note::Keep => {
+                *is_followed = true;
+                false
+            }
             Note::Follow => {
                 shared.relay_to(&self.outbox, key);
                 true

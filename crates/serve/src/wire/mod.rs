@@ -72,8 +72,10 @@ pub(crate) struct Frontiers {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Condition {
     Fit,
-    /// It is overloaded, or does not hear the log.
-    Behind,
+    /// It delivers changes, but late.
+    Busy,
+    /// It delivers none, as when it does not hear the log.
+    Stuck,
     Leaving,
 }
 
@@ -142,6 +144,8 @@ pub(crate) enum Note {
     Follow,
     Await(Position),
     Release,
+    /// The edge knows the key, but wants only that the subscription stays.
+    Keep,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,4 +1,5 @@
 mod channels;
+mod edges;
 mod incarnations;
 mod omissions;
 mod outages;

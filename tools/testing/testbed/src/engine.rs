@@ -59,8 +59,8 @@ pub struct Engine {
     pub starts: Vec<SystemTime>,
     port: u16,
     scratch: Scratch,
-    /// Whatever must run for as long as it does.
-    pub(crate) behind: Option<Box<dyn Send + Sync>>,
+    /// The other nodes, if it is an edge that stands in for a single process. Their metrics count as its own.
+    pub(crate) behind: Option<Box<crate::Cluster>>,
 }
 
 impl Engine {
@@ -212,7 +212,10 @@ impl Engine {
 
     /// The sum of the Prometheus series that begin with `prefix`.
     pub async fn metric(&self, prefix: &str) -> Result<f64> {
-        let (_, text) = self.get("/metrics").await?;
+        let (_, mut text) = self.get("/metrics").await?;
+        for node in self.behind.iter().flat_map(|cluster| &cluster.serve) {
+            text += &node.get("/metrics").await?.1;
+        }
         let series = text.lines().filter(|line| line.starts_with(prefix));
         Ok(series.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).sum())
     }

@@ -1,0 +1,255 @@
+//! An edge in front of two serve nodes, over connections that can be held up or cut.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use parking_lot::Mutex;
+use sv_model::TableId;
+use sv_ports::{Ingest, NodeId, Outage, Priority, Relay as _, Relays, Tab, watch};
+use sv_serve::{Channel, Config, Feed, Refusal, Relay, Serve};
+use tokio::time::{sleep, timeout};
+
+use crate::channels::{checkpoint, synced, tasks};
+use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, live, pass_time, put, visible_to};
+use crate::world::{World, shape};
+
+const MOMENT: Duration = Duration::from_millis(50);
+/// With so many, each node has some.
+const USERS: i64 = 20;
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Wire {
+    #[default]
+    Open,
+    /// The updates wait, as behind a full socket. Calls go through.
+    Held,
+    Cut,
+}
+
+struct Nodes {
+    relays: Mutex<[Arc<Relay>; 2]>,
+    wires: [watch::Sender<Wire>; 2],
+}
+
+#[async_trait]
+impl Relays for Nodes {
+    fn nodes(&self) -> Vec<NodeId> {
+        vec![NodeId(0), NodeId(1)]
+    }
+
+    fn follow(&self, NodeId(node): NodeId) -> BoxStream<'static, Result<Bytes, Outage>> {
+        let session = (self.relays.lock()[node as usize].follow(), self.wires[node as usize].clone());
+        let messages = stream::unfold(session, |(mut messages, wire)| async move {
+            let message = tokio::select! {
+                biased;
+                () = wire.until(|it| (*it == Wire::Cut).then_some(())) => return None,
+                message = messages.next() => message?,
+            };
+            let state = wire.until(|it| Some(*it).filter(|it| *it != Wire::Held)).await;
+            (state == Wire::Open).then_some((Ok(message), (messages, wire)))
+        });
+        messages.boxed()
+    }
+
+    async fn request(
+        &self,
+        NodeId(node): NodeId,
+        _: Priority,
+        request: Bytes,
+        tab: Option<Tab>,
+    ) -> Result<Bytes, Outage> {
+        let relay = self.relays.lock()[node as usize].clone();
+        Ok(relay.answer(request, tab).await)
+    }
+}
+
+struct Rig {
+    world: Arc<World>,
+    serves: [Serve; 2],
+    nodes: Arc<Nodes>,
+    edge: Serve,
+}
+
+impl Rig {
+    /// All users are in team 1, which has project 1.
+    async fn new() -> Rig {
+        let world = kestrel();
+        world.commit((0..USERS).map(|user| put(MEMBERS, user, 1, user)).chain([put(TEAM_PROJECTS, 1, 1, 1)]));
+        let serves = [world.serve(Config::default()).await, world.serve(Config::default()).await];
+        let relays = Mutex::new(serves.clone().map(|serve| Relay::start(serve, 0)));
+        let nodes = Arc::new(Nodes { relays, wires: Default::default() });
+        let edge = Serve::start_edge(Config::default(), nodes.clone(), world.clone(), world.clone());
+        pass_time(&world, 2).await;
+        Rig { world, serves, nodes, edge }
+    }
+
+    async fn users(&self) -> Vec<Feed> {
+        let mut feeds = Vec::new();
+        for user in 0..USERS {
+            feeds.push(live(&self.edge, &visible_to(user)).await);
+        }
+        assert!(self.counts().iter().all(|count| *count > 0));
+        feeds
+    }
+
+    fn counts(&self) -> [usize; 2] {
+        self.serves.each_ref().map(|serve| serve.status().subscriptions)
+    }
+
+    fn set(&self, wires: [Wire; 2]) {
+        self.nodes.wires.iter().zip(wires).for_each(|(wire, state)| _ = wire.send_replace(state));
+    }
+}
+
+/// The ids of the next so many tasks, which must come in the time that is promised.
+async fn next_tasks(feed: &mut Feed, count: usize) -> Vec<i64> {
+    let mut ids = Vec::new();
+    while ids.len() < count {
+        let chunk = timeout(Duration::from_secs(2), feed.next()).await.expect("a change is late").unwrap();
+        ids.extend(
+            chunk
+                .events
+                .iter()
+                .map(|it| crate::world::values(it.candidate.after.as_ref().unwrap())[0].unwrap()),
+        );
+    }
+    ids
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_subscription_is_taken_once_and_a_row_is_held_once_for_each_node() {
+    let rig = Rig::new().await;
+    let (mut feeds, _more_clients) = (rig.users().await, rig.users().await);
+    assert_eq!(rig.counts().iter().sum::<usize>(), USERS as usize);
+    rig.world.commit([put(TASKS, 1, 1, 0)]);
+    let mut rows = Vec::new();
+    for feed in &mut feeds {
+        rows.push(feed.next().await.unwrap().events[0].candidate.clone());
+    }
+    assert_eq!(std::collections::BTreeSet::from_iter(rows.iter().map(Arc::as_ptr)).len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn feeds_get_each_change_once_while_a_node_dies_or_goes_silent_and_returns() {
+    for fault in [Wire::Cut, Wire::Held] {
+        let rig = Rig::new().await;
+        let mut feeds = rig.users().await;
+        for (id, wires) in [(1, [fault, Wire::Open]), (2, [Wire::Open; 2]), (3, [Wire::Open, fault])] {
+            rig.set(wires);
+            rig.world.commit([put(TASKS, id, 1, 0)]);
+            for feed in &mut feeds {
+                assert_eq!(next_tasks(feed, 1).await, [id]);
+            }
+            pass_time(&rig.world, 5).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_channel_waits_for_the_node_that_is_behind() {
+    let rig = Rig::new().await;
+    let (_feeds, mut channel) = (rig.users().await, Channel::open(&rig.edge).unwrap());
+    for user in 0..USERS {
+        channel.resume(
+            user as u32,
+            tasks(&rig.edge, &visible_to(user)),
+            synced(&rig.edge, &visible_to(user)).await,
+        );
+    }
+    checkpoint(&mut channel).await;
+    rig.set([Wire::Held, Wire::Open]);
+    let position = rig.world.commit([put(TASKS, 1, 1, 0)]);
+    assert!(timeout(10 * MOMENT, channel.next()).await.is_err());
+    rig.set([Wire::Open; 2]);
+    assert_eq!(checkpoint(&mut channel).await.position, position);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_client_starts_from_a_tail_that_is_behind_the_edge() {
+    let rig = Rig::new().await;
+    let (_feeds, before) = (rig.users().await, rig.edge.status().frontier);
+    rig.set([Wire::Held, Wire::Open]);
+    rig.world.commit([put(TASKS, 1, 1, 0)]);
+    sleep(MOMENT).await;
+    for user in 0..USERS {
+        let subscription = rig.edge.subscribe(&shape("tasks", &visible_to(user))).await.unwrap();
+        assert_eq!(subscription.follow(before).next().await.unwrap().events.len(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_from_a_subscription_whose_end_its_node_has_yet_to_report() {
+    let rig = Rig::new().await;
+    let _feeds = rig.users().await;
+    rig.set([Wire::Held, Wire::Open]);
+    let deleted = rig.world.delete_shape(TableId(TASKS), None).await.unwrap();
+    sleep(MOMENT).await;
+    for user in 0..USERS {
+        assert_eq!(
+            rig.edge.subscribe(&shape("tasks", &visible_to(user))).await.unwrap().identity().since,
+            deleted
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_edge_is_cut_loose_and_its_clients_miss_nothing() {
+    let rig = Rig::new().await;
+    let (mut feeds, mut direct) = (rig.users().await, live(&rig.serves[0], "project = 1").await);
+    // The edge keeps its clients only while it takes the silence to be everybody's.
+    rig.world.0.lock().log_is_silent = true;
+    rig.set([Wire::Held; 2]);
+    for id in 0..12 {
+        rig.world.commit([put(TASKS, id, 1, 0)]);
+        assert_eq!(next_tasks(&mut direct, 1).await, [id]);
+        pass_time(&rig.world, 10).await;
+    }
+    assert_eq!(rig.counts(), [1, 0]);
+    rig.set([Wire::Open; 2]);
+    pass_time(&rig.world, 2).await;
+    for feed in &mut feeds {
+        assert_eq!(next_tasks(feed, 12).await, Vec::from_iter(0..12));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_the_source_reads_is_charged_on_the_edge() {
+    let rig = Rig::new().await;
+    let mut charged = Vec::new();
+    for serve in [&rig.edge, &rig.world.serve(Config::default()).await] {
+        let (mut subscription, (tab, mut charges)) =
+            (serve.subscribe(&shape("tasks", &visible_to(1))).await.unwrap(), Tab::open());
+        subscription.charge_to(tab);
+        subscription.first_sync(subscription.head(), None).await.unwrap();
+        charged.push(Tab::take_sum(&mut charges));
+    }
+    assert!(charged[0] > 0 && charged[0] == charged[1], "{charged:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_only_the_edge_remembers_sends_its_clients_away() {
+    for is_restored in [false, true] {
+        let rig = Rig::new().await;
+        let mut feeds = rig.users().await;
+        rig.set([Wire::Cut; 2]);
+        sleep(MOMENT).await;
+        // The other future has commits at the same positions, but at other times.
+        rig.world.0.lock().commits.0.iter_mut().for_each(|commit| commit.micros += i64::from(is_restored));
+        for node in 0..2 {
+            let relay = Relay::start(rig.world.serve(Config::default()).await, 1000);
+            rig.nodes.relays.lock()[node] = relay;
+        }
+        rig.set([Wire::Open; 2]);
+        rig.world.commit([put(TASKS, 1, 1, 0)]);
+        pass_time(&rig.world, 2).await;
+        let outcome = feeds[0].next().await.map(|chunk| chunk.events.len());
+        assert_eq!(
+            outcome,
+            if is_restored { Err(Refusal::from(sv_engine::Ending::Restarted)) } else { Ok(1) }
+        );
+    }
+}
