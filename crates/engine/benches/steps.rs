@@ -99,7 +99,39 @@ fn measure(kind: &str, order: &str) {
     });
 }
 
+/// The writer's own work: 20,000 commits that concern nobody, in batches of 200, and then one of 5,000 rows, of which a
+/// tenth concern somebody. So many plans reach tasks through the same subqueries, and as many by an assignee.
+fn measure_writer(plans: usize) {
+    let tables: [(&str, &[&str]); 2] =
+        [("tasks", &["id", "project", "person"]), ("shares", &["id", "person", "project"])];
+    let node = &mut Node::new(Database::new(&tables), LIMITS);
+    commit(node, (0..PROJECTS).map(|id| put(1, id, id % TEAMS, id)));
+    for (plan, person) in (0..plans).flat_map(|plan| (0..TEAMS).map(move |person| (plan, person))) {
+        let other = " AND id <> -1".repeat(plan);
+        let shared = format!("project IN (SELECT project FROM shares WHERE person = {person})");
+        for filter in [shared, format!("person = {person}")] {
+            let (subscription, request) = (node.subscribe("tasks", &(filter + &other)), node.new_request());
+            node.step(Input::Hydrate { request, subscription });
+        }
+    }
+    node.settle();
+    node.database.forgetful = true;
+    phase(&format!("{plans} plans of each kind, unwanted changes"), node, |node| {
+        for write in 0..20_000 {
+            commit(node, [put(0, write % 5000, PROJECTS + write % 5000, TEAMS + write)]);
+            if write % 200 == 199 {
+                node.follow_all();
+            }
+        }
+    });
+    phase(&format!("{plans} plans of each kind, a large transaction"), node, |node| {
+        commit(node, (0..5000).map(|id| put(0, TASKS + id, id, TEAMS)));
+        node.follow_all();
+    });
+}
+
 fn main() {
+    [1, 16].into_iter().for_each(measure_writer);
     measure("rows", "");
     measure("windows", " ORDER BY rank DESC LIMIT 20");
 }

@@ -14,6 +14,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use sv_model::{Group, Key, Position, SortKey, Xid};
 use sv_query::{EvalError, Params, Plan, SelectId};
@@ -277,7 +278,8 @@ impl<'a> Locator<'a> {
     ) -> Option<Vec<Need>> {
         let (Router { views, plan, .. }, mut needs) = (self.router, Vec::new());
         let (_, index) = plan.outer_term(select).expect("the values name rows");
-        let cost = self.sizes.cost(index.arrangement);
+        let is_lookup = self.router.within.is_none() && plan.has_own_rows.load(Relaxed);
+        let cost = if is_lookup { 1 } else { self.sizes.cost(index.arrangement) };
         // In `project_id = $1 AND project_id IN (…)`, a value matters only if it is somebody's constant.
         let own = plan.own_path().filter(|path| plan.path(*path).index == *index);
         let is_named = |group: &Group| own.is_none_or(|path| self.router.subscribers.has(path, &group.key));

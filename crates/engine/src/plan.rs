@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use smallvec::SmallVec;
 use sv_model::{Group, Order, Row};
@@ -26,6 +26,8 @@ pub struct SharedPlan {
     pub greatest_limit: usize,
     /// How many rows its live moves have read that were in no subscription's own group.
     pub unwanted_rows: AtomicUsize,
+    /// Whether nearly all its own groups were in memory at the last tick. It only steers the choice of a cheaper way.
+    pub has_own_rows: AtomicBool,
 }
 
 struct PathEntry {
@@ -77,6 +79,7 @@ impl SharedPlan {
             row_cost,
             greatest_limit: 0,
             unwanted_rows: 0.into(),
+            has_own_rows: false.into(),
         }
     }
 
@@ -191,11 +194,6 @@ impl SharedPlan {
     /// The indexes of the outer table in which subqueries' values are looked up.
     pub fn term_indexes(&self) -> impl Iterator<Item = &Index> {
         self.children(Plan::OUTER).filter_map(|child| self.term(child).index.as_ref())
-    }
-
-    /// Whether the log can be sifted for it by the keys that its subscriptions' constants name.
-    pub fn sifts_by_own_keys(&self) -> bool {
-        self.routes[0].iter().all(|path| self.has_own_keys(*path))
     }
 
     fn has_own_keys(&self, path: PathId) -> bool {

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::hash::Hash;
+use std::ops::Range;
 use std::sync::Arc;
 
 use slotmap::SlotMap;
 use sv_model::{Change, Key, KeySpec, TableId};
-use sv_query::{Digest, Params, Plan, Screen};
+use sv_query::{Digest, Keys, Params, Plan, Screen};
 
 use crate::ids::{FamilyId, Map, PathId, PlanId, SubscriptionId};
 use crate::index::Index;
@@ -22,15 +23,19 @@ struct Entry {
     count: usize,
 }
 
+/// The plans that a key of a changed row may lead to. An application that builds its filters as it goes may have
+/// thousands of plans, so a key is looked up once for them all, and once in each family of views.
+#[derive(Default)]
+struct Sieve {
+    by_constant: Index<(PlanId, PathId)>,
+    by_family: BTreeMap<FamilyId, Vec<PlanId>>,
+}
+
 #[derive(Default)]
 pub struct Plans {
     entries: SlotMap<PlanId, Entry>,
     by_digest: Map<Digest, Vec<PlanId>>,
-    /// Plans that are routed by their subscriptions' constants, by the keys of those. An application that builds
-    /// its filters as it goes may have thousands of them.
-    by_key: Map<TableId, BTreeMap<KeySpec, Index<PlanId>>>,
-    /// The other plans, on which every change to their table is tried.
-    by_table: Map<TableId, Vec<PlanId>>,
+    sieves: BTreeMap<(TableId, KeySpec), Sieve>,
     by_family: Map<FamilyId, Vec<(PlanId, PathId)>>,
 }
 
@@ -90,8 +95,11 @@ impl Plans {
         let plan = views.attach(Arc::new(plan));
         self.entries.insert_with_key(|id| {
             candidates.push(id);
-            if !plan.sifts_by_own_keys() {
-                self.by_table.entry(plan.plan.table.id).or_default().push(id);
+            for path in plan.routes()[0].iter().map(|path| plan.path(*path)) {
+                let Keys::Values(child) = path.keys else { continue };
+                let sieve = self.sieves.entry((plan.plan.table.id, path.index.by.clone())).or_default();
+                plan.paths_of(child)
+                    .for_each(|it| sieve.by_family.entry(plan.family(it)).or_default().push(id));
             }
             for path in plan.subquery_paths() {
                 self.by_family.entry(plan.family(path)).or_default().push((id, path));
@@ -102,7 +110,7 @@ impl Plans {
 
     /// Returns whether the subscription is the plan's first.
     pub fn add(&mut self, id: PlanId, subscription: SubscriptionId, params: &Params) -> bool {
-        self.each_unshared_key(id, params, |plans, key| plans.insert(key, id));
+        self.each_unshared_key(id, params, Index::insert);
         let Entry { plan, subscribers, screen, count } = &mut self.entries[id];
         subscribers.add(plan, subscription, params);
         screen.add(params);
@@ -125,13 +133,15 @@ impl Plans {
         screen.remove(params);
         *count -= 1;
         let was_last = *count == 0;
-        self.each_unshared_key(id, params, |plans, key| plans.remove(key, id));
+        self.each_unshared_key(id, params, Index::remove);
         if was_last {
             let plan = self.entries.remove(id).expect("the plan was just seen").plan;
-            self.by_key.values_mut().for_each(|groups| groups.retain(|_, plans| !plans.is_empty()));
-            self.by_key.retain(|_, groups| !groups.is_empty());
+            self.sieves.retain(|_, Sieve { by_constant, by_family }| {
+                by_family.values_mut().for_each(|plans| plans.retain(|other| *other != id));
+                by_family.retain(|_, plans| !plans.is_empty());
+                !(by_constant.is_empty() && by_family.is_empty())
+            });
             forget(&mut self.by_digest, plan.plan.digest, |other| *other == id);
-            forget(&mut self.by_table, plan.plan.table.id, |other| *other == id);
             for path in plan.subquery_paths() {
                 forget(&mut self.by_family, plan.family(path), |(other, _)| *other == id);
             }
@@ -141,30 +151,42 @@ impl Plans {
     }
 
     /// Visits those of a subscription's routing keys that no subscription in the plan's index has.
-    fn each_unshared_key(&mut self, id: PlanId, params: &Params, act: impl Fn(&mut Index<PlanId>, &Key)) {
+    fn each_unshared_key(
+        &mut self,
+        id: PlanId,
+        params: &Params,
+        act: impl Fn(&mut Index<(PlanId, PathId)>, &Key, (PlanId, PathId)),
+    ) {
         let Entry { plan, subscribers, .. } = &self.entries[id];
-        for &path in plan.routes()[0].iter().filter(|_| plan.sifts_by_own_keys()) {
-            let groups = self.by_key.entry(plan.plan.table.id).or_default();
-            let plans = groups.entry(plan.path(path).index.by.clone()).or_default();
+        for &path in &plan.routes()[0] {
+            let sieve =
+                self.sieves.entry((plan.plan.table.id, plan.path(path).index.by.clone())).or_default();
             let unshared = constants(plan, path, params).iter().filter(|key| !subscribers.has(path, key));
-            unshared.for_each(|key| act(plans, key));
+            unshared.for_each(|key| act(&mut sieve.by_constant, key, (id, path)));
         }
     }
 
     /// The number of each change with each plan that it may concern, in order. Nearly all changes concern none.
     pub fn sift(&self, views: &Views, changes: &[&Change]) -> Vec<(usize, PlanId)> {
-        let mut tables: Vec<TableId> = changes.iter().map(|change| change.table).collect();
-        tables.sort_unstable();
-        tables.dedup();
-        let mut found = Vec::new();
+        let (mut tables, mut found, mut keys) = (Vec::new(), Vec::new(), KeyList::default());
+        for change in changes {
+            tables.extend((!tables.contains(&change.table)).then_some(change.table));
+        }
         for table in tables {
-            for (by, plans) in self.by_key.get(&table).into_iter().flatten() {
-                each_key(changes, table, by, |number, key| {
-                    found.extend(plans.get(key).map(|plan| (number, plan)))
-                });
-            }
-            for &id in self.by_table.get(&table).into_iter().flatten() {
-                found.extend(self.sift_for(views, id, changes).into_iter().map(|number| (number, id)));
+            let sieves = self.sieves.range((table, KeySpec::default())..);
+            for ((_, by), sieve) in sieves.take_while(|((own, _), _)| *own == table) {
+                keys.refill(changes, table, by);
+                if !sieve.by_constant.is_empty() {
+                    for (number, key) in keys.iter().filter(|(_, key)| sieve.by_constant.has(key)) {
+                        found.extend(sieve.by_constant.get(key).map(|(plan, _)| (number, plan)));
+                    }
+                }
+                for (family, plans) in &sieve.by_family {
+                    let holders = views.holders(*family);
+                    for (number, _) in keys.iter().filter(|(_, key)| holders.has(key)) {
+                        found.extend(plans.iter().map(|plan| (number, *plan)));
+                    }
+                }
             }
         }
         found.sort_unstable();
@@ -175,11 +197,10 @@ impl Plans {
 
     /// The numbers of the changes that may concern one plan, in order.
     pub fn sift_for(&self, views: &Views, id: PlanId, changes: &[&Change]) -> Vec<usize> {
-        let (router, mut found) = (self.router(views, id), Vec::new());
+        let (router, mut found, mut keys) = (self.router(views, id), Vec::new(), KeyList::default());
         for &path in &router.plan.routes()[0] {
-            each_key(changes, router.plan.plan.table.id, &router.plan.path(path).index.by, |number, key| {
-                found.extend(router.may_concern(path, key).then_some(number));
-            });
+            keys.refill(changes, router.plan.plan.table.id, &router.plan.path(path).index.by);
+            found.extend(keys.iter().filter(|(_, key)| router.may_concern(path, key)).map(|it| it.0));
         }
         found.sort_unstable();
         found.dedup();
@@ -187,18 +208,31 @@ impl Plans {
     }
 }
 
-/// Visits the keys of the changes to a table, each with its change's number. They are all made before any is
-/// visited, because lookups that follow one another closely wait for memory together. They then cost about the same
-/// when an index has outgrown the processor's cache.
-fn each_key(changes: &[&Change], table: TableId, by: &KeySpec, mut visit: impl FnMut(usize, &[u8])) {
-    let (mut bytes, mut keys) = (Vec::with_capacity(16 * changes.len()), Vec::with_capacity(changes.len()));
-    for (number, change) in changes.iter().enumerate().filter(|(_, change)| change.table == table) {
-        change.each_key(by, |key| {
-            keys.push((number, bytes.len()..bytes.len() + key.len()));
-            bytes.extend_from_slice(key);
-        });
+/// The keys of some changes, each with its change's number. They are all made before any is looked up, because lookups
+/// that follow one another closely wait for memory together. They then cost about the same when an index has outgrown the
+/// processor's cache.
+#[derive(Default)]
+struct KeyList {
+    bytes: Vec<u8>,
+    keys: Vec<(usize, Range<usize>)>,
+}
+
+impl KeyList {
+    fn refill(&mut self, changes: &[&Change], table: TableId, by: &KeySpec) {
+        let KeyList { bytes, keys } = self;
+        bytes.clear();
+        keys.clear();
+        for (number, change) in changes.iter().enumerate().filter(|(_, change)| change.table == table) {
+            change.each_key(by, |key| {
+                keys.push((number, bytes.len()..bytes.len() + key.len()));
+                bytes.extend_from_slice(key);
+            });
+        }
     }
-    keys.into_iter().for_each(|(number, key)| visit(number, &bytes[key]));
+
+    fn iter(&self) -> impl Iterator<Item = (usize, &[u8])> {
+        self.keys.iter().map(|(number, key)| (*number, &self.bytes[key.clone()]))
+    }
 }
 
 fn forget<K: Eq + Hash + Copy, T>(map: &mut Map<K, Vec<T>>, key: K, is_gone: impl Fn(&T) -> bool) {

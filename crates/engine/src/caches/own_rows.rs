@@ -118,6 +118,8 @@ impl OwnRows {
             {
                 self.begin(plans, id);
             }
+            let is_loaded = |join: &Join| join.missing.len() <= tuning.missing_own_groups.get();
+            plan.has_own_rows.store(self.joins.get(&id).is_some_and(is_loaded), Relaxed);
         }
         self.frontiers.push_back(self.views.frontier());
         let history = &tuning.own_row_history;

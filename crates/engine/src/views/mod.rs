@@ -170,6 +170,12 @@ impl Views {
             for change in &transaction.changes {
                 for &family in self.by_table.get(&change.table).into_iter().flatten() {
                     let family = &mut self.families[family];
+                    let mut has_view = false;
+                    change
+                        .each_key(&family.path().index.by, |key| has_view |= family.views.contains_key(key));
+                    if !has_view {
+                        continue;
+                    }
                     // A row can be in thousands of views, so it is read once for all of them.
                     let mut sides = None;
                     for key in change.keys(&family.path().index.by) {
