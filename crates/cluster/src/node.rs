@@ -179,6 +179,9 @@ impl ClusterNode {
             (NodeRequest::CommitTimes(read), Some(store), _) => {
                 store.commit_times(read).await.map_or_else(NodeReply::StoreFailed, NodeReply::CommitTimes)
             }
+            (NodeRequest::Directory(read), Some(store), _) => {
+                store.directory(read).await.map_or_else(NodeReply::StoreFailed, NodeReply::Directory)
+            }
             (NodeRequest::Copy { request, .. }, Some(store), _) => {
                 NodeReply::Copy(store.answer(request).await)
             }
@@ -205,6 +208,9 @@ impl ClusterNode {
             }
             (NodeRequest::Collation(history, id), _, Ok(ingest)) => {
                 ingest.collation(history, id).await.map_or_else(NodeReply::IngestFailed, NodeReply::Collation)
+            }
+            (NodeRequest::ScanKeys(scan), _, Ok(ingest)) => {
+                ingest.scan_keys(scan).await.map_or_else(NodeReply::IngestFailed, NodeReply::ScannedKeys)
             }
             (NodeRequest::Snapshot, _, Ok(ingest)) => {
                 ingest.snapshot().await.map_or_else(NodeReply::IngestFailed, NodeReply::Snapshot)

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use sv_model::collation::{CollationId, CollationReport};
-use sv_model::{Arrangement, ColumnId, Position, SourceHistory, TableId, TableName};
+use sv_model::{Arrangement, ColumnId, KeyScan, Position, ScannedKeys, SourceHistory, TableId, TableName};
 use sv_ports::{Fill, FillRequest, Health, Ingest, IngestError, Outage, SourceSnapshot};
 use tokio::time::{Instant, sleep};
 
@@ -124,6 +124,13 @@ impl Ingest for Cluster {
             Err(Unreachable(reason)) => Err(Outage::Peer(reason).into()),
         });
         Ok(parts.boxed())
+    }
+
+    async fn scan_keys(&self, scan: KeyScan) -> Result<ScannedKeys, IngestError> {
+        match wait_and_ask(self, NodeRequest::ScanKeys(scan)).await? {
+            NodeReply::ScannedKeys(keys) => Ok(keys),
+            _ => Err(misfit().into()),
+        }
     }
 
     async fn health(&self) -> Health {

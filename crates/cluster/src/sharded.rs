@@ -12,8 +12,8 @@ use async_trait::async_trait;
 use futures::future::{BoxFuture, join, join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use sv_model::CommitTimes;
-use sv_ports::{CommitsRead, Health, NodeId, Outage, Page, Read, Shard, Store, StoreError};
+use sv_model::{CommitTimes, Directory, DirectoryRead};
+use sv_ports::{CommitsRead, Health, NodeId, Outage, Page, Read, Shard, Store, StoreError, Want};
 use tokio::sync::{OnceCell, SemaphorePermit};
 use tokio::time::sleep;
 
@@ -32,6 +32,8 @@ const STUCK_AFTER: Duration = Duration::from_secs(20);
 /// node is paused.
 const HEDGE_COST: u32 = 10;
 pub(crate) const MOST_CREDITS: u32 = 64 * HEDGE_COST;
+/// An ordered read of more groups is not hedged. The other copy lacks their sort keys, and would sort every group.
+const MOST_HEDGED_GROUPS: usize = 256;
 const CONCURRENT_SHARDS: usize = 16;
 /// A part is large if it has a row of more than this.
 const LARGE_ROW_BYTES: usize = 4 << 20;
@@ -60,6 +62,18 @@ impl Store for Cluster {
 
     async fn commit_times(&self, read: CommitsRead) -> Result<CommitTimes, StoreError> {
         crate::commit_times::read(self, read).await
+    }
+
+    /// The next holder is asked only if the one before cannot be reached, since each would scan the source.
+    async fn directory(&self, read: DirectoryRead) -> Result<Directory, StoreError> {
+        for member in self.roster.placement().of(Shard::of_directory(read.arrangement)).holders.iter() {
+            match self.call(member, NodeRequest::Directory(read)).next().await {
+                Some(Ok(NodeReply::Directory(directory))) => return Ok(directory),
+                Some(Ok(NodeReply::StoreFailed(error))) => return Err(error),
+                _ => {}
+            }
+        }
+        Err(Outage::Peer("no store node answered".into()).into())
     }
 
     /// One working node is enough, since it is given the shards of the others. While all is well, one is asked.
@@ -272,9 +286,11 @@ impl Search<'_, '_> {
             .map(|shard| self.placement.of(*shard))
             .any(|shard| shard.holders[..shard.awake].iter().any(|member| member.id == first));
         let once_silent = self.cluster.roster.silenced(first).then(|()| self.gather(shards.clone()));
+        let is_wide =
+            matches!(self.read.want, Want::Ordered { .. }) && self.read.groups.len() > MOST_HEDGED_GROUPS;
         tokio::select! {
             biased;
-            Some(parts) = held => Some(parts),
+            Some(parts) = held, if !is_wide => Some(parts),
             Ok(parts) = once_silent, if was_awake => Some(parts),
             parts = sleep(STUCK_AFTER).then(|()| self.gather(shards.clone())) => parts.ok(),
         }

@@ -7,8 +7,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sv_model::collation::{CollationId, CollationReport};
 use sv_model::{
-    Arrangement, ColumnId, CommitTimes, DecodeError, Position, SourceHistory, TableId, TableName,
-    UnknownFields, Want, format,
+    Arrangement, ColumnId, CommitTimes, DecodeError, Directory, DirectoryRead, KeyScan, Position,
+    ScannedKeys, SourceHistory, TableId, TableName, UnknownFields, Want, format,
 };
 use sv_ports::{
     CommitsRead, FillPart, FillRequest, Health, IngestError, NodeId, Page, Priority, Read, ShardSet,
@@ -32,6 +32,8 @@ pub enum NodeRequest {
     /// A hedged read. It never goes to the source, so it cannot cause a second fill of the same group.
     ReadResident(Read),
     CommitTimes(CommitsRead),
+    Directory(DirectoryRead),
+    ScanKeys(KeyScan),
     /// A call from one store node to another. Only the store understands its contents.
     Copy {
         priority: Priority,
@@ -93,6 +95,7 @@ impl NodeRequest {
             NodeRequest::Relay { priority, .. } => *priority,
             NodeRequest::FollowRelay => Priority::Move,
             NodeRequest::CommitTimes(_) => Priority::Resume,
+            NodeRequest::Directory(_) | NodeRequest::ScanKeys(_) => Priority::Background,
             NodeRequest::Copy { priority: Priority::Background, .. } => Priority::Background,
             // Clients are waiting, and a peer that is slow to say what it has is passed over.
             NodeRequest::Copy { .. }
@@ -113,6 +116,8 @@ impl NodeRequest {
 pub enum NodeReply {
     Page(Page),
     CommitTimes(CommitTimes),
+    Directory(Directory),
+    ScannedKeys(ScannedKeys),
     StoreFailed(StoreError),
     Copy(Bytes),
     Position(Position),

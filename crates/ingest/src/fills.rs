@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use metrics::counter;
-use sv_model::{Arrangement, Catalog, Key, KeySpec, Position, Row, Table};
+use sv_model::{Arrangement, Catalog, Key, KeyFilter, KeyScan, KeySpec, Position, Row, ScannedKeys, Table};
 use sv_ports::{Fill, FillPart, FillRequest, IngestError, Outage, Priority};
 use tokio::sync::mpsc;
 
@@ -18,6 +18,8 @@ use crate::leadership::Leadership;
 const MAX_WAITING_BYTES: usize = 32 << 20;
 /// Requests are added to a read until it has this many keys, if they are plain values.
 const KEYS_PER_READ: usize = 2048;
+/// A directory has room for this many more keys, so that a small table is not scanned each time that it doubles.
+const SPARE_KEYS: usize = 16_384;
 /// A reader that takes no rows for this long loses its fill, since it ties up a connection and delays the others
 /// who share the read.
 const READER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -141,6 +143,38 @@ async fn read(
             FillPart::Rows(rows) => readers.hand_out(&arrangement.by, rows).await?,
             FillPart::End { visible_through, watermark } => {
                 return Ok(FinishedRead { table, visible_through, watermark });
+            }
+        }
+    }
+    Err(Outage::Source("the source ended a read early".into()).into())
+}
+
+/// It waits in no queue, since nobody shares a scan of keys.
+pub async fn scan_keys(leadership: &Leadership, scan: KeyScan) -> Result<ScannedKeys, IngestError> {
+    let KeyScan { history, arrangement, most_keys } = scan;
+    let table = leadership.catalog().tables.get(&arrangement.table).cloned();
+    let table = table.filter(|_| Some(history) == leadership.source_history()).ok_or(Outage::Stale)?;
+    let too_many = || IngestError::Invalid(format!("{} has over {most_keys} keys", table.name));
+    let mut estimates = arrangement.by.0.iter().filter_map(|(slot, _)| table.column(*slot)?.distinct);
+    if !arrangement.by.is_plain() || arrangement.by.is_whole_table() {
+        return Err(IngestError::Invalid("only the values of columns can be scanned".into()));
+    } else if estimates.any(|distinct| distinct > most_keys as u64) {
+        return Err(too_many());
+    }
+    let mut parts = leadership.session.scan_keys(table.clone(), arrangement.clone()).await?;
+    let mut hashes = Vec::new();
+    while let Some(part) = parts.next().await {
+        match part? {
+            FillPart::Rows(rows) if hashes.len() + rows.len() > most_keys => return Err(too_many()),
+            FillPart::Rows(rows) => {
+                hashes.extend(rows.iter().map(|row| KeyFilter::hash(arrangement.by.key(row).encoded())));
+            }
+            FillPart::End { visible_through, watermark } => {
+                let read = FinishedRead { table, visible_through, watermark };
+                await_watermark(leadership, read, Priority::Background).await?;
+                let mut keys = KeyFilter::for_keys(hashes.len() + SPARE_KEYS.min(most_keys - hashes.len()));
+                hashes.into_iter().for_each(|hash| keys.insert(hash));
+                return Ok(ScannedKeys { keys, visible_through, watermark });
             }
         }
     }

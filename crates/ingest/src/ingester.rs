@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use sv_model::collation::{CollationId, CollationReport};
-use sv_model::{Arrangement, ColumnId, Epoch, Position, SourceHistory, TableId, TableName};
+use sv_model::{
+    Arrangement, ColumnId, Epoch, KeyScan, Position, ScannedKeys, SourceHistory, TableId, TableName,
+};
 use sv_ports::{
     Fill, FillRequest, Health, Ingest, IngestError, LogWriter, Outage, Source, SourceHealth, SourceSnapshot,
     watch,
@@ -162,6 +164,12 @@ impl Ingest for Ingester {
         let leadership = self.leadership().await?;
         self.policy.check_table(&leadership.catalog(), request.arrangement.table)?;
         fills::fill(leadership, request)
+    }
+
+    async fn scan_keys(&self, scan: KeyScan) -> Result<ScannedKeys, IngestError> {
+        let leadership = self.leadership().await?;
+        self.policy.check_table(&leadership.catalog(), scan.arrangement.table)?;
+        leadership.while_leading(fills::scan_keys(&leadership, scan)).await
     }
 
     async fn health(&self) -> Health {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Arrangement, Change, Position};
+use crate::{Arrangement, ArrangementId, Change, Position, SourceHistory};
 
 /// It has the key of every group that had a row at any position from `since` to the last change that was added, and
 /// perhaps other keys. A key is never removed, since an absent key means an empty group.
@@ -20,6 +20,34 @@ impl Directory {
             change.each_key(&arrangement.by, |key| self.keys.insert(KeyFilter::hash(key)));
         }
     }
+}
+
+/// Asks which groups of an arrangement may have rows.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DirectoryRead {
+    pub history: SourceHistory,
+    pub arrangement: ArrangementId,
+    /// The directory has the keys of all changes up to here. The reader adds the later ones itself.
+    pub through: Position,
+    /// A larger directory is refused.
+    pub limit_bytes: usize,
+}
+
+/// Asks the source for the keys of all of an arrangement's groups that have rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeyScan {
+    pub history: SourceHistory,
+    pub arrangement: Arrangement,
+    /// The scan is refused if there are more.
+    pub most_keys: usize,
+}
+
+/// The scan saw every transaction up to `visible_through`, none after `watermark`, and any of those in between.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScannedKeys {
+    pub keys: KeyFilter,
+    pub visible_through: Position,
+    pub watermark: Position,
 }
 
 /// A blocked Bloom filter of encoded keys. A key sets one bit in each word of one block, so it touches one cache line.

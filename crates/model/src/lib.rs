@@ -31,7 +31,7 @@ pub use catalog::{
     Arrangement, ArrangementId, Catalog, Column, ColumnId, Hints, Table, TableId, TableName, Type, TypeKind,
 };
 pub use collation::Collation;
-pub use directory::{Directory, KeyFilter};
+pub use directory::{Directory, DirectoryRead, KeyFilter, KeyScan, ScannedKeys};
 pub use format::{DecodeError, UnknownFields};
 pub use grid::{Axis, Grid};
 pub use key::{Group, Key};

@@ -4,7 +4,10 @@ use async_trait::async_trait;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use sv_model::collation::{CollationId, CollationReport};
-use sv_model::{Arrangement, ColumnId, Key, Position, Priority, Row, SourceHistory, TableId, TableName, Xid};
+use sv_model::{
+    Arrangement, ColumnId, Key, KeyScan, Position, Priority, Row, ScannedKeys, SourceHistory, TableId,
+    TableName, Xid,
+};
 
 use crate::{Health, Outage};
 
@@ -109,6 +112,11 @@ pub trait Ingest: Send + Sync + 'static {
     }
 
     async fn fill(&self, request: FillRequest) -> Result<Fill, IngestError>;
+
+    /// It gives `Invalid` if the keys are not plain values, are too many, or take too long to find.
+    async fn scan_keys(&self, _: KeyScan) -> Result<ScannedKeys, IngestError> {
+        Err(IngestError::Invalid("this source cannot scan keys".into()))
+    }
 
     /// Whether commits are reaching the log and rows can be read. It asks nothing of the source.
     async fn health(&self) -> Health {

@@ -13,6 +13,11 @@ pub const SHARDS: usize = 256;
 pub struct Shard(pub u8);
 
 impl Shard {
+    /// Its nodes are asked for the arrangement's directory, so that only one of them scans the source.
+    pub fn of_directory(arrangement: sv_model::ArrangementId) -> Shard {
+        Shard::of(&Group { arrangement, key: Default::default() })
+    }
+
     pub fn of(group: &Group) -> Shard {
         Shard::of_hash(group_hash(group))
     }

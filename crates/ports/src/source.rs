@@ -248,6 +248,11 @@ pub trait SourceSession: Send + Sync + 'static {
         keys: KeysToRead<'_>,
         priority: Priority,
     ) -> Result<Fill, IngestError>;
+
+    /// Reads at least one row for each key of the arrangement, which is plain. The rows need only the key's columns.
+    async fn scan_keys(&self, _: Arc<Table>, _: Arrangement) -> Result<Fill, IngestError> {
+        Err(IngestError::Invalid("this source cannot scan keys".into()))
+    }
 }
 
 /// Names the groups of a read. The source calls it only when it has a connection, so that everybody who has asked

@@ -3,7 +3,10 @@
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
-use sv_model::{CommitTimes, Cursor, Group, Item, Lineage, Page, Position, Priority, SourceHistory, Want};
+use sv_model::{
+    CommitTimes, Cursor, Directory, DirectoryRead, Group, Item, Lineage, Page, Position, Priority,
+    SourceHistory, Want,
+};
 
 use crate::{Health, IngestError, Outage, Tab};
 
@@ -144,6 +147,12 @@ pub trait Store: Send + Sync + 'static {
     /// unless the store's times begin later.
     async fn commit_times(&self, _: CommitsRead) -> Result<CommitTimes, StoreError> {
         Err(StoreError::TooOld)
+    }
+
+    /// The first call begins a scan of the source, and calls give `Unavailable` until that has ended. `Invalid`
+    /// means that there will be no directory for a long while.
+    async fn directory(&self, _: DirectoryRead) -> Result<Directory, StoreError> {
+        Err(StoreError::Invalid("this store keeps no directories".into()))
     }
 
     /// Whether any store node is following the log and answers.

@@ -27,6 +27,9 @@ const PART_BYTES: usize = 1 << 20;
 /// How long the receiver may take to accept a part. If it stops, it must not keep a connection and a lock for ever.
 const READER_TIMEOUT: Duration = Duration::from_secs(30);
 const TEXT_OID: u32 = 25;
+/// Postgres ends a scan of keys after this long. It holds a snapshot, and a lock for which a migration would wait.
+const KEY_SCAN_TIMEOUT: &str = "30s";
+const QUERY_CANCELED: &str = "57014";
 
 /// The statement's last row. Rows are read by name, so it also says what those names meant.
 #[derive(Deserialize)]
@@ -44,11 +47,12 @@ struct Receipt {
     is_lent: bool,
 }
 
+/// Without `keys`, it reads the table's distinct keys in place of rows.
 pub async fn start(
     session: Arc<SessionState>,
     table: Arc<Table>,
     by: KeySpec,
-    keys: KeysToRead<'_>,
+    keys: Option<KeysToRead<'_>>,
     priority: Priority,
 ) -> Result<Fill> {
     let column = |(slot, _): &(_, _)| available(&table).find(|column| column.slot == *slot).cloned();
@@ -62,14 +66,16 @@ pub async fn start(
         return Err(Error::TableLocked(table.name.clone()));
     }
     let lease = session.during(session.pool.lease_for_rows(priority)).await?;
-    let keys = keys().map_err(Error::Outage)?;
+    let is_of_keys = keys.is_none();
+    let keys = keys.map_or(Ok(Vec::new()), |keys| keys()).map_err(Error::Outage)?;
     metrics::counter!("sharedview_source_groups_read_total").increment(keys.len() as u64);
 
     let is_text =
         |cell: Option<&[u8]>| cell.is_some_and(|text| !text.contains(&0) && str::from_utf8(text).is_ok());
     let can_match = |key: &Key| key.cells().count() == columns.len() && key.cells().all(is_text);
     let keys = keys.into_iter().filter(can_match).collect();
-    let queueing = session.locked.lock().allow_queueing(table.id, Instant::now());
+    let queueing =
+        if is_of_keys { None } else { session.locked.lock().allow_queueing(table.id, Instant::now()) };
     let (parts, mut receiver) = mpsc::channel(2);
     let mut read = Read {
         session: session.clone(),
@@ -78,6 +84,7 @@ pub async fn start(
         columns,
         is_indexed,
         keys,
+        is_of_keys,
         parts,
         queueing,
         has_sent_rows: false,
@@ -95,7 +102,9 @@ pub async fn start(
             }
         };
         let end = end.map_err(IngestError::from);
-        session.symptoms.lock().note_request(&read.table.name, end.as_ref().err());
+        if !is_of_keys {
+            session.symptoms.lock().note_request(&read.table.name, end.as_ref().err());
+        }
         let _ = read.parts.send(end).await;
     });
     Ok(futures::stream::poll_fn(move |context| receiver.poll_recv(context)).boxed())
@@ -113,6 +122,8 @@ struct Read {
     columns: Vec<Column>,
     is_indexed: bool,
     keys: HashSet<Key>,
+    /// Whether it is a scan of all keys.
+    is_of_keys: bool,
     /// Set if this is the one read that may wait for a lock.
     queueing: Option<OwnedSemaphorePermit>,
     parts: mpsc::Sender<Result<FillPart, IngestError>>,
@@ -176,6 +187,9 @@ impl Read {
                 is_reader_renewed = true;
             } else if error.is(code::DATATYPE_MISMATCH) || error.is(code::UNDEFINED_TABLE) {
                 return Err(changed(&self.table));
+            } else if self.is_of_keys && error.is(QUERY_CANCELED) {
+                let message = format!("the keys of {} take over {KEY_SCAN_TIMEOUT} to scan", self.table.name);
+                return Err(Error::Server { code: code::REFUSED.into(), message, context: String::new() });
             } else if !(error.is(code::DATA_EXCEPTION) && self.drop_invalid_keys(connection).await?) {
                 return Err(error);
             }
@@ -253,15 +267,21 @@ impl Read {
     }
 
     async fn select(&mut self, connection: &mut Connection, key_parts: &[KeyPart]) -> Result<Receipt> {
-        let (condition, arrays) = read_sql::condition(key_parts, &Vec::from_iter(&self.keys));
+        let (condition, arrays) = match self.is_of_keys {
+            true => ("true".into(), Vec::new()),
+            false => read_sql::condition(key_parts, &Vec::from_iter(&self.keys)),
+        };
+        let only = self.is_of_keys.then_some(&self.columns[..]);
         let reader = self.reader(connection).await?;
-        let sql = read_sql::statement(&self.session.target.name, &self.table, &condition, &reader);
+        let sql = read_sql::statement(&self.session.target.name, &self.table, only, &condition, &reader);
         let mut parameters = vec![self.table.name.to_string(), self.session.acquired.slot.clone()];
         parameters.extend(arrays);
 
         metrics::counter!("sharedview_source_reads_total").increment(1);
         if self.queueing.is_some() {
             connection.set_next_lock_timeout(QUEUEING_LOCK_TIMEOUT)?;
+        } else if self.is_of_keys {
+            connection.set_next_statement_timeout(KEY_SCAN_TIMEOUT)?;
         }
         connection.send_statement(&sql, &parameters).await?;
         let mut receipt = None;

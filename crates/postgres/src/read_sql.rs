@@ -132,15 +132,24 @@ fn among_keys(parts: &[KeyPart]) -> String {
 }
 
 /// The statement gives the table's available columns after one that is NULL, except in a last row, where it holds
-/// the receipt. `reader` is the call that `open_reader` returned.
-pub fn statement(schema: &str, table: &Table, condition: &str, reader: &str) -> String {
+/// the receipt. `reader` is the call that `open_reader` returned. With `only`, the other columns are NULL, and the rows
+/// are distinct.
+pub fn statement(
+    schema: &str,
+    table: &Table,
+    only: Option<&[Column]>,
+    condition: &str,
+    reader: &str,
+) -> String {
+    let is_left_out = |column: &Column| only.map_or(column.is_omitted, |only| !only.contains(column));
+    let head = if only.is_some() { "DISTINCT NULL::jsonb" } else { "NULL" };
     // The statement itself has the engine's rights, so it names none of the owner's types. The reader prints those.
     let value = |column: &Column| match is_plain(column) {
-        _ if column.is_omitted => "NULL::text".into(),
+        _ if is_left_out(column) => "NULL::text".into(),
         true => quote(&column.name),
         false => format!("CASE num_nulls({0}) WHEN 0 THEN concat({0}) END", quote(&column.name)),
     };
-    let definition = |column: &Column| match is_plain(column) && !column.is_omitted {
+    let definition = |column: &Column| match is_plain(column) && !is_left_out(column) {
         true => format!("c{} {}", column.slot, quote(&column.ty.name)),
         false => format!("c{} text", column.slot),
     };
@@ -151,7 +160,7 @@ pub fn statement(schema: &str, table: &Table, condition: &str, reader: &str) -> 
     let nulls = list(available(table).map(|_| "NULL".into()));
     let (name, name_parameter, oid) = (&table.name, parameter(1), table.id.0);
     let query = as_string(&format!(
-        "SELECT NULL, {values} FROM {name} t WHERE {condition} \
+        "SELECT {head}, {values} FROM {name} t WHERE {condition} \
         UNION ALL SELECT jsonb_build_object('snapshot', pg_current_snapshot()::text, \
             'table', {name_parameter}::regclass::oid::int8, \
             'columns', ARRAY(SELECT attname FROM pg_attribute \

@@ -415,6 +415,10 @@ impl SourceSession for Session {
         keys: KeysToRead<'_>,
         priority: Priority,
     ) -> Result<Fill, IngestError> {
-        Ok(read::start(self.0.clone(), table, arrangement.by, keys, priority).await?)
+        Ok(read::start(self.0.clone(), table, arrangement.by, Some(keys), priority).await?)
+    }
+
+    async fn scan_keys(&self, table: Arc<Table>, arrangement: Arrangement) -> Result<Fill, IngestError> {
+        Ok(read::start(self.0.clone(), table, arrangement.by, None, Priority::Scan).await?)
     }
 }

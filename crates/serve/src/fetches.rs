@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use sv_engine::{Engine, Fetch, Fetched, Input, ReadFailure, ReadRequest};
-use sv_model::SourceHistory;
+use sv_model::{DirectoryRead, SourceHistory};
 use sv_ports::{Read, Store, StoreError};
 use tokio::task::JoinSet;
 
@@ -25,7 +25,10 @@ impl Fetches {
             let store = self.store.clone();
             self.tasks.spawn(async move {
                 let fetched = match fetch {
-                    Fetch::Directory { .. } => Fetched::Directory(Err(ReadFailure::Invalid)),
+                    Fetch::Directory { arrangement, through, limit_bytes } => {
+                        let read = DirectoryRead { history, arrangement, through, limit_bytes };
+                        Fetched::Directory(store.directory(read).await.map_err(classify))
+                    }
                     Fetch::Rows(ReadRequest { groups, want, after, limit_bytes, priority, .. }) => {
                         let (groups, tab) = (groups.to_vec(), None);
                         let read = Read { history, groups, want, heard, after, limit_bytes, priority, tab };

@@ -119,6 +119,11 @@ impl Connection {
         self.queue_statement("SELECT WHERE set_config('lock_timeout', $1, true) IS NULL", &[lock_timeout])
     }
 
+    /// The same for `statement_timeout`.
+    pub fn set_next_statement_timeout(&mut self, timeout: &str) -> Result<()> {
+        self.queue_statement("SELECT WHERE set_config('statement_timeout', $1, true) IS NULL", &[timeout])
+    }
+
     fn queue_statement(&mut self, sql: &str, parameters: &[impl AsRef<str>]) -> Result<()> {
         self.idle = false;
         frontend::parse("", sql, None, &mut self.output)?;

@@ -13,6 +13,7 @@ use crate::follower::{Follower, admit, show, start, until};
 
 on_each_version!(
     keys_of_every_kind,
+    a_scan_of_keys_gives_each_once_and_no_other_column,
     a_tables_reader_keeps_its_rights_and_gains_no_others,
     a_fill_is_one_statement_on_an_index,
     a_fill_is_whole_though_the_database_lets_an_index_drop_rows,
@@ -21,6 +22,25 @@ on_each_version!(
     a_streamed_commit_may_be_invisible,
     fills_under_writes_lie_between_their_positions,
 );
+
+async fn a_scan_of_keys_gives_each_once_and_no_other_column(options: PostgresOptions) -> Result<()> {
+    let schema =
+        "CREATE TYPE mood AS ENUM ('sad', 'ok'); CREATE TABLE t (id int PRIMARY KEY, j json, k int, m mood);
+        INSERT INTO t SELECT n, '{}', n % 2500, 'ok' FROM generate_series(1, 10000) n";
+    let (_postgres, mut follower) = start(options, schema).await?;
+    follower.join("t").await?;
+    let (table, by) = (follower.table("t"), KeySpec(vec![(2, KeyForm::Verbatim), (3, KeyForm::Verbatim)]));
+    let arrangement = Arrangement { table: table.id, by: by.clone() };
+    let scan = follower.opened.session.scan_keys(table, arrangement).await?;
+    let rows = follower.read_to_end(scan).await?.rows;
+    assert!(rows.iter().all(|row| row.cell(0).is_none() && row.cell(1).is_none()));
+    let mut found = Vec::from_iter(rows.iter().map(|row| by.key(row)));
+    let mut keys = Vec::from_iter((0..2500).map(|k| Key::new([Some(k.to_string().as_bytes()), Some(b"ok")])));
+    found.sort();
+    keys.sort();
+    assert_eq!(found, keys);
+    Ok(())
+}
 
 async fn keys_of_every_kind(options: PostgresOptions) -> Result<()> {
     let schema = r#"CREATE SCHEMA s; CREATE TYPE s.mood AS ENUM ('sad', 'ok'); CREATE DOMAIN feeling AS s.mood;

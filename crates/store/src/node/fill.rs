@@ -13,17 +13,26 @@ use sv_ports::{FillPart, FillRequest, Outage, Priority, StoreError, Turns};
 use tokio::time::timeout;
 
 use super::bill::Bill;
+use super::directories::{self, Means};
 use super::fill_queue::SharedFill;
 use super::peer_fill::fill_from_peers;
 use super::session::{StoreSession, new_turns};
 use crate::replica::Intake;
 
 /// How long a fill waits for its next part, and for the log to reach its watermark.
-const SOURCE_TIMEOUT: Duration = Duration::from_secs(120);
+pub const SOURCE_TIMEOUT: Duration = Duration::from_secs(120);
 /// How many requests one fill may have at the source, if it needs several.
 const REQUESTS_AT_ONCE: usize = 4;
 
 pub async fn run(session: &Arc<StoreSession>) -> Infallible {
+    tokio::select! {
+        biased;
+        never = run_fills(session) => never,
+        never = directories::run(session) => never,
+    }
+}
+
+async fn run_fills(session: &Arc<StoreSession>) -> Infallible {
     let turns = &new_turns();
     let added = stream::repeat(()).then(|()| session.fills.next_added());
     added.for_each_concurrent(None, |fill| take_turn(session, turns, fill)).await;
@@ -46,6 +55,13 @@ async fn carry_out(
 ) -> Result<(), StoreError> {
     let payers = &fill.take_payers();
     groups.retain(|group| !session.replica.resident.contains(group));
+    let frontier = session.replica.coverage().mark.frontier();
+    let empty = session.replica.directories.take_empty(fill.arrangement, &mut groups, frontier);
+    if !empty.is_empty() {
+        metrics::counter!("sharedview_store_filled_groups_total", "from" => "directory")
+            .increment(empty.len() as u64);
+        session.finish_intake(Intake::begin(&session.replica, fill.arrangement, empty)?, frontier).await?;
+    }
     let groups = fill_from_peers(session, fill, groups).await;
     if groups.is_empty() || fill.priority == Priority::Background {
         return Ok(());
@@ -58,6 +74,9 @@ async fn carry_out(
         .arrangements
         .get(&fill.arrangement)
         .is_some_and(|(it, _)| it.by.is_plain());
+    if is_plain {
+        session.directory_wishes.add(Means::Peers, fill.arrangement);
+    }
     let (count, most) = (groups.len(), if is_plain { groups.len() } else { FillRequest::MOST_DERIVED_KEYS });
     let parts = Vec::from_iter((0..count).step_by(most).map(|first| first..count.min(first + most)));
     let request = |part: Range<usize>| async {

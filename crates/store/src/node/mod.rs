@@ -4,6 +4,7 @@
 mod applied;
 mod backfill;
 mod bill;
+mod directories;
 mod fill;
 mod fill_queue;
 mod handover;
@@ -21,7 +22,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use session::StoreSession;
 use supervise::Supervisor;
-use sv_model::{CommitTimes, Epoch};
+use sv_model::{CommitTimes, Directory, DirectoryRead, Epoch};
 use sv_ports::{
     CommitsRead, CopyStatus, Health, Ingest, Log, Outage, Page, Peers, Read, ShardSet, Store, StoreCopy,
     StoreError, watch,
@@ -122,6 +123,13 @@ impl Store for StoreNode {
 
     async fn commit_times(&self, read: CommitsRead) -> Result<CommitTimes, StoreError> {
         self.session(read.history.epoch).await?.commit_times(read).await
+    }
+
+    async fn directory(&self, read: DirectoryRead) -> Result<Directory, StoreError> {
+        let session = self.session(read.history.epoch).await?;
+        let directory = session.while_open(directories::read(&session, read)).await?;
+        directory
+            .ok_or_else(|| session.directory_wishes.add(directories::Means::PeersOrScan, read.arrangement))
     }
 
     async fn health(&self) -> Health {

@@ -8,12 +8,12 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sv_model::format::{self, packed};
-use sv_model::{CommitTime, DecodeError, Group, Mark, Position, SourceHistory};
+use sv_model::{CommitTime, DecodeError, DirectoryRead, Group, Mark, Position, SourceHistory};
 use sv_ports::{NodeId, Outage, Priority, Read, ShardSet, StoreError};
 use tokio::time::timeout;
 
-use super::handover;
 use super::session::{SessionId, StoreSession};
+use super::{directories, handover};
 use crate::history::{ChangeRecord, ExportCursor};
 use crate::replica::Replica;
 use crate::replica::transfer::{self, ExportRequest, HistoryInventory, ResidentList};
@@ -47,6 +47,8 @@ pub enum PeerRequest {
     ListResident { shards: ShardSet, from: u64 },
     /// Shows the caller's inventory, and asks for the shards in which the receiver is complete and has all of that history.
     Compare(HistoryInventory),
+    /// Asks for a [`Directory`](sv_model::Directory), if the peer has one.
+    Directory(DirectoryRead),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -155,6 +157,7 @@ async fn reply(
             ok(ResidencyReply { groups: groups.iter().map(residency).collect() })
         }
         PeerRequest::Read(read) => ok(session.read(read, false).await?),
+        PeerRequest::Directory(read) => ok(directories::read(session, read).await?),
         PeerRequest::Compare(theirs) => ok(handover::answer(session, &theirs).await),
         PeerRequest::Inventory => ok(HistoryInventory::of(replica)),
         PeerRequest::Export(request) => {

@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::NodeContext;
 use super::applied::AppliedMark;
+use super::directories::DirectoryWishes;
 use super::fill_queue::{Asker, FillQueue};
 use super::wide_reads::WideReads;
 use crate::DiskError;
@@ -54,6 +55,7 @@ pub struct StoreSession {
     pub replica: Arc<Replica>,
     pub id: SessionId,
     pub fills: FillQueue,
+    pub directory_wishes: DirectoryWishes,
     pub wide_reads: WideReads,
     pub shards_changed: Notify,
     /// Whether it has replayed what it missed while it was closed, or cut off from the log.
@@ -97,6 +99,7 @@ impl StoreSession {
             replica: Arc::new(replica),
             id: RandomState::new().hash_one(()) | 1 << 63,
             fills: FillQueue::default(),
+            directory_wishes: DirectoryWishes::default(),
             wide_reads: WideReads::default(),
             shards_changed: Notify::new(),
             caught_up: AtomicBool::new(false),

@@ -15,12 +15,14 @@
 //! chosen_rows  fetches the rows that it has chosen
 //! later_changes  undoes a few large transactions without sorting them
 //! commit_times  when each transaction committed
+//! directories  which groups have rows at all
 //! old_rows  keeps the result of a slow roll-back, if it is small
 //! ```
 
 mod chosen_rows;
 mod commit_times;
 mod coverage;
+mod directories;
 mod intake;
 mod later_changes;
 mod old_rows;
@@ -40,6 +42,7 @@ use std::time::Duration;
 
 pub use commit_times::CommitRange;
 pub use coverage::{Coverage, ShardRange};
+pub use directories::{Collecting, Directories};
 pub use intake::Intake;
 use parking_lot::Mutex;
 pub use read::{PageBuilder, ReadOutcome};
@@ -69,6 +72,7 @@ pub struct Replica {
     /// It changes only under the `writer` lock.
     pub resident: ResidentGroups,
     pub commits: CommitIndex,
+    pub directories: Directories,
     /// After a crash the rows can be ahead of the history. They cannot be read until the log is applied up to here.
     rows_ready_at: Mutex<Mark>,
     /// No table's columns have changed since this position.
@@ -132,6 +136,7 @@ impl Replica {
             epoch: saved.epoch,
             resident: ResidentGroups::open(volume.clone(), config, saved.openings << NUMBER_BITS, newest)?,
             commits: CommitIndex::open(volume.clone(), saved.commits, &coverage),
+            directories: Directories::default(),
             rows_ready_at: Mutex::new(rows_mark),
             migrated_at: Mutex::new(newest),
             dropped_at: Mutex::new(newest),

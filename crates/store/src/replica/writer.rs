@@ -160,6 +160,8 @@ impl<'a> Writer<'a> {
         let has_changed =
             |id: &&ArrangementId| RowsVersion::of(&before, **id) != RowsVersion::of(&catalog, **id);
         let outdated: BTreeSet<_> = before.arrangements.keys().filter(has_changed).collect();
+        let is_restored = catalog.lineage.current() != before.lineage.current();
+        replica.directories.forget(|id| is_restored || outdated.contains(id));
         if !outdated.is_empty() {
             self.release(|group| outdated.contains(&group.arrangement))?;
         }
@@ -177,6 +179,7 @@ impl<'a> Writer<'a> {
         mark: Mark,
     ) -> Result<(), DiskError> {
         let Transaction { position, xid, changes, .. } = transaction;
+        self.replica.directories.add(&changes);
         let records = changes.into_iter().map(|change| ChangeRecord { position, xid, change });
         let mut records = SmallVec::<[_; 4]>::from_iter(records.map(|it| (it.order(&coverage.catalog), it)));
         records.sort_by(|one, other| one.0.cmp(&other.0));

@@ -123,6 +123,8 @@ pub struct State {
     pub fill_delay: Duration,
     /// The keys of every fill.
     pub fills: Vec<Vec<Key>>,
+    /// How many scans of keys there have been.
+    pub scans: usize,
     /// The source refuses any fill that has this key.
     pub bad_key: Option<Key>,
     /// How long a fill queues for a lock before it fails, if the tables are locked.
@@ -266,6 +268,7 @@ impl Database {
             hostile: false,
             fill_delay: Duration::from_millis(5),
             fills: Vec::new(),
+            scans: 0,
             bad_key: None,
             lock_wait: None,
             stall_in: None,
@@ -442,6 +445,30 @@ impl Ingest for Database {
             Ok(FillPart::End { visible_through, watermark: database.write([]) })
         });
         Ok(stream::iter(parts).chain(end.take(usize::from(!cut_short))).boxed())
+    }
+
+    async fn scan_keys(&self, scan: sv_model::KeyScan) -> Result<sv_model::ScannedKeys, IngestError> {
+        let sv_model::KeyScan { history, arrangement, .. } = scan;
+        let ((rows, visible_through), delay) = {
+            let mut state = self.state.lock();
+            state.scans += 1;
+            let rows = state.commits.iter().flat_map(|commit| commit.rows.values());
+            let keys = std::collections::BTreeSet::from_iter(rows.map(|row| arrangement.by.key(row)));
+            let (arrangement, keys) = (arrangement.clone(), Vec::from_iter(keys));
+            (
+                state.snapshot(&FillRequest {
+                    history,
+                    arrangement,
+                    keys,
+                    priority: sv_ports::Priority::Scan,
+                }),
+                state.fill_delay,
+            )
+        };
+        let mut keys = sv_model::KeyFilter::for_keys(1000);
+        rows.iter().for_each(|row| keys.insert(sv_model::KeyFilter::hash(arrangement.by.key(row).encoded())));
+        sleep(delay).await;
+        Ok(sv_model::ScannedKeys { keys, visible_through, watermark: self.write([]) })
     }
 
     async fn join(&self, _: TableName) -> Result<Position, IngestError> {

@@ -6,6 +6,7 @@ mod clustering;
 mod commit_times;
 mod costly_texts;
 mod database;
+mod directories;
 mod disks;
 mod dropped_arrangements;
 mod failing_disks;

@@ -247,6 +247,11 @@ impl SourceSession for Session {
         self.while_holding(record).await?.ok_or(()).map_err(lost)
     }
 
+    async fn scan_keys(&self, table: Arc<Table>, of: Arrangement) -> Result<Fill, IngestError> {
+        let (whole, key) = (Arrangement { by: Default::default(), ..of }, Default::default());
+        self.read(table, whole, Box::new(|| Ok(vec![key])), Priority::Scan).await
+    }
+
     async fn read(
         &self,
         table: Arc<Table>,

@@ -59,7 +59,9 @@ fn read(entry: &Entry, sql: &str) -> Option<SourceRead> {
     if let Some((condition, arrays)) = from.split_once(" unnest(") {
         return Some(read_by_tuples(entry, table, condition, arrays.split(" union ").next()?));
     }
-    if selected.starts_with(DISTINCT) && !from.contains(" where ") {
+    if selected.starts_with(DISTINCT)
+        && from.split_once(" where ").is_none_or(|(_, filter)| filter.starts_with("true union "))
+    {
         let columns = Vec::from_iter(
             self::words(selected).filter(|word| COLUMNS.contains(word) || KEY_COLUMNS.contains(word)),
         );
