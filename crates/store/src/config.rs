@@ -20,6 +20,8 @@ pub struct Config {
     pub cache_bytes: u64,
     /// The memory for the sort keys by which ordered reads choose their rows.
     pub sorted_key_bytes: usize,
+    /// The memory for the rows of groups that were read lately.
+    pub cached_row_bytes: usize,
     /// The memory for directories, which take 4 bytes for each group that has rows.
     pub directory_bytes: usize,
     /// How much of a large transaction, fill or roll-back is worked on in memory at once.
@@ -50,6 +52,7 @@ impl Default for Config {
             max_group_bytes: 2 << 30,
             cache_bytes: 96 << 20,
             sorted_key_bytes: 512 << 20,
+            cached_row_bytes: 512 << 20,
             directory_bytes: 128 << 20,
             chunk_bytes: 1 << 20,
             save_interval: Duration::from_secs(1),

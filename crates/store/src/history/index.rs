@@ -20,6 +20,8 @@ pub struct Postings {
     newest: HashMap<u32, u32, FixedState>,
     /// A block's number, and the index of the previous entry for the same hash.
     links: Vec<(u32, u32)>,
+    /// The index of the last block's first link.
+    last_block_start: u32,
 }
 
 impl Postings {
@@ -27,9 +29,13 @@ impl Postings {
         self.links.len()
     }
 
+    /// Blocks must be added in order.
     pub fn add(&mut self, hash: u32, block: u32) {
+        if self.links.last().is_some_and(|(last, _)| *last != block) {
+            self.last_block_start = self.links.len() as u32;
+        }
         let newest = self.newest.entry(hash).or_insert(NONE);
-        if self.links.get(*newest as usize).is_none_or(|(last, _)| *last != block) {
+        if *newest == NONE || *newest < self.last_block_start {
             self.links.push((block, *newest));
             *newest = self.links.len() as u32 - 1;
         }
@@ -52,14 +58,16 @@ impl Postings {
 
     /// Writes an entry of a hash and a block for each posting.
     pub fn write(&self, writer: &mut FrameWriter) -> Result<IndexPages, DiskError> {
-        let mut hashes: Vec<_> = self.newest.keys().copied().collect();
-        hashes.sort_unstable();
-        let mut entries = Vec::with_capacity(self.count());
-        for hash in hashes {
-            let first = entries.len();
-            entries.extend(self.newest_first(hash).map(|block| [entry(hash, block)]));
-            entries[first..].reverse();
+        // Following each list would wait for memory at every link. One pass hands each hash on to the link before.
+        let mut entries = vec![[0]; self.count()];
+        self.newest.iter().for_each(|(hash, link)| entries[*link as usize] = [entry(*hash, 0)]);
+        for (link, (block, before)) in self.links.iter().enumerate().rev() {
+            if *before != NONE {
+                entries[*before as usize] = entries[link];
+            }
+            entries[link][0] |= u64::from(*block);
         }
+        entries.as_flattened_mut().sort_unstable();
         IndexPages::write(writer, &entries)
     }
 }

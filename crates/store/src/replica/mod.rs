@@ -15,10 +15,12 @@
 //! chosen_rows  fetches the rows that it has chosen
 //! later_changes  undoes a few large transactions without sorting them
 //! commit_times  when each transaction committed
+//! cached_rows  the rows of small groups that were read lately, in memory
 //! directories  which groups have rows at all
 //! old_rows  keeps the result of a slow roll-back, if it is small
 //! ```
 
+mod cached_rows;
 mod chosen_rows;
 mod commit_times;
 mod coverage;

@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 use sv_model::{Catalog, Group, Key, Position};
 use sv_ports::{Cursor, Item, Page, Read, Want};
 
+use super::cached_rows::KeyedRows;
 use super::coverage::Footprint;
 use super::old_rows::Origin;
 use super::resident::{Location, stored_bytes};
@@ -156,31 +157,35 @@ impl<'a> PageBuilder<'a> {
         let cursor =
             self.read.after.as_ref().filter(|cursor| (cursor.position, &cursor.group) == (at, group));
         let from = cursor.map(|cursor| cursor.primary_key.clone()).unwrap_or_default();
-        let RowRange { rows, end } = match self.rows_at(catalog, at, (index, location), &from)? {
+        let (rows, end) = match self.rows_at(catalog, at, (index, location), &from)? {
             ControlFlow::Continue(range) => range,
             ControlFlow::Break(why) => return Ok(ControlFlow::Break(why)),
         };
-        for (key, row) in rows.into_iter().take_while(|(key, _)| end.as_ref().is_none_or(|end| key <= end)) {
-            let item = Item { position: at, group: index as u32, xid: 0, old: None, new: row };
-            if item.new.is_some() && self.push(item, key).is_break() {
+        for (key, row) in rows.into_iter().skip_while(|(key, _)| *key <= from) {
+            let item = Item { position: at, group: index as u32, xid: 0, old: None, new: Some(row) };
+            if self.push(item, key).is_break() {
                 return Ok(ControlFlow::Break(Interruption::PageIsFull));
             }
         }
         Ok(end.map_or(ControlFlow::Continue(()), |end| self.end_page(at, index, end)))
     }
 
-    /// The rows of one of the groups after the primary key `from`. Any beyond the range's end may be wrong.
+    /// The rows of one of the groups after the primary key `from`, and perhaps earlier ones. If they stop short of the
+    /// group's end, the last key that they cover comes with them.
     fn rows_at(
         &self,
         catalog: &Catalog,
         at: Position,
         (index, location): (usize, Location),
         from: &Key,
-    ) -> Result<ControlFlow<Interruption, RowRange>, ReplicaError> {
+    ) -> Result<ControlFlow<Interruption, (KeyedRows, Option<Key>)>, ReplicaError> {
         let (replica, group, limit) = (self.replica, &self.read.groups[index], self.limit_bytes - self.bytes);
+        if let Some(rows) = replica.resident.cached(group, |cached| cached.rows_at(at)) {
+            return Ok(ControlFlow::Continue((rows, None)));
+        }
         let origin = Origin { space: location.space, at, migrated_at: self.migrated_at };
         if let Some(range) = replica.old_rows.lock().get(origin, from) {
-            return Ok(ControlFlow::Continue(range));
+            return Ok(ControlFlow::Continue(present(range)));
         }
         let mut range = RowRange::read(&*replica.volume, location.space, from, limit, &[])?;
         // If the group was released meanwhile, the sweep may have deleted some of its rows.
@@ -198,7 +203,11 @@ impl<'a> PageBuilder<'a> {
             replica.check_history(&Footprint::of(std::slice::from_ref(group)), at)?;
             replica.old_rows.lock().keep(origin, &range, replica.config.chunk_bytes);
         }
-        Ok(ControlFlow::Continue(range))
+        let (rows, end) = present(range);
+        if end.is_none() && *from == Key::default() {
+            replica.resident.cache(group, (location, at), &rows);
+        }
+        Ok(ControlFlow::Continue((rows, end)))
     }
 
     fn push(&mut self, item: Item, primary_key: Key) -> ControlFlow<Interruption> {
@@ -216,4 +225,9 @@ impl<'a> PageBuilder<'a> {
         self.page.more = Some(Cursor { position, group: self.read.groups[index].clone(), primary_key });
         ControlFlow::Break(Interruption::PageIsFull)
     }
+}
+
+fn present(RowRange { rows, end }: RowRange) -> (KeyedRows, Option<Key>) {
+    let covered = rows.into_iter().take_while(|(key, _)| end.as_ref().is_none_or(|end| key <= end));
+    (covered.filter_map(|(key, row)| Some((key, row?))).collect(), end)
 }

@@ -4,7 +4,7 @@
 //! value. Such a group has one small record on disk, and reading it touches only memory.
 
 use std::cmp::Ordering;
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use sv_model::{Group, Key, Position, Row, format};
 use sv_ports::Shard;
 
+use super::cached_rows::{CachedRows, KeyedRows};
 use super::shared::{References, SharedRow, SharedRows};
 use super::space::{Space, Spaces};
 use crate::Config;
@@ -37,12 +38,33 @@ pub struct ResidentGroups {
     tick: AtomicU32,
     max_bytes: u64,
     max_groups: u64,
+    /// The bound on each shard's cached rows.
+    max_cached_bytes: usize,
 }
 
 #[derive(Default)]
 struct ShardTable {
     groups: HashMap<Group, ResidentEntry, FixedState>,
     totals: Totals,
+    /// The groups whose rows are cached, each with the tick at which it joined the queue.
+    cached: VecDeque<(Group, u32)>,
+    cached_bytes: usize,
+}
+
+impl ShardTable {
+    /// Drops cached rows, the oldest first. A group that has been read since it joined the queue joins it again.
+    fn trim_cache(&mut self, max_bytes: usize, now: u32) {
+        while self.cached_bytes > max_bytes
+            && let Some((group, queued_at)) = self.cached.pop_front()
+        {
+            let entry = self.groups.get_mut(&group).expect("a released group leaves the queue");
+            if entry.read_at.min(now) > queued_at {
+                self.cached.push_back((group, now));
+            } else {
+                self.cached_bytes -= entry.cached.take().map_or(0, |rows| rows.bytes);
+            }
+        }
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -60,6 +82,7 @@ struct ResidentEntry {
     location: Location,
     /// The group has a record only while this is empty.
     references: References,
+    cached: Option<Box<CachedRows>>,
     filled_at: u32,
     read_at: u32,
 }
@@ -161,6 +184,7 @@ impl ResidentGroups {
             tick: AtomicU32::new(0),
             max_bytes: config.max_resident_bytes,
             max_groups: config.max_resident_groups as u64,
+            max_cached_bytes: config.cached_row_bytes / Shard::all().count(),
         };
         let mut used = Vec::new();
         resident.scan(0, |number, GroupRecord { group, space, bytes }| {
@@ -220,6 +244,27 @@ impl ResidentGroups {
         Some(entry.location)
     }
 
+    pub fn cached<T>(&self, group: &Group, read: impl FnOnce(&CachedRows) -> Option<T>) -> Option<T> {
+        read(self.table(group).groups.get(group)?.cached.as_ref()?)
+    }
+
+    /// Offers all the rows that the group had at an applied position. They are cached if they are few, and still current.
+    pub(super) fn cache(&self, group: &Group, (read, at): (Location, Position), rows: &KeyedRows) {
+        if read.bytes > self.max_cached_bytes as u64 / 4 {
+            return;
+        }
+        let (table, now) = (&mut *self.table(group), self.tick.load(Relaxed));
+        let Some(ResidentEntry { location, cached: cached @ None, .. }) = table.groups.get_mut(group) else {
+            return;
+        };
+        if location.space == read.space && location.changed_at <= at {
+            table.cached_bytes +=
+                cached.insert(CachedRows::new(rows.clone(), location.changed_at).into()).bytes;
+            table.cached.push_back((group.clone(), now));
+            table.trim_cache(self.max_cached_bytes, now);
+        }
+    }
+
     /// Makes groups resident, once `write` has put their records on the disk.
     pub(super) fn add(
         &self,
@@ -242,7 +287,8 @@ impl ResidentGroups {
 
     fn insert(&self, number: u64, group: Group, location: Location, references: References) {
         let (mut table, now) = (self.table(&group), self.tick.load(Relaxed));
-        let entry = ResidentEntry { number, location, references, filled_at: now, read_at: now };
+        let entry =
+            ResidentEntry { number, location, references, cached: None, filled_at: now, read_at: now };
         table.totals.add(entry.totals(&group));
         let earlier = table.groups.insert(group, entry);
         assert!(earlier.is_none(), "a group is resident only once");
@@ -258,7 +304,8 @@ impl ResidentGroups {
         shared: Option<Arc<SharedRow>>,
         writes: &mut WriteBatch,
     ) -> Option<Arc<SharedRow>> {
-        let ShardTable { groups, totals } = &mut *self.table(group);
+        let mut table = self.table(group);
+        let ShardTable { groups, totals, cached_bytes, .. } = &mut *table;
         let entry = groups.get_mut(group).expect("groups are released only under the writer's lock");
         totals.remove(entry.totals(group));
         let ResidentEntry { number, location, references, .. } = entry;
@@ -274,6 +321,12 @@ impl ResidentGroups {
             _ => {}
         }
         totals.add(entry.totals(group));
+        if let Some(cached) = &mut entry.cached {
+            *cached_bytes -= cached.bytes;
+            cached.apply(position, primary_key, new);
+            *cached_bytes += cached.bytes;
+            table.trim_cache(self.max_cached_bytes, self.tick.load(Relaxed));
+        }
         replaced
     }
 
@@ -291,12 +344,14 @@ impl ResidentGroups {
         let mut released = Vec::new();
         for table in &self.shards {
             let (_guard, mut table, mut writes) = (lock(), table.lock(), WriteBatch::new());
-            let ShardTable { groups, totals } = &mut *table;
+            let ShardTable { groups, totals, cached, cached_bytes } = &mut *table;
             for (group, entry) in groups.extract_if(|group, entry| unwanted(group, entry)) {
                 totals.remove(entry.totals(&group));
                 writes.insert(record_key(entry.number), None);
                 released.push(entry.location);
+                *cached_bytes -= entry.cached.map_or(0, |rows| rows.bytes);
             }
+            cached.retain(|(group, _)| groups.contains_key(group));
             drop(table);
             if !writes.is_empty() {
                 self.volume.write(writes)?;

@@ -99,14 +99,19 @@ impl<'a> OrderedRead<'a> {
         let (wanted, mut items) = (count - 1, Vec::new());
         let (of, page_bytes) = (choices.iter().map(|it| it.1), self.read.limit_bytes.min(MAX_PAGE_BYTES));
         let mut rows = ChosenRows::new(&*self.replica.volume, &locations, of, page_bytes);
+        let mut from_disk = BTreeSet::new();
         let fetch = |(_, group, primary_key): &Choice| {
-            let new = rows.fetch(*group, primary_key)?;
+            let mut new = resident.cached(&groups[*group], |cached| cached.row_at(self.at, primary_key));
+            if new.is_none() {
+                from_disk.insert(*group);
+                new = rows.fetch(*group, primary_key)?;
+            }
             let bytes = stored_bytes(new.as_ref());
             items.push(Item { position: self.at, group: *group as u32, xid: 0, old: None, new });
             Ok(bytes)
         };
         self.fill_page(&choices, wanted, fetch)?;
-        self.roll_back(&mut items, &choices, &locations)?;
+        self.roll_back(&mut items, &choices, &locations, &from_disk)?;
         // The rows may have been larger at the position than they are now.
         let mut sizes = items.iter().map(|item| stored_bytes(item.new.as_ref()));
         let count = self.fill_page(&choices[..items.len()], wanted, |_| Ok(sizes.next().unwrap_or(0)))?;
@@ -360,12 +365,13 @@ impl<'a> OrderedRead<'a> {
         if is_slow && !self.may_be_slow { Err(Stop::Outcome(ReadOutcome::Slow)) } else { Ok(()) }
     }
 
-    /// The items were read from disk, which has the newest rows. Replaces those that have changed since the position.
+    /// The items of some groups were read from disk, which has the newest rows. Replaces those that have changed since the position.
     fn roll_back(
         &mut self,
         items: &mut [Item],
         choices: &[Choice],
         locations: &[Location],
+        from_disk: &BTreeSet<usize>,
     ) -> Result<(), Stop> {
         let mut by_group = BTreeMap::<usize, BTreeMap<&Key, &mut Item>>::new();
         for (item, (_, group, primary_key)) in items.iter_mut().zip(choices) {
@@ -374,7 +380,7 @@ impl<'a> OrderedRead<'a> {
         let (replica, catalog) = (self.replica, self.catalog.clone());
         // The copies of a row share their bytes.
         let mut earlier = BTreeMap::new();
-        for (index, mut items) in by_group {
+        for (index, mut items) in by_group.into_iter().filter(|(index, _)| from_disk.contains(index)) {
             let groups = &self.read.groups[index..=index];
             // If the group was released meanwhile, the sweep may have deleted some of its rows.
             let now = replica.resident.get(&groups[0]).filter(|now| now.space == locations[index].space);
