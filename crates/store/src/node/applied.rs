@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sv_model::Mark;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
-pub struct AppliedMark(Mutex<Waiters>);
+/// The second field is notified when a read begins to wait.
+pub struct AppliedMark(Mutex<Waiters>, Notify);
 
 struct Waiters {
     applied: Mark,
@@ -32,12 +33,10 @@ impl Drop for Ticket<'_> {
 
 impl AppliedMark {
     pub fn new(applied: Mark) -> AppliedMark {
-        AppliedMark(Mutex::new(Waiters {
-            applied,
-            heard: Instant::now(),
-            waiting: BTreeMap::new(),
-            tickets: 0,
-        }))
+        AppliedMark(
+            Mutex::new(Waiters { applied, heard: Instant::now(), waiting: BTreeMap::new(), tickets: 0 }),
+            Notify::new(),
+        )
     }
 
     pub fn advance(&self, applied: Mark) {
@@ -63,6 +62,13 @@ impl AppliedMark {
             .map_or(Duration::ZERO, |it| it.elapsed())
     }
 
+    /// Returns once some read is waiting.
+    pub async fn until_awaited(&self) {
+        while self.0.lock().waiting.is_empty() {
+            self.1.notified().await;
+        }
+    }
+
     pub async fn wait_for(&self, mark: Mark) {
         let (_ticket, reached) = {
             let state = &mut *self.0.lock();
@@ -71,6 +77,7 @@ impl AppliedMark {
             }
             let (wake, reached) = oneshot::channel();
             state.tickets += 1;
+            self.1.notify_one();
             state.waiting.insert((mark, state.tickets), (wake, Instant::now()));
             (Ticket(self, (mark, state.tickets)), reached)
         };

@@ -13,7 +13,7 @@ use sv_ports::{FillPart, FillRequest, Outage, Priority, StoreError, Turns};
 use tokio::time::timeout;
 
 use super::bill::Bill;
-use super::directories::{self, Means};
+use super::directories::Means;
 use super::fill_queue::SharedFill;
 use super::peer_fill::fill_from_peers;
 use super::session::{StoreSession, new_turns};
@@ -25,14 +25,6 @@ pub const SOURCE_TIMEOUT: Duration = Duration::from_secs(120);
 const REQUESTS_AT_ONCE: usize = 4;
 
 pub async fn run(session: &Arc<StoreSession>) -> Infallible {
-    tokio::select! {
-        biased;
-        never = run_fills(session) => never,
-        never = directories::run(session) => never,
-    }
-}
-
-async fn run_fills(session: &Arc<StoreSession>) -> Infallible {
     let turns = &new_turns();
     let added = stream::repeat(()).then(|()| session.fills.next_added());
     added.for_each_concurrent(None, |fill| take_turn(session, turns, fill)).await;

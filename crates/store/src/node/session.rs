@@ -227,6 +227,11 @@ impl StoreSession {
         timeout(limit, self.applied.wait_for(mark)).await.map_err(|_| Outage::Behind.into())
     }
 
+    /// Waits until a read or a fill needs more of the log, but no longer than the limit.
+    pub async fn until_awaited(&self, limit: Duration) {
+        _ = timeout(limit, self.applied.until_awaited()).await;
+    }
+
     /// For how long the read or fill that has waited longest for the log has done so.
     pub fn longest_wait(&self) -> Duration {
         self.applied.longest_wait()

@@ -1,18 +1,19 @@
 //! A store node's main loop: open the disk, follow the log, and start again if either fails.
 
 use std::convert::Infallible;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::{BoxStream, Peekable};
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use sv_model::{Checkpoint, Mark};
 use sv_ports::{LogEvent, Priority, watch, with_backlog};
 use tokio::time::{Instant, sleep};
 
 use super::session::StoreSession;
-use super::{NodeContext, backfill, fill, handover, mirror};
+use super::{NodeContext, backfill, directories, fill, handover, mirror};
 use crate::DiskError;
 use crate::replica::Replica;
 
@@ -23,6 +24,8 @@ const UNREADABLE_PATIENCE: Duration = Duration::from_secs(10);
 const UNREADABLE_MEMORY: Duration = Duration::from_secs(600);
 /// The pause between two steps of the sweep, which keeps it to a small share of a core.
 const SWEEP_PAUSE: Duration = Duration::from_millis(10);
+/// Batches are gathered for this long while nobody needs them, since each application has a fixed cost.
+const GATHERING: Duration = Duration::from_millis(8);
 
 type Events = Peekable<BoxStream<'static, LogEvent>>;
 
@@ -179,6 +182,7 @@ impl Supervisor {
             never = handover::run(&session) => match never {},
             never = handover::catch_up(&session) => match never {},
             never = fill::run(&session) => match never {},
+            never = directories::run(&session) => match never {},
             never = backfill::run(&session) => match never {},
             never = mirror::run(&session) => match never {},
             never = save(&session) => match never {},
@@ -207,6 +211,9 @@ async fn follow(session: &Arc<StoreSession>, mut events: Events) -> SessionEnd {
             }
             Some(LogEvent::Start(start)) => return SessionEnd::Outdated(start, events),
             Some(LogEvent::Batch(batch)) => {
+                if Pin::new(&mut events).peek().now_or_never().is_none() && batch.to.is_whole() {
+                    session.until_awaited(GATHERING).await;
+                }
                 let batch = with_backlog(batch, &mut events, session.context.config.chunk_bytes);
                 session.work(move |replica| replica.apply(&batch)).await == Ok(true)
             }

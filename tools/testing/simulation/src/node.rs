@@ -154,6 +154,7 @@ fn store_config(random: &mut StdRng, retention: Duration) -> sv_store::Config {
         cache_bytes: sized(random, 8, 20) as u64,
         chunk_bytes: sized(random, 6, 16),
         sorted_key_bytes: sized(random, 12, 20),
+        cached_row_bytes: 1 << 20,
         ..Default::default()
     }
 }
