@@ -320,7 +320,7 @@ impl Read {
             }
             let row = layout.row((0..count).map(|_| cells.cell()).collect::<Result<SmallVec<[_; 24]>>>()?);
             // Postgres also takes `07` for 7, but that is another group's key.
-            if self.by.keys(&row).iter().any(|key| self.keys.contains(key)) {
+            if self.is_of_keys || self.by.keys(&row).iter().any(|key| self.keys.contains(key)) {
                 bytes += size_of::<Row>() + row.encoded().len();
                 rows.push(row);
             }

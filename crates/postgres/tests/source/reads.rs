@@ -38,7 +38,7 @@ async fn a_scan_of_keys_gives_each_once_and_no_other_column(options: PostgresOpt
     let mut keys = Vec::from_iter((0..2500).map(|k| Key::new([Some(k.to_string().as_bytes()), Some(b"ok")])));
     found.sort();
     keys.sort();
-    assert_eq!(found, keys);
+    assert!(found == keys, "{} keys were found", found.len());
     Ok(())
 }
 

@@ -134,6 +134,22 @@ impl Database {
         (records, inner.head())
     }
 
+    /// One task of each project that has any. Writes go on meanwhile.
+    pub fn scan_projects_of_tasks(&self) -> [sv_ports::FillPart; 2] {
+        let (world, visible_through) = (&self.load.world, self.inner.lock().head());
+        let task_of =
+            |project| self.inner.lock().state.tasks(kestrel::model::state::By::Project, project).pop();
+        let rows = (0..world.project_count())
+            .filter_map(task_of)
+            .map(|task| Record::Task(task).row(world))
+            .collect();
+        let (inner, column) = (&mut *self.inner.lock(), format!("{}project_id", kestrel::source::DISTINCT));
+        inner.reads.push(SourceRead { at: self.now(), table: "tasks".into(), column, keys: Vec::new() });
+        inner.log.push_back((self.now(), Content::Nothing));
+        self.grown.notify_one();
+        [sv_ports::FillPart::Rows(rows), sv_ports::FillPart::End { visible_through, watermark: inner.head() }]
+    }
+
     pub fn reads(&self) -> Vec<SourceRead> {
         self.inner.lock().reads.clone()
     }

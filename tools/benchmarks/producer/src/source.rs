@@ -96,6 +96,18 @@ impl SourceSession for Generated {
         Ok(())
     }
 
+    async fn scan_keys(&self, table: Arc<Table>, arrangement: Arrangement) -> Result<Fill, IngestError> {
+        let names = Vec::from_iter(
+            arrangement.by.0.iter().filter_map(|(slot, _)| Some(table.column(*slot)?.name.as_str())),
+        );
+        if (table.name.name.as_str(), &names[..]) != ("tasks", &["project_id"]) {
+            return Err(IngestError::Invalid("the producer scans only the projects of tasks".into()));
+        }
+        let database = self.0;
+        let scan = tokio::task::spawn_blocking(move || database.scan_projects_of_tasks());
+        Ok(stream::iter(scan.await.expect("it does not panic")).map(Ok).boxed())
+    }
+
     async fn read(
         &self,
         table: Arc<Table>,
