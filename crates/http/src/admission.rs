@@ -15,6 +15,7 @@ use crate::access::holder::Holder;
 use crate::access::offset_age::OffsetAges;
 use crate::access::quota::Meter;
 use crate::access::rules::Grant;
+use crate::pages::{PageMemory, PageReader};
 use crate::stream::offset::{Offset, ReadAhead};
 use crate::stream_start;
 use crate::transport::problem::Problem;
@@ -29,12 +30,24 @@ pub struct Admission {
     pub offset_ages: Option<OffsetAges>,
     /// It turns true when the node shuts down, and every live response must end.
     pub draining: watch::Sender<bool>,
+    page_memory: Arc<PageMemory>,
 }
 
 impl Admission {
     pub fn new(gate: Arc<Gate>, serve: Serve, draining: watch::Sender<bool>) -> Admission {
         let open = |age| OffsetAges::open(age, gate.config.offset_ages_file.clone());
-        Admission { offset_ages: gate.access.max_offset_age().map(open), gate, serve, draining }
+        let page_memory = PageMemory::new(gate.config.first_sync_bytes, gate.config.page_bytes);
+        Admission { page_memory, offset_ages: gate.access.max_offset_age().map(open), gate, serve, draining }
+    }
+
+    pub fn page_reader(
+        &self,
+        subscription: &Subscription,
+        at: Position,
+        grant: Option<&Grant>,
+    ) -> PageReader {
+        let (memory, user) = (self.page_memory.clone(), grant.map(|grant| grant.user.clone()));
+        PageReader { memory, subscription: subscription.clone(), at, after: None, subset: None, user }
     }
 
     /// The earliest offset that a token may bring, if there is a bound. Call it before giving a client its first offset

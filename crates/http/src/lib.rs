@@ -7,6 +7,7 @@
 //! | `stream` | How a stream is written: its messages, and the handle and the offset that name a place in it. |
 //! | `transport` | Sockets and TLS, the limits on each connection, bodies and errors. |
 //! | `access` | Who may have which shape: the secret, tokens, tickets and quotas. |
+//! | `pages` | Reading the pages of first syncs, in bounded memory. |
 //! | `admission` | Whether a client may go on from where it says that it is. |
 //! | `electric` | Electric's protocol, which `docs/protocol.md` describes from outside. |
 //! | `channel` | Many shapes on one connection, at one position: `docs/channels.md`. |
@@ -19,6 +20,7 @@ mod admission;
 mod channel;
 mod config;
 mod electric;
+mod pages;
 mod server;
 mod stream;
 mod stream_start;

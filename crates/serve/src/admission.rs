@@ -66,6 +66,12 @@ impl Handle {
         other.is_some_and(|other| Handle { seal: self.seal, ..other } == self)
     }
 
+    /// Whether a client that has this window at a position can begin a larger one there, and keep its rows.
+    pub fn can_grow_into(self, larger: &Subscription, position: Position) -> bool {
+        let identity = Identity { query: larger.identity().query, ..self.identity };
+        can_go_on(larger, Handle { identity, ..self }, position)
+    }
+
     /// A hash of all that the order of a first sync depends on.
     pub fn order(self) -> u64 {
         self.identity.query ^ self.paths

@@ -12,7 +12,7 @@ use crate::transport::problem::Problem;
 pub type Text<'a> = Option<Cow<'a, str>>;
 
 /// The names that [`Parameters::parse`] reads, apart from two aliases.
-const NAMES: [&str; 23] = [
+const NAMES: [&str; 24] = [
     "table",
     "where",
     "params",
@@ -20,6 +20,7 @@ const NAMES: [&str; 23] = [
     "queryable_columns",
     "order_by",
     "limit",
+    "grows_from",
     "replica",
     "log",
     "offset",
@@ -59,6 +60,7 @@ pub struct Parameters<'a> {
     order_by: Text<'a>,
     limit: Text<'a>,
     replica: Text<'a>,
+    pub grows_from: Text<'a>,
     pub log: Text<'a>,
     pub offset: Text<'a>,
     pub expired_handle: Text<'a>,
@@ -96,6 +98,7 @@ impl<'a> Parameters<'a> {
                 "queryable_columns" => ("queryable_columns", &mut this.queryable_columns),
                 "order_by" => ("order_by", &mut this.order_by),
                 "limit" => ("limit", &mut this.limit),
+                "grows_from" => ("grows_from", &mut this.grows_from),
                 "replica" => ("replica", &mut this.replica),
                 "log" => ("log", &mut this.log),
                 "offset" => ("offset", &mut this.offset),

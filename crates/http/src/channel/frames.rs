@@ -8,10 +8,12 @@ use hyper::StatusCode;
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 use sv_model::Position;
-use sv_serve::{Checkpoint, Refusal, Resumption, ShapeId};
+use sv_query::Plan;
+use sv_serve::{Checkpoint, Handle, Refusal, Resumption, ShapeId};
 
 use crate::stream::handle;
 use crate::stream::offset::{Offset, SubsetOffset};
+use crate::stream::schema::schema;
 use crate::stream::text::Text;
 use crate::transport::body::Body;
 use crate::transport::problem::Problem;
@@ -58,8 +60,9 @@ pub struct ShapeEntry {
     /// The path and query string that define the shape. Without them, the token must be a ticket.
     pub url: Option<String>,
     pub token: Option<String>,
+    #[serde(default)]
     pub handle: String,
-    /// It is left out for a member of the last checkpoint.
+    /// It is left out for a member of the last checkpoint, and is -1 for a shape whose client has no rows yet.
     pub offset: Option<String>,
     pub expired_handle: Option<String>,
 }
@@ -73,7 +76,9 @@ impl ShapeEntry {
         };
         let advice = "send the last `electric-offset` as it was received, or a `cursor` with `open`";
         let offset = offset.ok_or_else(|| Problem::invalid("offset", advice))?;
-        if matches!(offset, Offset::Start | Offset::Now | Offset::Within(..)) {
+        if offset == Offset::Start && self.handle.is_empty() {
+            return Ok(Resumption { received: offset.received(), handle: None, expired_handle: None });
+        } else if matches!(offset, Offset::Start | Offset::Now | Offset::Within(..)) {
             return Err(Problem::invalid("live", "sync until `up-to-date` before going live"));
         } else if self.handle.is_empty() {
             return Err(Problem::invalid("handle", "send the `electric-handle` that came with the offset"));
@@ -180,7 +185,15 @@ impl NodeFrame {
     }
 
     pub fn opened(heartbeat: std::time::Duration) -> NodeFrame {
-        NodeFrame::json(json!({ "type": "opened", "heartbeat": heartbeat.as_millis() }))
+        NodeFrame::json(json!({ "type": "opened", "heartbeat": heartbeat.as_millis(), "opens": true }))
+    }
+
+    /// A whole first sync, with what its response's headers would say.
+    pub fn page(id: ShapeId, (handle, offset): (Handle, &str), plan: &Plan, messages: &[u8]) -> NodeFrame {
+        let (handle, schema) = (handle::text(handle), schema(plan, true));
+        let start =
+            format!(r#"{{"type":"page","id":{id},"handle":"{handle}","offset":"{offset}","schema":{schema}"#);
+        NodeFrame::Text([start.as_bytes(), br#","messages":"#, messages, b"}"].concat())
     }
 
     pub fn heartbeat() -> NodeFrame {

@@ -6,9 +6,11 @@ use futures::future::BoxFuture;
 use hyper::{StatusCode, Uri};
 use sv_model::{Position, SourceHistory, Witness};
 use sv_query::Shape;
-use sv_serve::{Admitted, ChannelShape, Refusal, Resumption, Serve, Subscription, admit};
+use sv_serve::{Admitted, ChannelShape, Received, Refusal, Resumption, Serve, Subscription, admit};
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
+use super::first_page::FirstPage;
 use super::frames::NO_SUBSETS;
 use crate::access::gate::Authorized;
 use crate::access::holder::Holder;
@@ -34,6 +36,8 @@ pub struct Member {
     pub witness: Option<(Position, Witness)>,
     /// It exists from the shape's first change until a checkpoint ends the last transaction.
     pub framer: Option<Box<Framer>>,
+    /// It is set while the client waits for its first rows.
+    pub first_page: Option<Arc<FirstPage>>,
     pub has_joined: bool,
 }
 
@@ -76,6 +80,7 @@ impl Member {
             not_before: None,
             witness: None,
             framer: None,
+            first_page: None,
             has_joined: false,
         })
     }
@@ -113,11 +118,23 @@ impl ChannelShape for Member {
         let witness = self.witness.filter(|(position, _)| client.received.position() == Some(*position));
         let holder = self.holder;
         let not_before = self.not_before.clone().filter(|_| !self.has_joined);
+        let first_page = self.first_page.clone().filter(|_| client.received == Received::Nothing);
         Box::pin(async move {
             let earliest = match not_before {
                 Some(checkpoint) => checkpoint.reach(&admission.serve).await?,
                 None => Position::default(),
             };
+            if let Some(page) = first_page {
+                // Reading takes turns and memory that others wait for, and a channel is not polled while its client does not read.
+                let reading = AbortOnDropHandle::new(tokio::spawn(async move {
+                    let read =
+                        || page.read(&admission, (&shape, &client), (holder.as_ref(), grant.as_deref()));
+                    admission.serve.replanning(read).await
+                }));
+                let admitted =
+                    reading.await.unwrap_or(Err(Problem::Unavailable("this node is shutting down")));
+                return Ok(admitted?.joining_from(earliest));
+            }
             let attempt = || {
                 admit_once(
                     &admission,

@@ -4,6 +4,7 @@
 //! `frames`, authorises each `member` as its HTTP request would be, and encodes the answers. Both transports,
 //! `websocket` and `post`, only carry the session's frames, and `local` does so with no connection.
 
+mod first_page;
 mod frames;
 pub mod local;
 mod member;

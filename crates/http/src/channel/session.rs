@@ -12,9 +12,10 @@ use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
 use hyper::StatusCode;
 use sv_model::Witness;
-use sv_serve::{Changes, Channel, Checkpoint, ShapeId, Update};
+use sv_serve::{Changes, Channel, Checkpoint, Received, ShapeId, Update};
 use tokio::time::{Instant, sleep_until};
 
+use super::first_page::{FirstPage, MOST_OPENING, use_http};
 use super::frames::{ClientFrame, Close, NodeFrame, ShapeEntry, into_writes};
 use super::member::{LastCheckpoint, Member};
 use crate::access::gate::NAMED_SHAPES;
@@ -184,7 +185,12 @@ impl Session {
                     member.witness = client.received.position().zip(cursor_witness);
                     self.channel.resume(entry.id, member, client);
                 }
+                Ok((_, client)) if client.received == Received::Nothing && self.has_most_opening() => {
+                    self.end(entry.id, use_http());
+                }
                 Ok((mut member, client)) => {
+                    member.first_page =
+                        (client.received == Received::Nothing).then(|| FirstPage::new(entry.id));
                     member.witness =
                         client.received.position().zip(entry.offset.as_deref().and_then(offset::witness));
                     member.not_before = self.last_checkpoint.clone();
@@ -195,6 +201,10 @@ impl Session {
             self.stranger.take_if(|_| self.channel.shapes().len() > 0);
         }
         Ok(())
+    }
+
+    fn has_most_opening(&self) -> bool {
+        self.channel.shapes().filter(|(_, member)| member.first_page.is_some()).count() >= MOST_OPENING
     }
 
     async fn renew(&mut self, token: &str, ids: Option<Vec<ShapeId>>) -> Result<(), Close> {
@@ -282,6 +292,18 @@ impl Session {
         }
     }
 
+    /// Does what must come before a new shape's first changes, or before its first checkpoint.
+    fn introduce(&mut self, changes: &[Changes], checkpoint: Option<&Checkpoint>) {
+        let joined = checkpoint.iter().flat_map(|it| &it.joined).map(|(id, _)| (*id, true));
+        for (id, has_joined) in changes.iter().map(|it| (it.id, false)).chain(joined) {
+            let Some(member) = self.channel.shape_mut(id) else { continue };
+            member.has_joined |= has_joined;
+            if let Some(page) = member.first_page.take() {
+                self.send(page.take());
+            }
+        }
+    }
+
     fn send_checkpoint(&mut self, mut checkpoint: Checkpoint) {
         let unfinished = self.channel.shapes().filter(|(_, member)| member.framer.is_some());
         for id in unfinished.map(|(id, _)| id).collect::<Vec<_>>() {
@@ -357,9 +379,7 @@ impl Session {
                     }
                     Wake::Channel(Ok(Update::Changes(changes, checkpoint))) => (changes, checkpoint),
                 };
-                for (id, _) in checkpoint.iter().flat_map(|checkpoint| &checkpoint.joined) {
-                    self.channel.shape_mut(*id).into_iter().for_each(|member| member.has_joined = true);
-                }
+                self.introduce(&changes, checkpoint.as_ref());
                 for changes in changes {
                     let mut next = 0;
                     while next < changes.events().len() {

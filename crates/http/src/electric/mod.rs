@@ -10,12 +10,11 @@ pub mod endpoint;
 pub mod events;
 #[cfg(test)]
 mod fuzz;
+mod growth;
 pub mod page_start;
-pub mod pages;
 pub mod relay;
 pub mod reply;
 pub mod request;
-pub mod schema;
 pub mod shapes;
 pub mod start;
 pub mod subset_request;

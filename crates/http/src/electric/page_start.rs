@@ -16,7 +16,7 @@ use sv_serve::{Identity, Refusal};
 
 use crate::access::cipher::{Cipher, Purpose};
 use crate::access::quota::Meter;
-use crate::electric::pages::{BufferedRows, PageReader};
+use crate::pages::{BufferedRows, PageReader};
 
 /// The most that the keys of an offset's cursor may take. By default nginx accepts 4 KiB of headers in all.
 const SHORT_BYTES: usize = 1024;
@@ -34,17 +34,27 @@ pub struct PageStart {
     sent: u64,
     /// How many requests in a row have got no further.
     tries: u32,
+    /// Whether there may be fewer rows than `sent`.
+    #[serde(skip)]
+    may_be_short: bool,
 }
 
 impl PageStart {
     fn after(cursor: Cursor) -> PageStart {
-        PageStart { after: Some(cursor), sent: 0, tries: 0 }
+        PageStart { after: Some(cursor), ..PageStart::default() }
+    }
+
+    /// For a client that has the first so many rows, or all if there are fewer.
+    pub fn after_first(rows: u32) -> PageStart {
+        PageStart { sent: rows.into(), may_be_short: true, ..PageStart::default() }
     }
 
     /// An earlier build reads only the form that is a cursor alone, and answers the other with a refetch.
     pub fn encrypt(&self, cipher: &Cipher) -> Vec<u8> {
         match self {
-            PageStart { after: Some(cursor), sent: 0, tries: 0 } => cipher.encrypt(Purpose::Cursor, cursor),
+            PageStart { after: Some(cursor), sent: 0, tries: 0, .. } => {
+                cipher.encrypt(Purpose::Cursor, cursor)
+            }
             _ => cipher.encrypt(Purpose::PageStart, self),
         }
     }
@@ -61,7 +71,7 @@ impl PageStart {
         known: &KnownCursors,
         meter: Option<Arc<Meter>>,
     ) -> Result<FoundPage, Refusal> {
-        let PageStart { after, sent, tries } = self;
+        let PageStart { after, sent, tries, may_be_short } = self;
         let subscription = &reader.subscription;
         let (identity, history, paths) =
             (subscription.identity(), subscription.history(), subscription.paths());
@@ -75,7 +85,7 @@ impl PageStart {
             let skip = (sent.min(reached) - passed) as usize;
             let next = match more {
                 // The offset was issued for other rows.
-                None if reached < sent => return Err(Refusal::Refetch("unknown_handle")),
+                None if reached < sent && !may_be_short => return Err(Refusal::Refetch("unknown_handle")),
                 None => None,
                 Some(more) if reached >= sent && key_bytes(&more) <= SHORT_BYTES => {
                     Some(PageStart::after(more))
@@ -85,9 +95,14 @@ impl PageStart {
                     reads += 1;
                     let is_spent = meter.as_ref().is_some_and(|meter| meter.is_spent());
                     if reached > sent {
-                        Some(PageStart { after: origin.after, sent: reached, tries: 0 })
+                        Some(PageStart { after: origin.after, sent: reached, tries: 0, may_be_short })
                     } else if reads >= FIRST_READS << tries.min(32) || is_spent {
-                        Some(PageStart { after: origin.after, sent, tries: tries.saturating_add(1) })
+                        Some(PageStart {
+                            after: origin.after,
+                            sent,
+                            tries: tries.saturating_add(1),
+                            may_be_short,
+                        })
                     } else {
                         (passed, reader.after) = (reached, Some(more));
                         continue;

@@ -14,10 +14,10 @@ use sv_serve::Handle;
 
 use crate::config::Config;
 use crate::electric::request::{Continuation, Mode};
-use crate::electric::schema::schema;
 use crate::stream::cursor;
 use crate::stream::handle;
 use crate::stream::offset::{Offset, SubsetOffset};
+use crate::stream::schema::schema;
 use crate::transport::body::Body;
 use crate::transport::response::{HANDLE, JSON, NO_STORE, Response, mark_as_events, value};
 

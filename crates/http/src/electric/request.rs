@@ -54,6 +54,8 @@ pub struct Continuation {
     /// The client may have rows of subsets, and none of their replies has given it a start.
     pub has_no_start: bool,
     pub expired_handle: Option<Handle>,
+    /// If it is set, the handle and the offset are those of the same window with this smaller limit.
+    pub grows_from: Option<std::num::NonZeroU32>,
     pub mode: Mode,
     /// Whether the response may be compressed. It comes from the request's headers.
     pub may_gzip: bool,
@@ -163,6 +165,8 @@ impl Parameters<'_> {
             handle,
             holder: None,
             has_no_start,
+            grows_from: (self.grows_from.as_deref().map(str::parse).transpose())
+                .map_err(|_| Problem::invalid("grows_from", "it must be the smaller window's `limit`"))?,
             // The client compares handles as text, and no 200 has one with a start.
             expired_handle: self
                 .expired_handle

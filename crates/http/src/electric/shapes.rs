@@ -1,5 +1,6 @@
 //! Answers a request for a shape: once it is admitted, sends a page of rows or the changes since.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,7 +8,9 @@ use async_stream::try_stream;
 use futures::StreamExt;
 use sv_model::Position;
 use sv_query::Shape;
-use sv_serve::{Chunk, Feed, Handle, Received, Refusal, Rejection, Serve, Snapshot, Subscription, admit};
+use sv_serve::{
+    Chunk, Feed, Handle, Received, Refusal, Rejection, Resumption, Serve, Snapshot, Subscription, admit,
+};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
@@ -18,12 +21,13 @@ use crate::access::quota::Meter;
 use crate::access::rules::Grant;
 use crate::admission::{Admission, check_expiry};
 use crate::electric::events::events;
+use crate::electric::growth::SmallerWindow;
 use crate::electric::page_start::{FoundPage, KnownCursors, PageStart};
-use crate::electric::pages::{PageMemory, PageReader};
 use crate::electric::relay::Relays;
 use crate::electric::reply::Reply;
 use crate::electric::request::{Continuation, Due, Mode};
 use crate::electric::start::Start;
+use crate::pages::PageReader;
 use crate::stream::framer::{Dialect, Format, Framer};
 use crate::stream::handle;
 use crate::stream::lift::Lift;
@@ -39,7 +43,6 @@ pub struct Shapes {
     pub page_timeout: Duration,
     /// How far back a start is offered, if another stream may disturb the choice.
     pub rewind: Duration,
-    page_memory: Arc<PageMemory>,
     known_cursors: KnownCursors,
     cipher: Cipher,
     relays: Arc<Relays>,
@@ -56,7 +59,6 @@ impl Shapes {
             rewind: access
                 .max_offset_age()
                 .map_or(config.subset_rewind, |age| config.subset_rewind.min(age / 2)),
-            page_memory: PageMemory::new(config.first_sync_bytes, config.page_bytes),
             known_cursors: KnownCursors::default(),
             cipher: access.cipher.clone(),
             relays: Arc::default(),
@@ -71,6 +73,9 @@ impl Shapes {
         continuation: &Continuation,
         grant: Option<&Grant>,
     ) -> Result<Reply, Problem> {
+        if let Some(limit) = continuation.grows_from {
+            return Box::pin(self.grow((shape, limit), continuation, grant)).await;
+        }
         let meter = match grant {
             Some(grant) if grant.metered.is_some() => {
                 Box::pin(self.admission.meter(shape, continuation.offset.clone(), grant)).await?
@@ -98,6 +103,36 @@ impl Shapes {
                 answer.map_err(|rejection| self.with_lift(rejection, continuation.seen, continuation.lift))
             }
         }
+    }
+
+    /// Answers with the first page of the rows that follow those of a [`SmallerWindow`].
+    async fn grow(
+        &self,
+        (shape, limit): (&Shape, NonZeroU32),
+        continuation: &Continuation,
+        grant: Option<&Grant>,
+    ) -> Result<Reply, Problem> {
+        let smaller = &SmallerWindow::admit(&self.admission, (shape, limit), continuation, grant).await?;
+        let meter = &match grant {
+            Some(grant) => self.admission.meter(shape, Offset::Start, grant).await?,
+            None => None,
+        };
+        let respond = |larger: Subscription, handle| async move {
+            smaller.check_larger(&larger)?;
+            let handle = sealed(continuation.holder.as_ref(), handle, smaller.at);
+            let (reader, start) = (
+                self.admission.page_reader(&larger, smaller.at, grant),
+                PageStart::after_first(smaller.limit.get()),
+            );
+            let (offset, up_to_date, body) =
+                self.page(handle, reader, Some(start), None, Dialect::default(), meter.clone()).await?;
+            let (plan, witness) = (larger.plan().clone(), larger.witness(smaller.at).await?);
+            Ok(Reply { plan, handle, is_due: false, offset, witness, up_to_date, body })
+        };
+        let client = Resumption { received: Received::Nothing, handle: None, expired_handle: None };
+        let answer = admit(&self.serve, shape, &client, respond).await;
+        check_expiry(grant)?;
+        Ok(answer?)
     }
 
     /// Offers a [`Lift`] with a refetch, if the client has seen a later position than it will now be sent.
@@ -155,16 +190,6 @@ impl Shapes {
         Ok((handle, ahead.map_or(offset, |ahead| subscription.head().max(ahead.position).max(offset))))
     }
 
-    pub fn page_reader(
-        &self,
-        subscription: &Subscription,
-        at: Position,
-        grant: Option<&Grant>,
-    ) -> PageReader {
-        let (memory, user) = (self.page_memory.clone(), grant.map(|grant| grant.user.clone()));
-        PageReader { memory, subscription: subscription.clone(), at, after: None, subset: None, user }
-    }
-
     /// The rare paths are boxed, because an idle long poll keeps this future in memory.
     async fn continue_from(
         &self,
@@ -189,7 +214,7 @@ impl Shapes {
             }
         };
         let dialect = continuation.dialect();
-        let reader = |at| self.page_reader(subscription, at, grant);
+        let reader = |at| self.admission.page_reader(subscription, at, grant);
         let mut is_due = false;
         let (offset, up_to_date, body) = match &continuation.offset {
             Offset::Through(after) => {

@@ -27,12 +27,12 @@ use crate::access::holder::sealed;
 use crate::access::quota::Meter;
 use crate::access::rules::Grant;
 use crate::admission::check_expiry;
-use crate::electric::pages::PageReader;
 use crate::electric::reply::SubsetReply;
 use crate::electric::request::{Continuation, Due};
 use crate::electric::shapes::Shapes;
 use crate::electric::start::{NO_START, Start, Step};
 use crate::electric::subset_request::{SubsetRequest, invalid};
+use crate::pages::PageReader;
 use crate::stream::framer::Framer;
 use crate::stream::handle;
 use crate::stream::offset::{Offset, ReadAhead, SubsetOffset};
@@ -303,7 +303,7 @@ impl SubsetAnswer<'_> {
         let wanted = subset.limit.map_or(u64::MAX, |limit| limit.saturating_add(subset.offset));
         let pages = PageReader {
             subset: Some((reader.clone(), wanted)),
-            ..self.shapes.page_reader(&reader.subscription(), at, self.grant)
+            ..self.shapes.admission.page_reader(&reader.subscription(), at, self.grant)
         };
         let body = Body::from_pieces(rows(pages, subset.offset, meter.clone())).await.map_err(|refusal| {
             let attempts = &mut *self.attempts.lock();

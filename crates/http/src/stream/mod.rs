@@ -7,4 +7,5 @@ pub mod handle;
 pub mod lift;
 pub mod message;
 pub mod offset;
+pub mod schema;
 pub mod text;

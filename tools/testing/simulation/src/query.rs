@@ -7,7 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rand::prelude::*;
 use sv_model::{Row, Slot, Xid};
-use sv_query::{ReplicaMode, Shape};
+use sv_query::{Narrowing, ReplicaMode, Shape};
 
 use crate::database::{State, Upheaval};
 use crate::predicate::{COLUMNS, DOMAIN, Inner, Predicate, TABLES, Window};
@@ -96,6 +96,23 @@ impl Query {
         });
         let filter = Some(format!("{filter} /* {comment} */"));
         Shape { table: table.into(), filter, columns, window, replica: ReplicaMode::Full, ..Shape::default() }
+    }
+
+    /// The same query, in which a client has added the window, its page, and a first conjunct that has no subquery.
+    pub fn narrowed_shape(&self, comment: usize) -> Shape {
+        let sql = |predicate: &Predicate| predicate.sql(TABLES[self.table], &self.params);
+        let (added, own) = match &*self.predicate {
+            Predicate::And(added, own) if !sql(added).contains("SELECT") => (sql(added), sql(own)),
+            own => ("true".into(), sql(own)),
+        };
+        let filter = Some(self.window.as_ref().map_or(added.clone(), |window| window.filter(&added)));
+        let narrowing =
+            Narrowing { filter, queryable_columns: Some(COLUMNS.join(",")), ..Narrowing::default() };
+        Shape {
+            filter: Some(format!("{own} /* {comment} */")),
+            narrowing: Some(narrowing.into()),
+            ..self.shape(comment)
+        }
     }
 
     pub fn is_window(&self) -> bool {

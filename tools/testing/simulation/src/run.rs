@@ -155,7 +155,10 @@ impl Run {
     fn start_clients(&mut self) {
         for number in 0..self.queries.len() {
             self.audience.lock().places.push(None);
-            let client = self.client(number);
+            let mut client = self.client(number);
+            if number % 3 == 1 && !client.query.has_two_keys() {
+                client.shape = client.query.narrowed_shape(number).into();
+            }
             let arrival = (8 * SECOND).mul_f64(self.random.random::<f64>().powi(3));
             self.clients.process.handle.spawn(async move {
                 tokio::time::sleep(arrival).await;

@@ -103,6 +103,16 @@ impl BufferedRows {
     pub fn count(&self) -> usize {
         self.rows.len()
     }
+
+    /// Returns whether all the rows have gone into the framer without filling its piece.
+    pub fn encode_if_few(mut self, framer: &mut Framer) -> bool {
+        self.rows.all(|row| {
+            row.encoded().len() < PIECE_BYTES && {
+                framer.row(&row);
+                !framer.is_full()
+            }
+        })
+    }
 }
 
 /// The part of a page that has been read and not yet encoded.

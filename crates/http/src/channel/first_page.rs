@@ -1,0 +1,81 @@
+//! Opens a shape on a channel with no request over HTTP, if its rows are few.
+
+use std::sync::Arc;
+
+use hyper::StatusCode;
+use parking_lot::Mutex;
+use sv_query::Shape;
+use sv_serve::{Admitted, Refusal, Resumption, ShapeId, Subscription, admit};
+
+use super::frames::NodeFrame;
+use crate::access::holder::{Holder, sealed};
+use crate::access::quota::Meter;
+use crate::access::rules::Grant;
+use crate::admission::Admission;
+use crate::pages::PageReader;
+use crate::stream::framer::{Format, Framer};
+use crate::stream::offset::Offset;
+use crate::transport::problem::Problem;
+
+/// A channel holds at most this many pages, of at most one piece each. So they hardly delay its other shapes' changes.
+pub const MOST_OPENING: usize = 32;
+
+pub fn use_http() -> Problem {
+    Problem::other(StatusCode::PAYLOAD_TOO_LARGE, "sync this shape over HTTP, and then add it")
+}
+
+/// Takes a shape's rows from its admission to the session, which sends them before anything else of that shape.
+pub struct FirstPage {
+    id: ShapeId,
+    frame: Mutex<Option<NodeFrame>>,
+}
+
+impl FirstPage {
+    pub fn new(id: ShapeId) -> Arc<FirstPage> {
+        Arc::new(FirstPage { id, frame: Mutex::default() })
+    }
+
+    pub fn take(&self) -> NodeFrame {
+        self.frame.lock().take().expect("the shape has been admitted")
+    }
+
+    /// Reads the rows by the rules of a first request over HTTP, and admits the shape at their position.
+    pub async fn read(
+        &self,
+        admission: &Admission,
+        (shape, client): (&Shape, &Resumption),
+        (holder, grant): (Option<&Holder>, Option<&Grant>),
+    ) -> Result<Admitted, Problem> {
+        let meter = &match grant {
+            Some(grant) => admission.meter(shape, Offset::Start, grant).await?,
+            None => None,
+        };
+        let respond = |subscription: Subscription, handle| async move {
+            admission.await_source(&subscription, holder, grant).await?;
+            admission.earliest_offset(&subscription, grant);
+            // A migration's catalog arrives before its rows, and the schema must match the rows.
+            admission.serve.between_transactions().await?;
+            let at = subscription.head();
+            let Some(messages) =
+                encode(admission.page_reader(&subscription, at, grant), meter.clone()).await?
+            else {
+                return Ok(None);
+            };
+            let (handle, offset) =
+                (sealed(holder, handle, at), Offset::Through(at).text(subscription.witness(at).await?));
+            let frame = NodeFrame::page(self.id, (handle, &offset), subscription.plan(), &messages);
+            Ok(Some((frame, Admitted::new(subscription, shape, handle, at).await?)))
+        };
+        let (frame, admitted) =
+            admit(&admission.serve, shape, client, respond).await?.ok_or_else(use_http)?;
+        *self.frame.lock() = Some(frame);
+        Ok(admitted)
+    }
+}
+
+/// All the rows as a JSON array, unless they fill a piece.
+async fn encode(reader: PageReader, meter: Option<Arc<Meter>>) -> Result<Option<bytes::Bytes>, Refusal> {
+    let (rows, None) = reader.read(meter).await? else { return Ok(None) };
+    let mut framer = Framer::new(reader.subscription.plan(), Format::Array);
+    Ok(rows.encode_if_few(&mut framer).then(|| framer.finish(None)))
+}

@@ -1,0 +1,64 @@
+//! Lets a window grow without sending its rows again.
+//!
+//! At one position, a window's rows are the first rows of every larger one. So a client that has the smaller window at
+//! some position is sent the larger one's first sync at that position, less its start. No node remembers anything for it.
+
+use std::num::NonZeroU32;
+
+use sv_model::Position;
+use sv_query::{Shape, Window};
+use sv_serve::{Handle, Refusal, Subscription, admit};
+
+use super::request::{Continuation, Mode};
+use crate::access::rules::Grant;
+use crate::admission::Admission;
+use crate::stream::framer::Dialect;
+use crate::stream::offset::Offset;
+use crate::transport::problem::Problem;
+
+/// A window that a client has been shown to hold.
+pub struct SmallerWindow {
+    pub limit: NonZeroU32,
+    pub at: Position,
+    handle: Handle,
+}
+
+impl SmallerWindow {
+    /// The request's handle and offset must be good for the shape with that limit, by all the rules of a resume. So the
+    /// larger window begins no earlier than the client's own stream did.
+    pub async fn admit(
+        admission: &Admission,
+        (shape, limit): (&Shape, NonZeroU32),
+        continuation: &Continuation,
+        grant: Option<&Grant>,
+    ) -> Result<SmallerWindow, Problem> {
+        let is_plain = continuation.ahead.is_none() && continuation.dialect() == Dialect::default();
+        let (Some(window), &Offset::Through(at), Mode::CatchUp, true) = (
+            shape.window.clone().filter(|it| it.limit > limit),
+            &continuation.offset,
+            continuation.mode,
+            is_plain,
+        ) else {
+            let advice =
+                "send it with a larger `limit`, the smaller window's `handle` and `offset`, and no `live`";
+            return Err(Problem::invalid("grows_from", advice));
+        };
+        let smaller = Shape { window: Some(Window { limit, ..window }), ..shape.clone() };
+        let check = |subscription: Subscription, handle| async move {
+            let access = (continuation.holder.as_ref(), grant);
+            let handle = admission.check_offset(&subscription, (handle, at), None, access).await?;
+            // An unsigned handle is accepted for what its own past would show, and the larger window's shows more.
+            if handle.seal.is_some() && continuation.handle.is_some_and(|given| given.seal.is_none()) {
+                return Err(Refusal::Refetch("unknown_handle"));
+            }
+            subscription.confirm(at, continuation.witness).await.map(|()| handle)
+        };
+        let handle = admit(&admission.serve, &smaller, &continuation.resumption(), check).await?;
+        Ok(SmallerWindow { limit, at, handle })
+    }
+
+    /// Orders a refetch unless the larger window is of the same history and schema, and can be read at the position.
+    pub fn check_larger(&self, larger: &Subscription) -> Result<(), Refusal> {
+        self.handle.can_grow_into(larger, self.at).then_some(()).ok_or(Refusal::Refetch("shape_changed"))
+    }
+}
