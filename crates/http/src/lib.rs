@@ -7,6 +7,7 @@
 //! | `stream` | How a stream is written: its messages, and the handle and the offset that name a place in it. |
 //! | `transport` | Sockets and TLS, the limits on each connection, bodies and errors. |
 //! | `access` | Who may have which shape: the secret, tokens, tickets and quotas. |
+//! | `shared_rows` | The encoded rows that many first syncs have in common. |
 //! | `pages` | Reading the pages of first syncs, in bounded memory. |
 //! | `admission` | Whether a client may go on from where it says that it is. |
 //! | `electric` | Electric's protocol, which `docs/protocol.md` describes from outside. |
@@ -22,6 +23,7 @@ mod config;
 mod electric;
 mod pages;
 mod server;
+mod shared_rows;
 mod stream;
 mod stream_start;
 mod transport;

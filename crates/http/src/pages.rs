@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use async_stream::try_stream;
 use bytes::Bytes;
-use futures::Stream;
+use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use sv_model::{Position, Row};
 use sv_ports::{Cursor, Reserved, Room, Tab};
@@ -24,8 +24,9 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::access::quota::Meter;
 use crate::access::quota::User;
+use crate::shared_rows::{SharedRows, are_worth_sharing};
 use crate::stream::framer::{Framer, PIECE_BYTES};
-use crate::transport::body::Pieces;
+use crate::transport::body::Body;
 
 /// How long a first sync waits for memory before it is told to try again.
 const QUEUE_TIME: Duration = Duration::from_secs(5);
@@ -42,6 +43,7 @@ pub struct PageMemory {
     page_bytes: u32,
     /// For the rows that are larger than that.
     large_rows: Room,
+    shared_rows: SharedRows,
     /// The pages that have had to wait for their clients.
     sending: Mutex<Vec<Weak<Mutex<Sending>>>>,
     /// When memory is next reclaimed. One waiting request holds this lock, and reclaims for all of them.
@@ -54,6 +56,7 @@ impl PageMemory {
             free: Arc::new(Semaphore::new(total_bytes)),
             page_bytes: page_bytes.min(total_bytes).try_into().unwrap_or(u32::MAX),
             large_rows: Room::new(total_bytes),
+            shared_rows: SharedRows::default(),
             sending: Mutex::default(),
             next_reclaim: Instant::now().into(),
         })
@@ -284,19 +287,36 @@ impl PageReader {
     }
 
     /// Encodes exactly the rows that [`PageReader::read`] gave, but for the first `skip`. `finish` makes the last piece.
-    pub fn send(
+    pub async fn send(
         self,
         rows: BufferedRows,
         skip: usize,
         mut framer: Framer,
         finish: impl FnOnce(Framer) -> Bytes + Send + 'static,
-    ) -> Pieces {
-        Box::pin(try_stream! {
+    ) -> Result<Body, Refusal> {
+        let has_runs = are_worth_sharing(self.subscription.plan(), rows.rows.as_slice());
+        let pieces = Box::pin(try_stream! {
             for await piece in self.encode(rows, skip, &mut framer) {
                 yield piece?;
             }
             yield finish(framer);
-        })
+        });
+        if !has_runs {
+            return Body::from_pieces(pieces).await;
+        }
+        // Only once it has given a piece can its memory be taken back from a client that does not read.
+        let (first, rest) = pieces.into_future().await;
+        Ok(Body::Pieces(stream::iter(first).chain(rest).boxed()))
+    }
+
+    /// The text of the page's next run, of at most so many rows, and how many it has.
+    fn take_run(&self, page: &Mutex<Sending>, framer: &mut Framer, most: usize) -> Option<(Bytes, usize)> {
+        let mut page = page.lock();
+        let rows = &mut page.rows.as_mut()?.rows;
+        let next = &rows.as_slice()[..most.min(rows.len())];
+        let (piece, count) = self.memory.shared_rows.encode(self.subscription.plan(), next, framer)?;
+        rows.nth(count - 1);
+        Some((piece, count))
     }
 
     /// Encodes the page's rows after the first `skip`, and yields each piece that fills. The rest stays in the framer.
@@ -306,7 +326,8 @@ impl PageReader {
         skip: usize,
         framer: &mut Framer,
     ) -> impl Stream<Item = Result<Bytes, Refusal>> {
-        let total = rows.count();
+        let (total, plan) = (rows.count(), self.subscription.plan());
+        let has_runs = are_worth_sharing(plan, rows.rows.as_slice());
         rows.rows.by_ref().take(skip).for_each(drop);
         let page = Arc::new(Mutex::new(Sending::new(rows)));
         try_stream! {
@@ -314,6 +335,9 @@ impl PageReader {
             while sent < total || unsent_text > 0 {
                 let piece = if unsent_text > 0 {
                     page.lock().take_text().inspect(|text| unsent_text -= text.len())
+                } else if has_runs && let Some((piece, count)) = self.take_run(&page, framer, total - sent) {
+                    sent += count;
+                    Some(piece)
                 } else {
                     let mut page = page.lock();
                     sent += page.encode(framer, total - sent);

@@ -1,6 +1,7 @@
 //! Verifies JSON Web Tokens. The verifying key decides the family of algorithms, so a token cannot choose a
 //! weaker one.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -8,6 +9,7 @@ use hyper::{StatusCode, Uri};
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
 use jsonwebtoken::{AlgorithmFamily, DecodingKey, Validation};
+use parking_lot::RwLock;
 use serde_json::Value;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -26,6 +28,8 @@ const MIN_REFRESH: Duration = Duration::from_secs(2);
 /// Requests that may wait for the JWKS at once. Anyone can make one wait, and the rest are told to try again.
 const MAX_WAITING: usize = 256;
 const FETCH_TIME: Duration = Duration::from_secs(5);
+/// When the tokens that are known to be good have had this much text, all are forgotten.
+const VERIFIED_TOKEN_BYTES: usize = 1 << 20;
 const MAX_KEY_ID_BYTES: usize = 1024;
 const MAX_JWKS_BYTES: u64 = 1 << 20;
 /// The leeway on `nbf`, for an issuer whose clock is ahead. There is none on `exp`.
@@ -56,6 +60,15 @@ pub struct Keys {
     /// Asks for the JWKS to be read again. It is `None` if the key is a shared secret.
     stale: Option<Arc<Notify>>,
     waiting: Semaphore,
+    verified: RwLock<Verified>,
+}
+
+/// The claims of the tokens that one set of keys has verified, by each token's hash. A screen opens many queries with one.
+#[derive(Default)]
+struct Verified {
+    keys: Arc<[VerifyingKey]>,
+    claims: HashMap<blake3::Hash, Arc<Value>>,
+    token_bytes: usize,
 }
 
 impl Keys {
@@ -67,7 +80,12 @@ impl Keys {
             Some(VerifyingKey { id: None, key: DecodingKey::from_secret(text.as_bytes()).ok()? })
         };
         let keys = KeySet { keys: spellings(secret).filter_map(key).collect(), is_outdated: false };
-        Ok(Keys { current: watch::channel(keys).1, stale: None, waiting: Semaphore::new(0) })
+        Ok(Keys {
+            current: watch::channel(keys).1,
+            stale: None,
+            waiting: Semaphore::new(0),
+            verified: RwLock::default(),
+        })
     }
 
     /// Spawns a task that reads the keys from a JWKS and refreshes them. The last good set is kept while the
@@ -79,7 +97,33 @@ impl Keys {
         let (sender, current) = watch::channel(KeySet::default());
         let stale = Arc::new(Notify::new());
         tokio::spawn(refresh(url, sender, stale.clone()));
-        Ok(Keys { current, stale: Some(stale), waiting: Semaphore::new(MAX_WAITING) })
+        Ok(Keys {
+            current,
+            stale: Some(stale),
+            waiting: Semaphore::new(MAX_WAITING),
+            verified: RwLock::default(),
+        })
+    }
+
+    /// A token is verified again whenever the JWKS has been read, since its key may have been withdrawn.
+    fn known_claims(&self, token: &blake3::Hash) -> Option<Arc<Value>> {
+        let verified = self.verified.read();
+        verified
+            .claims
+            .get(token)
+            .filter(|_| Arc::ptr_eq(&verified.keys, &self.current.borrow().keys))
+            .cloned()
+    }
+
+    fn remember(&self, KeySet { keys, .. }: &KeySet, token: &str, claims: Value) -> Arc<Value> {
+        let (claims, hash) = (Arc::new(claims), blake3::hash(token.as_bytes()));
+        let mut verified = self.verified.write();
+        if !Arc::ptr_eq(&verified.keys, keys) || verified.token_bytes > VERIFIED_TOKEN_BYTES {
+            *verified = Verified { keys: keys.clone(), ..Verified::default() };
+        }
+        verified.token_bytes += token.len();
+        verified.claims.insert(hash, claims.clone());
+        claims
     }
 
     /// The keys to verify a token with. An unknown id may mean that the issuer has just rotated its keys, so
@@ -144,7 +188,7 @@ pub struct Tokens {
 pub struct Token {
     pub user: String,
     pub expiry: Instant,
-    pub claims: Value,
+    pub claims: Arc<Value>,
 }
 
 fn refused(reason: &str) -> Problem {
@@ -153,6 +197,9 @@ fn refused(reason: &str) -> Problem {
 
 impl Tokens {
     pub(super) async fn verify(&self, token: &str) -> Result<Token, Problem> {
+        if let Some(claims) = self.keys.known_claims(&blake3::hash(token.as_bytes())) {
+            return read_claims(claims);
+        }
         // Only the key's id is kept while the request waits, since a decoded header can be large.
         let id = jsonwebtoken::decode_header(token).map_err(|_| refused("is not a signed JWT"))?.kid;
         if id.as_ref().is_some_and(|id| id.len() > MAX_KEY_ID_BYTES) {
@@ -164,7 +211,7 @@ impl Tokens {
         }
         for VerifyingKey { key, .. } in keys.for_id(id.as_ref()) {
             match jsonwebtoken::decode(token, key, &self.validation(key)).map_err(|error| error.into_kind()) {
-                Ok(verified) => return read_claims(verified.claims),
+                Ok(verified) => return read_claims(self.keys.remember(&keys, token, verified.claims)),
                 Err(ErrorKind::ImmatureSignature) => return Err(refused("is not valid yet")),
                 Err(ErrorKind::InvalidIssuer) => return Err(refused("is not from --jwt-issuer")),
                 Err(ErrorKind::InvalidAudience) => return Err(refused("is not for --jwt-audience")),
@@ -199,7 +246,7 @@ impl Tokens {
     }
 }
 
-fn read_claims(claims: Value) -> Result<Token, Problem> {
+fn read_claims(claims: Arc<Value>) -> Result<Token, Problem> {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
     let left = claims["exp"].as_f64().map(|expiry| expiry - now).filter(|left| *left > 0.0);
     let left = left.ok_or_else(|| refused("has expired"))?.min(MAX_LIFETIME.as_secs_f64());

@@ -284,13 +284,13 @@ impl Shapes {
             None => Offset::Through(at),
         };
         let framer = Framer::new(subscription.plan(), Format::Array).speaking(dialect);
-        let pieces = reader.send(rows, skip, framer, move |mut framer| {
+        let body = reader.send(rows, skip, framer, move |mut framer| {
             if let Some(snapshot) = &snapshot {
                 framer.snapshot_end(snapshot);
             }
             framer.finish(up_to_date.then_some(at))
         });
-        Ok((offset, up_to_date, Body::from_pieces(pieces).await?.until(Instant::now() + self.page_timeout)))
+        Ok((offset, up_to_date, body.await?.until(Instant::now() + self.page_timeout)))
     }
 
     /// The offset that follows a subset's says nothing of rows that were read ahead. So the client is given none, and

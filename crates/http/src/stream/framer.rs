@@ -102,6 +102,16 @@ impl Framer {
         self.end_message(b"}}");
     }
 
+    /// It is `None` unless the next piece is yet to begin, and its rows would be written as for any other client.
+    pub fn next_piece_begins_array(&self) -> Option<bool> {
+        (self.format == Format::Array && self.piece.is_empty()).then_some(!self.started)
+    }
+
+    /// Goes on after a piece of rows that another framer has written.
+    pub fn skip_piece(&mut self) {
+        self.started = true;
+    }
+
     pub fn change(&mut self, event: &Event) {
         let position = event.candidate.position;
         let index = match self.open {

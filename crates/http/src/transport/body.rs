@@ -48,7 +48,7 @@ impl Body {
                 *pieces = Box::pin(stream::poll_fn(move |cx| {
                     let Some(open) = &mut gzip else { return Poll::Ready(None) };
                     Poll::Ready(match ready!(plain.poll_next_unpin(cx)) {
-                        Some(text) => Some(text.map(|text| open.piece(&text).into())),
+                        Some(text) => Some(text.map(|text| open.piece_of_body(&text).into())),
                         None => gzip.take().map(|gzip| Ok(gzip.end().into())),
                     })
                 }));

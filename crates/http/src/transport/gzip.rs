@@ -3,8 +3,8 @@
 //! uncompressed. `journal/storms.md` has the measurements.
 
 use std::cell::RefCell;
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use bytes::Bytes;
 use flate2::{Compress, Compression, Crc, FlushCompress};
@@ -37,6 +37,36 @@ struct Recent {
     bytes: usize,
 }
 
+/// The compressed form and the checksum of each [`KeptText`], by its address and length.
+static KEPT: LazyLock<RwLock<HashMap<(usize, usize), Compressed>>> = LazyLock::new(RwLock::default);
+
+type Compressed = Arc<OnceLock<(Box<[u8]>, Crc)>>;
+
+/// A piece that is compressed at most once while this exists. No other text can have its address meanwhile.
+pub struct KeptText(Bytes);
+
+fn place_of(text: &[u8]) -> (usize, usize) {
+    (text.as_ptr().addr(), text.len())
+}
+
+impl KeptText {
+    pub fn new(text: &[u8]) -> KeptText {
+        let text = Bytes::copy_from_slice(text);
+        KEPT.write().insert(place_of(&text), Arc::default());
+        KeptText(text)
+    }
+
+    pub fn bytes(&self) -> Bytes {
+        self.0.clone()
+    }
+}
+
+impl Drop for KeptText {
+    fn drop(&mut self) {
+        KEPT.write().remove(&place_of(&self.0));
+    }
+}
+
 /// `Thorough` takes three times as long as `Fast`, and its output is an eighth smaller.
 #[derive(Clone, Copy, PartialEq)]
 enum Level {
@@ -58,6 +88,22 @@ impl Gzip {
         self.write(&mut out, text);
         out.extend_from_slice(&FLUSH);
         out
+    }
+
+    /// [`Gzip::piece`] for what may be a [`KeptText`].
+    pub fn piece_of_body(&mut self, text: &[u8]) -> Vec<u8> {
+        let find = || KEPT.read().get(&place_of(text)).cloned();
+        let Some(kept) = (text.len() >= WORTH_COMPRESSING_BYTES).then(find).flatten() else {
+            return self.piece(text);
+        };
+        let (deflated, checksum) = kept.get_or_init(|| {
+            let mut checksum = Crc::new();
+            checksum.update(text);
+            (deflate(text, Level::Fast).into(), checksum)
+        });
+        self.checksum.combine(checksum);
+        let header = if std::mem::replace(&mut self.started, true) { &[][..] } else { &HEADER };
+        [header, deflated].concat()
     }
 
     /// Compresses a part of the next piece. Only a whole part, or a whole transaction in it, is shared with others.

@@ -7,6 +7,7 @@ mod hoarding;
 mod large_frames;
 mod narrowing;
 mod newcomers;
+mod opening;
 mod secrets;
 mod slips;
 mod slow_readers;
