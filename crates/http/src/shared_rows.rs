@@ -79,8 +79,12 @@ impl SharedRows {
     }
 
     fn text(&self, (hash, form): (u64, (Digest, bool)), rows: &[Row], framer: &mut Framer) -> Bytes {
-        let cells = || rows.iter().map(|row| Some(&row.encoded()[..]));
-        let is_same = |it: &&Run| it.form == form && it.rows.cells().count() == rows.len() && it.rows.cells().zip(cells()).all(|(kept, own)| kept == own);
+        let cells = || rows.iter().map(|row| Some(row.encoded()));
+        let is_same = |it: &&Run| {
+            it.form == form
+                && it.rows.cells().count() == rows.len()
+                && it.rows.cells().zip(cells()).all(|(kept, own)| kept == own)
+        };
         let known = self.kept.read().runs.get(&hash).filter(is_same).map(|run| run.text.bytes());
         if let Some(text) = known {
             metrics::counter!("sharedview_first_sync_shared_rows_total").increment(rows.len() as u64);

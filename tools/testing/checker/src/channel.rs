@@ -64,6 +64,9 @@ impl Shape {
     fn entry(&self, id: u32) -> Value {
         let (url, handle) = (self.client.shape_url(), self.client.handle());
         let mut entry = json!({ "id": id, "url": url, "handle": handle });
+        if let Some(token) = self.client.token() {
+            entry["token"] = token.into();
+        }
         if !self.is_member {
             entry["offset"] = self.client.offset().into();
         }

@@ -343,6 +343,9 @@ impl Client {
         if sse {
             parameters.extend([("live_sse", "true"), ("experimental_live_sse", "true")]);
         }
+        if let Some(token) = self.token() {
+            request = request.bearer_auth(token);
+        }
         if self.gzip {
             request = request.header("accept-encoding", "gzip, deflate");
         }
@@ -361,7 +364,7 @@ impl Client {
     }
 
     async fn exchange(&mut self, node: String) -> Result<()> {
-        let (request, live) = (self.nodes.http.get(format!("{node}/v1/shape")), self.place.live);
+        let (request, live) = (self.nodes.http.get(format!("{node}{}", self.query.path())), self.place.live);
         let sse = live && self.transport == Transport::Sse;
         let (response, mut exchange) = self.send(request, node, live, sse).await?;
         let (status, place) = (exchange.status, Place::after(&exchange));

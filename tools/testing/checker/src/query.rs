@@ -13,6 +13,16 @@ pub struct Query {
     pub window: Option<(String, u32)>,
     /// The rows before the window, which only a subset can have.
     pub skip: u32,
+    /// It is set if the client asks for these rows by narrowing a named shape.
+    pub named: Option<Box<Named>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Named {
+    pub name: String,
+    pub token: String,
+    /// The client's own filter.
+    pub predicate: String,
 }
 
 /// Some of a shape's rows, which a client asks for once.
@@ -60,8 +70,23 @@ impl Query {
         }
     }
 
-    /// The query as parameters of `/v1/shape`.
+    /// Narrows a named shape, which for that token is this query.
+    pub fn narrowed_as(self, named: Named) -> Self {
+        let subset = Subset { predicate: named.predicate.clone(), ..Subset::default() };
+        Self { named: Some(Box::new(named)), ..self.narrowed(&subset) }
+    }
+
+    pub(crate) fn path(&self) -> String {
+        self.named.as_ref().map_or("/v1/shape".into(), |it| format!("/v1/shapes/{}", it.name))
+    }
+
+    /// The query as parameters of its URL.
     pub fn url_parameters(&self) -> Vec<(String, String)> {
+        if let Some(named) = &self.named {
+            let own =
+                Self { predicate: Some(named.predicate.clone()), columns: None, named: None, ..self.clone() };
+            return own.url_parameters().into_iter().filter(|(name, _)| name != "table").collect();
+        }
         let mut pairs = vec![("table".to_owned(), self.table.clone())];
         pairs.extend(self.predicate.clone().map(|predicate| ("where".to_owned(), predicate)));
         pairs.extend(

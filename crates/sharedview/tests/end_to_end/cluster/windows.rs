@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use sv_checker::{Capture, Query, Transport};
+use sv_checker::{Capture, Named, Query, Transport};
 use sv_testbed::{Cluster, ClusterOptions, Postgres};
 
 use super::{MORE_TEAMS, small, total};
@@ -73,14 +73,56 @@ fn transaction(random: &mut StdRng) -> String {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_state_of_a_window_is_right_live_and_caught_up_and_through_the_loss_of_nodes() -> Result<()> {
+    judge_under_writes(windows(), small()).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_state_of_a_narrowed_shape_is_right_live_and_caught_up_and_through_the_loss_of_nodes()
+-> Result<()> {
+    const KEY: &str = "the-key-that-signs-tokens-0123456789";
+    let (file, filter) = (tempfile::NamedTempFile::new()?, visible_to(0).predicate.expect("it has a filter"));
+    std::fs::write(
+        &file,
+        format!("shapes.tasks = {{ table = 'tasks', where = '{filter}', params = [{{ claim = 'sub' }}] }}"),
+    )?;
+    let mut queries = Vec::new();
+    for user in 1..=2 {
+        let claims = serde_json::json!({ "sub": user, "exp": jsonwebtoken::get_current_timestamp() + 3600 });
+        let token = jsonwebtoken::encode(
+            &Default::default(),
+            &claims,
+            &jsonwebtoken::EncodingKey::from_secret(KEY.as_bytes())?,
+        )?;
+        let narrowed = |predicate: &str| {
+            visible_to(user).narrowed_as(Named {
+                name: "tasks".into(),
+                token: token.clone(),
+                predicate: predicate.into(),
+            })
+        };
+        queries.extend([
+            narrowed("id IN (10, 1000, 1004, 1400, 5001, 5002)"),
+            narrowed("project_id IN (1, 110, 120, 130, 505) AND priority IS NOT NULL"),
+            narrowed("priority > 2 OR due IS NULL").first(10, "due DESC NULLS LAST"),
+            narrowed("project_id IN (101, 150, 500, 501)").first(5, "priority DESC, due"),
+            narrowed("(due, id) < ('2027-01-02 10:00', 1500)").first(20, "due DESC, id DESC"),
+        ]);
+    }
+    let engine = (small().engine.flag("--shapes", file.path().display()).flag("--jwt-secret", KEY))
+        .flag("--secret", "the-secret-of-the-engine")
+        .flag("--peer-secret", "the-secret-of-the-nodes");
+    judge_under_writes(queries, ClusterOptions { engine, ..small() }).await
+}
+
+async fn judge_under_writes(queries: Vec<Query>, options: ClusterOptions) -> Result<()> {
     let postgres = Postgres::start().await?;
     postgres.execute(&format!("{TEAMS};{MORE_TEAMS};{COLUMNS}")).await?;
     let capture = Capture::begin(&postgres.url()).await?;
-    let options = ClusterOptions { store: 3, ..small() };
+    let options = ClusterOptions { store: 3, ..options };
     let cluster = Cluster::start(&postgres.url(), options).await?;
     cluster.wait_until_placed(3).await?;
     let mut scene = Scene::around(cluster.serve_urls(), cluster, postgres, capture)?;
-    for query in windows() {
+    for query in queries {
         scene.follow(&query).await?;
         let absent = scene.synced(&query, Transport::LongPoll).await?;
         scene.clients.add_later(absent, Duration::from_secs(3600));

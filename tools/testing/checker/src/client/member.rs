@@ -12,7 +12,11 @@ impl Client {
     /// The path and query string that define its shape.
     pub(crate) fn shape_url(&self) -> String {
         let url = reqwest::Url::parse_with_params("http://node", self.query.url_parameters());
-        format!("/v1/shape?{}", url.expect("the base is valid").query().unwrap_or_default())
+        format!("{}?{}", self.query.path(), url.expect("the base is valid").query().unwrap_or_default())
+    }
+
+    pub(crate) fn token(&self) -> Option<&str> {
+        self.query.named.as_ref().map(|it| &*it.token)
     }
 
     pub(crate) fn offset(&self) -> &str {
