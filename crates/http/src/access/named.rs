@@ -130,7 +130,9 @@ impl NamedShape {
             Param::Request(name) => Ok((parameters.other(name)?, Origin::Client)),
         });
         let shape = self.with(values.collect::<Result<_, _>>()?, parameters.replica()?);
-        Ok(self.narrowed(shape, parameters.narrowing()?)?)
+        let explain =
+            |error: QueryError| if self.window.is_some() { has_own_limit(error.parameter) } else { error };
+        Ok(self.narrowed(shape, parameters.narrowing().map_err(explain)?)?)
     }
 
     fn narrowed(
@@ -141,10 +143,8 @@ impl NamedShape {
         if filter.is_none() && window.is_none() {
             return Ok(shape);
         }
-        // A filter comes before a limit, so it would reach rows that the shape's limit keeps back.
         if shape.window.is_some() {
-            let message = "a named shape has its own limit here, and so cannot be narrowed".into();
-            return Err(QueryError { parameter: if filter.is_some() { "where" } else { "limit" }, message });
+            return Err(has_own_limit(if filter.is_some() { "where" } else { "limit" }));
         }
         let narrowing = Narrowing { filter, params, queryable_columns: self.queryable_columns() };
         Ok(Shape { narrowing: Some(Box::new(narrowing)), window, ..shape })
@@ -166,6 +166,14 @@ impl NamedShape {
             narrowing: None,
             lookup_columns: self.definition.lookup_columns.as_deref().map(Box::from),
         }
+    }
+}
+
+/// A filter comes before a limit, so it would reach rows that the shape's limit keeps back.
+fn has_own_limit(parameter: &'static str) -> QueryError {
+    QueryError {
+        parameter,
+        message: "a named shape has its own limit here, and so cannot be narrowed".into(),
     }
 }
 

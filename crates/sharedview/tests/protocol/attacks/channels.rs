@@ -38,7 +38,7 @@ async fn a_shape_gets_the_status_that_its_request_would() {
         (MINE, &other, 409),
         (MINE, &expired, 401),
         (MINE, &forged, 401),
-        ("/v1/shapes/mine?where=true", &good, 400),
+        ("/v1/shapes/mine?columns=id", &good, 400),
         ("/v1/shapes/all?", &good, 403),
         ("/v1/shapes/absent?", &good, 404),
         ("/v1/shapes/mine/../../shape?table=tasks", &good, 404),
