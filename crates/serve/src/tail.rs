@@ -123,7 +123,12 @@ impl Tail {
         if !self.reaches_back_to(progress) {
             return Found::Behind;
         }
-        let first = self.deliveries.partition_point(|(through, _)| *through <= progress.complete());
+        let has = |(through, _): &(Position, _)| *through <= progress.complete();
+        // Nearly every client lacks one delivery at most, and each step of a binary search misses the cache.
+        let first = match self.deliveries.iter().rev().take(2).position(has) {
+            Some(lacking) => self.deliveries.len() - lacking,
+            None => self.deliveries.partition_point(has),
+        };
         let (Some((_, oldest)), Some((newest, _))) = (self.deliveries.get(first), self.deliveries.back())
         else {
             return Found::Nothing;
