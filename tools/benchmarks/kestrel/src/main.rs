@@ -3,11 +3,16 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::str::FromStr;
+use std::time::Duration;
 
 use anyhow::Result;
 use clap::Parser;
 use kestrel::report::Verdict;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+
+/// On loopback the sender pays to wake a reader that waits for its sockets, which no real client makes it do. So a worker
+/// with nothing to read first sleeps this long. The report counts it as the generator's own delay.
+const NAP: Duration = Duration::from_micros(200);
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -43,7 +48,6 @@ fn with_role<T: FromStr>(text: &str) -> Result<(String, T), &'static str> {
 fn main() -> Result<ExitCode> {
     let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
-    let one_thread = || tokio::runtime::Builder::new_current_thread().enable_all().build();
     match Command::parse() {
         Command::Run(options) => {
             let runtime =
@@ -55,10 +59,13 @@ fn main() -> Result<ExitCode> {
             }
         }
         Command::Worker { coordinator } => {
-            one_thread()?.block_on(kestrel::client::worker::run(&coordinator))?
+            let mut runtime = tokio::runtime::Builder::new_current_thread();
+            let runtime = runtime.on_thread_park(|| std::thread::sleep(NAP)).enable_all().build()?;
+            runtime.block_on(kestrel::client::worker::run(&coordinator))?
         }
         Command::Meter { coordinator, process, folder } => {
-            one_thread()?.block_on(kestrel::meter::serve(&coordinator, &process, &folder))?;
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            runtime.block_on(kestrel::meter::serve(&coordinator, &process, &folder))?;
         }
     }
     Ok(ExitCode::SUCCESS)
