@@ -11,3 +11,16 @@ pub async fn engine_or_edge(postgres: &Postgres, options: EngineOptions) -> Resu
         None => Engine::start_with(options.flag("--database-url", postgres.url())).await,
     }
 }
+
+/// Runs this program again, for the tests that depend most on what is behind the protocol.
+#[test]
+fn clients_cannot_tell_an_edge_from_a_single_process() {
+    let modules = ["messages", "streams", "channels", "snapshots", "newcomers", "tokens", "attacks::subsets"];
+    // It restarts its engine in order to empty the tails, and the serve node behind an edge keeps its own.
+    let skipped = "channels::a_long_resume_says_that_it_is_behind";
+    let mut tests = std::process::Command::new(std::env::current_exe().unwrap());
+    tests.env(SWITCH, "1").args(modules.map(|module| format!("{module}::"))).args(["--skip", skipped]);
+    let output = tests.output().unwrap();
+    let report = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && report.matches("... ok").count() > 30, "{report}");
+}
