@@ -38,6 +38,7 @@ use crate::routing::{Router, Subscribers};
 use crate::scheduler::Task;
 use crate::shared::Shared;
 use crate::sifting::Sifting;
+use crate::summarised_span::{Ceilings, SummarisedSpan};
 use crate::worker::Worker;
 
 pub struct Cohort {
@@ -56,8 +57,10 @@ pub struct Cohort {
     continuing: usize,
     /// Whether the members' operator has state, and they reach many values.
     opens_together: bool,
-    /// Whether the page has cut a move short of its whole quota. A window that is then refused tries again.
-    has_skimmed: bool,
+    /// Whether the page has left out rows beyond some ceilings. A window that is then refused tries again.
+    has_ceilings: bool,
+    /// What the page takes from summaries.
+    summarised: Option<SummarisedSpan>,
     /// It is `None` until the members' views are hydrated.
     reading: Option<Reading>,
 }
@@ -112,7 +115,8 @@ impl Cohort {
             attempts: 0,
             continuing: 0,
             opens_together: false,
-            has_skimmed: false,
+            has_ceilings: false,
+            summarised: None,
             reading: None,
         }
     }
@@ -146,6 +150,10 @@ impl Cohort {
     fn start_of<'m>(&'m self, member: &'m Member) -> &'m Progress {
         let is_shared = self.opens_together && member.state.is_none() && !member.opens_alone;
         if is_shared { &self.start } else { &member.from }
+    }
+
+    fn may_have_ceilings(&self) -> bool {
+        !self.members.values().flatten().any(|it| it.needs_all_rows)
     }
 
     fn asker(&self) -> Asker {
@@ -215,9 +223,17 @@ impl Cohort {
         }
         let end = Progress::Through(reach.span.through);
         let params = self.members.keys().filter_map(|id| Some(&worker.subscriptions.get(*id)?.params));
-        let stage = match reach.span.after == reach.span.through {
+        let is_empty = reach.span.after == reach.span.through;
+        let router = (self.task.plan, router(shared, self.task, &subscribers, &reach));
+        let may_summarise = !is_empty && self.may_have_ceilings();
+        let (summarised, listing) =
+            may_summarise.then(|| SummarisedSpan::of(shared, router, &reach, budget)).flatten().unzip();
+        (self.has_ceilings, self.summarised) = (summarised.is_some(), summarised);
+        let stage = match is_empty {
             true => Stage::ChangedRows(ChangedRows::default()),
-            false => Stage::Listing(reach.listing(&shared.views, plan, params).into()),
+            false => {
+                Stage::Listing(listing.unwrap_or_else(|| reach.listing(&shared.views, plan, params)).into())
+            }
         };
         let (began, held_at) = (worker.now, shared.tick);
         Some(Reading { began, held_at, reach, page_bytes, subscribers, end, in_order: None, stage })
@@ -277,7 +293,7 @@ impl Cohort {
 
     /// Lists the members' groups, and asks for their changes. Returns true if there is nothing more to do about that.
     fn read_changes(
-        &self,
+        &mut self,
         shared: &Shared,
         worker: &mut Worker,
         reading: &mut Reading,
@@ -300,6 +316,7 @@ impl Cohort {
                 .unwrap_or(reading.end.clone());
             reading.in_order = Some(groups[..].into());
         }
+        self.summarised.iter_mut().for_each(|it| it.others.clone_from(&groups));
         if groups.is_empty() {
             return Ok(true);
         }
@@ -331,8 +348,11 @@ impl Cohort {
         let in_order = reading.in_order.as_deref();
         let locator =
             Locator { router, empty: &shared.empty, sizes: &shared.sizes, span, params: &params, in_order };
-        let (located, Failures { of_filters, mut unlisted }) =
-            locator.locate(reading.reach.changed_in(&shared.views, span), budget);
+        let changed = reading.reach.changed_in(&shared.views, span);
+        let changed =
+            changed.filter(|view| self.summarised.is_none() || SummarisedSpan::locates(router, view));
+        let (mut located, Failures { of_filters, mut unlisted }) = locator.locate(changed, budget);
+        self.summarised.iter().for_each(|it| it.keep_others(&mut located));
         // The pages that go on inside that transaction each take some of the groups.
         if let Some((_, position)) = unlisted.take_for_pages(router.plan).into_iter().min_by_key(|it| it.1) {
             reading.end = self.start.cut_at(page_size::start_of_transaction(position, router.plan));
@@ -341,13 +361,12 @@ impl Cohort {
         budget.charge(4 * changes.len());
         let writes = Writes::of(if located.is_empty() { &[] } else { &changes });
         let limit = page_size::candidate_bytes(&shared.tuning, reading.page_bytes);
-        let may_skim = !self.members.values().flatten().any(|it| it.needs_whole_quotas);
         let moved = MovedRows::new(
             router,
             (self.start.clone(), reading.end.clone()),
             located,
             (&changes, writes),
-            (limit, may_skim),
+            (limit, self.may_have_ceilings()),
         );
         of_filters.into_iter().for_each(|(id, error)| self.refuse(worker, id, Reason::of_filter(error)));
         let params =
@@ -362,7 +381,9 @@ impl Cohort {
         else {
             unreachable!("the moved rows have just been read")
         };
-        (reading.end, self.has_skimmed) = (moved.end().clone(), moved.has_skimmed());
+        let is_skimmed = moved.has_skimmed();
+        reading.end = moved.end().clone();
+        self.has_ceilings |= is_skimmed;
         let takes_cuts = Operator::of(shared.plans.get(self.task.plan)).takes_cuts();
         // If the page ends inside a transaction, a cut stands for all of it.
         let unfinished = reading.end.cursor().filter(|_| takes_cuts).and_then(|cursor| {
@@ -381,15 +402,22 @@ impl Cohort {
         let (router, meter) =
             (router(shared, self.task, &reading.subscribers, &reading.reach), Meter::default());
         let mut routed = BTreeMap::<_, Vec<_>>::new();
-        let posts = router.route(&changes, None, &meter).into_iter().chain(moved.route(router, &meter));
-        for (id, bundle) in posts.chain(unlisted.into_cuts(reading.end.begun())) {
+        let (summarised, mut ceilings) =
+            self.summarised.take().map(|it| (it.posts, it.ceilings)).unwrap_or_default();
+        let mut moved = moved.route(router, &meter);
+        if is_skimmed {
+            ceilings.take_cuts(&mut moved);
+        }
+        let posts = router.route(&changes, None, &meter).into_iter().chain(moved);
+        for (id, bundle) in posts.chain(summarised).chain(unlisted.into_cuts(reading.end.begun())) {
             budget.charge(2);
             routed.entry(id).or_default().push(bundle);
         }
         if takes_cuts {
             reading.end = Progress::Through(reading.end.begun());
         }
-        let advances = self.start_operators(shared, worker, routed, unfinished, reading.end.begun());
+        let advances =
+            self.start_operators(shared, worker, (routed, ceilings), unfinished, reading.end.begun());
         reading.stage = Stage::Advancing { advances, previous: Arc::default() };
     }
 
@@ -398,7 +426,7 @@ impl Cohort {
         &mut self,
         shared: &Shared,
         worker: &mut Worker,
-        mut routed: BTreeMap<SubscriptionId, Vec<Arc<Bundle>>>,
+        (mut routed, ceilings): (BTreeMap<SubscriptionId, Vec<Arc<Bundle>>>, Ceilings),
         unfinished: Option<Cut>,
         through: Position,
     ) -> VecDeque<(SubscriptionId, Advance)> {
@@ -407,16 +435,17 @@ impl Cohort {
         // Those that the page has not reached keep their state, and nothing is read for them.
         let ahead = self.members.extract_if(.., |_, members| members[0].from.complete() > through);
         self.passed_over.extend(ahead.flat_map(|(_, members)| members));
-        let (mut advances, is_skimmed) = (VecDeque::with_capacity(self.members.len()), self.has_skimmed);
+        let mut advances = VecDeque::with_capacity(self.members.len());
         for id in Vec::from_iter(self.members.keys().copied()) {
             let first = &mut self.members.get_mut(&id).expect("it has not been answered")[0];
             let state = first.state.take().or_else(|| State::take_at(worker, id, first.from.complete()));
-            if is_skimmed {
+            let ceiling = ceilings.of(id);
+            if ceiling.is_some() {
                 first.state.clone_from(&state);
             }
             let first = &self.members[&id][0];
             let from = if state.is_some() { &first.from } else { self.start_of(first) }.clone();
-            let stretch = Stretch { asker: self.asker(), subscription: id, from, through, is_skimmed };
+            let stretch = Stretch { asker: self.asker(), subscription: id, from, through, ceiling };
             let bundles = routed.remove(&id).into_iter().flatten().chain(unfinished.clone());
             match operator.advance(shared, worker, stretch, state, bundles) {
                 Ok(advance) => advances.push_back((id, advance)),
@@ -479,8 +508,8 @@ impl Cohort {
     fn refuse(&mut self, worker: &mut Worker, id: SubscriptionId, reason: Reason) {
         for member in self.members.remove(&id).into_iter().flatten() {
             let opened_early = self.start_of(&member).complete() < member.from.complete();
-            if self.has_skimmed {
-                self.passed_over.push(Member { needs_whole_quotas: true, ..member });
+            if self.has_ceilings {
+                self.passed_over.push(Member { needs_all_rows: true, ..member });
             } else if matches!(reason, Reason::FilterFailed(_)) && opened_early {
                 // The row that failed may have gone by the member's own position.
                 self.passed_over.push(Member { opens_alone: true, ..member });

@@ -27,6 +27,7 @@
 //! | `shared`, `worker`, `requests`, `writer` | The two parts of the state, and all that one may ask of the other. |
 //! | `evaluation` | The exact decision for one subscription. |
 //! | `margins`, `window` | A further stage for windows, which keeps only the first rows in an order. |
+//! | `summaries`, `summarised_span` | The first rows of each large team, which its members' windows share. |
 //! | `operator`, `subset` | What a plan makes of its rows. The schedules below work through it. |
 //! | `flips`, `moves`, `trail`, `moved_rows` | The rows that a change to a view may have moved. |
 //! | `caches`, `local_moves` | What lets a move do without the store. |
@@ -85,6 +86,8 @@ mod sifting;
 mod sorted_candidates;
 mod subscriptions;
 mod subset;
+mod summaries;
+mod summarised_span;
 mod tasks;
 mod threads;
 mod tournament;

@@ -14,13 +14,13 @@ pub struct Member {
     pub state: Option<State>,
     /// Whether its filter has failed in a cohort that may have opened its window before `from`.
     pub opens_alone: bool,
-    /// Whether a cohort that [skimmed](crate::move_quotas) its moves has not been enough for its window.
-    pub needs_whole_quotas: bool,
+    /// Whether its window has needed rows beyond a [ceiling](crate::operator::Stretch::ceiling).
+    pub needs_all_rows: bool,
 }
 
 impl Member {
     pub fn new(request: RequestId, subscription: SubscriptionId, from: Progress) -> Member {
-        let (earlier_pages, state, opens_alone, needs_whole_quotas) = Default::default();
-        Member { request, subscription, from, earlier_pages, state, opens_alone, needs_whole_quotas }
+        let (earlier_pages, state, opens_alone, needs_all_rows) = Default::default();
+        Member { request, subscription, from, earlier_pages, state, opens_alone, needs_all_rows }
     }
 }

@@ -6,8 +6,8 @@
 //! beyond the fence, or so near the front that the rows before it fill the window.
 //!
 //! A page of catch-up can span hundreds of transactions, and their quotas together would cover every moved row. So it
-//! first *skims*: each move gets the quota of only a few transactions. A window that would lose a part of its margin to
-//! such a cut could need a read for each transaction. It tries the page again instead, with the whole quotas.
+//! first *skims*: each move gets the quota of only a few transactions. Where it stops is a ceiling for its readers, as the
+//! end of a summary is. A window that reaches that tries the page again, with the whole quotas.
 
 use sv_model::{Edge, Order, OrderedRange};
 

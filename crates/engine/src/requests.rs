@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use sv_model::{Group, Position};
 
-use crate::ids::{LoadId, ViewId};
+use crate::ids::{LoadId, PlanId, ViewId};
 use crate::interface::ReadRequest;
 use crate::loads::Asker;
 use crate::reach::ViewKey;
@@ -27,6 +27,8 @@ pub enum Request {
     Divide(LoadId),
     /// These groups are about to be read. Notice any change to them, so that the answer can show which are empty.
     Watch(Arc<[Group]>),
+    /// Keep the first rows of this view, for the plan's windows.
+    Summarise(PlanId, ViewId),
     /// The store has given this answer to a read.
     Learn(Box<(ReadRequest, PageSummary)>),
 }

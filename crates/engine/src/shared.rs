@@ -11,6 +11,7 @@ use crate::ids::PlanId;
 use crate::loads::Loads;
 use crate::plans::Plans;
 use crate::routing::Router;
+use crate::summaries::Summaries;
 use crate::tuning::Tuning;
 use crate::views::{Horizon, Views};
 
@@ -26,6 +27,7 @@ pub struct Shared {
     pub views: Views,
     pub empty: EmptyGroups,
     pub own_rows: OwnRows,
+    pub summaries: Summaries,
     pub sizes: GroupSizes,
     pub plans: Plans,
     pub loads: Loads,
@@ -33,11 +35,25 @@ pub struct Shared {
 
 impl Shared {
     pub fn new(tuning: Arc<Tuning>) -> Shared {
-        let (tick, horizon, epoch, catalog, sizes, plans, loads) = Default::default();
+        let (tick, horizon, epoch, catalog, summaries, sizes, plans, loads) = Default::default();
         let (mark, views) = (Mark::whole(Position::default()), Views::new(tuning.clone()));
         let (empty, own_rows) =
             (EmptyGroups::new(Directories::new(tuning.clone())), OwnRows::new(tuning.clone()));
-        Shared { tuning, tick, horizon, epoch, catalog, mark, views, empty, own_rows, sizes, plans, loads }
+        Shared {
+            tuning,
+            tick,
+            horizon,
+            epoch,
+            catalog,
+            mark,
+            views,
+            empty,
+            own_rows,
+            summaries,
+            sizes,
+            plans,
+            loads,
+        }
     }
 
     pub fn frontier(&self) -> Position {

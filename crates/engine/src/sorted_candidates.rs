@@ -4,14 +4,14 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::task::Poll;
 
-use sv_model::{Group, Position, SortKey};
+use sv_model::{Position, SortKey};
 
 use crate::budget::Budget;
 use crate::event::Candidate;
-use crate::ids::{Map, Set};
+use crate::ids::Map;
 use crate::plan::SharedPlan;
 use crate::tournament::Tournament;
 
@@ -46,7 +46,6 @@ pub struct SortedCandidates {
     pub costly: Vec<Entry>,
     /// Those that have no key. That is an error only for the windows whose filters admit them.
     pub unsortable: Vec<Arc<Candidate>>,
-    groups: OnceLock<Set<Group>>,
 }
 
 impl SortedCandidates {
@@ -87,18 +86,6 @@ impl SortedCandidates {
         sorted
     }
 
-    /// The groups of all the candidates.
-    pub fn groups(&self) -> &Set<Group> {
-        self.groups.get_or_init(|| {
-            let collated = self.tournaments.iter().flat_map(|it| &it.entries);
-            let keyed = self.entries.iter().chain(collated).chain(&self.costly);
-            let all = keyed.map(|entry| &entry.candidate).chain(&self.unsortable);
-            let mut groups = Set::default();
-            all.for_each(|candidate| _ = groups.insert(candidate.group.clone()));
-            groups
-        })
-    }
-
     /// Whether any of them may concern a window that watches these keys. It is true if the budget runs out.
     pub fn is_watched(&self, watched: &Range<&SortKey>, budget: &mut Budget) -> bool {
         !self.unsortable.is_empty()
@@ -120,6 +107,12 @@ impl SortedCandidates {
                 _ => rest.partition_point(|other| other.run == *run && other.key < *watched.start),
             };
         }
+    }
+
+    /// Whether the entry's transaction is sorted apart, and has so many more entries before a key.
+    pub fn has_run(&self, place: usize, count: usize, end: &SortKey) -> bool {
+        let run = self.entries[place].run;
+        run.is_some() && self.entries.get(place + count).is_some_and(|it| it.run == run && it.key < *end)
     }
 
     /// The place of the next entry that may be of another transaction than this one.

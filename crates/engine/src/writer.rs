@@ -100,6 +100,15 @@ impl Writer {
                 changed.entry(plan).or_default().rows.extend(candidates);
             }
         }
+        let Shared { summaries, plans, views, empty, .. } = shared;
+        for (&plan, it) in &changed {
+            summaries.apply(
+                (plan, plans.router(views, plan)),
+                [batch.from, batch.to],
+                (&it.views, &it.rows),
+                empty,
+            );
+        }
         changed
     }
 
@@ -122,24 +131,31 @@ impl Writer {
         let was_last = self.shared.plans.remove(&mut self.shared.views, plan, id, params);
         if was_last {
             self.shared.own_rows.forget(plan);
+            self.shared.summaries.forget(plan);
         }
         was_last
     }
 
     /// There is none inside a transaction, since a cache would miss its first parts.
     pub fn next_fetch(&mut self) -> Option<(FetchId, Fetch)> {
-        let (Shared { mark, empty, own_rows, plans, .. }, id) = (&mut self.shared, self.next_fetch);
+        let (Shared { mark, views, empty, own_rows, summaries, plans, .. }, id) =
+            (&mut self.shared, self.next_fetch);
         let directory = mark.is_whole().then(|| empty.directories.next_fetch(id, mark.position))?;
-        let fetch = directory.or_else(|| own_rows.next_fetch(id, plans).map(Fetch::Rows))?;
+        let mut rows =
+            || own_rows.next_fetch(id, plans).or_else(|| summaries.next_fetch(id, plans, (views, empty)));
+        let fetch = directory.or_else(|| rows().map(Fetch::Rows))?;
         self.next_fetch.0 += 1;
         Some((id, fetch))
     }
 
     pub fn take_fetched(&mut self, id: FetchId, fetched: Fetched) {
-        let Shared { empty, own_rows, .. } = &mut self.shared;
+        let Shared { empty, own_rows, summaries, plans, .. } = &mut self.shared;
         match fetched {
             Fetched::Directory(directory) => empty.directories.take(id, directory),
-            Fetched::Rows(page) => own_rows.take(id, page),
+            Fetched::Rows(page) => {
+                summaries.take(id, plans, &page);
+                own_rows.take(id, page)
+            }
         }
     }
 
@@ -160,13 +176,15 @@ impl Writer {
 
     /// Frees some of what is behind the horizon, or is no longer used. It is called at each tick.
     pub fn trim(&mut self, worker: &mut Worker) {
-        let Shared { tuning, tick, horizon, views, plans, empty, own_rows, loads, .. } = &mut self.shared;
+        let Shared { tuning, tick, horizon, mark, views, plans, empty, own_rows, summaries, loads, .. } =
+            &mut self.shared;
         let mut budget = Budget::new(tuning.compaction.get());
         views.compact(*horizon, &mut budget);
         tuning.compaction.count(budget.is_spent());
         tuning.sweep.count(*tick >= tuning.sweep.ticks());
         let share = views.count().div_ceil(tuning.sweep.ticks() as usize);
         views.drop_unused(share, |views, view| plans.is_used(views, view));
+        summaries.tick(plans, views, (horizon.position, *mark));
         empty.shrink_to(tuning.limits.empty_group_bytes());
         empty.directories.tick();
         own_rows.tick(plans, tuning.limits.view_bytes.saturating_sub(views.bytes()));
@@ -198,6 +216,10 @@ impl Writer {
             }
             Request::Divide(id) => _ = read_parts(worker, shared.loads.divide(id, &shared.tuning)),
             Request::Watch(groups) => shared.empty.watch(&shared.catalog, &groups, shared.mark.position),
+            Request::Summarise(plan, view) if shared.mark.is_whole() => {
+                shared.summaries.begin(&shared.plans, &shared.views, (plan, view))
+            }
+            Request::Summarise(..) => {}
             Request::Learn(answered) => self.learn(&answered.0, &answered.1),
         }
     }

@@ -16,9 +16,7 @@ mod barriers;
 mod deliveries;
 mod fence_index;
 mod joining;
-mod quiet_views;
 mod stalls;
-mod twins;
 mod workers;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -46,6 +44,7 @@ use crate::reads::Answer;
 use crate::routing::Made;
 use crate::scheduler::{Job, Task};
 use crate::shared::Shared;
+use crate::summarised_span::route_joins;
 use crate::tuning::Tuning;
 
 /// Transactions whose changed rows have been routed, but whose moved rows have not been located.
@@ -363,9 +362,10 @@ impl Pipeline {
             params: &params,
             in_order: None,
         };
-        let mut spent = Budget::new(0);
+        let (mut spent, mut views) = (Budget::new(0), Vec::from_iter(views.iter().cloned()));
+        let joins = route_joins(shared, (self.plan, span), &mut views, (&self.meter, &mut spent));
         let (mut located, Failures { of_filters, mut unlisted }) =
-            locator.locate(views.iter().cloned(), &mut spent);
+            locator.locate(views.into_iter(), &mut spent);
         budget.charge(spent.used_of(0));
         let mut posts = local_moves::route(shared, (self.plan, &locator), &mut located, changes, &self.meter);
         budget.charge(2 * posts.len());
@@ -395,7 +395,7 @@ impl Pipeline {
         for (id, _) in unlisted.take_for_pages(shared.plans.get(self.plan)) {
             workers.fall_behind(id, "too_many_groups");
         }
-        posts.extend(unlisted.into_cuts(span.through));
+        posts.extend(unlisted.into_cuts(span.through).into_iter().chain(joins));
         workers.post_moved(shared, (self.plan, span), posts, &self.meter);
         started.into_iter().for_each(|id| self.run_move(shared, workers, id, budget));
     }

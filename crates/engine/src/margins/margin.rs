@@ -30,7 +30,7 @@ pub struct SortedRow {
 
 /// The rows that entered and left a window in one transaction, in the order in which they did.
 #[derive(Default)]
-pub struct Crossings(Vec<(Key, Row, Direction)>);
+pub struct Crossings(Vec<(Arc<SortedRow>, Direction)>);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Direction {
@@ -39,31 +39,38 @@ enum Direction {
 }
 
 impl Crossings {
-    fn note(&mut self, row: &SortedRow, direction: Direction) {
-        self.0.push((row.primary_key.clone(), row.row.clone(), direction));
+    fn note(&mut self, row: &Arc<SortedRow>, direction: Direction) {
+        self.0.push((row.clone(), direction));
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.len()
     }
 
     /// For each row in the order of primary keys: what the window had of it before, and what it has now.
     pub fn net(&self) -> impl Iterator<Item = (&Key, Option<&Row>, Option<&Row>)> {
         // Nearly all keys differ in their first bytes, and numbers are sorted several times as fast as keys.
         let all = &self.0;
-        let mut places = Vec::from_iter(all.iter().map(|(key, ..)| first_bytes(key)).zip(0..all.len()));
+        let mut places =
+            Vec::from_iter(all.iter().map(|(row, _)| first_bytes(&row.primary_key)).zip(0..all.len()));
         places.sort_unstable_by_key(|(first_bytes, _)| *first_bytes);
         for alike in places.chunk_by_mut(|a, b| a.0 == b.0) {
-            alike.sort_unstable_by_key(|(_, place)| (&all[*place].0, *place));
+            alike.sort_unstable_by_key(|(_, place)| (&all[*place].0.primary_key, *place));
         }
         let mut places = places.into_iter().peekable();
         std::iter::from_fn(move || {
             let (bytes, mut place) = places.next()?;
-            let (key, first, began) = &all[place];
-            while let Some((_, later)) = places.next_if(|it| it.0 == bytes && all[it.1].0 == *key) {
+            let (first, began) = &all[place];
+            let key = &first.primary_key;
+            while let Some((_, later)) = places.next_if(|it| it.0 == bytes && all[it.1].0.primary_key == *key)
+            {
                 place = later;
             }
-            let (_, last, ended) = &all[place];
+            let (last, ended) = &all[place];
             Some((
                 key,
-                (*began == Direction::Out).then_some(first),
-                (*ended == Direction::In).then_some(last),
+                (*began == Direction::Out).then_some(&first.row),
+                (*ended == Direction::In).then_some(&last.row),
             ))
         })
     }
@@ -146,22 +153,20 @@ impl Margin {
     pub fn remove(
         &mut self,
         key: &SortKey,
-        (primary_key, row): (&Key, &Row),
+        uncached_row: impl FnOnce() -> Arc<SortedRow>,
         crossings: &mut Crossings,
     ) -> Result<(), Inconsistent> {
-        if *key >= self.covers.end {
-            return Ok(());
-        } else if *key < self.covers.start {
+        if *key < self.covers.start {
             self.uncached = self.uncached.checked_sub(1).ok_or(Inconsistent)?;
-        } else {
+            crossings.0.push((uncached_row(), Direction::Out));
+        } else if *key < self.covers.end {
             let place = self.place_of(key);
-            self.rows.remove(place).filter(|removed| removed.key == *key).ok_or(Inconsistent)?;
-            if place >= self.inside {
-                return Ok(());
+            let row = self.rows.remove(place).filter(|removed| removed.key == *key).ok_or(Inconsistent)?;
+            if place < self.inside {
+                self.inside -= 1;
+                crossings.0.push((row, Direction::Out));
             }
-            self.inside -= 1;
         }
-        crossings.0.push((primary_key.clone(), row.clone(), Direction::Out));
         Ok(())
     }
 
@@ -198,6 +203,21 @@ impl Margin {
         self.rows.truncate(place);
         self.inside = self.inside.min(place);
         self.covers.end = key.clamp(&self.covers.start, &self.covers.end).clone();
+    }
+
+    /// Forgets the rows from this key on, unless the window has one of them or has room for one. It must be settled.
+    pub fn end_at(&mut self, key: &SortKey) -> bool {
+        if *key >= self.covers.end {
+            return true;
+        }
+        let place = self.place_of(key);
+        let can_end =
+            self.uncached + self.inside == self.limit && place >= self.inside && self.covers.start <= *key;
+        if can_end {
+            self.rows.truncate(place);
+            self.covers.end = key.clone();
+        }
+        can_end
     }
 
     /// Moves the fence until the window has its limit, or all the rows that there are. Returns false if the margin ran

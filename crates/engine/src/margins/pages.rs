@@ -36,7 +36,18 @@ pub struct PageRequest {
 pub struct SortedPage {
     pub rows: Vec<PageRow>,
     pub has_more: bool,
+    /// The groups of the view whose rows a page from its summary may lack.
+    pub unread: Arc<[Group]>,
     _charge: Option<Charge>,
+}
+
+impl SortedPage {
+    pub fn new(rows: Vec<(SortKey, Row)>, has_more: bool, meter: &Meter) -> SortedPage {
+        let bytes = rows.iter().map(|(key, row)| key.bytes() + size_of::<Row>() + row.encoded().len()).sum();
+        let rows =
+            rows.into_iter().map(|(key, row)| PageRow { key, row, for_margins: OnceLock::new() }).collect();
+        SortedPage { rows, has_more, unread: Arc::default(), _charge: Some(meter.charge(bytes)) }
+    }
 }
 
 pub struct PageRow {
@@ -98,6 +109,13 @@ impl Pages {
         (page, Task { plan, job: Job::Page(id), ..waiter })
     }
 
+    /// Keeps a page that needed no read, for others who ask for it.
+    pub fn keep(&mut self, request: PageRequest, page: SortedPage) -> SharedPage {
+        let page = Arc::new(OnceLock::from(Ok(page)));
+        self.recent[0].insert(request, page.clone());
+        page
+    }
+
     pub fn get_mut(&mut self, id: PageId) -> Option<&mut PageRead> {
         self.reads.get_mut(id)
     }
@@ -117,14 +135,10 @@ impl Pages {
                     } else {
                         order.key_or_reserved(&row)?
                     };
-                    Ok(PageRow { key, row, for_margins: OnceLock::new() })
+                    Ok((key, row))
                 })
                 .collect::<Result<Vec<_>, _>>();
-            page.get_or_init(|| {
-                let rows = rows?;
-                let bytes = rows.iter().map(|it| it.key.bytes() + size_of::<Row>() + it.row.encoded().len());
-                Ok(SortedPage { _charge: Some(meter.charge(bytes.sum())), rows, has_more: more.is_some() })
-            });
+            page.get_or_init(|| Ok(SortedPage::new(rows?, more.is_some(), meter)));
             self.recent[0].insert(request, page);
         }
         waiters

@@ -14,7 +14,7 @@ mod window;
 
 use std::sync::Arc;
 
-use sv_model::{Cursor, Order, Position, Row};
+use sv_model::{Cursor, Order, Position, Row, SortKey};
 
 use self::rows::RowsOpening;
 use self::window::WindowOpening;
@@ -62,8 +62,8 @@ pub struct Stretch {
     /// An operator that [takes cuts](Operator::takes_cuts) goes back to the start of this transaction.
     pub from: Progress,
     pub through: Position,
-    /// Whether its moves were [skimmed](crate::move_quotas).
-    pub is_skimmed: bool,
+    /// The rows from this key on may be missing. A window that turns out to reach it fails, and must be given them all.
+    pub ceiling: Option<SortKey>,
 }
 
 impl<'p> Operator<'p> {
@@ -124,12 +124,12 @@ impl<'p> Operator<'p> {
         state: Option<State>,
         bundles: impl Iterator<Item = Arc<Bundle>>,
     ) -> Result<Advance, Reason> {
-        let Stretch { asker, subscription, from, through, is_skimmed } = stretch;
+        let Stretch { asker, subscription, from, through, ceiling } = stretch;
         Ok(match self {
             Operator::Rows => Advance::Rows(subscription, Evaluation::new(from, bundles)),
             Operator::Window(_) => {
                 let start = (Span { after: from.complete(), through }, state.map(|State::Window(it)| it));
-                let bundles = (bundles.collect(), is_skimmed);
+                let bundles = (bundles.collect(), ceiling);
                 Advance::Window(
                     WindowStage::new(shared, worker, (asker, subscription), start, bundles)?.into(),
                 )
@@ -244,10 +244,5 @@ impl Advance {
     /// Whether the subscription may now [watch](Operator::watches) rows that it did not before.
     pub fn watches_more(&self) -> bool {
         matches!(self, Advance::Window(stage) if stage.has_read())
-    }
-
-    /// For live delivery's twins, which copy one window's work to another.
-    pub fn window(&mut self) -> Option<&mut WindowStage> {
-        if let Advance::Window(stage) = self { Some(stage) } else { None }
     }
 }

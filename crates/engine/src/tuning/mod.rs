@@ -307,16 +307,18 @@ tuning! {
         sorting_work: work(1 << 19) >= 1,
         /// Those that it may spend on sparing windows their rows. Any windows that are left find out in their own turns.
         sparing_work: work(1 << 18) >= 0,
-        /// Windows look for twins once they have been given this many rows together. It counts in powers of 16.
-        storm_rows: fixed(4096) >= 1,
-        /// A window that reads more views than this is not worth comparing with others.
-        twin_views: fixed(64) >= 0,
-        /// Nor is one with more bytes of constants than this.
-        twin_constant_bytes: fixed(4096) >= 0,
-        /// A view with more values than this is not worth listing for each reader, to learn that a storm leaves it alone.
-        quiet_values: fixed(256) >= 0,
-        /// A window that has fewer rows than this to deal with costs less than the read of its quiet views.
-        rows_to_read_quiet_views: fixed(128) >= 0,
+        /// A window whose pages are shared takes its rows afresh from those, if a transaction changes more than this many.
+        storm_rows: fixed(512) >= 0,
+        /// All summaries together. They take at most a quarter of [`Limits::window_bytes`].
+        summary_bytes: memory(128 << 20) >= 2048,
+        /// A summary that has more changes than this forgets the older half.
+        summary_changes: fixed(1 << 15) >= 0,
+        /// The work that one step may spend on a plan's summaries. Those that need more are dropped.
+        summary_work: work(1 << 18) >= 0,
+        /// The reads for summaries that may be under way at once.
+        summary_fetches: fixed(4) >= 1,
+        /// A page of catch-up uses no summary if a user has changed teams in more of its transactions than this.
+        reopenings: fixed(8) >= 0,
     }
     milliseconds {
         /// Every view is checked for being in use once in this time.
@@ -352,8 +354,6 @@ tuning! {
         between_pages: 2000,
         /// Fences drift and windows end, which leaves an index of fences coarser than it need be. It is made again after this.
         fence_index_lifetime: 10_000,
-        /// A window waits this long for the first row of its quiet views. It can do without, if the store is away.
-        quiet_wait: 800,
     }
 }
 
@@ -444,7 +444,6 @@ impl Tuning {
         let deadline = self.deadline;
         assert!(deadline >= 4 * TICK, "the engine notices a delay only at a tick");
         assert!(2 * self.longest_load.value < deadline, "a change can wait behind two spans that load views");
-        assert!(self.quiet_wait.value + TICK < deadline, "a window must have time to do without its twin");
         assert!(
             self.longest_shared_read.value.max(2 * self.slow_read.value) + TICK < deadline,
             "those who are parted from a slow read must have time for their own"

@@ -18,6 +18,7 @@ use crate::ids::Set;
 use crate::plan::SharedPlan;
 use crate::probe::{Memo, NOT_HYDRATED, Reader};
 use crate::sorted_candidates::{Entry, SortedCandidates};
+use crate::summaries::summarised_select;
 
 /// What one transaction did to the subscription's rows.
 pub struct Transaction {
@@ -37,8 +38,8 @@ pub struct Decisions {
     /// The window already has every transaction up to here.
     after: Position,
     most_events: usize,
-    /// Skimmed moves are cut in each of many transactions. Like a row, such a cut counts only if its key is watched.
-    is_skimmed: bool,
+    /// A transaction with this many watched rows in one bundle is cut at the first of them.
+    storm_rows: Option<usize>,
     /// The bundles that are left, and the place that has been reached in the last.
     todo: Vec<Arc<Bundle>>,
     place: usize,
@@ -53,7 +54,7 @@ impl Decisions {
         plan: &SharedPlan,
         after: Position,
         bundles: &[Arc<Bundle>],
-        (most_events, is_skimmed): (usize, bool),
+        most_events: usize,
         memo: Memo,
     ) -> Decisions {
         let (mut todo, mut opened) = (Vec::new(), Set::default());
@@ -64,7 +65,10 @@ impl Decisions {
             });
         }
         let (place, rank, transactions) = Default::default();
-        Decisions { after, most_events, is_skimmed, todo, place, rank, memo, transactions }
+        // Such windows share their pages, and take rows from those without testing them.
+        let storm_rows =
+            summarised_select(plan).map(|_| plan.tuning.storm_rows.get()).filter(|rows| *rows < most_events);
+        Decisions { after, most_events, storm_rows, todo, place, rank, memo, transactions }
     }
 
     /// Returns whether every watched candidate has been decided. `watched` must be the same in every call.
@@ -79,9 +83,7 @@ impl Decisions {
             if let Bundle::Cuts(cuts) = &*bundle {
                 let after = self.after;
                 for Cut { position, xid, key } in cuts.iter().filter(|cut| cut.position > after) {
-                    if !self.is_skimmed || key < watched.end {
-                        self.transaction(*position, *xid).cut_at(key);
-                    }
+                    self.transaction(*position, *xid).cut_at(key);
                 }
             } else if !self.run_sorted(
                 reader,
@@ -109,7 +111,13 @@ impl Decisions {
                 return Ok(false);
             }
             budget.charge(1);
-            let is_taken = self.take(reader, &sorted.entries[place], budget)?;
+            let entry @ Entry { key, candidate, .. } = &sorted.entries[place];
+            let is_storm = candidate.position > self.after
+                && self.storm_rows.is_some_and(|rows| sorted.has_run(place, rows, watched.end));
+            if reader.plan.tuning.storm_rows.count(is_storm) {
+                self.transaction(candidate.position, candidate.xid).cut_at(key);
+            }
+            let is_taken = !is_storm && self.take(reader, entry, budget)?;
             self.place = if is_taken { place + 1 } else { sorted.skip_transaction(place) };
         }
         // The places after the sorted entries are those of the tournaments, and then those of the costly entries.

@@ -20,9 +20,12 @@ use crate::loads::Asker;
 use crate::margins::margin::SortedRow;
 use crate::margins::pages::{Groups, PageRequest, PageRow, SharedPage, SortedPage};
 use crate::probe::{Memo, NOT_HYDRATED};
+use crate::progress::Span;
+use crate::requests::Request;
 use crate::scan::grown;
 use crate::scheduler::{Job, Task};
 use crate::shared::Shared;
+use crate::summaries::summarised_select;
 use crate::views::Views;
 use crate::worker::Worker;
 
@@ -51,6 +54,8 @@ pub struct FirstRows {
     others: Option<Listing>,
     /// Those that are not finished.
     streams: Vec<Stream>,
+    /// Whether the filter is nothing but the choice of groups, apart from what it is for everybody.
+    is_keyed: bool,
     memo: Memo,
     rows: Vec<Arc<SortedRow>>,
     bytes: usize,
@@ -85,6 +90,7 @@ impl FirstRows {
             ranges,
             others,
             streams,
+            is_keyed: reader.plan.plan.selects.iter().all(|select| select.keyed),
             memo,
             rows,
             bytes,
@@ -108,7 +114,12 @@ impl FirstRows {
             let request =
                 PageRequest { plan: self.asker.task.plan, groups: groups.clone(), at: self.at, range };
             let page = self.ask(shared, worker, &request, 0, budget)?;
-            self.streams.push(Stream { request, page, taken: 0, pages_read: 0 });
+            let stream = Stream { request, page, taken: 0, pages_read: 0 };
+            let unread = stream.arrived().map(|page| page.unread.clone()).filter(|it| !it.is_empty());
+            self.streams.push(stream);
+            if let Some(groups) = unread {
+                self.open_streams(shared, worker, &Groups::Listed(groups), budget)?;
+            }
         }
         Ok(())
     }
@@ -186,7 +197,32 @@ impl FirstRows {
         Ok(divided)
     }
 
-    /// Returns the page, which is read from the store unless another window has just asked for it.
+    /// A view's first page, if its summary has it. Otherwise it asks the writer to keep one.
+    fn summarised_page(
+        &self,
+        shared: &Shared,
+        worker: &mut Worker,
+        groups: &Groups,
+        budget: &mut Budget,
+    ) -> Option<SortedPage> {
+        let (Groups::OfView { family, key, .. }, [_]) = (groups, &self.ranges[..]) else { return None };
+        let (plan, view) = (self.asker.task.plan, shared.views.id_of(*family, key)?);
+        summarised_select(shared.plans.get(plan))?;
+        let Some(summary) = shared.summaries.get(shared.router(plan), (plan, view), self.at) else {
+            worker.requests.push(Request::Summarise(plan, view));
+            return None;
+        };
+        let mut rest = summary.rows_at(self.at).map(|(key, row)| (key.clone(), row.clone()));
+        let rows = Vec::from_iter(rest.by_ref().take(self.wanted));
+        let has_more = rest.next().is_some() || !summary.has_all_rows();
+        budget.charge(summary.work() + rows.len());
+        let mut page = SortedPage::new(rows, has_more, &worker.windows.meter);
+        page.unread = summary.unread(Span { after: self.at, through: self.at }).collect();
+        // The next page is found by the last row.
+        (!page.rows.is_empty() || !has_more).then_some(page)
+    }
+
+    /// Returns the page, which is read from the store unless a summary has it or another window has just asked for it.
     fn ask(
         &self,
         shared: &Shared,
@@ -198,6 +234,10 @@ impl FirstRows {
         let Asker { task, priority, subscription: asker } = self.asker;
         if let Some(page) = worker.windows.pages.find(request, task) {
             return Ok(page);
+        } else if pages_read == 0
+            && let Some(page) = self.summarised_page(shared, worker, &request.groups, budget)
+        {
+            return Ok(worker.windows.pages.keep(request.clone(), page));
         }
         let mut listing = Listing::new(self.at);
         let groups = match &request.groups {
@@ -330,7 +370,10 @@ impl FirstRows {
         let reader = worker.reader(shared, self.subscription).expect("it was just seen");
         // A row that is in several of the groups comes once for each.
         let is_new = self.rows.last().is_none_or(|last| last.key != *key);
-        let is_included = if is_new { reader.at(self.at, &mut self.memo).includes(row) } else { Ok(false) };
+        let is_included = match self.is_keyed || !is_new {
+            true => Ok(is_new && (for_margins.get().is_some() || reader.plan.outer().admits(row))),
+            false => reader.at(self.at, &mut self.memo).includes(row),
+        };
         budget
             .charge(reader.plan.cost(1, row.encoded().len()) + self.memo.take_steps() / 2 + key.count_work());
         let fails = match is_included {

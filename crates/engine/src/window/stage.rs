@@ -18,11 +18,10 @@ use super::first_rows::FirstRows;
 use crate::budget::{Budget, Turn};
 use crate::bundle::Bundle;
 use crate::event::{Candidate, Event, Operation};
-use crate::ids::{Set, SubscriptionId};
+use crate::ids::SubscriptionId;
 use crate::interface::Reason;
 use crate::loads::Asker;
 use crate::margins::margin::{Crossings, Inconsistent, Margin};
-use crate::plan::SharedPlan;
 use crate::probe::Memo;
 use crate::progress::Span;
 use crate::shared::Shared;
@@ -59,10 +58,8 @@ pub struct WindowStage {
     applying: Option<(Vec<Event>, usize)>,
     reading: Option<FirstRows>,
     reads: u32,
-    /// The furthest that the margin reached before any cut.
-    furthest: SortKey,
-    /// Whether its moves were [skimmed](crate::move_quotas). It then gives up at a cut that is inside its margin.
-    is_skimmed: bool,
+    /// The bundles may lack the rows from this key on.
+    ceiling: Option<SortKey>,
     events: Vec<Event>,
 }
 
@@ -73,11 +70,11 @@ impl WindowStage {
         worker: &Worker,
         (asker, subscription): (Asker, SubscriptionId),
         (mut span, margin): (Span, Option<Box<Margin>>),
-        (bundles, is_skimmed): (Vec<Arc<Bundle>>, bool),
+        (bundles, ceiling): (Vec<Arc<Bundle>>, Option<SortKey>),
     ) -> Result<WindowStage, Reason> {
         // With no rows to decide, the window is read only to learn that it can be. At the end of the span that is
         // usually the same read as the one with which it goes live.
-        if bundles.is_empty() && margin.is_none() {
+        if bundles.is_empty() && margin.is_none() && ceiling.is_none() {
             span.after = span.through;
         }
         let unsettled = margin.is_none().then(Default::default);
@@ -91,7 +88,7 @@ impl WindowStage {
                 Box::new(Margin::new(span.after, reader.limit(), bounds))
             }
         };
-        let (applying, reading, reads, furthest, events) = Default::default();
+        let (applying, reading, reads, events) = Default::default();
         Ok(WindowStage {
             asker,
             subscription,
@@ -103,8 +100,7 @@ impl WindowStage {
             applying,
             reading,
             reads,
-            furthest,
-            is_skimmed,
+            ceiling,
             events,
         })
     }
@@ -114,47 +110,9 @@ impl WindowStage {
         matches!(self.unsettled, Some((None, _)))
     }
 
-    /// Only a read, its own or a [copied](WindowStage::copy) one, can make the margin watch more keys.
+    /// Only a read can make the margin watch more keys.
     pub fn has_read(&self) -> bool {
         self.reads > 0
-    }
-
-    /// No row from this key on has made any difference to its events or its margin.
-    pub fn furthest(&self) -> &SortKey {
-        self.margin.watched().end.max(&self.furthest)
-    }
-
-    /// Whether it is likely to deal with so many rows: it watches them in its bundles, or a cut may have it read them.
-    pub fn has_rows(&self, plan: &SharedPlan, count: usize) -> bool {
-        let (watched, mut opened, mut found) = (self.margin.watched(), Set::default(), 0);
-        let budget = &mut Budget::new(plan.tuning.sparing_work.get());
-        let mut reaches_count = |part: &Arc<Bundle>| {
-            found += match part.sorted(plan) {
-                None => self.margin.limit() * usize::from(part.is_watched(plan, watched.clone(), budget)),
-                Some(sorted) => {
-                    let next = |place: &usize| sorted.seek(place + 1, &watched);
-                    std::iter::successors(sorted.seek(0, &watched), next).take(count).count()
-                        + sorted.tournaments.iter().map(|it| it.entries.len()).sum::<usize>()
-                        + sorted.costly.len()
-                }
-            };
-            found >= count
-        };
-        self.margin.limit() >= count
-            && self.bundles.iter().any(|bundle| bundle.any_sorted_part(plan, &mut opened, &mut reaches_count))
-    }
-
-    pub fn bundles(&self) -> &[Arc<Bundle>] {
-        &self.bundles
-    }
-
-    /// Takes the outcome of a window that has the same rows for the whole span, as far as it has looked. The stage must not have run.
-    pub fn copy(&mut self, events: &[Event], margin: &Margin) {
-        self.reads += u32::from(margin.watched().end > self.margin.watched().end);
-        let since = margin.since.max(self.margin.since);
-        *self.margin = margin.clone();
-        (self.margin.since, self.events, self.todo) =
-            (since, events.to_vec(), Todo::Decided(BTreeMap::new()));
     }
 
     /// The events, and the margin at the end of the span. The events are shared with `previous` if they are the same.
@@ -179,6 +137,11 @@ impl WindowStage {
             } else {
                 match &mut self.todo {
                     Todo::Undecided => {
+                        let ceiling =
+                            self.ceiling.as_ref().filter(|_| !planted!("window-passes-its-ceiling"));
+                        if ceiling.is_some_and(|key| !self.margin.end_at(key)) {
+                            return Err(Reason::TooSlow);
+                        }
                         let limit = self.margin.limit();
                         let most_events = shared.tuning.events_per_row.get()
                             * (limit + worker.windows.depth_outside(limit));
@@ -186,7 +149,7 @@ impl WindowStage {
                             reader.plan,
                             self.span.after,
                             &self.bundles,
-                            (most_events, self.is_skimmed),
+                            most_events,
                             Memo::for_window(limit),
                         ));
                     }
@@ -203,8 +166,11 @@ impl WindowStage {
                         return Ok(Turn::Paused);
                     }
                     Todo::Decided(transactions) => match transactions.pop_first() {
-                        Some(next) => self.apply(shared, worker, next, budget)?,
-                        None => return Ok(Turn::Finished),
+                        Some(next) if next.0 <= self.span.through => {
+                            self.apply(shared, worker, next, budget)?
+                        }
+                        // A page of catch-up may end before the rows that it has from summaries do.
+                        _ => return Ok(Turn::Finished),
                     },
                 }
             }
@@ -218,9 +184,6 @@ impl WindowStage {
         (position, Transaction { xid, events, cut }): (Position, Transaction),
         budget: &mut Budget,
     ) -> Result<(), Reason> {
-        if self.is_skimmed && cut.as_ref().is_some_and(|key| key < self.margin.watched().end) {
-            return Err(Reason::TooSlow);
-        }
         let mut crossings = Crossings::default();
         if let Some(key) = cut.filter(|_| !planted!("window-cut-ignored")) {
             // The client must be told which rows leave, so those that are not cached are read as they were.
@@ -229,7 +192,6 @@ impl WindowStage {
                 return self.read(shared, worker, budget);
             }
             worker.counters.window_cuts += u64::from(key < *self.margin.watched().end);
-            self.furthest = self.furthest().clone();
             self.margin.cut(&key, &mut crossings);
         }
         budget.charge(4 * events.len());
@@ -257,11 +219,12 @@ impl WindowStage {
                 continue;
             }
             let (key, row) = side(candidate, order, usize::from(!is_removal))?;
+            let mut shared_row =
+                || worker.windows.share_row(self.asker.task.plan, &key, &candidate.primary_key, row);
             if is_removal {
-                self.margin.remove(&key, (&candidate.primary_key, row), crossings)?;
+                self.margin.remove(&key, shared_row, crossings)?;
             } else if self.margin.watched().contains(&&*key) {
-                let row = worker.windows.share_row(self.asker.task.plan, &key, &candidate.primary_key, row);
-                self.margin.insert(row, crossings);
+                self.margin.insert(shared_row(), crossings);
             }
             budget.charge(key.comparison_work() * self.margin.comparisons());
             if key.is_collated() && budget.is_spent() {
@@ -284,6 +247,7 @@ impl WindowStage {
                 (Some(before), Some(after)) => !before.agrees_with(after, columns.iter().copied()),
                 _ => before.is_some() || after.is_some(),
             });
+            budget.charge(crossings.count() / 2);
             self.events.extend(changed.map(|row| windows.share_event(plan, (self.span.after, xid), row)));
         }
         self.unsettled = None;

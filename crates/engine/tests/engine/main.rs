@@ -16,11 +16,12 @@ mod node;
 #[path = "../../../../tools/testing/simulation/src/predicate.rs"]
 mod predicate;
 mod random;
+mod resumed_windows;
 mod screens;
 mod shares;
 mod sharing;
-mod skimming;
 mod slow_reads;
 mod stories;
+mod storms;
 mod subsets;
-mod twins;
+mod summaries;

@@ -142,14 +142,11 @@ impl Run {
         run
     }
 
-    /// Windows for which any delivery may count as a storm.
+    /// Windows for which any delivery may count as a storm, and whose teams all have summaries.
     fn of_storms(seed: u64) -> Run {
         let run = Run::tuned(seed, true, 11..24, |tuning| {
             (tuning.storm_rows, tuning.small_delivery) = (Threshold::new(1), Threshold::new(0));
-            tuning.rows_to_read_quiet_views = Threshold::new(1);
-            if seed.is_multiple_of(3) {
-                (tuning.quiet_values, tuning.twin_views) = (Threshold::new(1), Threshold::new(2));
-            }
+            (tuning.sorted_apart, tuning.many_readers) = (Threshold::new(1), Threshold::new(0));
         });
         run.with_teams()
     }
@@ -628,6 +625,11 @@ fn every_state_of_a_narrowed_shape_is_right() {
 #[test]
 fn every_state_is_right_under_not_in_with_several_columns() {
     run_seeds(Run::of_negated_rows);
+}
+
+#[test]
+fn every_window_is_right_if_its_teams_have_summaries() {
+    run_seeds(Run::of_storms);
 }
 
 #[test]

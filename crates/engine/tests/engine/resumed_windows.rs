@@ -1,9 +1,9 @@
-//! Windows that catch up together across moves which are large enough to be skimmed. The `random` tests have too few rows.
+//! Windows that catch up together across large moves, with summaries and without. The `random` tests have too few rows.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use rand::prelude::*;
-use sv_engine::{Effect, Event, Input, Limits, Operation, Progress, SubscriptionId, TICK};
+use sv_engine::{Effect, Event, Input, Limits, Operation, Progress, SubscriptionId, TICK, Threshold, Tuning};
 use sv_model::{ArrangementId, Cursor, Group, Key, Position, TableId};
 
 use crate::database::{Database, Values, Write, values};
@@ -71,6 +71,7 @@ fn live_events(node: &mut Node, rng: &mut StdRng) -> BTreeMap<SubscriptionId, Ve
         node.log.extend(node.database.commit(writes, usize::MAX));
         node.follow_all();
         node.settle();
+        node.fill_caches();
         for effect in std::mem::take(&mut node.effects) {
             let Effect::Deliver { subscription, events, .. } = effect else { continue };
             let (_, rows, all) = windows.get_mut(&subscription).unwrap();
@@ -87,7 +88,11 @@ fn live_events(node: &mut Node, rng: &mut StdRng) -> BTreeMap<SubscriptionId, Ve
 fn resume_together(seed: u64) {
     let rng = &mut StdRng::seed_from_u64(seed);
     let limits = Limits { page_bytes: 1 << rng.random_range(8..20), ..LIMITS };
-    let node = &mut Node::new(Database::new(&TABLES), limits);
+    // From seed 8 on, every team has a summary.
+    let many_readers = Threshold::new(if seed < 8 { 16 } else { 0 });
+    let mut tuning = Tuning::default().with_limits(limits);
+    tuning.many_readers = many_readers;
+    let node = &mut Node::tuned(Database::new(&TABLES), tuning);
     let mut writes = Vec::from_iter((0..TASKS).map(|id| task(rng, id)));
     writes.extend((0..USERS).map(|user| row(2, user * TEAMS + user % TEAMS, [user % TEAMS, user])));
     writes.extend((0..TEAMS).map(|team| row(1, team, [team, team % 2])));
@@ -128,6 +133,6 @@ fn resume_together(seed: u64) {
 }
 
 #[test]
-fn windows_that_skim_or_try_again_are_told_what_live_ones_were() {
-    (0..8).for_each(resume_together);
+fn windows_that_resume_together_are_told_what_live_ones_were() {
+    (0..16).for_each(resume_together);
 }

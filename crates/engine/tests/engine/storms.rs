@@ -1,4 +1,4 @@
-//! Windows that have the same rows share the work of a storm, and those that only nearly do are still exact.
+//! Transactions that change much of many windows at once.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -69,19 +69,16 @@ fn any_changes_to_own_teams(random: &mut StdRng) -> Vec<Write> {
 }
 
 #[test]
-fn windows_with_the_same_rows_share_a_storm_and_all_are_exact() {
-    let copied = copies_in_storms(40, false);
-    assert!(copied > 1000, "only {copied} deliveries were copied");
+fn windows_are_exact_in_storms_that_overlap() {
+    storms(40, false);
 }
 
 #[test]
-fn so_do_those_whose_other_teams_have_no_rows_near_the_window() {
-    let copied = copies_in_storms(130, true);
-    assert!(copied > 500, "only {copied} deliveries were copied");
+fn so_are_those_of_users_who_have_other_teams() {
+    storms(130, true);
 }
 
-fn copies_in_storms(limit: usize, have_own_teams: bool) -> u64 {
-    let mut copied = 0;
+fn storms(limit: usize, have_own_teams: bool) {
     for seed in 0..std::env::var("SEEDS").map_or(12, |it| it.parse().unwrap()) {
         let random = &mut StdRng::seed_from_u64(seed);
         let members = (0..USERS).map(|user| row(2, user, [i64::from(user % 10 == 0), user]));
@@ -132,22 +129,25 @@ fn copies_in_storms(limit: usize, have_own_teams: bool) -> u64 {
                 );
             }
         }
-        copied += node.engine.statistics().counters.windows_copied;
     }
-    copied
 }
 
 /// A hundred members of team 0 have windows, and each has a team of their own with one task. Returns how many are
-/// served after their tasks have changed places, and how many by copying. If there are `ticks`, the store is away.
-fn storm_beside_own_teams(ticks: usize) -> (usize, u64) {
+/// served after their tasks have changed places, and the work for each event. If there are `ticks`, the store is away.
+fn storm_beside_own_teams(limit: i64, ticks: usize) -> (usize, u64) {
     let own = |own| [row(2, own, [own, own - OWN]), row(1, own, [own, own]), row(0, own, [own, 5000])];
     let members = (0..100).flat_map(|user| own(OWN + user).into_iter().chain([row(2, user, [0, user])]));
-    let node =
-        &mut node_with(members.chain((0..600).map(|id| row(0, id, [0, id]))).chain([row(1, 0, [0, 0])]));
-    let window =
-        |user: i64| format!("{} ORDER BY assignee, id LIMIT 200", VISIBLE.replace('?', &user.to_string()));
+    let node = &mut node_with(members.chain((0..3 * limit).map(|id| row(0, id, [0, id]))).chain([row(
+        1,
+        0,
+        [0, 0],
+    )]));
+    let window = |user: i64| {
+        format!("{} ORDER BY assignee, id LIMIT {limit}", VISIBLE.replace('?', &user.to_string()))
+    };
     (0..100).for_each(|user| _ = follow(node, &window(user)));
-    node.log.extend(node.database.commit((0..200).map(|id| row(0, id, [0, -id])), usize::MAX));
+    let before = node.engine.work_done();
+    node.log.extend(node.database.commit((0..limit).map(|id| row(0, id, [0, -id])), usize::MAX));
     node.follow_all();
     for _ in 0..ticks {
         node.work_until_idle();
@@ -158,17 +158,20 @@ fn storm_beside_own_teams(ticks: usize) -> (usize, u64) {
     } else {
         node.work_until_idle()
     }
-    let served =
-        node.effects.iter().filter(|it| matches!(it, Effect::Deliver { events, .. } if events.len() >= 199));
-    (served.count(), node.engine.statistics().counters.windows_copied)
+    let served = node
+        .effects
+        .iter()
+        .filter(|it| matches!(it, Effect::Deliver { events, .. } if events.len() as i64 >= limit - 1));
+    (served.count(), (node.engine.work_done() - before) / 100 / limit as u64)
 }
 
 #[test]
-fn one_stage_serves_a_team_whose_members_are_each_in_another_team_too() {
-    assert_eq!(storm_beside_own_teams(0), (100, 99));
+fn the_members_of_a_team_do_not_each_decide_the_rows_of_a_storm() {
+    let (served, work) = storm_beside_own_teams(1000, 0);
+    assert!(served == 100 && work <= 4, "{served} were served, for {work} units an event");
 }
 
 #[test]
-fn windows_do_not_wait_long_for_the_store_to_show_that_they_are_twins() {
-    assert_eq!(storm_beside_own_teams(10), (100, 0));
+fn a_smaller_storm_does_not_wait_for_the_store() {
+    assert_eq!(storm_beside_own_teams(200, 10).0, 100);
 }
