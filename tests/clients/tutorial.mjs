@@ -114,6 +114,11 @@ await see([ada, ben], "Home", "Buy milk ✓", ...chores)
 await ada.press("Delete")
 await see([ada, ben], "Home", ...chores, "Chore 96")
 assert.deepEqual(ben.counts, { sockets: 1, firstSyncs: 2, liveRequests: 0 })
+await ada.tab.evaluate(`import("/sync.js").then(({ client }) => client.saved())`)
+const downloads = ada.counts.firstSyncs
+await ada.tab.reload()
+await see([ada], "Home", ...chores, "Chore 96")
+assert.equal(ada.counts.firstSyncs, downloads, "a reload downloads no rows")
 
 await stopEngine()
 stopEngine = await startEngine()

@@ -13,6 +13,7 @@ export interface IndexedDbStoreOptions extends DeviceStoreOptions {
 export function indexedDbStore(options: IndexedDbStoreOptions = {}): DeviceStore {
   if (typeof options !== "object") throw new TypeError("indexedDbStore takes options, such as { name }")
   const { name = "default" } = options
-  // Only pages from HTTPS or localhost have locks.
-  return keep(indexedDbRecords(`sharedview ${name}`), options, globalThis.navigator?.locks && tabsOf(name))
+  // Only pages from HTTPS or localhost have locks. Node has them too, but a server's clients are not one person's tabs.
+  const hasTabs = "indexedDB" in globalThis && globalThis.navigator?.locks !== undefined
+  return keep(indexedDbRecords(`sharedview ${name}`), options, hasTabs ? tabsOf(name) : undefined)
 }

@@ -1,6 +1,7 @@
 // One user's board. All of its queries change together, so no frame shows a team's button without its cards.
 
 import { createClient } from "@sharedview/client"
+import { indexedDbStore } from "@sharedview/client/indexeddb"
 import { openBacklog } from "/backlog.js"
 import { copy, fill, flash } from "/elements.js"
 import { createNetwork } from "/network.js"
@@ -21,7 +22,9 @@ async function openBoard(user) {
   let clicked, resuming
 
   const network = createNetwork()
-  const client = createClient({ url: session.syncUrl, token: session.token, ...network.options })
+  // Two users sign in on this page. With one store, the first would erase the other's rows.
+  const store = indexedDbStore({ name: user })
+  const client = createClient({ url: session.syncUrl, token: session.token, store, ...network.options })
   const [cards, teams] = [client.query("my_cards"), client.query("my_teams")]
   cards.subscribe(drawCards)
   teams.subscribe(({ rows, status }) => {
@@ -72,7 +75,7 @@ async function openBoard(user) {
     if (changes.length === 0) return
     const ofTeam = changes.filter(({ operation }) => operation === clicked?.operation)
     if (elements.size === 0 && !clicked) {
-      say(`First sync: ${count(changes.length, "card")}.`)
+      say(`${cards.status === "live" ? "First sync" : "Saved on this device"}: ${count(changes.length, "card")}.`)
     } else if (resuming) {
       say(`Back online: fetched only what was missed, ${count(changes.length, "change")}.`)
     } else if (ofTeam.length > 1) {

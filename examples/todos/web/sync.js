@@ -1,9 +1,11 @@
 import { createClient } from "@sharedview/client"
+import { indexedDbStore } from "@sharedview/client/indexeddb"
 
 export const session = JSON.parse(sessionStorage.getItem("session"))
-export const client = createClient({ url: import.meta.env.VITE_SYNC_URL, token: session?.token })
+export const client = createClient({ url: import.meta.env.VITE_SYNC_URL, token: session?.token, store: indexedDbStore() })
 
-export function setSession(session) {
+export async function setSession(session) {
+  await client.close({ erase: true })
   sessionStorage.setItem("session", JSON.stringify(session))
   location.reload()
 }
