@@ -34,6 +34,29 @@ Tokens with a nonce would then change group at every request, and never finish a
 | How are reports sent? | On a channel for each tab | One channel, on which a frozen tab's queue has no bound |
 | What shuts out a deposed leader? | Nothing. Its states are exact too. | Terms. A follower must refuse an earlier state anyway, and that is enough. |
 
+## Figures
+
+`test/live/speed.test.ts` ran once in headless Chromium, with one query of six columns and IndexedDB, against one node on loopback. It had 14 cores to itself, on a machine whose other 18 were overloaded.
+The first four lines are from the start of the navigation until 50 rows are painted, in 5 or 9 tries. A change is timed from its frame to the end of a listener that reads `rows`, in about 100 tries. Zero's client was not measured.
+
+| median, and worst, in ms | 10,000 rows | 100,000 rows |
+|---|--:|--:|
+| A first sync | 400, 407 | 1,911, 1,942 |
+| A reload | 148, 208 | 952, 1,189 |
+| A new tab, from the store | 208, 229 | 1,192, 1,308 |
+| A second tab, from the leader | 208, 221 | 1,115, 1,282 |
+| An update | 0.6, 4.1 | 1.0, 10.7 |
+| An insert | 0.6, 2.5 | 1.7, 11.1 |
+| A deletion | 0.7, 2.7 | 1.6, 6.0 |
+| The heap, in MB | 5.7 | 47.4 |
+
+The core takes 13.6 KB with gzip, and 19.4 KB with IndexedDB and tabs.
+
+**A change misses its target of 1 ms at 100,000 rows.** An update now copies one array where it copied three, and a window is no longer sorted again. The [earlier 2.5 ms](own-client.md#figures) was in Node, and the old code was not timed here, so the gain is not known.
+About 0.6 ms does not depend on the size, and has not been profiled. An insert or a deletion still copies three arrays twice. Splicing the private one in place, and building `keys` only when it is read, would leave one.
+
+The first try ran on a test cluster, and never ended. Its debug nodes send pages of 2,000 bytes, which is the likely reason.
+
 ## Tests
 
 `test/tabs.test.ts` runs a copy of the client for each tab in a model of a browser, with eight planted faults. `test/live/tabs.test.ts` judged 872 rendered and 321 saved states in one run in Chromium. Its full disk is imitated.

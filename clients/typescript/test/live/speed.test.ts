@@ -1,4 +1,7 @@
 // Times the client in Chromium, with IndexedDB on a disk. It checks the rows, and only prints the times.
+//
+// The test clusters have tiny pages, so start an engine on an empty database, and run this from a scratch folder with
+// SETTING='{"url":…,"databaseUrl":…,"secret":…,"browser":…}'. It leaves the browser's `profile` there.
 
 import assert from "node:assert/strict"
 import { test } from "node:test"
@@ -61,8 +64,14 @@ test("reloads, changes, first syncs and memory", async (t) => {
   for (const count of [10_000, 100_000]) {
     await (await open(count, `${count}`)).page.close()
     await time("a first sync", count, (run) => `${count} ${run}`)
-    await time("a reload", count, () => `${count}`)
+    await time("a new tab from the store", count, () => `${count}`)
     const { page } = await open(count, `${count}`)
+    const reloads = []
+    for (let run = 0; run < 9; run++) {
+      await page.reload()
+      reloads.push((await page.evaluate(() => app.shown)).painted)
+    }
+    console.log(`a reload, ${count} rows: ${summary(reloads)}`)
     const session = await context.newCDPSession(page)
     await session.send("HeapProfiler.collectGarbage")
     console.log(
