@@ -44,8 +44,12 @@ pub(crate) async fn merge(read: Read, parts: Vec<PartialPage>) -> Result<Page, S
 fn merge_now(read: &Read, parts: Vec<PartialPage>) -> Result<Page, StoreError> {
     let more = parts.iter().filter_map(|part| part.page.more.as_ref()).min().cloned();
     let filled_bytes = parts.iter().fold(0, |sum, part| part.page.filled_bytes.saturating_add(sum));
+    let renumbered = parts
+        .iter()
+        .flat_map(|part| part.page.filtered_out.iter().map(|it| part.groups.get(*it as usize).copied()));
+    let filtered_out = renumbered.collect::<Option<_>>().ok_or_else(misfit)?;
     if let Want::Ordered { range, .. } = &read.want {
-        return Ok(Page { filled_bytes, ..merge_ordered(range, parts).ok_or_else(misfit)? });
+        return Ok(Page { filled_bytes, filtered_out, ..merge_ordered(range, parts).ok_or_else(misfit)? });
     }
     let mut items = Vec::with_capacity(parts.iter().map(|part| part.page.items.len()).sum());
     for PartialPage { groups, page } in parts {
@@ -61,7 +65,7 @@ fn merge_now(read: &Read, parts: Vec<PartialPage>) -> Result<Page, StoreError> {
         }
     }
     items.sort_by_key(|item| (item.position, item.group));
-    Ok(Page { items, more, filled_bytes })
+    Ok(Page { items, more, filled_bytes, filtered_out, last_seen: None })
 }
 
 /// The same for pages that are in the order of their rows' keys. Every part was asked for all the rows, since any one
@@ -70,8 +74,8 @@ fn merge_ordered(range: &OrderedRange, parts: Vec<PartialPage>) -> Option<Page> 
     let (mut items, mut ends) = (BTreeMap::new(), BTreeMap::new());
     for PartialPage { groups, page } in parts {
         let key = |item: &Item| range.order.key_or_reserved(item.new.as_ref()?).ok();
-        if let Some(more) = page.more {
-            ends.insert(key(page.items.last()?)?, more);
+        if let Some(more) = page.more.clone() {
+            ends.insert(range.order.key_or_reserved(page.last_row()?).ok()?, (more, page.last_seen));
         }
         for item in page.items {
             let group = *groups.get(item.group as usize)?;
@@ -79,7 +83,13 @@ fn merge_ordered(range: &OrderedRange, parts: Vec<PartialPage>) -> Option<Page> 
         }
     }
     let (end, more) = ends.pop_first().unzip();
+    let (more, last_seen) = more.unzip();
     let end = end.filter(|_| !planted!("ordered-parts-overrun"));
     let items = items.into_iter().take_while(|((key, _), _)| end.as_ref().is_none_or(|end| key <= end));
-    Some(Page { items: items.map(|(_, item)| item).collect(), more, ..Page::default() })
+    Some(Page {
+        items: items.map(|(_, item)| item).collect(),
+        more,
+        last_seen: last_seen.flatten(),
+        ..Page::default()
+    })
 }

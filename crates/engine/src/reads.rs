@@ -37,6 +37,8 @@ impl PageSummary {
     pub fn of(groups: &[Group], page: &Page) -> PageSummary {
         let mut items = vec![0; groups.len()];
         page.items.iter().for_each(|item| items[item.group as usize] += 1);
+        // A group is not empty merely because the filter left it no item.
+        page.filtered_out.iter().for_each(|group| items[*group as usize] += 1);
         PageSummary { items, more: page.more.clone() }
     }
 }

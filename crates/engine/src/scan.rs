@@ -73,10 +73,10 @@ impl Scan {
     }
 
     /// Moves past a page of the groups that [`Scan::next_read`] gave.
-    pub fn advance(&mut self, asked: &[Group], Page { items, more, .. }: &Page, tuning: &Tuning) {
+    pub fn advance(&mut self, asked: &[Group], page @ Page { more, .. }: &Page, tuning: &Tuning) {
         self.pages_read += 1;
         if let (Some(range), Some(_)) = (&mut self.range, more) {
-            let last = items.last().and_then(|item| item.new.as_ref()).expect("the page ends with a row");
+            let last = page.last_row().expect("the page ends with a row");
             *range = Arc::new(range.after(last));
             return;
         } else if let (Some(range), Some([from, to])) = (&mut self.range, self.later.pop_front()) {

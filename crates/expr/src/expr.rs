@@ -13,7 +13,7 @@ use crate::function::Function;
 /// The number of the outer query or of a subquery, among the selects of a plan.
 pub type SelectId = usize;
 
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Expr {
     pub op: Op,
     pub arguments: Vec<Expr>,
@@ -23,7 +23,7 @@ pub struct Expr {
 }
 
 /// The operator of a node. Digests include each variant's number, so add a new one just before `List`.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Op {
     Column {
         /// Which mention of a table in the query the column belongs to. Only binding uses this.
@@ -108,7 +108,7 @@ impl Origin {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Comparison {
     Equal,
     NotEqual,

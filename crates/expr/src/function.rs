@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use sv_model::EvalError;
 use sv_model::value::arithmetic::{self, Arithmetic};
 use sv_model::value::array::Array;
@@ -16,7 +16,7 @@ use sv_model::value::{Allowance, Evaluated, MISTYPED, TextOrder, Ty, Value, cast
 use crate::strings::StringFunction;
 
 /// Digests include each variant's number, so add new ones at the end.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Function {
     Cast {
         from: Ty,

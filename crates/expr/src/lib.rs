@@ -5,6 +5,7 @@
 
 mod eval;
 mod expr;
+mod filter;
 mod function;
 mod narrowing;
 mod outline;
@@ -15,6 +16,7 @@ mod subqueries;
 
 pub use eval::{Evaluator, passes};
 pub use expr::{Comparison, Expr, Op, Origin, SelectId, Subquery};
+pub use filter::Filter;
 pub use function::Function;
 pub use outline::with_outlines;
 pub use params::Params;

@@ -1,6 +1,6 @@
 //! Postgres's functions that cut, search and join text. Positions count characters, from 1.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use sv_model::EvalError;
 use sv_model::value::array::Array;
 use sv_model::value::{Allowance, Evaluated, MISTYPED, Ty, Value};
@@ -9,7 +9,7 @@ use sv_model::value::{Allowance, Evaluated, MISTYPED, Ty, Value};
 const MAX_GROWTH_BYTES: usize = 16 << 10;
 
 /// Digests include each variant's number, so add new ones at the end.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum StringFunction {
     /// `concat_ws`. With an empty separator it is `concat`.
     Join,

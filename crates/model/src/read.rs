@@ -62,9 +62,20 @@ pub struct Page {
     pub more: Option<Cursor>,
     /// The size of the groups that had to be filled for this read. It is for accounting, and no part of the answer.
     pub filled_bytes: u64,
+    /// The indexes of the groups of which the read's filter may have left out an item, in no order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub filtered_out: Vec<u32>,
+    /// The sort columns of the row at which an ordered page is cut short, if that may not be its last item.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_seen: Option<Row>,
 }
 
 impl Page {
+    /// The row after which an ordered read goes on.
+    pub fn last_row(&self) -> Option<&Row> {
+        self.last_seen.as_ref().or_else(|| self.items.last()?.new.as_ref())
+    }
+
     /// The size of those of its rows that each have more than so many bytes.
     pub fn bytes_of_rows_over(&self, bytes: usize) -> usize {
         let rows = self.items.iter().flat_map(|item| item.old.iter().chain(&item.new));

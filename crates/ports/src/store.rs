@@ -1,10 +1,13 @@
 //! The store answers one kind of question: the rows of some groups at a position, or their changes between two
 //! positions.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
+use sv_expr::Filter;
 use sv_model::{
-    CommitTimes, Cursor, Directory, DirectoryRead, Group, Item, Lineage, Page, Position, Priority,
+    CommitTimes, Cursor, Directory, DirectoryRead, Group, Item, Lineage, Page, Position, Priority, Slot,
     SourceHistory, Want,
 };
 
@@ -32,6 +35,12 @@ pub struct Read {
     /// It is charged for the fills that the read begins, however the read ends. Without one, the page says what they cost.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tab: Option<Tab>,
+    /// The store may leave out a row that it rejects, and a change if it rejects both rows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub filter: Option<Arc<Filter>>,
+    /// In ascending order. The cells of other columns may come as NULL, so an ordered read must name those of its order.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub columns: Option<Arc<[Slot]>>,
 }
 
 impl Read {
@@ -43,7 +52,16 @@ impl Read {
     /// The same question about other groups.
     pub fn of_groups(&self, groups: Vec<Group>, limit_bytes: usize) -> Read {
         let (want, after, tab) = (self.want.clone(), self.after.clone(), self.tab.clone());
-        Read { groups, want, after, limit_bytes, tab, ..*self }
+        Read {
+            groups,
+            want,
+            after,
+            limit_bytes,
+            tab,
+            filter: self.filter.clone(),
+            columns: self.columns.clone(),
+            ..*self
+        }
     }
 
     /// The priority whose turns it takes, which is lower than the reader's if it wants a whole table's rows.
@@ -83,6 +101,9 @@ impl Read {
             limit_bytes = limit_bytes.saturating_sub(rows.map(|row| row.encoded().len()).sum());
             let renumbered = |item: Item| Item { group: item.group.saturating_add(first as u32), ..item };
             page.items.extend(part.items.into_iter().map(renumbered));
+            page.filtered_out
+                .extend(part.filtered_out.iter().map(|group| group.saturating_add(first as u32)));
+            page.last_seen = part.last_seen;
             (page.more, page.filled_bytes) = (part.more, page.filled_bytes.saturating_add(part.filled_bytes));
             (first, window) = (first + groups.len(), window.saturating_mul(4));
         }
@@ -222,6 +243,8 @@ mod tests {
                 limit_bytes,
                 priority: Priority::Move,
                 tab: None,
+                filter: None,
+                columns: None,
             };
             let (sent, mut found) = (Cell::new(0), Vec::new());
             let read_page = |window: Read| {

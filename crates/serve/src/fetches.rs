@@ -31,7 +31,18 @@ impl Fetches {
                     }
                     Fetch::Rows(ReadRequest { groups, want, after, limit_bytes, priority, .. }) => {
                         let (groups, tab) = (groups.to_vec(), None);
-                        let read = Read { history, groups, want, heard, after, limit_bytes, priority, tab };
+                        let read = Read {
+                            history,
+                            groups,
+                            want,
+                            heard,
+                            after,
+                            limit_bytes,
+                            priority,
+                            tab,
+                            filter: None,
+                            columns: None,
+                        };
                         Fetched::Rows(store.read(read).await.map_err(classify))
                     }
                 };

@@ -101,6 +101,8 @@ impl Reads {
                 limit_bytes,
                 priority,
                 tab,
+                filter: None,
+                columns: None,
             };
             let charge = |dropped: Page| {
                 if let Some(payer) = payer.upgrade() {
@@ -244,6 +246,8 @@ mod tests {
                 limit_bytes: 0,
                 priority,
                 tab: None,
+                filter: None,
+                columns: None,
             };
             gateway.read_within_room(read, |dropped| charged.set(charged.get() + dropped.filled_bytes))
         };

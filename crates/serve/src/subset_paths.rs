@@ -106,6 +106,8 @@ async fn are_resident(client: &Client, mut groups: Vec<Group>, order: Order) -> 
         limit_bytes: 0,
         priority: Priority::FirstSync,
         tab: None,
+        filter: None,
+        columns: None,
     };
     timeout(RESIDENCY_PATIENCE, client.front.store.read_resident(read)).await.is_ok_and(|page| page.is_ok())
 }

@@ -235,6 +235,8 @@ async fn read(node: &StoreNode, groups: Vec<Group>, want: Want) -> usize {
         limit_bytes: 1 << 20,
         priority: Priority::Move,
         tab: None,
+        filter: None,
+        columns: None,
     };
     let mut items = 0;
     loop {

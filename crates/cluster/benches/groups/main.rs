@@ -55,6 +55,8 @@ impl Bench {
             limit_bytes: 1 << 20,
             priority: Priority::Move,
             tab: None,
+            filter: None,
+            columns: None,
         };
         let mut items = 0;
         loop {

@@ -32,6 +32,8 @@ fn other_builds_can_read_and_extend_every_request() {
         limit_bytes: 1 << 20,
         priority,
         tab: None,
+        filter: None,
+        columns: None,
     };
     let (keys, priority) = (vec![cursor().primary_key], Priority::FirstSync);
     let requests = vec![
@@ -70,7 +72,7 @@ fn other_builds_can_read_and_extend_every_reply() {
     let (old, new) = (Some(sample::row("1")), Some(sample::row("2")));
     let items = vec![Item { position: Position(8), group: 1, xid: 2, old, new }];
     let replies = vec![
-        NodeReply::Page(Page { items, more: Some(cursor()), filled_bytes: 3 }),
+        NodeReply::Page(Page { items, more: Some(cursor()), filled_bytes: 3, ..Page::default() }),
         NodeReply::StoreFailed(StoreError::TooOld),
         NodeReply::StoreFailed(StoreError::Awaited),
         NodeReply::StoreFailed(StoreError::Invalid("too large".into())),

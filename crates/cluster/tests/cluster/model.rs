@@ -41,6 +41,8 @@ pub fn read_of(groups: Vec<Group>, want: Want) -> Read {
         limit_bytes: 1 << 20,
         priority: Priority::Move,
         tab: None,
+        filter: None,
+        columns: None,
     }
 }
 

@@ -1,13 +1,13 @@
 //! `+`, `-`, `*`, `/` and `%`, with Postgres's errors.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::interval::Interval;
 use super::time::{self, DAY};
 use super::{DIVISION_BY_ZERO, Evaluated, MISTYPED, OUT_OF_RANGE, Ty, Value, cast, numeric};
 use crate::EvalError;
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Arithmetic {
     Add,
     Subtract,

@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 
 use num_bigint::{BigInt, BigUint, Sign};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::arithmetic::Arithmetic;
 use super::{Allowance, DIVISION_BY_ZERO, Evaluated, INVALID};
@@ -77,7 +77,7 @@ pub fn round(text: &str) -> Option<i128> {
 }
 
 /// Which of `floor`, `ceil`, `round` and `trunc` is meant.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Rounding {
     Down,
     Up,

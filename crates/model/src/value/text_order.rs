@@ -181,7 +181,9 @@ impl TextOrder {
 
 impl<'de> Deserialize<'de> for TextOrder {
     fn deserialize<D: Deserializer<'de>>(input: D) -> Result<TextOrder, D::Error> {
-        Ok(TextOrder(Some(Arc::new(LibraryOrder { identity: Box::deserialize(input)?, collator: None }))))
+        Ok(TextOrder(
+            Option::deserialize(input)?.map(|identity| Arc::new(LibraryOrder { identity, collator: None })),
+        ))
     }
 }
 

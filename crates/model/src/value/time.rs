@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::interval::Interval;
 use super::{Evaluated, INVALID, MISTYPED, OUT_OF_RANGE, Ty, Value};
@@ -98,7 +98,7 @@ pub fn difference(ty: &Ty, a: i128, b: i128) -> Evaluated<Value<'static>> {
 }
 
 /// A part of an instant, as `extract` and `date_trunc` name it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Field {
     Year,
     Quarter,

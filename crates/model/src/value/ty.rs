@@ -4,11 +4,11 @@ use std::fmt;
 use std::sync::Arc;
 
 use crate::{KeyForm, Type, TypeKind};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// A type in a filter. The numeric types, and the date and timestamp types, are in the order in which
 /// Postgres widens them.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Ty {
     /// A quoted constant or a parameter, which takes its type from where it is used.
     Unknown,
@@ -35,7 +35,7 @@ pub enum Ty {
     Opaque(String),
 }
 
-#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Enum {
     pub oid: u32,
     /// The name and the labels are left out of digests, so that a new label invalidates only the plans that

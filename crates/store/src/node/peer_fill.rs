@@ -137,6 +137,8 @@ async fn copy_rows(
         limit_bytes: session.context.config.chunk_bytes,
         priority: fill.priority,
         tab: None,
+        filter: None,
+        columns: None,
     };
     let read_page =
         |part| async move { ask::<Page>(session, node, fill.priority, PeerRequest::Read(part)).await };

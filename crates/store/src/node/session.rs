@@ -278,6 +278,13 @@ impl StoreSession {
             {
                 return Ok(Page::default());
             }
+            let page = PageBuilder::new(&self.replica, &read, false);
+            if read.groups.len() <= INLINE_GROUPS
+                && page.is_in_memory()
+                && let Ok(ReadOutcome::Page(page)) = self.replica.read(&read, false)
+            {
+                return Ok(page);
+            }
             self.read_from_disk(Arc::new(with_libraries(read).await?), may_fill).await
         };
         let result = self.while_open(answer).await;

@@ -57,9 +57,13 @@ impl CachedRows {
         self.replaced.push_back((position, key.clone(), old));
     }
 
+    pub fn reaches(&self, at: Position) -> bool {
+        self.since <= at
+    }
+
     fn replaced_after(&self, at: Position) -> Option<impl DoubleEndedIterator<Item = (&Key, &Option<Row>)>> {
         let later = self.replaced.iter().filter(move |(position, ..)| *position > at);
-        (self.since <= at).then_some(later.map(|(_, key, row)| (key, row)))
+        self.reaches(at).then_some(later.map(|(_, key, row)| (key, row)))
     }
 
     /// It is `None` if the position is too early.

@@ -16,6 +16,7 @@
 //! later_changes  undoes a few large transactions without sorting them
 //! commit_times  when each transaction committed
 //! cached_rows  the rows of small groups that were read lately, in memory
+//! filtering  applies a read's filter and columns
 //! directories  which groups have rows at all
 //! old_rows  keeps the result of a slow roll-back, if it is small
 //! ```
@@ -25,6 +26,7 @@ mod chosen_rows;
 mod commit_times;
 mod coverage;
 mod directories;
+mod filtering;
 mod intake;
 mod later_changes;
 mod old_rows;
@@ -217,6 +219,10 @@ impl Replica {
             Want::Ordered { at, range } => OrderedRead::run(self, read, (*at, range), may_be_slow),
             Want::Rows { .. } | Want::Changes { .. } => PageBuilder::new(self, read, may_be_slow).run(),
         };
+        let outcome = outcome.and_then(|outcome| match outcome {
+            ReadOutcome::Page(page) => filtering::apply(self, read, page, may_be_slow),
+            other => Ok(other),
+        });
         match outcome {
             Err(ReplicaError::Request(StoreError::TooOld)) if self.may_have_missed_a_drop(read) => {
                 Err(StoreError::from(Outage::Stale).into())

@@ -70,6 +70,21 @@ impl<'a> PageBuilder<'a> {
             && self.after >= history.floor()
     }
 
+    /// Whether it wants only a few rows, and memory has them all.
+    pub fn is_in_memory(&self) -> bool {
+        let (resident, mut bytes) = (&self.replica.resident, 0);
+        let is_at_hand = |group: &Group| {
+            resident.get(group).is_some_and(|location| {
+                bytes += location.bytes as usize;
+                location.bytes == 0 && location.changed_at <= self.after
+                    || resident.cached(group, |cached| Some(cached.reaches(self.after))) == Some(true)
+            })
+        };
+        matches!((&self.read.want, &self.read.filter), (Want::Rows { .. }, None))
+            && self.read.groups.iter().all(is_at_hand)
+            && bytes <= self.replica.config.chunk_bytes
+    }
+
     pub fn run(mut self) -> Result<ReadOutcome, ReplicaError> {
         let (replica, read) = (self.replica, self.read);
         match read.want {
@@ -136,7 +151,7 @@ impl<'a> PageBuilder<'a> {
         for (index, (location, may_have_changed)) in
             (first..).zip(locations.into_iter().zip(may_have_changed))
         {
-            if location.bytes > 0 || may_have_changed {
+            if location.bytes > 0 || may_have_changed && location.changed_at > at {
                 let flow = self.read_group(catalog, at, index, location)?;
                 if flow.is_break() {
                     return Ok(flow);

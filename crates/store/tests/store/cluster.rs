@@ -195,6 +195,8 @@ impl Cluster {
             limit_bytes,
             priority: Priority::FirstSync,
             tab: None,
+            filter: None,
+            columns: None,
         }
     }
 

@@ -10,6 +10,7 @@ mod directories;
 mod disks;
 mod dropped_arrangements;
 mod failing_disks;
+mod filters;
 mod foreign_files;
 mod fuzz;
 mod handovers;

@@ -283,3 +283,22 @@ async fn a_disk_that_is_full_when_an_epoch_begins_still_gets_all_of_its_history(
     cluster.settle(0).await;
     assert_eq!(cluster.check_changes(0, &by_a(1..2), start).await, Ok(10));
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "a measurement"]
+async fn what_a_warm_read_of_a_thousand_rows_costs() {
+    for cached_row_bytes in [0, Config::default().cached_row_bytes] {
+        let (cluster, _) = alone(Config { cached_row_bytes, ..Config::default() }).await;
+        let at = (0..10).map(|a| cluster.database.put(a * 100..(a + 1) * 100, a)).max().unwrap();
+        let mut times = Vec::new();
+        for _ in 0..500 {
+            let (read, began) =
+                (cluster.request(&by_a(0..10), Want::Rows { at }, 1 << 20), std::time::Instant::now());
+            let page = cluster.call(0, async |node| sv_ports::Store::read(&*node, read).await).await;
+            assert_eq!(page.unwrap().unwrap().items.len(), 1000);
+            times.push(began.elapsed());
+        }
+        times.sort();
+        println!("with a cache of {cached_row_bytes} bytes, the median is {:?}", times[250]);
+    }
+}

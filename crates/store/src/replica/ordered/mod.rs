@@ -39,7 +39,7 @@ const MAX_COPIES_BYTES: u64 = 1 << 20;
 
 /// Why there is no page yet.
 enum Stop {
-    Outcome(ReadOutcome),
+    Outcome(Box<ReadOutcome>),
     Failed(ReplicaError),
 }
 
@@ -81,7 +81,7 @@ impl<'a> OrderedRead<'a> {
         replica.check_migrations(read)?;
         match page {
             Ok(page) => Ok(ReadOutcome::Page(page)),
-            Err(Stop::Outcome(outcome)) => Ok(outcome),
+            Err(Stop::Outcome(outcome)) => Ok(*outcome),
             Err(Stop::Failed(error)) => Err(error),
         }
     }
@@ -91,7 +91,7 @@ impl<'a> OrderedRead<'a> {
         let Some(locations) = groups.iter().map(|group| resident.read(group)).collect::<Option<Vec<_>>>()
         else {
             let missing = groups.iter().filter(|group| !resident.contains(group)).cloned();
-            return Err(Stop::Outcome(ReadOutcome::Missing(missing.collect())));
+            return Err(Stop::Outcome(ReadOutcome::Missing(missing.collect()).into()));
         };
         let keys = self.range.keys().map_err(unsortable)?;
         // One row more tells whether the answer goes on.
@@ -194,7 +194,7 @@ impl<'a> OrderedRead<'a> {
         let (mut visited, mut visited_bytes, room) = (0, 0, self.room_for_keys());
         let shared = self.index.lock().entry(location.space).or_default().runs.clone();
         let runs = if self.may_be_slow { Some(shared.lock()) } else { shared.try_lock_for(QUICK_WAIT) };
-        let mut runs = runs.ok_or(Stop::Outcome(ReadOutcome::Slow))?;
+        let mut runs = runs.ok_or(Stop::Outcome(ReadOutcome::Slow.into()))?;
         let (group, bytes, mut from) = (&self.read.groups[group], runs.bytes(), keys.start.clone());
         while count > 0 && from < keys.end {
             let (run, later) = self.run_from(&mut runs, (group, location), (&from, count))?;
@@ -336,13 +336,15 @@ impl<'a> OrderedRead<'a> {
             after: None,
             limit_bytes: replica.config.chunk_bytes,
             tab: None,
+            filter: None,
+            columns: None,
             ..*self.read
         };
         metrics::counter!("sharedview_store_sorts_total").increment(1);
         loop {
             let page = match PageBuilder::new(replica, &scan, self.may_be_slow).run()? {
                 ReadOutcome::Page(page) => page,
-                other => return Err(Stop::Outcome(other)),
+                other => return Err(Stop::Outcome(other.into())),
             };
             for row in page.items.iter().flat_map(|item| &item.new) {
                 self.count_scanned(row.encoded().len())?;
@@ -362,7 +364,7 @@ impl<'a> OrderedRead<'a> {
     fn count_scanned(&mut self, bytes: usize) -> Result<(), Stop> {
         self.scanned_bytes += bytes;
         let is_slow = self.scanned_bytes > QUICK_CHUNKS * self.replica.config.chunk_bytes;
-        if is_slow && !self.may_be_slow { Err(Stop::Outcome(ReadOutcome::Slow)) } else { Ok(()) }
+        if is_slow && !self.may_be_slow { Err(Stop::Outcome(ReadOutcome::Slow.into())) } else { Ok(()) }
     }
 
     /// The items of some groups were read from disk, which has the newest rows. Replaces those that have changed since the position.
@@ -384,7 +386,7 @@ impl<'a> OrderedRead<'a> {
             let groups = &self.read.groups[index..=index];
             // If the group was released meanwhile, the sweep may have deleted some of its rows.
             let now = replica.resident.get(&groups[0]).filter(|now| now.space == locations[index].space);
-            let now = now.ok_or_else(|| Stop::Outcome(ReadOutcome::Missing(groups.to_vec())))?;
+            let now = now.ok_or_else(|| Stop::Outcome(ReadOutcome::Missing(groups.to_vec()).into()))?;
             if now.changed_at <= self.at {
                 continue;
             }
@@ -397,7 +399,7 @@ impl<'a> OrderedRead<'a> {
             };
             let (rows, searched_bytes) = rollback.earlier_rows_of(items.keys().copied().collect())?;
             self.count_scanned(searched_bytes)?;
-            for (primary_key, row) in rows.ok_or(Stop::Outcome(ReadOutcome::Slow))? {
+            for (primary_key, row) in rows.ok_or(Stop::Outcome(ReadOutcome::Slow.into()))? {
                 if let Some(item) = items.remove(&primary_key) {
                     item.new = earlier.entry(primary_key).or_insert(row).clone();
                 }

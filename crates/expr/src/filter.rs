@@ -1,0 +1,90 @@
+//! Conditions that one node can send to another, so that rows which fail them need not be sent back.
+
+use std::hash::{Hash, Hasher};
+
+use serde::{Deserialize, Serialize};
+use sv_model::{Key, Row, Slot};
+
+use crate::{Expr, Function, NoSubqueries, Op, Params, passes};
+
+/// A deeper expression would exceed the nesting that a message may have.
+const MAX_DEPTH: usize = 8;
+
+/// It is a permission to leave rows out. Whoever asks must still test the rows that come.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "Unchecked", into = "Unchecked")]
+pub struct Filter {
+    conjunction: Expr,
+    reads: Vec<Slot>,
+    params: Params,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Unchecked {
+    conjunction: Expr,
+    reads: Vec<Slot>,
+    constants: Vec<Vec<Key>>,
+}
+
+impl Filter {
+    /// Keeps the conjuncts that another node can test, and is `None` if there are none. `reads` is the columns that the
+    /// whole condition reads.
+    pub fn of(conjuncts: impl IntoIterator<Item = Expr>, reads: &[Slot], params: &Params) -> Option<Filter> {
+        let conjuncts = conjuncts.into_iter().flat_map(|it| it.split(&Op::And));
+        let conjunction = Expr::all(conjuncts.filter(|it| is_portable(it, params, MAX_DEPTH - 1)));
+        // Without the other constants, the filters of users who ask for the same thing are equal.
+        let is_used = |number: &usize| {
+            conjunction.has(&|op| matches!(op, Op::Constant(_, its) | Op::Member(_, its) if its == number))
+        };
+        let params = params.only(&Vec::from_iter((0..params.all().len()).filter(is_used)));
+        (conjunction != Expr::all([])).then(|| Filter { conjunction, reads: reads.to_vec(), params })
+    }
+
+    /// A row on which the filter raises an error is not rejected, since only the reader knows whether that matters.
+    pub fn rejects(&self, row: &Row, charge: &dyn Fn(usize)) -> bool {
+        passes(&[&self.conjunction], (row, &self.reads), &self.params, &NoSubqueries(charge)) == Ok(false)
+    }
+}
+
+/// Whether it needs no subquery and no collation library, and has every argument and constant that evaluation indexes.
+fn is_portable(Expr { op, arguments, .. }: &Expr, params: &Params, depth: usize) -> bool {
+    let count = arguments.len();
+    let is_complete = match op {
+        Op::Column { .. } | Op::Literal(..) | Op::And | Op::Or | Op::Coalesce | Op::Case => true,
+        Op::Constant(_, number) => params.all().get(*number).is_some_and(|keys| keys.len() == 1),
+        Op::Member(_, number) => count == 1 && *number < params.all().len(),
+        Op::Not | Op::IsNull => count == 1,
+        Op::IsDistinct | Op::Call(Function::JsonGet | Function::JsonContains | Function::JsonHas { .. }) => {
+            count == 2
+        }
+        Op::Compare(_, order) | Op::Quantified { order, .. } => count == 2 && order.is_bytewise(),
+        Op::Call(Function::Greatest(order) | Function::Least(order)) => order.is_bytewise(),
+        Op::Call(_) => true,
+        _ => false,
+    };
+    is_complete && depth > 0 && arguments.iter().all(|argument| is_portable(argument, params, depth - 1))
+}
+
+impl Eq for Filter {}
+
+impl Hash for Filter {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.params.all().hash(state);
+    }
+}
+
+impl From<Filter> for Unchecked {
+    fn from(Filter { conjunction, reads, params }: Filter) -> Unchecked {
+        Unchecked { conjunction, reads, constants: params.all().iter().map(|keys| keys.to_vec()).collect() }
+    }
+}
+
+impl TryFrom<Unchecked> for Filter {
+    type Error = &'static str;
+
+    fn try_from(Unchecked { conjunction, reads, constants }: Unchecked) -> Result<Filter, &'static str> {
+        let params = Params::new(constants);
+        let is_valid = is_portable(&conjunction, &params, MAX_DEPTH);
+        is_valid.then_some(Filter { conjunction, reads, params }).ok_or("a filter that cannot be evaluated")
+    }
+}
