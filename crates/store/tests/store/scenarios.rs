@@ -289,7 +289,9 @@ async fn a_disk_that_is_full_when_an_epoch_begins_still_gets_all_of_its_history(
 async fn what_a_warm_read_of_a_thousand_rows_costs() {
     for cached_row_bytes in [0, Config::default().cached_row_bytes] {
         let (cluster, _) = alone(Config { cached_row_bytes, ..Config::default() }).await;
-        let at = (0..10).map(|a| cluster.database.put(a * 100..(a + 1) * 100, a)).max().unwrap();
+        (0..10).for_each(|a| _ = cluster.database.put(a * 100..(a + 1) * 100, a));
+        cluster.check_rows(0, &by_a(0..10)).await.unwrap();
+        let at = cluster.database.head_now();
         let mut times = Vec::new();
         for _ in 0..500 {
             let (read, began) =
