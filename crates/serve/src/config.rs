@@ -51,10 +51,10 @@ pub struct Config {
     pub warm_spares: bool,
     /// The engine's thresholds. Its limits are ignored, in favour of those above.
     pub tuning: Tuning,
-    /// Where the engine's workers run, and whether its driver may leave the runtime's threads. By default all of it stays
+    /// Where the engine's workers run, and where its driver goes while it is busy. By default all of it stays
     /// in one task, which a test with a paused clock needs. A real node has [`Config::with_workers`].
     pub threads: Arc<dyn Threads>,
-    pub may_take_a_thread: bool,
+    pub pool: Option<Arc<Pool>>,
 }
 
 impl Default for Config {
@@ -82,7 +82,7 @@ impl Default for Config {
             silence: Duration::from_secs(6),
             tuning,
             threads: Arc::new(OneThread),
-            may_take_a_thread: false,
+            pool: None,
         }
     }
 }
@@ -91,7 +91,8 @@ impl Config {
     /// Divides the subscriptions among so many workers, each of which has a thread whenever there is enough to do.
     pub fn with_workers(mut self, workers: usize) -> Config {
         self.tuning.workers = workers;
-        Config { threads: Arc::new(Pool::new(workers)), may_take_a_thread: true, ..self }
+        let pool = Arc::new(Pool::new(workers));
+        Config { threads: pool.clone(), pool: Some(pool), ..self }
     }
 
     pub(crate) fn engine_tuning(&self) -> Tuning {

@@ -13,8 +13,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::RwLockWriteGuard;
 use sv_engine::{Input, ReadFailure, TICK};
 use sv_ports::{LogEvent, with_backlog};
-use tokio::runtime::Handle;
-use tokio::task::{JoinHandle, spawn_blocking, yield_now};
+use tokio::task::{JoinHandle, yield_now};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
 
 use crate::fetches::Fetches;
@@ -48,33 +47,29 @@ struct Driver {
     /// These two are since the last tick.
     worked_for: Duration,
     has_heard: bool,
-    ticks_on_own_thread: usize,
+    /// For how many more ticks it counts as busy.
+    busy_ticks: usize,
     /// A task that is queued behind the clients that were woken before it, and the rows that others have been woken for since.
     behind_clients: (Option<JoinHandle<()>>, usize),
 }
 
 pub(crate) async fn run(node: Arc<Node>) -> Infallible {
-    let (mut driver, is_wanted) = (Driver::new(node), Arc::new(()));
+    let (pool, mut driver) = (node.config.pool.clone(), Driver::new(node));
     loop {
-        while driver.ticks_on_own_thread == 0 {
+        if let Some(pool) = pool.as_ref().filter(|_| driver.busy_ticks > 0) {
+            let while_busy = async move {
+                while driver.busy_ticks > 0 {
+                    driver.step().await;
+                    driver.wait_for_clients().await;
+                    yield_now().await;
+                }
+                driver
+            };
+            driver = pool.host(while_busy.boxed()).await;
+        } else if driver.step().await {
             // Otherwise it is about to wait anyway, and a yield on an idle runtime wakes another thread for nothing.
-            if driver.step().await {
-                yield_now().await;
-            }
+            yield_now().await;
         }
-        let is_wanted = Arc::downgrade(&is_wanted);
-        let apart = async move {
-            while driver.ticks_on_own_thread > 0 && is_wanted.strong_count() > 0 {
-                driver.step().await;
-                driver.wait_for_clients().await;
-            }
-            driver
-        };
-        driver = match spawn_blocking(|| Handle::current().block_on(apart)).await {
-            Ok(driver) => driver,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            Err(_shutting_down) => std::future::pending().await,
-        };
     }
 }
 
@@ -95,7 +90,7 @@ impl Driver {
             has_work: false,
             worked_for: Duration::ZERO,
             has_heard: false,
-            ticks_on_own_thread: 0,
+            busy_ticks: 0,
             behind_clients: (None, 0),
         }
     }
@@ -116,6 +111,9 @@ impl Driver {
             take_answer(&self.node, finished);
         }
         self.work();
+        if self.worked_for > BUSY_TIME {
+            self.busy_ticks = TICKS_ON_OWN_THREAD;
+        }
         self.has_work || is_behind
     }
 
@@ -185,10 +183,7 @@ impl Driver {
         if self.intake.is_held() {
             node.hearing.excuse();
         }
-        self.ticks_on_own_thread = match std::mem::take(&mut self.worked_for) > BUSY_TIME {
-            true if node.config.may_take_a_thread => TICKS_ON_OWN_THREAD,
-            _ => self.ticks_on_own_thread.saturating_sub(1),
-        };
+        (self.worked_for, self.busy_ticks) = (Duration::ZERO, self.busy_ticks.saturating_sub(1));
     }
 
     fn measure_lag(&mut self, state: &mut State) {

@@ -1,7 +1,7 @@
 //! The one measure of how late a serve node is: the age of the oldest part of the log that somebody still lacks.
 //!
 //! A position's age counts from the tick at which the process first knew of a later one, so no two clocks are compared.
-//! Health, admission and the [intake](crate::intake) of the log all read the resulting [`Lag`].
+//! Health, admission and the intake of the log all read the resulting [`Lag`].
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -1,34 +1,70 @@
-//! The threads on which the engine's workers run side by side.
+//! The engine's own threads. A busy driver moves to one of them, and its workers then run side by side on them all.
 
-use std::sync::OnceLock;
+use std::future::poll_fn;
+use std::sync::{Arc, OnceLock};
+use std::task::Poll;
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
-use sv_engine::{Share, Threads};
+use sv_engine::{OneThread, Share, Threads};
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 
-/// The caller's thread is one of them. The others start when they are first needed, so a small node never has them.
+/// The threads start when they are first needed, so a small node never has them.
 #[derive(Debug)]
-pub(crate) struct Pool {
-    others: usize,
+pub struct Pool {
+    count: usize,
     threads: OnceLock<ThreadPool>,
 }
 
+/// Drops the future once its poll has ended, so that no timer is polled after the runtime has begun to shut down.
+struct Cancel<T>(Arc<Mutex<Option<BoxFuture<'static, T>>>>);
+
+impl<T> Drop for Cancel<T> {
+    fn drop(&mut self) {
+        *self.0.lock() = None;
+    }
+}
+
 impl Pool {
-    pub fn new(threads: usize) -> Pool {
-        Pool { others: (threads - 1).max(1), threads: OnceLock::new() }
+    pub(crate) fn new(count: usize) -> Pool {
+        Pool { count, threads: OnceLock::new() }
+    }
+
+    /// Runs a future on one of the threads, for as long as the caller waits for it. Each of its polls must be short.
+    pub(crate) async fn host<T: Send + 'static>(&self, future: BoxFuture<'static, T>) -> T {
+        let start = || {
+            let builder = ThreadPoolBuilder::new().thread_name(|number| format!("engine-{number}"));
+            builder.num_threads(self.count).build().expect("the process can start a few more threads")
+        };
+        let (future, runtime) = (Arc::new(Mutex::new(Some(future))), Handle::current());
+        let (_cancel, (mut reply, outcome)) = (Cancel(future.clone()), oneshot::channel());
+        let run =
+            poll_fn(move |context| future.lock().as_mut().map_or(Poll::Pending, |it| it.poll_unpin(context)));
+        self.threads.get_or_init(start).spawn(move || {
+            runtime.block_on(async {
+                tokio::select! {
+                    biased;
+                    () = reply.closed() => {}
+                    outcome = run => drop(reply.send(outcome)),
+                }
+            })
+        });
+        outcome.await.expect("a panic on one of the threads ends the process")
     }
 }
 
 impl Threads for Pool {
+    /// A caller that is one of the threads takes back any share that no other has begun, so it does not wait for a thread
+    /// that has no core. Any other caller does all the shares itself.
     fn run(&self, mut shares: Vec<Share<'_>>) {
-        let Some(own) = shares.pop() else { return };
-        if shares.is_empty() {
-            return own();
+        if shares.len() < 2 || rayon_core::current_thread_index().is_none() {
+            return OneThread.run(shares);
         }
-        let start = || {
-            let builder = ThreadPoolBuilder::new().thread_name(|number| format!("engine-worker-{number}"));
-            builder.num_threads(self.others).build().expect("the process can start a few more threads")
-        };
-        self.threads.get_or_init(start).in_place_scope(|scope| {
+        let own = shares.remove(0);
+        rayon_core::in_place_scope(|scope| {
             shares.into_iter().for_each(|share| scope.spawn(|_| share()));
             own();
         });

@@ -84,7 +84,7 @@ impl State {
         let (subscriptions, frontiers, requests, last_request, delays, orders, to_renew, woken) =
             Default::default();
         State {
-            engine: Engine::new(front.config.engine_tuning()),
+            engine: Engine::with_threads(front.config.engine_tuning(), front.config.threads.clone()),
             started: Instant::now(),
             subscriptions,
             tails: TailWriter::new(front.clone()),

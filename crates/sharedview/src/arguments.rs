@@ -63,6 +63,10 @@ pub struct ServeArguments {
     #[arg(long, env = "SHAREDVIEW_THREADS", value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=4096))]
     pub threads: Option<u16>,
+    /// How many more threads a busy serve node divides its subscriptions among [default: half the cores, and at most 4].
+    #[arg(long, env = "SHAREDVIEW_WORKERS", value_name = "N")]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=64))]
+    pub workers: Option<u8>,
     /// What to log: a level, or directives such as `info,sv_store=debug`.
     #[arg(long, env = "SHAREDVIEW_LOG", value_name = "FILTER", default_value = "info")]
     pub log: String,

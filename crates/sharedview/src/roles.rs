@@ -103,7 +103,7 @@ pub async fn start_store(
 }
 
 pub fn serve_config(
-    ServeArguments { limits, http, access, text_order, .. }: &ServeArguments,
+    ServeArguments { limits, http, access, text_order, workers, .. }: &ServeArguments,
 ) -> Result<sv_serve::Config> {
     let config = sv_serve::Config {
         page_bytes: limits.page_bytes,
@@ -126,5 +126,5 @@ pub fn serve_config(
         ..sv_serve::Config::default()
     };
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    Ok(config.with_workers((cores / 2).clamp(1, 4)))
+    Ok(config.with_workers(workers.map_or((cores / 2).clamp(1, 4), usize::from)))
 }

@@ -1,6 +1,6 @@
-//! How a busy engine is divided among plans.
+//! How a busy engine is divided among plans, among users, and between live changes and new queries.
 
-use sv_engine::{Effect, Input, SubscriptionId};
+use sv_engine::{Effect, Input, RequestId, SubscriptionId};
 
 use crate::moves::{follow, node_with, row};
 use crate::node::Node;
@@ -54,4 +54,56 @@ fn a_storm_of_a_large_plan_leaves_turns_for_a_small_one() {
     commit(node, [5000, 2000]);
     let turns = turns_to_serve(node, &loner);
     assert!(10 * turns < turns_to_serve(node, &crowd), "it took {turns} turns");
+}
+
+/// Asks for first syncs of project 9 for a user. They wait for the store.
+fn begin_first_syncs(node: &mut Node, user: u32, count: u32) -> Vec<RequestId> {
+    let begin = |number| {
+        let subscription = node.subscribe("tasks", &format!("project = 9 AND id <> -{user}{number}"));
+        let (request, at) = (node.new_request(), node.engine.mark().frontier());
+        node.step(Input::ForUser(subscription, user));
+        node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+        request
+    };
+    let requests = (0..count).map(begin).collect();
+    node.work_until_idle();
+    requests
+}
+
+fn answer_all(node: &mut Node) {
+    (0..node.reads.len()).for_each(|_| node.answer(0));
+}
+
+fn node_with_project_9() -> Node {
+    node_with((10_000..14_000).map(|id| row(0, id, [9, 0])))
+}
+
+#[test]
+fn one_users_many_first_syncs_do_not_hold_up_anothers() {
+    let node = &mut node_with_project_9();
+    let (_, other) = (begin_first_syncs(node, 1, 20), begin_first_syncs(node, 2, 1));
+    answer_all(node);
+    node.settle();
+    let request =
+        |effect: &Effect| if let Effect::Synced { request, .. } = effect { Some(*request) } else { None };
+    let place = node.effects.iter().filter_map(request).position(|request| request == other[0]);
+    assert!(place.unwrap() <= 1, "it waited for {place:?} of the first user's");
+}
+
+#[test]
+fn a_node_that_is_late_puts_live_changes_before_first_syncs() {
+    let turns = |users: u32, is_late| {
+        let node = &mut node_with_project_9();
+        let loner = loners(node, 1);
+        (1..=users).for_each(|user| _ = begin_first_syncs(node, user, 1));
+        answer_all(node);
+        node.step(Input::Late(is_late));
+        commit(node, [0, 10_000]);
+        turns_to_serve(node, &loner)
+    };
+    let (alone, prompt, late) = (turns(0, false), turns(20, false), turns(20, true));
+    assert!(
+        prompt > 2 * alone && late <= alone + 2,
+        "{alone} turns alone, {prompt} if prompt, and {late} if late"
+    );
 }

@@ -3,7 +3,6 @@
 
 mod filters;
 mod scaling;
-mod workers;
 #[path = "../../tests/serve/world.rs"]
 #[expect(dead_code, unused_imports, reason = "the tests use the rest")]
 mod world;
@@ -213,9 +212,6 @@ fn main() {
     }
     if std::env::args().any(|argument| argument == "filters") {
         return filters::measure();
-    }
-    if std::env::args().any(|argument| argument == "workers") {
-        return workers::measure();
     }
     // `quick` has the subscriptions of one serve node, which is all that Kestrel's gates need.
     let users = if std::env::args().any(|argument| argument == "quick") { 10_000 } else { USERS };

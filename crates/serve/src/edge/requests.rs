@@ -26,9 +26,10 @@ impl Edge {
             match request {
                 Request::Await(position) => state.await_position(shared.id, position),
                 Request::FirstSync(wanted, reply) => {
-                    let (edge, PageWanted { tab, at, after, .. }) = (self.clone(), *wanted);
+                    let (edge, PageWanted { tab, user, at, after, .. }) = (self.clone(), *wanted);
                     tasks.spawn(async move {
-                        let call = |key| Call::FirstSync { key, at, after: after.clone(), wanted: u64::MAX };
+                        let call =
+                            |key| Call::FirstSync { key, user, at, after: after.clone(), wanted: u64::MAX };
                         _ = reply.send(
                             edge.ask(&shared, Priority::FirstSync, tab, call)
                                 .await

@@ -76,8 +76,10 @@ impl RemoteSubset for Planned {
         after: Option<Cursor>,
         wanted: u64,
     ) -> Result<SyncPage, Refusal> {
-        let (call, about) =
-            (Call::FirstSync { key: self.key, at, after, wanted }, (&*client.shared, client.tab.clone()));
+        let (call, about) = (
+            Call::FirstSync { key: self.key, user: client.user, at, after, wanted },
+            (&*client.shared, client.tab.clone()),
+        );
         let answer = self.link.call(Priority::FirstSync, call, Some(about)).await.map_err(|_| NO_NODE)?;
         rows_of(client.shared.is_open().and(answer)?)
     }

@@ -30,6 +30,9 @@ pub(super) async fn reply(serve: &Serve, session: &Mutex<Session>, call: Call, t
         | Call::PlanSubset { key, .. } => {
             let Some((mut client, subset)) = session.lock().find(key) else { return Reply::NoSession };
             client.tab = tab;
+            if let Call::FirstSync { user, .. } = call {
+                client.user = user;
+            }
             let outcome = answer_for(serve, session, (&client, subset), call).await;
             has_unreadable_group = client.shared.has_unreadable_group.load(Relaxed);
             if client.tab.is_some() {
@@ -91,6 +94,7 @@ async fn answer_for(
         }
         (Call::FirstSync { at, after, wanted, .. }, Some(mut reader)) => {
             client.tab.iter().for_each(|tab| reader.charge_to(tab.clone()));
+            reader.act_for(client.user);
             return reader.page(at, after, wanted).await.map(rows);
         }
         (Call::CatchUp { from, earlier_pages, .. }, _) => {

@@ -107,6 +107,7 @@ pub(crate) enum Call {
     /// The key may be a subset's, of which so many rows are `wanted`.
     FirstSync {
         key: Key,
+        user: u32,
         at: Position,
         after: Option<Cursor>,
         wanted: u64,

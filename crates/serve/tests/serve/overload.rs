@@ -1,12 +1,13 @@
 //! When a node says that it is overloaded, and when it must not.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use sv_serve::{Config, Feed, Overload, Refusal, Serve};
-use tokio::time::{advance, sleep};
+use sv_serve::{Config, Feed, Overload, Refusal, Serve, Share, Threads};
+use tokio::time::{Instant, advance, sleep};
 
 use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, live, pass_time, put, visible_to};
 use crate::unreadable::revise;
@@ -87,6 +88,83 @@ async fn neither_a_read_that_hangs_nor_a_silent_log_is_overload() {
     }
     sleep(Duration::from_secs(20)).await;
     assert_eq!(serve.overload(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_later_a_node_is_the_more_new_queries_it_refuses_and_it_refuses_no_resume() {
+    for (seconds, expected) in [(1, 0..=0), (4, 10..=40), (8, 60..=90)] {
+        let (world, serve, _feeds) = followers(readers_of_project_1(1000)).await;
+        let before = world.commit([put(TASKS, 0, 2, 0)]);
+        let newcomer = serve.subscribe(&shape("tasks", "project = 2")).await.unwrap();
+        world.commit((1..6000).map(|task| put(TASKS, task, 1, 0)));
+        run_slowly(&world, &serve, seconds * 25, SHORT_SLICE).await;
+        let pages = join_all((0..100).map(|_| newcomer.first_sync(before, None))).await;
+        let refused = pages.iter().filter(|page| matches!(page, Err(Refusal::Unavailable(_)))).count();
+        assert!(expected.contains(&refused), "{refused} were refused after {seconds} s");
+        assert!(newcomer.follow(before).next().await.is_ok());
+        pass_time(&world, 1).await;
+        assert!(
+            join_all((0..100).map(|_| newcomer.first_sync(before, None))).await.iter().all(Result::is_ok)
+        );
+    }
+}
+
+/// The changes that wait behind a move fill the buffer, and no amount of holding the log would deliver them.
+#[tokio::test(start_paused = true)]
+async fn a_backlog_that_cannot_be_delivered_makes_no_bystander_late() {
+    for stuck in [2, 100] {
+        let world = kestrel();
+        world.commit((0..stuck).map(|user| put(MEMBERS, user, 1, user)));
+        let serve = world.serve(Config { buffer_bytes: 1 << 20, ..Config::default() }).await;
+        let _stuck = join_all((0..stuck).map(async |user| live(&serve, &visible_to(user)).await)).await;
+        let mut bystander = live(&serve, "project = 2").await;
+        world.0.lock().delay = Some(Box::new(|| Duration::from_secs(3600)));
+        world.commit([put(TEAM_PROJECTS, 1, 1, 7)]);
+        let mut longest = Duration::ZERO;
+        for round in 1..50 {
+            let committed = Instant::now();
+            world.commit((1..100).map(|task| put(TASKS, task, 7, round)).chain([put(TASKS, 0, 2, round)]));
+            assert_eq!(bystander.next().await.unwrap().events.len(), 1);
+            longest = longest.max(committed.elapsed());
+            sleep(Duration::from_millis(100)).await;
+        }
+        assert!(!longest.is_zero(), "the log was never held");
+        assert!(longest < Duration::from_secs(if stuck == 2 { 1 } else { 2 }), "{longest:?}");
+    }
+}
+
+/// Notes the most workers that have been given to the threads at once.
+#[derive(Debug)]
+struct Counted(Arc<dyn Threads>, AtomicUsize);
+
+impl Threads for Counted {
+    fn run(&self, shares: Vec<Share<'_>>) {
+        self.1.fetch_max(shares.len(), Ordering::Relaxed);
+        self.0.run(shares);
+    }
+}
+
+#[tokio::test]
+async fn workers_on_real_threads_share_the_read_of_a_move_and_give_everybody_its_rows() {
+    let world = kestrel();
+    world.commit(
+        (0..2200).map(|user| put(MEMBERS, user, 1, user)).chain((0..100).map(|id| put(TASKS, id, 7, 0))),
+    );
+    let config = Config::default().with_workers(4);
+    let threads = Arc::new(Counted(config.threads.clone(), AtomicUsize::new(0)));
+    let serve = world.serve(Config { silence: Duration::MAX, threads: threads.clone(), ..config }).await;
+    let mut feeds = join_all((0..2200).map(async |user| live(&serve, &visible_to(user)).await)).await;
+    let reads = world.0.lock().reads;
+    let positions = [world.commit([put(TEAM_PROJECTS, 1, 1, 7)]), world.commit([put(TASKS, 0, 7, 1)])];
+    for feed in &mut feeds {
+        let mut seen = Vec::new();
+        while seen.len() < 101 {
+            seen.extend(feed.next().await.unwrap().events.iter().map(|event| event.candidate.position));
+        }
+        assert_eq!(seen, [&[positions[0]; 100][..], &positions[1..]].concat());
+    }
+    assert_eq!(world.0.lock().reads, reads + 1);
+    assert_eq!(threads.1.load(Ordering::Relaxed), 4);
 }
 
 fn scan(number: i64) -> String {

@@ -3,12 +3,18 @@
 //! Each commit reaches 16,000 users through two subqueries, and the next is made once all their tails have it. One
 //! client in a hundred checks its events. There are no sockets.
 
+#[path = "../tests/serve/world.rs"]
+#[expect(dead_code, unused_imports, reason = "the tests use the rest")]
+mod world;
+
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
-use sv_serve::Config;
+use sv_serve::{Config, Feed};
+use world::{World, shape};
 
-use crate::{TASKS, config, kestrel, live, put, visible};
+#[global_allocator]
+static HEAP: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const USERS: i64 = 16_000;
 const TIME: Duration = Duration::from_secs(2);
@@ -18,17 +24,27 @@ fn cpu_time() -> Duration {
 }
 
 async fn measure_with(config: Config) {
-    let (world, workers) = (kestrel(USERS, 10), config.tuning.workers);
+    let world = World::new(&[
+        ("tasks", &["id", "project", "version"]),
+        ("team_projects", &["id", "team", "project"]),
+        ("members", &["id", "team", "person"]),
+    ]);
+    let (workers, put) = (config.tuning.workers, |table, id, a, b| (table, id, Some(vec![Some(a), Some(b)])));
+    world.commit((0..10).map(|id| put(1, id, 0, id)).chain((0..USERS).map(|id| put(2, id, 0, id))));
     let serve = world.serve(config).await;
     let (mut feeds, mut version) = (Vec::new(), 0);
     for user in 0..USERS {
-        feeds.push(live(&serve, visible(user)).await);
+        let teams = format!("SELECT team FROM members WHERE person = {user}");
+        let filter = format!("project IN (SELECT project FROM team_projects WHERE team IN ({teams}))");
+        let subscription = serve.subscribe(&shape("tasks", &filter)).await.unwrap();
+        let feed: &mut Feed = feeds.push_mut(subscription.follow(subscription.head()));
+        while !feed.next().await.unwrap().current {}
     }
-    for rows in [1, 10] {
+    for rows in [1, 10, 100] {
         let (began, cpu_before, mut pairs) = (Instant::now(), cpu_time(), 0.0);
         while began.elapsed() < TIME {
             version += 1;
-            let position = world.commit((0..rows).map(|id| put(TASKS, id, id, version)));
+            let position = world.commit((0..rows).map(|id| put(0, id, id, version)));
             for feed in feeds.iter_mut().step_by(100) {
                 let chunk = feed.next().await.unwrap();
                 assert_eq!((chunk.events.len() as i64, chunk.through), (rows, Some(position)));
@@ -36,15 +52,21 @@ async fn measure_with(config: Config) {
             pairs += (rows * USERS) as f64;
         }
         let (rate, each) = (pairs / began.elapsed().as_secs_f64(), (cpu_time() - cpu_before).div_f64(pairs));
-        println!("{workers} workers, {rows} rows a commit: {:.2} million pairs/s, {each:?} of CPU each", rate / 1e6);
+        println!(
+            "{workers} workers, {rows} rows a commit: {:.2} million pairs/s, {each:?} of CPU each",
+            rate / 1e6
+        );
     }
 }
 
 /// Any numbers among the arguments are the counts of workers.
-pub fn measure() {
+fn main() {
     let counts = Vec::from_iter(std::env::args().filter_map(|argument| argument.parse().ok()));
     for workers in if counts.is_empty() { vec![1, 2, 4, 8] } else { counts } {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
-        runtime.block_on(measure_with(config().with_workers(workers)));
+        runtime.block_on(measure_with(Config {
+            silence: Duration::MAX,
+            ..Config::default().with_workers(workers)
+        }));
     }
 }
