@@ -254,7 +254,11 @@ impl PageReader {
         drop(queueing);
         let memory = memory?.expect("it is never closed");
         // The engine goes on with a read when its client hangs up, so a task of its own keeps the turn and the memory.
-        let (subscription, subset, at) = (self.subscription.clone(), self.subset.clone(), self.at);
+        let (mut subscription, mut subset, at) = (self.subscription.clone(), self.subset.clone(), self.at);
+        if let Some(user) = &self.user {
+            subscription.act_for(user.number);
+            subset.iter_mut().for_each(|(subset, _)| subset.act_for(user.number));
+        }
         let read = tokio::spawn(async move {
             let page = match subset {
                 Some((subset, wanted)) => subset.page(at, after, wanted).await,

@@ -155,7 +155,7 @@ impl Quotas {
         if by_name.len() >= MAX_USERS && !by_name.contains_key(&name) {
             return Err(Problem::Unavailable("this node has as many users as it can take"));
         }
-        Ok(by_name.entry(name).or_insert_with(|| Arc::new(User::new(self.limits, now))).clone())
+        Ok(by_name.entry(name).or_insert_with(|| Arc::new(User::new(name as u32, self.limits, now))).clone())
     }
 
     pub fn claims_id(&self, claims: &serde_json::Value) -> ClaimsId {
@@ -173,6 +173,8 @@ pub struct ShapeId(u64);
 
 /// What one user is using now, and has used lately.
 pub struct User {
+    /// A hash of the name, by which the engine shares out its time.
+    pub number: u32,
     pub connections: Arc<Semaphore>,
     pub page_reads: Arc<Semaphore>,
     /// Held while waiting for first-sync memory, so that each user has one request in that queue and users take
@@ -201,8 +203,9 @@ struct RecentShape {
 }
 
 impl User {
-    fn new(limits: Limits, now: Instant) -> User {
+    fn new(number: u32, limits: Limits, now: Instant) -> User {
         User {
+            number,
             connections: Arc::new(Semaphore::new(limits.connections())),
             page_reads: Arc::new(Semaphore::new(PAGE_READS)),
             page_queue: Default::default(),
