@@ -1,0 +1,52 @@
+# An overload that ends when its cause does
+
+## The problem
+
+A node took in the log as fast as it came. When the buffer was full, or a move had waited for a lease, it left its late subscriptions to catch up from the store, which costs more than live delivery. [The simulation](virtual-time.md) showed a third of the clients still behind minutes after a burst of 20 s.
+
+## What was done
+
+All of it is in `8793d15e`. The figures are virtual seconds from the end of the overload until nobody is 2 s late, to the next 5 s, with seed 0.
+
+| | burst | slow serve node | slow stores |
+|---|--:|--:|--:|
+| before | over 60 | over 60 | over 60 |
+| the log is held, leases stretch, and waiting batches are joined | 15 | 15 | over 60 |
+| and the log is paced | 15 | 15 | 50 |
+
+The three changes of the second row were not measured apart. In the last column nothing moved for about 20 s after the stores had their cores back, which was not traced, and five subscriptions still had to catch up after a failed read.
+
+**The log is held** once half a buffer is left. The engine's own bounds are unchanged, and are now the last resort. A move takes no memory until it is read, and a backlog of the log can bring thousands of them first. So a node that is behind also counts each barrier at the average size of recent moves.
+
+Holding the log delays everybody, so one locked table or costly filter must not cause it. Any backlog gets half a second. After that a quarter of the subscriptions must be behind, and events must keep coming at under 4,096 units of work each. Otherwise the log goes on, and the engine sheds as before.
+
+**Leases last 16 times as long** while the node as a whole is late. Holding the log for a slow store was the other way, and was not built: changes that need no store would stop with it.
+A test then showed that a lost read had been mended only by the lease. A live read is now asked again after a lease, and nobody is dropped.
+
+**The log is paced** when clients' writes crowd out the engine. This is probably the second steady state that the earlier entry did not trace, though its load was not run again. The guess there was that moves wait behind small deliveries in the scheduler. Giving them equal shares was not enough.
+In the run that still failed, the engine's work came to 17 s and 76,000 writes to prompt clients came to 49 s. The scheduler does not see the writes, and the driver got one slice for each round of them. Taking the log at most five times a second makes each write carry more.
+
+## One measure of lag
+
+`lag.rs` replaces `overload.rs` and `stalls.rs`, which each had a list of frontiers and a sweep. A position's age counts from when the process first heard a later one broadcast.
+
+| option | |
+|---|---|
+| The time since the log was last found empty, as before | A follower that waits for the saved log looks empty, and a long drain looks ever later while it gains. |
+| Commit times | Not built. They compare two machines' clocks. |
+| **The latest broadcast** | Chosen. |
+
+Health no longer asks that the late outnumber the served, which had hidden a node with nearly half its clients minutes behind. From 2 s to 10 s of lag a node refuses a growing share of new first syncs, and never a resume.
+
+## Order
+
+While the node is late, a resume's work counts four times and a first sync's sixteen times. Strict priority was not built, since one costly live filter would then stop all resumes for good.
+First syncs have one share between them, divided among their users. A lane for each user beside the live ones was the simpler way, but a thousand newcomers would each have had a turn before the next delivery.
+
+## What is left
+
+Live delivery, cohorts and first syncs are still three schedules. A span that has waited is still sifted twice, a window that is dropped still loses its margin, and every resume reads the store. `scan_limit.rs`, `recent.rs` and `timeline.rs` keep their own lists of frontiers.
+
+## Tests that changed
+
+The three `known_issue_` tests of `overloads.rs` are ordinary tests, with their workloads and limits as they were.

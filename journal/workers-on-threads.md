@@ -1,0 +1,53 @@
+# Workers on threads
+
+## The problem
+
+[The engine's state was already in two parts](writer-and-workers.md), but there was one worker, on the writer's thread, and that thread also wrote to sockets. Seven things stood in the way of more.
+
+## What a worker owns
+
+| option | |
+|---|---|
+| A whole pipeline for each worker, as that entry assumed | Not built. Each worker would walk every user's view when it routes, and would locate and read each team's move again. The reads could not be merged afterwards, since each worker groups different moves into a read. |
+| Whole plans | Not built. There are few plans, and one of them has half the work. |
+| Only the decisions, as a parallel loop | Not built. Once a row is decided once for a shared view, the bookkeeping around the decision is most of the cost. |
+| **Deliveries, windows' margins, first syncs and cohorts** | Chosen, in `5c2c89b4`. A plan's pipeline runs once on the writer, so a moved group is located, read and routed once, whatever the number of workers. |
+
+The writer got a `Worker` of its own for its reads and turns, and a task names its worker. That settled the first two obstacles without a change to `writer.rs`. The third, fifth and sixth went with the single pipeline, except that windows sort a bundle in place, so each further worker is given a copy.
+Of the seventh this is left: cohorts and windows' pages are shared only within a worker, so a wave of resumes can read its history once for each.
+
+New subscriptions go to the emptiest worker in runs of 256, and not by hash. A small node then uses one worker, and shares all that it did.
+
+## How they run
+
+| option | |
+|---|---|
+| Free-running workers, and a lock that the writer takes for each batch | Not built. With hundreds of batches a second and a lock for every new subscription, it is a barrier all the same, and no test could replay its races. |
+| **The writer and the workers take turns** | Chosen. Nothing shared changes while the workers run, so any order of them gives the same streams, and the simulation's seeded order covers what threads can do. The price is that the writer's work and the filling of tails are serial. |
+
+The driver is an ordinary task until it has worked for 10 ms of a tick, so an idle node wakes no second thread and starts none. It then moves to a thread of the pool. A slice wakes the others only after two turns' worth of work.
+
+In `8793d15e` the busy driver was outside the pool, and so had to wait for every pool thread to get a core. It is now one of them, and takes back any share that nobody has begun.
+
+## What went wrong
+
+The first run of `cargo bench -p sv-serve --bench workers` found two bugs in `8793d15e` that no test had.
+
+- **The pool was never given to the engine,** so four workers ran one after another. The test on real threads now counts the shares that are handed over.
+- **A busy driver panicked when the process stopped,** since it polled a timer of a runtime that had shut down. Its future is now dropped before that.
+
+## Figures
+
+Each commit reaches 16,000 subscriptions through two subqueries, with no sockets. These are single runs of 2 s on 14 cores of a shared machine, without LTO, in millions of pairs of a row and a subscription a second.
+
+| | 1 row a commit | 10 rows |
+|---|--:|--:|
+| one worker, at `d01dba59` | 0.43 | 4.1 |
+| four workers on one thread, at `d01dba59` | 0.52 | 4.7 |
+
+So a delivery costs about 2 µs, and a further row in it almost nothing. Roughly half of that profile is serial: routing, filling the tails and waking their clients. Four threads can therefore at most double the rate. The next step is for each worker to fill its own tails.
+
+## Tests that changed
+
+- `Tuning::shrunk` draws one, two or four workers, so the random tests, the simulation and the recorded streams all cover them.
+- With that, no seed of `every_state_is_right_on_both_sides_of_every_threshold` reached `concurrent_parts`. One seed in 32 now has a workload for it. The assertion is as it was.
