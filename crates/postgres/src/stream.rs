@@ -69,6 +69,7 @@ pub fn spawn(
             status,
             position: shared.acquired.start,
             sent_micros: None,
+            unsent_micros: 0,
             told_micros: 0,
             spools,
             cut_blocks: CutBlocks::default(),
@@ -109,6 +110,8 @@ struct Stream<'a> {
     sent_micros: Option<i64>,
     /// The last such time that was passed on.
     told_micros: i64,
+    /// How long after its commit the newest transaction of this read was sent.
+    unsent_micros: i64,
     spools: Spools,
     cut_blocks: CutBlocks,
     replay_turn: Arc<Semaphore>,
@@ -151,6 +154,7 @@ impl Stream<'_> {
         loop {
             let stop = self.decode(&mut decoder, &mut notices)?;
             notices.verify(self.commits.iter().map(|(_, xid)| *xid))?;
+            self.connection.note_commit(std::mem::take(&mut self.unsent_micros));
             self.sent_micros.into_iter().for_each(|sent| self.connection.note_read(last_read, sent));
             self.hand_on(&mut decoder).await?;
             last_read = match stop {
@@ -298,7 +302,9 @@ impl Stream<'_> {
                     let (lsn, _end_of_log) = (Position(body.u64()?), body.u64()?);
                     let sent = *self.sent_micros.insert(body.u64()? as i64);
                     let frame = Frame::parse(body, self.spools.is_in_block())?;
-                    if matches!(frame, Frame::Whole(Output::Begin(_)) | Frame::StreamCommit(_)) {
+                    if let Frame::Whole(Output::Begin(anchor)) | Frame::StreamCommit(anchor) = &frame {
+                        self.unsent_micros =
+                            sent.saturating_add(POSTGRES_EPOCH_MICROS).saturating_sub(anchor.committed_at);
                         tell_time(sent, events);
                     }
                     match frame {

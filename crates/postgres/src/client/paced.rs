@@ -21,8 +21,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
 
-use super::window::Window;
-use super::{buffer, dial};
+use super::window::{WIDEST_BYTES, Window};
+use super::{Connection, buffer, dial};
 
 /// What the steering asks of the socket.
 #[derive(Default)]
@@ -37,6 +37,8 @@ pub struct Steering {
     socket: Socket,
     window: Window,
     origin: Instant,
+    /// In seconds. See [`Connection::note_commit`].
+    unsent_for: f64,
     wanted: Arc<Wanted>,
 }
 
@@ -45,9 +47,17 @@ impl Steering {
     pub fn observe(&mut self, received: usize, sent_micros: i64) {
         let now = self.origin.elapsed().as_secs_f64();
         let round_trip = buffer::round_trip(&self.socket).unwrap_or(0.0);
-        let bytes = self.window.observe(now, received, sent_micros as f64 / 1e6, round_trip);
+        self.window.observe(now, received, sent_micros as f64 / 1e6, round_trip);
+        let bytes = self.window.relax(now, std::mem::take(&mut self.unsent_for));
         self.wanted.width.store(bytes, Ordering::Relaxed);
         self.wanted.skips_rests.store(self.window.is_late, Ordering::Relaxed);
+    }
+}
+
+impl Connection {
+    /// Tells the steering how long after its commit the walsender sent a transaction.
+    pub fn note_commit(&mut self, unsent_micros: i64) {
+        self.steering.iter_mut().for_each(|steering| steering.unsent_for = unsent_micros as f64 / 1e6);
     }
 }
 
@@ -70,8 +80,13 @@ impl Paced {
         let (socket, is_steered) = dial::any(addresses.iter().copied(), prepare).await?;
         let (origin, wanted) = (Instant::now(), Arc::<Wanted>::default());
         let copy = is_steered.then(|| SockRef::from(&socket).try_clone()).transpose()?;
-        let steering =
-            copy.map(|socket| Steering { socket, window: Window::new(), origin, wanted: wanted.clone() });
+        let steering = copy.map(|socket| Steering {
+            socket,
+            window: Window::new(),
+            origin,
+            unsent_for: 0.0,
+            wanted: wanted.clone(),
+        });
         let (awake, timer) = (Some(socket), Box::pin(sleep(Duration::ZERO)));
         let pace = (!rest.is_zero()).then(|| Pace::new(rest, origin));
         Ok((Paced { awake, resting: None, pace, timer, wanted, width: 0 }, steering))
@@ -96,7 +111,8 @@ impl AsyncRead for Paced {
             ready!(self.timer.as_mut().poll(context));
         }
         let wanted = self.wanted.width.load(Ordering::Relaxed);
-        if wanted > self.width || (was_resting && wanted > 0) {
+        let stays_open = wanted.min(self.width) == WIDEST_BYTES;
+        if wanted > self.width || (was_resting && wanted > 0 && !stays_open) {
             buffer::resize(&SockRef::from(&*self.wake()?), wanted)?;
             self.width = wanted;
         }

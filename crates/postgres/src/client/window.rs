@@ -5,14 +5,15 @@
 //! carries the time when it was sent, so we can estimate how much is waiting there, and open the window by a little
 //! less. Messages then wait for about one pause between reads and a third of a round trip, whatever the rate and
 //! the distance.
+//!
+//! That wait is worth it only while the stream is behind, so the window is otherwise [left open](Window::relax).
 
 // Times are in seconds, and rates in bytes a second.
 
 /// The window is this share of the bytes that will be waiting when the sender learns that it has opened.
 const SHARE: f64 = 0.75;
-/// The narrowest window. A stream that sends less than this between two reads is never delayed, and that holds up to
-/// about 30,000 small commits a second. Only beyond that does a walsender need the saving.
-const NARROWEST_BYTES: f64 = 32e3;
+/// The narrowest window. A stream that sends less than this between two reads is never delayed.
+const NARROWEST_BYTES: f64 = 16e3;
 /// Half of Linux's largest send buffer. If all of that could be in flight, nothing would wait.
 pub const WIDEST_BYTES: usize = 2_000_000;
 /// A slower stream is taken to be this fast, so that a burst in it waits less.
@@ -29,6 +30,9 @@ const DRIFT: f64 = 0.001;
 const SURPRISE: f64 = 0.005;
 /// The window alone makes a message wait for less than this and a round trip.
 const LATE: f64 = 0.01;
+/// The stream is behind if a commit is this old when it is read. The window is then narrowed for some time.
+const BEHIND: f64 = 0.06;
+const NARROW_FOR: f64 = 5.0;
 
 pub struct Window {
     /// Whether the newest message waited for longer than the window explains, so that a pause would only add to that.
@@ -43,6 +47,7 @@ pub struct Window {
     transit: f64,
     transit_at_probe: f64,
     last_probe: f64,
+    narrow_until: f64,
 }
 
 impl Window {
@@ -56,6 +61,7 @@ impl Window {
             transit: unknown,
             transit_at_probe: unknown,
             last_probe: 0.0,
+            narrow_until: 0.0,
         }
     }
 
@@ -76,6 +82,18 @@ impl Window {
         let promised = self.bytes - received as f64 / 2.0;
         let wanted = self.rate.max(SLOWEST) * (waiting + round_trip) * SHARE;
         self.bytes = wanted.max(promised).clamp(NARROWEST_BYTES, WIDEST_BYTES as f64);
+        self.bytes as usize
+    }
+
+    /// Opens the window fully, unless the stream has lately been behind. Call it after [`Window::observe`], with how long
+    /// after its commit the newest transaction was sent. Returns the new width.
+    pub fn relax(&mut self, now: f64, unsent_for: f64) -> usize {
+        if unsent_for + (now - self.last_sent - self.transit) > BEHIND {
+            self.narrow_until = now + NARROW_FOR;
+        }
+        if now >= self.narrow_until {
+            self.bytes = WIDEST_BYTES as f64;
+        }
         self.bytes as usize
     }
 }
@@ -129,7 +147,7 @@ mod tests {
             let mut link = Link::new();
             // The last is for an hour, in which a wait that was taken for the transit would add up.
             for (seconds, rate, farther) in
-                [(10, 26e6, 1.0), (10, 45e6, 1.0), (10, 26e6, 3.0), (3600, 26e6, 1.0)]
+                [(10, 13e6, 1.0), (10, 45e6, 1.0), (10, 13e6, 3.0), (3600, 13e6, 1.0)]
             {
                 let (closed, longest, _) = link.run(seconds, rate, cycle * farther);
                 assert!(
@@ -178,12 +196,22 @@ mod tests {
     }
 
     #[test]
+    fn the_window_is_narrow_only_for_a_while_after_the_stream_was_behind() {
+        let mut link = Link::new();
+        let mut is_narrow_after = |seconds, unsent_for| {
+            link.run(seconds, 13e6, 0.002);
+            link.window.relax(link.now, unsent_for) < WIDEST_BYTES
+        };
+        assert!(!is_narrow_after(3, 0.001));
+        assert!(is_narrow_after(2, 1.0) && is_narrow_after(4, 0.001));
+        assert!(!is_narrow_after(2, 0.001));
+    }
+
+    #[test]
     fn a_light_stream_does_not_wait() {
         for cycle in [0.002, 0.01] {
             assert_eq!(Link::new().run(60, 1e6, cycle).0, 0.0);
         }
-        // Nor do 25,000 commits a second from nearby.
-        assert_eq!(Link::new().run(60, 13e6, 0.002).0, 0.0);
     }
 
     #[test]
