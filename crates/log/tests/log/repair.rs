@@ -248,3 +248,18 @@ async fn a_late_answer_from_the_leader_is_not_thrown_away() {
     reader.reach(21).await;
     assert!(started.elapsed() < Duration::from_secs(1));
 }
+
+/// A full serve node leaves the log unread for minutes, in which there are more batches than its process keeps.
+#[tokio::test(start_paused = true)]
+async fn a_reader_that_left_a_long_backlog_of_small_batches_gets_them_all_and_is_then_live() {
+    let (memory, mut writer, mut reader) = pair().await;
+    for _ in 0..700 {
+        (0..100).for_each(|_| writer.publish(1));
+        writer.saved().await.unwrap();
+    }
+    reader.reach(writer.position).await;
+    // The saved log does not answer now, so this can come only by broadcast.
+    memory.medium().electing = true;
+    writer.publish(1);
+    reader.reach(writer.position).await;
+}
