@@ -30,10 +30,8 @@ const DRIFT: f64 = 0.001;
 const SURPRISE: f64 = 0.005;
 /// The window alone makes a message wait for less than this and a round trip.
 const LATE: f64 = 0.01;
-/// The stream is behind if commits are this old when they are read, on average over about `AGE_MEMORY`. The window is then
-/// narrowed for some time.
-const BEHIND: f64 = 0.012;
-const AGE_MEMORY: f64 = 0.2;
+/// The stream is behind if a commit is this old when it is read. The window is then narrowed for some time.
+const BEHIND: f64 = 0.06;
 const NARROW_FOR: f64 = 5.0;
 
 pub struct Window {
@@ -49,9 +47,6 @@ pub struct Window {
     transit: f64,
     transit_at_probe: f64,
     last_probe: f64,
-    /// The average age of commits, and when it was last updated.
-    age: f64,
-    aged_at: f64,
     narrow_until: f64,
 }
 
@@ -66,8 +61,6 @@ impl Window {
             transit: unknown,
             transit_at_probe: unknown,
             last_probe: 0.0,
-            age: 0.0,
-            aged_at: 0.0,
             narrow_until: 0.0,
         }
     }
@@ -95,9 +88,7 @@ impl Window {
     /// Opens the window fully, unless the stream has lately been behind. Call it after [`Window::observe`], with how long
     /// after its commit the newest transaction was sent. Returns the new width.
     pub fn relax(&mut self, now: f64, unsent_for: f64) -> usize {
-        let weight = ((now - std::mem::replace(&mut self.aged_at, now)) / AGE_MEMORY).min(1.0);
-        self.age += (unsent_for.max(0.0) + (now - self.last_sent - self.transit) - self.age) * weight;
-        if self.age > BEHIND {
+        if unsent_for + (now - self.last_sent - self.transit) > BEHIND {
             self.narrow_until = now + NARROW_FOR;
         }
         if now >= self.narrow_until {
