@@ -137,8 +137,7 @@ impl Database {
     /// One task of each project that has any. Writes go on meanwhile.
     pub fn scan_projects_of_tasks(&self) -> [sv_ports::FillPart; 2] {
         let (world, visible_through) = (&self.load.world, self.inner.lock().head());
-        let task_of =
-            |project| self.inner.lock().state.tasks(kestrel::model::state::By::Project, project).pop();
+        let task_of = |project| self.inner.lock().state.a_task_of(project);
         let rows = (0..world.project_count())
             .filter_map(task_of)
             .map(|task| Record::Task(task).row(world))

@@ -194,6 +194,13 @@ impl<'a> State<'a> {
         ids.into_iter().filter_map(|id| self.task(id)).filter(|task| by.key(task) == Some(key)).collect()
     }
 
+    /// Any one of a project's tasks, without making the others.
+    pub fn a_task_of(&self, project: u32) -> Option<Task> {
+        let arrived = self.arrived.get(&(By::Project, project)).into_iter().flatten().copied();
+        let ids = self.world.task_ids(project).chain(arrived);
+        ids.filter_map(|id| self.task(id)).find(|task| task.project == project)
+    }
+
     pub fn holds(&self, link: Link) -> bool {
         match link {
             Link::Member { team, user } => self.teams_of_user.get(user).contains(&team),
