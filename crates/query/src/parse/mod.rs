@@ -6,7 +6,6 @@
 
 mod expression;
 mod functions;
-mod known_texts;
 mod lexer;
 mod order_by;
 mod refusals;
@@ -128,7 +127,8 @@ pub fn columns(text: &str) -> Checked<BTreeSet<String>> {
 /// Parses a filter, and adds the tables that it names to `tables`.
 pub fn filter(text: &str, shape: &Shape, tables: &mut Vec<TableName>) -> Result<Node, QueryError> {
     let mut converter = Converter::new(shape, tables);
-    let node = known_texts::syntax(text).and_then(|expr| converter.node(expr));
+    let syntax = tokens::split(text).and_then(tokens::screened).and_then(expression_of);
+    let node = syntax.and_then(|expr| converter.node(expr));
     node.map_err(QueryError::about(converter.at_fault))
 }
 
