@@ -105,6 +105,11 @@ export interface Query<T = Row> extends Snapshot<T> {
   readonly ready: Promise<void>
   /** Calls the listener after each change of `snapshot`. Returns a function that removes it. */
   subscribe(listener: (snapshot: Snapshot<T>) => void): () => void
+  /**
+   * Raises the query's `limit` to this, and downloads only the new rows. It keeps its present rows, live, until the
+   * promise resolves, and also if that rejects. Its `key` changes with its limit.
+   */
+  grow(limit: number): Promise<void>
   close(): void
 }
 

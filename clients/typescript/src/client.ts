@@ -52,6 +52,7 @@ export class LiveClient implements Client {
     this.#host = {
       core: this.#core,
       results: new Results(this.#core.state, options.parsers ?? {}),
+      open: (key, raw, patience) => this.#open(key, raw, patience),
       release: (query, keep) => this.#release(query, keep),
       call: (listeners, argument) => this.#call(listeners, argument),
     }
@@ -181,7 +182,7 @@ export class LiveClient implements Client {
     this.#queries.delete(query)
     this.#device?.changed()
     this.#setHold(this.#held)
-    if (--this.#uses.get(query.key)!.count === 0) this.#closeIn(query.key, keep)
+    if (--this.#uses.get(query.heldKey)!.count === 0) this.#closeIn(query.heldKey, keep)
   }
 
   #closeIn(key: QueryKey, time: number) {

@@ -2,7 +2,7 @@
 
 import { QueryError, type Transport } from "./api.js"
 import type { Fetch } from "./pages.js"
-import type { ClientFrame, NodeFrame, OpenFrame } from "./protocol.js"
+import type { ClientFrame, NodeFrame, OpenFrame, PageFrame } from "./protocol.js"
 import { backOff, type Timer } from "./timing.js"
 import { type Link, type LinkEvents, openPost, openWebSocket } from "./transports.js"
 
@@ -19,7 +19,7 @@ export interface ConnectionEvents {
   prepare(): Promise<void>
   /** The frames that open a link. There are none if there is nothing to follow. */
   opening(): OpenFrame[]
-  frame(frame: NodeFrame): void
+  frame(frame: NodeFrame | PageFrame): void
   /** No more frames of the link will come. */
   disconnected(isPlanned: boolean): void
   rejected(error: QueryError): void
@@ -62,6 +62,8 @@ export class Connection {
   /** Whether the link lacks a frame that it could not send. */
   #isOutdated = false
   #isClosed = false
+  /** Whether the link takes shapes that have no rows yet. */
+  canOpen = false
 
   constructor(options: ConnectionOptions, events: ConnectionEvents) {
     this.#options = options
@@ -89,7 +91,7 @@ export class Connection {
     clearTimeout(this.#timer)
     clearTimeout(this.#reopening)
     this.#link = this.#timer = this.#reopening = undefined
-    this.#isSettled = this.#isOutdated = false
+    this.#isSettled = this.#isOutdated = this.canOpen = false
     this.#attempt++
     link?.close()
     this.#events.disconnected(isPlanned)
@@ -146,6 +148,7 @@ export class Connection {
     if (frame.type === "closed") {
       return this.#lose(frame.code === FRAME_TOO_LONG ? new QueryError(frame.reason, 413) : undefined)
     }
+    if (frame.type === "opened") this.canOpen = this.#isWebSocket && frame.opens === true
     if (frame.type === "opened") this.#silence = frame.heartbeat + Math.max(frame.heartbeat / 2, MIN_LATENESS)
     if (frame.type === "checkpoint") {
       // A link's first checkpoint may only repeat the cursor, with the large frame still to come.

@@ -11,6 +11,7 @@
 
 import { QueryError, type Status } from "./api.js"
 import type { Column, Delta, QueryKey, ResumeToken, RowKey, SavedQuery, Table } from "./delta.js"
+import { seedOf } from "./growth.js"
 import { isPersonal, isProxied } from "./keys.js"
 import type { CheckpointFrame, Cursor, EndedFrame, Message, NodeFrame, Schema } from "./protocol.js"
 import { describe, isTransient, MAX_SHAPES, refusesOffset } from "./protocol.js"
@@ -81,7 +82,15 @@ export interface Entry {
 
 export type Effect =
   /** Asks for a page, after a wait that grows with `failures`. It is answered by `page` or `refused`. */
-  | { type: "fetch"; id: number; query: QueryKey; handle?: string; offset: string; failures: number }
+  | {
+      type: "fetch"
+      id: number
+      query: QueryKey
+      handle?: string
+      offset: string
+      growsFrom?: number
+      failures: number
+    }
   | ({ type: "add" } & Entry)
   /** The life has ended. */
   | { type: "end"; id: number; isOnChannel: boolean }
@@ -110,6 +119,8 @@ interface Life {
   isWhole: boolean
   /** What all its sort keys begin with. Only such keys can be compared. */
   order?: string
+  /** Until its first page, its rows, handle and offset are those of the same window with this smaller limit. */
+  growsFrom?: number
 }
 
 interface QueryRecord {
@@ -256,7 +267,8 @@ export class Core {
     if (this.#queries.get(key)?.life) return
     const query = { key, failures: 0 }
     this.#queries.set(key, query)
-    this.#begin(query)
+    const seed = seedOf(key, this.state)
+    this.#begin(query, seed && { ...seed, order: orderOf(seed.edits.values().next().value?.sortKey) })
   }
 
   #close(key: QueryKey) {
@@ -298,10 +310,10 @@ export class Core {
   }
 
   /** Starts a first sync. A 409's `handle` makes its URL one that no cache has a stale answer to. */
-  #begin(query: QueryRecord, handle?: string) {
+  #begin(query: QueryRecord, start?: Partial<Life>) {
     this.#end(query)
     if (!this.#isRestored) return
-    if (this.#lives.size < MAX_SHAPES) this.#fetch(Object.assign(this.#newLife(query), { handle }))
+    if (this.#lives.size < MAX_SHAPES) this.#fetch(Object.assign(this.#newLife(query), start))
     else this.#fail(query, new QueryError("a client can have at most 1,000 queries: close some, or use two", 400))
   }
 
@@ -320,9 +332,9 @@ export class Core {
   }
 
   #fetch(life: Life) {
-    const { id, query, handle, offset } = life
+    const { id, query, handle, offset, growsFrom } = life
     ;[life.stage, life.aside] = ["fetching", []]
-    this.#effects.push({ type: "fetch", id, query: query.key, handle, offset, failures: query.failures })
+    this.#effects.push({ type: "fetch", id, query: query.key, handle, offset, growsFrom, failures: query.failures })
   }
 
   #takePage(life: Life, { handle, offset, schema, messages, isUpToDate }: Page) {
@@ -330,7 +342,7 @@ export class Core {
     const columns = Object.entries(schema).map(([name, { type, dims, pk_index }]) => {
       return { name, type, isArray: Boolean(dims), keyIndex: pk_index }
     })
-    Object.assign(life, { handle, offset, columns })
+    Object.assign(life, { handle, offset, columns, growsFrom: undefined })
     applyMessages(life, messages)
     if (isUpToDate) {
       life.stage = "joining"
@@ -361,7 +373,7 @@ export class Core {
   }
 
   #refetch(query: QueryRecord, handle?: string) {
-    this.#begin(query, handle)
+    this.#begin(query, { handle })
     query.failures++
   }
 

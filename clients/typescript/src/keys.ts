@@ -17,6 +17,14 @@ export const isPersonal = (key: QueryKey): boolean => isProxied(key) || key.star
 /** The proxy's URL, or else a path on the engine. */
 export const urlOf = (key: QueryKey): string => (isProxied(key) ? key.slice(PROXY.length) : key)
 
+const LIMIT = /&limit=(\d+)$/
+
+/** A window's limit, unless a proxy decides it. */
+export const limitOf = (key: QueryKey): number | undefined =>
+  isProxied(key) ? undefined : Number(LIMIT.exec(key)?.[1]) || undefined
+
+export const withLimit = (key: QueryKey, limit: number): QueryKey => key.replace(LIMIT, `&limit=${limit}`)
+
 export function withParameters(url: string, parameters: Record<string, string | undefined>): string {
   const given = Object.entries(parameters).filter((pair): pair is [string, string] => pair[1] !== undefined)
   return given.length > 0 ? `${url}${url.includes("?") ? "&" : "?"}${new URLSearchParams(given)}` : url

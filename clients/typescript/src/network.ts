@@ -5,6 +5,7 @@ import { Connection } from "./connection.js"
 import type { Core, Effect, Entry, Event } from "./core.js"
 import type { QueryKey } from "./delta.js"
 import { isPersonal, isProxied, urlOf, withParameters } from "./keys.js"
+import { Openings } from "./openings.js"
 import { type Answer, ask, type Fetch, refusal } from "./pages.js"
 import { isTransient, openFrames, type ShapeEntry } from "./protocol.js"
 import { backOff, sleep, type Timer } from "./timing.js"
@@ -42,6 +43,7 @@ export class Network {
   readonly #dispatch: (event: Event) => void
   readonly #connection: Connection
   readonly #lives = new Map<number, Requests>()
+  readonly #openings = new Openings()
   readonly #closed = new AbortController()
 
   constructor(
@@ -84,13 +86,19 @@ export class Network {
           )
         },
         frame: (frame) => {
+          if (frame.type === "page")
+            return dispatch({ type: "page", id: frame.id, page: { ...frame, isUpToDate: true } })
+          if (frame.type === "ended" && this.#openings.refuse(frame.id, frame.status)) return
           if (frame.type === "checkpoint") {
             identify()
             this.token.checkUser()
           }
           dispatch(frame)
         },
-        disconnected: (isPlanned) => dispatch({ type: "disconnected", isPlanned }),
+        disconnected: (isPlanned) => {
+          this.#openings.refuseAll()
+          dispatch({ type: "disconnected", isPlanned })
+        },
         rejected: (error) => dispatch({ type: "rejected", error }),
       },
     )
@@ -101,12 +109,13 @@ export class Network {
     if (effect.type === "fetch") {
       void this.#fetchPage(effect)
     } else if (effect.type === "add") {
-      this.#connection.send({ type: "add", ...this.#shapeOf(effect) })
+      if (!this.#openings.finish(effect.id)) this.#connection.send({ type: "add", ...this.#shapeOf(effect) })
       this.#connection.start()
     } else if (effect.type === "end") {
+      const isOnChannel = this.#openings.finish(effect.id) || effect.isOnChannel
       this.#forget(effect.id)
       if (this.#lives.size === 0) this.#connection.stop()
-      else if (effect.isOnChannel) this.#connection.send({ type: "remove", id: effect.id })
+      else if (isOnChannel) this.#connection.send({ type: "remove", id: effect.id })
     } else if (effect.type === "reconnect") {
       this.#connection.retry()
     } else if (effect.type === "renew") {
@@ -180,17 +189,35 @@ export class Network {
     await Promise.race([Promise.all(due.map((life) => this.#renew(life))), sleep(TICKET_PATIENCE, this.#closed.signal)])
   }
 
-  async #fetchPage({ failures, handle, offset, ...entry }: Extract<Effect, { type: "fetch" }>) {
+  async #fetchPage({ failures, handle, offset, growsFrom, ...entry }: Extract<Effect, { type: "fetch" }>) {
     const life = this.#requestsOf(entry)
     if (failures > 0) await sleep((life.retryAfter ?? 0) + backOff(failures), life.ended.signal)
     // A cache may hold a stale first page, or one that was cut short.
     const buster = failures > 1 && offset === "-1" ? Math.random().toString(36).slice(2) : undefined
-    const answer = await this.#ask(life, { offset, handle, "cache-buster": buster }, failures > 0)
-    if (answer) this.#dispatch(answer.event)
+    const place = { offset, handle, grows_from: growsFrom?.toString(), "cache-buster": buster }
+    const askHttp = async (divert?: () => boolean) => {
+      const answer = await this.#ask(life, place, failures > 0, divert)
+      if (answer) this.#dispatch(answer.event)
+    }
+    await askHttp(() => failures === 0 && !handle && this.#openOnChannel(life, () => void askHttp()))
   }
 
-  /** Returns nothing if the life has ended before the request could be made, or if the app has refreshed since. */
-  async #ask(life: Requests, place: Record<string, string | undefined>, isRetry: boolean): Promise<Answer | undefined> {
+  /** Returns whether the channel has been asked for the first sync. */
+  #openOnChannel({ id, query }: Requests, askHttp: () => void): boolean {
+    if (!this.#connection.canOpen || !this.#openings.suits(query)) return false
+    const token = isPersonal(query) ? (this.token.text ?? "") : undefined
+    this.#openings.begin(id, query, askHttp)
+    this.#connection.send({ type: "add", id, url: this.#pathOf(query), token, offset: "-1" })
+    return true
+  }
+
+  /** Returns nothing if the life has ended before the request could be made, `divert` has taken it, or the app has refreshed since. */
+  async #ask(
+    life: Requests,
+    place: Record<string, string | undefined>,
+    isRetry: boolean,
+    divert?: () => boolean,
+  ): Promise<Answer | undefined> {
     const { id, query, patience, ended, refreshes } = life
     const init: RequestInit = isRetry ? { cache: "reload" } : {}
     if (isPersonal(query)) {
@@ -202,7 +229,7 @@ export class Network {
       if (failure) return refusal(id, 503, `there is no token: ${failure.error}`)
       if (this.token.text) init.headers = { authorization: `Bearer ${this.token.text}` }
     }
-    if (ended.signal.aborted) return
+    if (ended.signal.aborted || divert?.()) return
     const url = withParameters((isProxied(query) ? "" : this.#url) + this.#pathOf(query), place)
     if (!this.#hasOwnFetch && !resolve(url)) return refusal(id, 400, `${urlOf(query)} is not a whole URL`)
     const answer = await ask(this.#fetch, { id, query, url, init, patience, signal: ended.signal })

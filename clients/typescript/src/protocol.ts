@@ -16,7 +16,7 @@ export interface ShapeEntry {
   id: number
   url?: string
   token?: string
-  handle: string
+  handle?: string
   offset?: string
 }
 
@@ -51,12 +51,22 @@ export interface EndedFrame {
 }
 
 export type NodeFrame =
-  | { type: "opened"; heartbeat: number }
+  | { type: "opened"; heartbeat: number; opens?: boolean }
   | { type: "changes"; id: number; messages: Message[] }
   | CheckpointFrame
   | EndedFrame
   | { type: "heartbeat" }
   | { type: "closed"; code: number; reason: string }
+
+/** The whole first sync of a shape that was added with the offset -1. */
+export interface PageFrame {
+  type: "page"
+  id: number
+  handle: string
+  offset: string
+  schema: Schema
+  messages: Message[]
+}
 
 export const MAX_SHAPES = 1000
 

@@ -3,6 +3,7 @@
 import type { Query, Row, Snapshot } from "./api.js"
 import type { Core } from "./core.js"
 import type { QueryKey } from "./delta.js"
+import { limitOf, withLimit } from "./keys.js"
 import type { Results, Rows } from "./results.js"
 
 const NO_ROWS: Rows = { rows: Object.freeze([]), keys: Object.freeze([]), sources: [] }
@@ -10,12 +11,15 @@ const NO_ROWS: Rows = { rows: Object.freeze([]), keys: Object.freeze([]), source
 export interface Host {
   core: Core
   results: Results
+  open(key: QueryKey, isRaw: boolean, patience: number): LiveQuery
   release(query: LiveQuery, keep?: number): void
   call<Argument>(listeners: Set<(argument: Argument) => void>, argument: Argument): void
 }
 
 export class LiveQuery implements Query {
-  readonly key: QueryKey
+  #key: QueryKey
+  /** The larger windows that it is growing into. */
+  readonly #larger = new Set<LiveQuery>()
   readonly patience: number
   readonly #host: Host
   readonly #isRaw: boolean
@@ -31,11 +35,44 @@ export class LiveQuery implements Query {
 
   constructor(host: Host, key: QueryKey, isRaw: boolean, patience: number) {
     this.patience = patience
-    this.key = key
+    this.#key = key
     this.#host = host
     this.#isRaw = isRaw
     if (host.core.status(key) === "error") this.#formerError = host.core.error(key)
     this.#told = this.#summary()
+  }
+
+  /** It is that of a larger window as soon as that is published, and so before any listener is called. */
+  get key(): QueryKey {
+    let key = this.#key
+    for (const larger of this.#larger) {
+      if (this.#host.core.state.results.has(larger.#key) && limitOf(larger.#key)! > limitOf(key)!) key = larger.#key
+    }
+    return key
+  }
+
+  /** The key that it keeps open, which lags behind `key` while it grows. */
+  get heldKey(): QueryKey {
+    return this.#key
+  }
+
+  async grow(limit: number): Promise<void> {
+    const present = limitOf(this.key)
+    if (!present) throw new TypeError("only a query that has its own `orderBy` and `limit` can grow")
+    if (!Number.isSafeInteger(limit) || limit < present) {
+      throw new RangeError(`\`grow\` takes the new limit, which is a whole number of at least ${present}`)
+    }
+    if (this.#closed || limit === present) return this.ready
+    const larger = this.#host.open(withLimit(this.key, limit), this.#isRaw, this.patience)
+    this.#larger.add(larger)
+    try {
+      await larger.ready
+      if (!this.#closed && this.key === larger.#key) [this.#key, larger.#key] = [larger.#key, this.#key]
+    } finally {
+      this.#larger.delete(larger)
+      larger.end(0)
+      this.notify()
+    }
   }
 
   get status() {
@@ -106,6 +143,7 @@ export class LiveQuery implements Query {
     this.#snapshot = undefined
     this.#listeners.clear()
     this.#settle()
+    for (const larger of this.#larger) larger.end(keep)
     this.#host.release(this, keep)
   }
 

@@ -1,7 +1,8 @@
 // Collections of TanStack DB that follow queries, and change together. docs/adapters.md is the manual.
 
 import { type BaseCollectionConfig, type CollectionConfig, createCollection, type SyncConfig } from "@tanstack/db"
-import type { Client, NamedQuery, ProxiedQuery, Query, Row, Snapshot, TableQuery } from "./api.js"
+import type { Client, NamedQuery, Narrowing, ProxiedQuery, Row, Snapshot, TableQuery } from "./api.js"
+import { Demands } from "./tanstack/demands.js"
 
 type Key = string | number
 
@@ -12,7 +13,8 @@ export interface SharedviewCollectionConfig<T extends object, TKey extends Key>
   query: string | ProxiedQuery | TableQuery
   /** A named shape's `request` values. */
   params?: NamedQuery["params"]
-  syncMode?: "eager"
+  /** On demand, it holds only the rows that its live queries ask for. That needs a named shape. */
+  syncMode?: "eager" | "on-demand"
 }
 
 /** Returns the options for `createCollection`. The query is open while the collection syncs. */
@@ -20,51 +22,67 @@ export function sharedviewCollectionOptions<T extends object = Row, TKey extends
   config: SharedviewCollectionConfig<T, TKey>,
 ): CollectionConfig<T, TKey> & { schema?: never } {
   const { client, query: what, params, ...options } = config
-  if (options.syncMode !== undefined && options.syncMode !== "eager") {
+  const isOnDemand = options.syncMode === "on-demand"
+  if (isOnDemand ? typeof what !== "string" : (options.syncMode ?? "eager") !== "eager") {
     throw new Error(
-      `syncMode "${options.syncMode}" is not supported: a collection holds all of its query's rows. ` +
-        "Leave syncMode out, and narrow the query by its params, or give it a limit.",
+      `syncMode "${options.syncMode}" is not supported here: it is "eager", or "on-demand" with a named shape`,
     )
   }
   // A collection that is ready cannot be loading again, so it must keep its rows through a refetch of any length.
   const patience = Number.POSITIVE_INFINITY
-  const open = () =>
-    typeof what === "string" ? client.query<T>(what, { params, patience }) : client.query<T>({ ...what, patience })
+  const open = (narrowing?: Narrowing) =>
+    typeof what === "string"
+      ? client.query<T>(what, { params, patience, ...narrowing })
+      : client.query<T>({ ...what, patience })
   const sync: SyncConfig<T, TKey>["sync"] = (target) => {
     const group = groups.get(client) ?? new Group(client)
     groups.set(client, group)
-    return group.add(new Copy(open(), target, options.getKey))
+    const demands = new Demands(client, open, isOnDemand)
+    const cleanup = group.add(new Copy(demands, target, options.getKey))
+    if (!isOnDemand) return cleanup
+    return {
+      cleanup,
+      loadSubset: (request) => demands.load(request),
+      unloadSubset: (request) => demands.unload(request),
+    }
   }
-  return { ...options, sync: { sync, rowUpdateMode: "full" } }
+  // With any other order of strings, which timestamps are too, TanStack DB follows a page by asking for every row.
+  const defaults = isOnDemand ? { defaultStringCollation: { stringSort: "lexical" as const } } : {}
+  return { ...defaults, ...options, sync: { sync, rowUpdateMode: "full" } }
 }
 
 type Target<T extends object, TKey extends Key> = Parameters<SyncConfig<T, TKey>["sync"]>[0]
 
-/** Keeps one collection equal to one query. */
+/** Keeps one collection equal to its queries. */
 class Copy<T extends object, TKey extends Key> {
   #rows = new Map<TKey, T>()
-  #copied?: Snapshot<T>
+  #copied: Snapshot<T>[] = []
   #error?: Error
   #isReady = false
 
   constructor(
-    readonly query: Query<T>,
+    readonly demands: Demands<T>,
     private readonly target: Target<T, TKey>,
     private readonly getKey: (row: T) => TKey,
   ) {}
 
   get isStale(): boolean {
-    return this.#copied !== this.query.snapshot
+    const { snapshots } = this.demands
+    return snapshots.length !== this.#copied.length || snapshots.some((it, index) => it !== this.#copied[index])
   }
 
   copyRows(): void {
-    const { snapshot } = this.query
+    const { snapshots, error } = this.demands
     const [before, after] = [this.#rows, new Map<TKey, T>()]
-    this.#copied = snapshot
-    this.#error = snapshot.status === "error" ? snapshot.error : undefined
+    this.#copied = snapshots
+    this.#error = error
     try {
-      for (const row of snapshot.rows) after.set(this.getKey(row), row)
-      if (after.size < snapshot.rows.length) throw new Error("getKey gives two rows one key: use the whole primary key")
+      for (const row of snapshots.flatMap(({ rows }) => rows)) {
+        const key = this.getKey(row)
+        // Queries that have the same row share its object.
+        if ((after.get(key) ?? row) !== row) throw new Error("getKey gives two rows one key: use the whole primary key")
+        after.set(key, row)
+      }
     } catch (error) {
       this.#error = error as Error
       after.clear()
@@ -88,7 +106,7 @@ class Copy<T extends object, TKey extends Key> {
 
   /** It follows the rows, since a live query whose source has failed no longer takes changes, and would keep them. */
   copyStatus(): void {
-    const isLoading = this.#copied?.status === "loading"
+    const { isLoading } = this.demands
     const error = this.#error ?? (isLoading && this.#isReady ? new Error(WITHDRAWN) : undefined)
     this.#isReady = !error && !isLoading
     const { status } = this.target.collection
@@ -100,7 +118,9 @@ class Copy<T extends object, TKey extends Key> {
 const WITHDRAWN =
   "the rows were withdrawn, as when the user changes. The collection is ready again when they have loaded."
 
-type AnyCopy = Pick<Copy<object, Key>, "isStale" | "copyRows" | "copyStatus"> & { readonly query: Query<unknown> }
+type AnyCopy = Pick<Copy<object, Key>, "isStale" | "copyRows" | "copyStatus"> & {
+  readonly demands: Pick<Demands<unknown>, "onChange" | "close">
+}
 
 const groups = new WeakMap<Client, Group>()
 
@@ -116,12 +136,11 @@ class Group {
   /** Returns the function that ends it. */
   add(copy: AnyCopy): () => void {
     this.#copies.add(copy)
-    const unsubscribe = copy.query.subscribe(() => this.#update())
+    copy.demands.onChange = () => this.#update()
     this.#update()
     return () => {
       this.#copies.delete(copy)
-      unsubscribe()
-      copy.query.close()
+      copy.demands.close()
     }
   }
 

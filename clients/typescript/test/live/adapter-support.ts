@@ -7,6 +7,7 @@ import { createElement, type ReactNode, StrictMode } from "react"
 import WebSocket from "ws"
 import { type Client, type ClientOptions, createClient } from "../../src/index.js"
 import { ClientProvider } from "../../src/react.js"
+import { isPage } from "./frames.js"
 import { setting, token } from "./support.js"
 
 /** One client's connections. */
@@ -20,6 +21,7 @@ export class Link {
 
   connect(options: Partial<ClientOptions> = {}): Client {
     const sockets = this.#sockets
+    const count = (frame: unknown) => isPage(frame) && this.firstSyncs++
     return createClient({
       url: setting.url,
       token: () => token("1"),
@@ -27,7 +29,7 @@ export class Link {
       WebSocket: class extends WebSocket {
         constructor(url: string) {
           super(url)
-          sockets.add(this)
+          sockets.add(this.on("message", count))
         }
       },
       fetch: async (url, init) => {

@@ -218,9 +218,12 @@ for (const [version, db] of Object.entries(tanstacks)) {
       assert.equal(ids(cards.toArray), "0,2,4,6")
     })
 
-    test("on-demand mode, and a key that is not unique, are refused", async (t) => {
+    test("progressive mode, and a key that is not unique, are refused", async (t) => {
       const { client } = connect(t)
-      assert.throws(() => collection(client, "cards", { syncMode: "on-demand" as "eager" }), /not supported.*params/)
+      assert.throws(
+        () => collection(client, "cards", { syncMode: "progressive" as "eager" }),
+        /not supported.*on-demand/,
+      )
       const cards = collection(client, "cards", { getKey: (row) => row.board as number })
       await assert.rejects(cards.preload(), /two rows one key/)
     })

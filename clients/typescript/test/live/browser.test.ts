@@ -9,6 +9,7 @@ import { test } from "node:test"
 import { setTimeout as sleep } from "node:timers/promises"
 import { build } from "esbuild"
 import { chromium } from "playwright-core"
+import { isPage } from "./frames.js"
 import type { Options, Page } from "./page.js"
 import { setting, source, until } from "./support.js"
 
@@ -66,6 +67,7 @@ test("no page is ever torn, and none refetches", async (t) => {
     page.on("pageerror", (error) => errors.push(error))
     page.on("websocket", () => seen.sockets++)
     page.on("response", (response) => response.ok() && response.url().includes("offset=-1") && seen.firstSyncs++)
+    page.on("websocket", (socket) => socket.on("framereceived", ({ payload }) => isPage(payload) && seen.firstSyncs++))
     await page.goto(site)
     await page.evaluate((options) => (window as unknown as Page).start(options), { url, secret, ...options })
     const report = () => page.evaluate(() => (window as unknown as Page).report)

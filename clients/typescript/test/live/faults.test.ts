@@ -8,6 +8,7 @@ import { Shape, ShapeStream } from "@electric-sql/client"
 import WebSocket from "ws"
 import { type Client, type ClientOptions, createClient, DeltaSum, type Query } from "../../src/index.js"
 import { MemoryStore, resultsIn, seeded } from "../helpers.js"
+import { isPage } from "./frames.js"
 import { Oracle, setting, source, startProxy, token, until } from "./support.js"
 
 const { url, secret, serves, stores } = setting
@@ -68,10 +69,13 @@ class App {
   #start(names: Name[]) {
     const who = `${this.name} ${this.#openings++}`
     const [links, route] = [this.#links, this.route]
+    const count = (frame: unknown) =>
+      isPage(frame) && this.firstSyncs.push(`/${/"public","(\w+)"/.exec(`${frame}`)?.[1]}`)
     class Socket extends WebSocket {
       constructor(address: string) {
         super(route(address))
         links.add(() => this.terminate())
+        this.on("message", count)
       }
     }
     const fetch = (address: string, init: RequestInit) => this.#fetch(route(address), init)

@@ -8,6 +8,7 @@ import { after, test } from "node:test"
 import { setTimeout as sleep } from "node:timers/promises"
 import { chromium } from "playwright-core"
 import { seeded } from "../helpers.js"
+import { isPage } from "./frames.js"
 import { serve } from "./site.js"
 import { Oracle, setting, source, token, until } from "./support.js"
 import type { Seen, TabsPage } from "./tabs-page.js"
@@ -87,6 +88,7 @@ async function newTab(user: string, names: string[]) {
   page.on("requestfailed", (request) => sockets.delete(request))
   page.on("requestfinished", (request) => sockets.delete(request))
   page.on("response", (response) => response.ok() && response.url().includes("offset=-1") && firstSyncs++)
+  page.on("websocket", (socket) => socket.on("framereceived", ({ payload }) => isPage(payload) && firstSyncs++))
   await page.goto(`${site}/?${new URLSearchParams({ url, token: token(user), names: names.join() })}`)
   return { user, names, page, sockets, session: await context.newCDPSession(page) }
 }

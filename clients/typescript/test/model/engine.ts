@@ -212,7 +212,7 @@ export class Link {
     const shape = this.engine.authorize(url, token)
     if (!shape) return this.endShape(id, 401)
     const at = Number(offset?.split(":")[1] ?? cursor)
-    this.members.set(id, { ...shape, url, handle, at, isResuming: offset === undefined, hasJoined: false })
+    this.members.set(id, { ...shape, url, handle: handle!, at, isResuming: offset === undefined, hasJoined: false })
   }
 
   /**
