@@ -69,6 +69,8 @@ pub struct Run {
     retention: Option<Duration>,
     clients: Running,
     queries: Vec<Arc<Query>>,
+    /// How many clients there were before any channel. Only they may narrow their shapes.
+    first_clients: usize,
 }
 
 impl Run {
@@ -81,6 +83,7 @@ impl Run {
             (Running::start(&world, Place::Clients), queries(&mut random, has_revisions));
         let (audience, machines, running, suffering, backups, snapshot, lost_copies) = Default::default();
         Run {
+            first_clients: 0,
             world,
             random,
             audience,
@@ -147,18 +150,18 @@ impl Run {
     fn client(&self, number: usize) -> Client {
         let (world, audience, query) =
             (self.world.clone(), self.audience.clone(), self.queries[number].clone());
-        let (shape, random) = (query.shape(number).into(), world.dice());
+        let narrows = number < self.first_clients && number % 3 == 1 && !query.has_two_keys();
+        let shape = if narrows { query.narrowed_shape(number) } else { query.shape(number) };
+        let (shape, random) = (shape.into(), world.dice());
         let (offset, refetched, rows) = Default::default();
         Client { world, audience, number, query, shape, random, offset, refetched, rows }
     }
 
     fn start_clients(&mut self) {
+        self.first_clients = self.queries.len();
         for number in 0..self.queries.len() {
             self.audience.lock().places.push(None);
-            let mut client = self.client(number);
-            if number % 3 == 1 && !client.query.has_two_keys() {
-                client.shape = client.query.narrowed_shape(number).into();
-            }
+            let client = self.client(number);
             let arrival = (8 * SECOND).mul_f64(self.random.random::<f64>().powi(3));
             self.clients.process.handle.spawn(async move {
                 tokio::time::sleep(arrival).await;
