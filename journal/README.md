@@ -125,5 +125,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 
 - [The baseline](baseline.md): the first commit that did the whole job, against which later ones are measured.
 - [Beside Zero](peer.md): huge pages were 45% of our memory, and the first load flattered us.
+- [Narrowing a named shape](narrowing.md): how a client's filter is kept from hidden rows, which of its keys may be used, and how a window grows.
+- [Opening a query](opening-a-query.md): one frame halves the cost, and first syncs share their encoded rows by content.
 - [Late seconds](late-seconds.md): the latency gate was missed for a TCP window that never closed and for too many threads, and not for the disk.
 - [The fleet](fleet.md): on 52 machines the limit was packets, not cores or the log. Bundling them let 1.5 million clients pass.
