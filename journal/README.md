@@ -23,6 +23,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 ## Ingest and the log
 
 - [The engine waits for one lock at a time](lock-order.md): six places where it could get a migration cancelled, and the harms that cannot be closed.
+- [The waits before the log](waits.md): the poll of the catalog cost more than the batch interval, and what removing each costs in CPU.
 - [Batching in proportion to load](pacing.md): a lone commit waits for nothing, and only the source gathers commits.
 - [Transactions in progress](streaming.md): their blocks wait in a file, and the commit log says which savepoints were rolled back, because the stream does not always.
 - [Wide rows](wide-rows.md): a wide column is left out of the log while no query uses it, and an update that leaves one alone logs it once.
