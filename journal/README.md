@@ -59,6 +59,8 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [The gaps in the language](language.md): `CASE`, row comparisons and subqueries as values are rewritten into terms that already have access paths.
 - [Revising access paths](revisions.md): a handle names its paths by a hash, and a client changes over between two transactions.
 - [Views](views.md): one for each key with its versions, and no stored result for any subscriber.
+- [Moves that do without the store](moves-without-the-store.md): a directory of the groups that have rows, and the smaller side of a join in memory.
+- [Deciding once](deciding-once.md): routing proves what each subscription used to probe for, and plans share their sifting.
 - [Catch-up and moves](catch-up.md): any stretch of a stream can be pulled from the store, and live delivery is a short cut. The next entry replaces it.
 - [One evaluator](evaluator.md): a batch's work is done once for each plan, waiting is by view, and every join works from its smaller side.
 - [Derived keys](derived-keys.md): ranges, prefixes, arrays and jsonb are all equality lookups, and a route is chosen apart from the access path.
