@@ -327,7 +327,10 @@ impl Cohort {
     fn ask(&self, worker: &mut Worker, reading: &Reading, groups: Arc<[Group]>, after: Option<Cursor>) {
         let want = Want::Changes { after: reading.reach.span.after, through: reading.reach.span.through };
         let (limit_bytes, priority) = (reading.page_bytes, self.priority);
-        worker.read(self.task, ReadRequest { groups, want, after, limit_bytes, priority, asker: None });
+        worker.read(
+            self.task,
+            ReadRequest { groups, want, after, limit_bytes, priority, asker: None, filter: None },
+        );
     }
 
     fn locate(

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sv_model::{Batch, Checkpoint, Cursor, Epoch, Group, Page, Position, Priority, Row, Want};
-use sv_query::{EvalError, Params, Plan};
+use sv_query::{EvalError, Filter, Params, Plan};
 
 use crate::caches::{FetchId, Fetched};
 use crate::event::Event;
@@ -142,6 +142,8 @@ pub struct ReadRequest {
     pub priority: Priority,
     /// The subscription whose first sync or catch-up alone caused the read, if there is one.
     pub asker: Option<SubscriptionId>,
+    /// The store may leave out the rows that this rejects.
+    pub filter: Option<Arc<Filter>>,
 }
 
 /// Why a read failed, as far as that changes what the engine does next.

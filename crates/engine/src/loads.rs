@@ -114,7 +114,7 @@ impl Load {
             Lack::History(Span { after, through }) => (Want::Changes { after, through }, self.asker.priority),
         };
         let (groups, asker) = (self.groups.clone(), self.asker.subscription);
-        ReadRequest { groups, want, after, limit_bytes: self.page_bytes, priority, asker }
+        ReadRequest { groups, want, after, limit_bytes: self.page_bytes, priority, asker, filter: None }
     }
 
     /// Takes in a page, and returns where the next one begins.

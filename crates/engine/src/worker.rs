@@ -140,7 +140,10 @@ impl Worker {
         let Some((groups, after)) = scan.next_read() else { return false };
         self.requests.push(Request::Watch(groups.clone()));
         let (want, limit_bytes) = (scan.want(), scan.page_bytes(&shared.tuning));
-        self.read(task, ReadRequest { groups, want, after, limit_bytes, priority, asker: subscription });
+        self.read(
+            task,
+            ReadRequest { groups, want, after, limit_bytes, priority, asker: subscription, filter: None },
+        );
         true
     }
 

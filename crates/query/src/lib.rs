@@ -40,7 +40,7 @@ pub use query::{HOW_TO_PAGE, KeyChoice, Query, QueryError, ReplicaMode, Shape, W
 pub use screen::Screen;
 pub use seek::Seek;
 pub use subset::{Subset, SubsetPlan};
-pub use sv_expr::{Origin, Params, RowMemo, SelectId, Subqueries, might_equal};
+pub use sv_expr::{Filter, Origin, Params, RowMemo, SelectId, Subqueries, might_equal};
 pub use sv_model::EvalError;
 use sv_model::value;
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::Serialize;
-use sv_expr::{Evaluator, Expr, Op, passes};
+use sv_expr::{Evaluator, Expr, Filter, Op, passes};
 use sv_model::{
     Arrangement, ArrangementId, Catalog, ColumnId, Key, KeySpec, Order, Position, Row, Slot, Table, TableId,
 };
@@ -213,6 +213,11 @@ impl Select {
         Evaluator { row, subscription: None, memo: None, allowance: &Allowance::unlimited() }
             .is(&self.fixed, true)
             == Ok(true)
+    }
+
+    /// The conditions of one subscription's filter that a store can test, if there are any.
+    pub fn store_filter(&self, params: &Params) -> Option<Filter> {
+        Filter::of([self.fixed.clone(), self.varying.clone()], &self.reads, params)
     }
 
     /// What a view keeps of a subquery's row, for [`Select::matches_reached`].

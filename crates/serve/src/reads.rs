@@ -78,7 +78,7 @@ impl Reads {
                 return self.running.remove(&read).into_iter().for_each(|(task, ..)| task.abort());
             }
         };
-        let ReadRequest { groups, want, after, limit_bytes, priority, asker } = request;
+        let ReadRequest { groups, want, after, limit_bytes, priority, asker, filter } = request;
         // The engine has ended every subscription that a migration up to here has made wrong.
         let (epoch, heard, incarnation) =
             (engine.epoch(), engine.mark().frontier(), engine.catalog().lineage.current());
@@ -101,7 +101,7 @@ impl Reads {
                 limit_bytes,
                 priority,
                 tab,
-                filter: None,
+                filter,
                 columns: None,
             };
             let charge = |dropped: Page| {

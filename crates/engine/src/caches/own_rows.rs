@@ -168,7 +168,15 @@ impl OwnRows {
             let (groups, after) = load.scan.next_read().expect("a load ends with its scan");
             load.fetch = Some((id, groups.clone()));
             let (want, limit_bytes) = (load.scan.want(), views.tuning.fetch_bytes.get());
-            Some(ReadRequest { groups, want, after, limit_bytes, priority: Priority::Resume, asker: None })
+            Some(ReadRequest {
+                groups,
+                want,
+                after,
+                limit_bytes,
+                priority: Priority::Resume,
+                asker: None,
+                filter: None,
+            })
         })
     }
 

@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use slotmap::SlotMap;
 use sv_model::{ArrangementId, EvalError, Group, Key, OrderedRange, Page, Position, Row, SortKey};
+use sv_query::Filter;
 
 use super::margin::SortedRow;
 use crate::ids::{FamilyId, Map, PageId, PlanId, WorkerId};
@@ -30,23 +31,25 @@ pub struct PageRequest {
     pub groups: Groups,
     pub at: Position,
     pub range: Arc<OrderedRange>,
+    pub filter: Option<Arc<Filter>>,
 }
 
 #[derive(Default)]
 pub struct SortedPage {
     pub rows: Vec<PageRow>,
-    pub has_more: bool,
+    /// The row after which the next page begins, if there is one. A filter may have left it out of this page.
+    pub more: Option<Row>,
     /// The groups of the view whose rows a page from its summary may lack.
     pub unread: Arc<[Group]>,
     _charge: Option<Charge>,
 }
 
 impl SortedPage {
-    pub fn new(rows: Vec<(SortKey, Row)>, has_more: bool, meter: &Meter) -> SortedPage {
+    pub fn new(rows: Vec<(SortKey, Row)>, more: Option<Row>, meter: &Meter) -> SortedPage {
         let bytes = rows.iter().map(|(key, row)| key.bytes() + size_of::<Row>() + row.encoded().len()).sum();
         let rows =
             rows.into_iter().map(|(key, row)| PageRow { key, row, for_margins: OnceLock::new() }).collect();
-        SortedPage { rows, has_more, unread: Arc::default(), _charge: Some(meter.charge(bytes)) }
+        SortedPage { rows, more, unread: Arc::default(), _charge: Some(meter.charge(bytes)) }
     }
 }
 
@@ -124,8 +127,10 @@ impl Pages {
     pub fn end(&mut self, id: PageId, answer: Option<Page>, meter: &Meter) -> Vec<Task> {
         let Some(PageRead { request, page, waiters, .. }) = self.reads.remove(id) else { return Vec::new() };
         self.under_way.remove(&request);
-        if let Some(Page { items, more, .. }) = answer {
-            let rows = items.into_iter().map(|item| item.new.expect("a page of rows has only rows"));
+        if let Some(answer) = answer {
+            let more =
+                answer.more.as_ref().map(|_| answer.last_row().expect("the page ends with a row").clone());
+            let rows = answer.items.into_iter().map(|item| item.new.expect("a page of rows has only rows"));
             let rows = rows
                 .map(|row| {
                     // A row that is too long to compare is taken as soon as those before it in the page have been.
@@ -138,7 +143,7 @@ impl Pages {
                     Ok((key, row))
                 })
                 .collect::<Result<Vec<_>, _>>();
-            page.get_or_init(|| Ok(SortedPage::new(rows?, more.is_some(), meter)));
+            page.get_or_init(|| Ok(SortedPage::new(rows?, more, meter)));
             self.recent[0].insert(request, page);
         }
         waiters

@@ -152,7 +152,15 @@ impl Summary {
         self.fetch = Some((id, at, groups.clone()));
         let range = OrderedRange::new(plan.order().clone(), Edge::outermost(), self.depth.max(1)).into();
         let (want, limit_bytes) = (Want::Ordered { at, range }, plan.tuning.fetch_bytes.get());
-        Some(ReadRequest { groups, want, after: None, limit_bytes, priority: Priority::Resume, asker: None })
+        Some(ReadRequest {
+            groups,
+            want,
+            after: None,
+            limit_bytes,
+            priority: Priority::Resume,
+            asker: None,
+            filter: None,
+        })
     }
 
     /// Takes in the answer to its read. It is `None` if a row cannot be ordered cheaply.
@@ -182,8 +190,7 @@ impl Summary {
     pub(super) fn trim(&mut self, view: &View, span: Span) {
         // A group might be forgotten, and enter again, before the read had ended.
         (self.since, self.fetch) = (span.after, None);
-        let is_followed =
-            |group: &Key| is_present(view, group, span) || planted!("summary-keeps-stale-groups");
+        let is_followed = |group: &Key| is_present(view, group, span);
         self.unread.retain(is_followed);
         let stays = |group: &Key| {
             view.values.get(group.encoded()).is_some_and(|it| it.total().present_throughout(span))

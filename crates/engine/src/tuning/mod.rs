@@ -309,6 +309,8 @@ tuning! {
         sparing_work: work(1 << 18) >= 0,
         /// A window whose pages are shared takes its rows afresh from those, if a transaction changes more than this many.
         storm_rows: fixed(512) >= 0,
+        /// A window's reads carry its filter after this many pages. Those before are shared with windows of other filters.
+        unfiltered_pages: fixed(3) >= 1,
         /// All summaries together. They take at most a quarter of [`Limits::window_bytes`].
         summary_bytes: memory(128 << 20) >= 2048,
         /// A summary that has more changes than this forgets the older half.

@@ -1,7 +1,8 @@
 //! A subscription's first rows at one position.
 //!
-//! The store orders the rows of many groups, but it knows no filters. So the rows are tested here, and if too few pass
-//! the store is asked for more. A view that is large, or that many subscriptions read, is asked for by itself, so that
+//! The store orders the rows of many groups. They are tested here, and if too few pass the store is asked for more, in
+//! the end with the window's own filter.
+//! A view that is large, or that many subscriptions read, is asked for by itself, so that
 //! they all [share its pages](crate::margins::pages). The streams are then merged.
 
 use std::cmp::Reverse;
@@ -111,8 +112,13 @@ impl FirstRows {
         budget: &mut Budget,
     ) -> Result<(), EvalError> {
         for range in self.ranges.clone() {
-            let request =
-                PageRequest { plan: self.asker.task.plan, groups: groups.clone(), at: self.at, range };
+            let request = PageRequest {
+                plan: self.asker.task.plan,
+                groups: groups.clone(),
+                at: self.at,
+                range,
+                filter: None,
+            };
             let page = self.ask(shared, worker, &request, 0, budget)?;
             let stream = Stream { request, page, taken: 0, pages_read: 0 };
             let unread = stream.arrived().map(|page| page.unread.clone()).filter(|it| !it.is_empty());
@@ -216,10 +222,10 @@ impl FirstRows {
         let rows = Vec::from_iter(rest.by_ref().take(self.wanted));
         let has_more = rest.next().is_some() || !summary.has_all_rows();
         budget.charge(summary.work() + rows.len());
-        let mut page = SortedPage::new(rows, has_more, &worker.windows.meter);
+        let more = if has_more { Some(rows.last()?.1.clone()) } else { None };
+        let mut page = SortedPage::new(rows, more, &worker.windows.meter);
         page.unread = summary.unread(Span { after: self.at, through: self.at }).collect();
-        // The next page is found by the last row.
-        (!page.rows.is_empty() || !has_more).then_some(page)
+        Some(page)
     }
 
     /// Returns the page, which is read from the store unless a summary has it or another window has just asked for it.
@@ -266,6 +272,7 @@ impl FirstRows {
             limit_bytes,
             priority,
             asker,
+            filter: request.filter.clone(),
         };
         budget.charge(read.groups.len());
         worker.counters.window_reads += 1;
@@ -351,8 +358,12 @@ impl FirstRows {
             // The page that follows may be at hand already.
             while let Some(range) = self.streams[place].next_range() {
                 let Stream { request, pages_read, .. } = &self.streams[place];
+                let reader = worker.reader(shared, self.subscription).expect("it exists");
+                let is_rare = shared.tuning.unfiltered_pages.is_reached_by(*pages_read as usize + 1);
+                let filter =
+                    is_rare.then(|| reader.plan.outer().store_filter(reader.params)).flatten().map(Arc::new);
                 let (request, pages_read) =
-                    (PageRequest { range: range.into(), ..request.clone() }, pages_read + 1);
+                    (PageRequest { range: range.into(), filter, ..request.clone() }, pages_read + 1);
                 let page = self.ask(shared, worker, &request, pages_read, budget)?;
                 self.streams[place] = Stream { request, page, taken: 0, pages_read };
             }
@@ -404,12 +415,12 @@ impl Stream {
     }
 
     fn is_finished(&self) -> bool {
-        self.arrived().is_some_and(|page| self.taken == page.rows.len() && !page.has_more)
+        self.arrived().is_some_and(|page| self.taken == page.rows.len() && page.more.is_none())
     }
 
     fn next_range(&self) -> Option<OrderedRange> {
-        let page = self.arrived().filter(|page| self.taken == page.rows.len() && page.has_more)?;
-        Some(self.request.range.after(&page.rows.last().expect("a page that is cut short has a row").row))
+        let page = self.arrived().filter(|page| self.taken == page.rows.len())?;
+        Some(self.request.range.after(page.more.as_ref()?))
     }
 }
 

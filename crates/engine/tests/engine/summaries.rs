@@ -6,7 +6,7 @@ use sv_engine::{Effect, Input, Operation, Progress, SubscriptionId};
 
 use crate::database::{Write, values};
 use crate::moves::{follow, node_with, row};
-use crate::node::Node;
+use crate::node::{LIMITS, Node};
 use crate::stories::VISIBLE;
 
 const PROJECTS: i64 = 5000;
@@ -113,4 +113,32 @@ fn a_summary_that_runs_out_is_read_again() {
     node.settle();
     node.fill_caches();
     assert_eq!(first_sync(node, 1), Vec::from_iter(300..310));
+}
+
+#[test]
+fn a_project_that_returns_after_a_lease_has_its_new_rows() {
+    let node = &mut warm_team();
+    commit(node, [(1, 1, None)]);
+    node.settle();
+    for _ in 0..3 {
+        node.now += LIMITS.lease;
+        node.fill_caches();
+    }
+    commit(node, [row(0, 1, [1, 9000])]);
+    commit(node, [row(1, 1, [0, 1])]);
+    node.settle();
+    node.fill_caches();
+    assert_eq!(first_sync(node, 1), [0, 2, 3, 4, 5, 6, 7, 8, 9, 10]);
+}
+
+#[test]
+fn a_window_whose_own_filter_passes_few_rows_gives_it_to_the_store() {
+    let node = &mut warm_team();
+    let subscription = node.subscribe("tasks", &window(1).replace(" ORDER", " AND id > 4990 ORDER"));
+    let (request, at) = (node.new_request(), node.engine.mark().frontier());
+    node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+    node.settle();
+    let is_filtered = |it: &Effect| matches!(it, Effect::Read { request, .. } if request.filter.is_some());
+    assert!(node.effects.iter().any(is_filtered));
+    assert_eq!(with_no_read(node, subscription, []), Vec::from_iter(4991..PROJECTS));
 }
