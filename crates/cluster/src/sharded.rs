@@ -64,9 +64,10 @@ impl Store for Cluster {
         crate::commit_times::read(self, read).await
     }
 
-    /// The next holder is asked only if the one before cannot be reached, since each would scan the source.
+    /// Each node that is asked may scan the source. So it goes by the shard's owners, whose order does not change when
+    /// one is slow, and asks the second only if the first cannot be reached.
     async fn directory(&self, read: DirectoryRead) -> Result<Directory, StoreError> {
-        for member in self.roster.placement().of(Shard::of_directory(read.arrangement)).holders.iter() {
+        for member in self.roster.placement().of(Shard::of_directory(read.arrangement)).owners.iter() {
             match self.call(member, NodeRequest::Directory(read)).next().await {
                 Some(Ok(NodeReply::Directory(directory))) => return Ok(directory),
                 Some(Ok(NodeReply::StoreFailed(error))) => return Err(error),
