@@ -42,6 +42,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [History](store-history.md): each change is stored once in indexed segments, and not once an arrangement in an LSM tree.
 - [Reads of many groups](many-groups.md): an empty group is answered from memory, a page pays only for the groups that it reaches, and polling replaces offers.
 - [Long resumes](long-resumes.md): a refetch replaces a history that is counted to be many times the rows, and decoded blocks are cached.
+- [Directories, cached rows and filters](store-directories-and-filters.md): the store went from 1.74 to 1.24 cores, and compaction was not its largest cost.
 - [Clustered history](clustered-history.md): a resident group's changes are written a second time, together, so a resume decodes only its own.
 - [Held rows](store-held-rows.md): they are written blindly, and a read rolls them back through the history.
 

@@ -16,7 +16,7 @@ All were exact. The builds also differ in the engine, so **no change was measure
 
 In the last run the producer fell 4.6 s behind its schedule, so its latencies say nothing, and one arrangement was scanned twice. The likely causes were changed afterwards, and the run was not repeated:
 
-- The producer's scan took the writers' lock once for each project. It now takes it only for projects that began with no task.
+- The producer's scan took the writers' lock once for each project.
 - Directories were asked of a shard's first *holder*, and that order changes when a hedge wins. They are now asked of its first owner.
 
 **A wrong guess:** that compaction was the largest cost. That is so at full size. Here it is under 0.2 core, and it was left alone. The largest single costs are two hash tables that are probed for each group of each change, `ResidentGroups::get` (7%) and
@@ -33,6 +33,7 @@ A scan that skips through an index would bound its work by the keys, and not by 
 
 A cache below the `Volume` would still have searched the history on every read. So the rows hang on the resident group, with its last 16 replaced rows, under the lock that the writer takes anyway.
 A group is cached by a read at a position after its last change and its fill. The first benchmark read from before the fill, never hit the cache, and showed no gain.
+Once it did, 1,000 rows of ten groups took 69 µs, against 496 µs with no cache (the median of `what_a_warm_read_of_a_thousand_rows_costs`, in a test build, with the disk in memory, on a busy machine).
 
 ## Filters
 

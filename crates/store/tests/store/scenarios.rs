@@ -304,3 +304,20 @@ async fn what_a_warm_read_of_a_thousand_rows_costs() {
         println!("with a cache of {cached_row_bytes} bytes, the median is {:?}", times[250]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_warm_group_is_read_from_memory_before_and_after_its_last_changes() {
+    for cached_row_bytes in [0, Config::default().cached_row_bytes] {
+        let ((cluster, disk), groups) =
+            (alone(Config { cached_row_bytes, ..Config::default() }).await, by_a(1..2));
+        cluster.database.put(0..50, 1);
+        for _ in 0..2 {
+            assert_eq!(cluster.check_rows(0, &groups).await, Ok(50));
+        }
+        let (at, scans) = (cluster.database.put(48..53, 1), disk.scans());
+        cluster.database.put(0..5, 2);
+        assert_eq!(cluster.check_rows(0, &groups).await, Ok(48));
+        assert_eq!(cluster.check(0, &groups, Want::Rows { at }).await, Ok(53));
+        assert_eq!(disk.scans() == scans, cached_row_bytes > 0);
+    }
+}
