@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use sv_engine::Ending;
-use sv_model::{Batch, CommitTime, Transaction, planted};
+use sv_model::{Batch, CommitTime, Transaction};
 use sv_ports::{NodeId, Priority};
 use tokio::time::{Instant, sleep};
 
@@ -38,8 +38,7 @@ impl Edge {
             // A fresh start closes the link, and so cancels all of this.
             let verdict = match self.front.witnesses.find(history, position, Purpose::Give).await {
                 Ok(witness) => {
-                    let witness =
-                        witness.map(|it| it.number()).filter(|_| !planted!("edge-witness-not-compared"));
+                    let witness = witness.map(|it| it.number());
                     link.call(Priority::Move, Call::Confirm { history, position, witness }, None).await.ok()
                 }
                 // The store refuses a dead history. A node can say as much without the witness, but no more.
@@ -111,7 +110,7 @@ impl State {
             _ => {}
         }
         let place = upstream.place.clone();
-        if !self.agrees_with(&place, batch.as_ref()) && !planted!("edge-follows-two-futures") {
+        if !self.agrees_with(&place, batch.as_ref()) {
             return Err("it is in another history of the database".into());
         }
         if place.catalog_since > self.front.registry.read().catalog_since {

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use sv_engine::SubscriptionId;
-use sv_model::{Position, planted};
+use sv_model::Position;
 use sv_ports::{NodeId, Priority};
 use sv_query::{Digest, Shape};
 use tokio::time::{Instant, sleep};
@@ -231,8 +231,7 @@ impl Edge {
             (registry.find_on(name, paths)?, registry.catalog_since)
         };
         let state = self.state.lock();
-        let is_checked =
-            || state.checked_through(shared.id) >= since || planted!("edge-trusts-a-lagging-tail");
+        let is_checked = || state.checked_through(shared.id) >= since;
         (shared.is_open().is_ok() && is_checked()).then_some(shared)
     }
 

@@ -146,12 +146,13 @@ async fn confirm(
 async fn catch_up(client: &Client, from: Progress, earlier_pages: u32) -> Result<CaughtUp, Refusal> {
     client.reach(from.complete()).await?;
     {
-        let (head, tail) = (client.head(), client.shared.tail.lock());
+        let tail = client.shared.tail.lock();
         match (tail.after(&from), tail.position().map(Progress::Through)) {
             (Found::Events(events, reached, false), _) => return Ok((events, reached)),
             (Found::Events(events, _, true), Some(end)) => return Ok((events, end)),
-            (Found::Nothing, Some(end)) if end > from || end == from && end.complete() >= head => {
-                return Ok((Default::default(), end));
+            // If that is no progress, the lane is held back, and the client waits for it in the edge's tail.
+            (Found::Nothing, Some(end)) if end > from || matches!(from, Progress::Through(_)) => {
+                return Ok((Default::default(), end.max(from)));
             }
             _ => {}
         }

@@ -253,3 +253,21 @@ async fn a_restore_that_only_the_edge_remembers_sends_its_clients_away() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn clients_from_another_edge_find_their_tails_live_even_while_a_move_holds_the_lane() {
+    let rig = Rig::new().await;
+    rig.world.commit([put(TEAM_PROJECTS, 2, 2, 2), put(TASKS, 2, 2, 0)]);
+    let mut elsewhere = Vec::new();
+    for serve in &rig.serves {
+        elsewhere.extend([live(serve, &visible_to(0)).await, live(serve, &visible_to(1)).await]);
+    }
+    let offset = rig.world.commit([]);
+    sleep(MOMENT).await;
+    rig.world.0.lock().delay = Some(Box::new(|| Duration::from_secs(1)));
+    rig.world.commit([put(MEMBERS, 100, 2, 0)]);
+    sleep(MOMENT).await;
+    let mut feed = rig.edge.subscribe(&shape("tasks", &visible_to(1))).await.unwrap().follow(offset);
+    let catch_up = async { while !feed.next().await.unwrap().current {} };
+    timeout(MOMENT, catch_up).await.expect("it has waited for the store");
+}
