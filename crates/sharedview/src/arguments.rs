@@ -99,17 +99,32 @@ impl ServeArguments {
 #[derive(Args)]
 pub struct ExplainArguments {
     /// The shape's table.
-    #[arg(long)]
-    pub table: String,
-    /// The shape's filter.
+    #[arg(long, required_unless_present = "shape", conflicts_with = "shape")]
+    pub table: Option<String>,
+    /// The shape's filter, or with --shape the client's.
     #[arg(long = "where", value_name = "SQL")]
     pub filter: Option<String>,
-    /// The value of $1. Give it again for $2, and so on.
+    /// The value of $1 in --where. Give it again for $2, and so on.
     #[arg(long, value_name = "VALUE", allow_hyphen_values = true)]
     pub param: Vec<String>,
     /// The shape's columns, separated by commas.
-    #[arg(long, value_name = "NAMES")]
+    #[arg(long, value_name = "NAMES", conflicts_with = "shape")]
     pub columns: Option<String>,
+    /// The order of a window.
+    #[arg(long, value_name = "SQL")]
+    pub order_by: Option<String>,
+    /// The limit of a window.
+    #[arg(long, value_name = "ROWS")]
+    pub limit: Option<String>,
+    /// A named shape, which is planned as it is for the holder of a token.
+    #[arg(long, value_name = "NAME", requires = "shapes")]
+    pub shape: Option<String>,
+    /// The TOML file that has it.
+    #[arg(long, env = "SHAREDVIEW_SHAPES", value_name = "FILE")]
+    pub shapes: Option<PathBuf>,
+    /// The value of the first of its `params`, whether a claim or not. Give it again for each of the others.
+    #[arg(long, value_name = "VALUE", allow_hyphen_values = true, requires = "shape")]
+    pub shape_param: Vec<String>,
     #[command(flatten)]
     pub text_order: TextOrderArgument,
     #[command(flatten)]

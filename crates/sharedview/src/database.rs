@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use sv_model::{Catalog, one_line};
 use sv_ports::{LogEnd, LogWriter};
 use sv_postgres::{Config, Describer, Finding, Severity, SlotPolicy};
-use sv_query::{CollationChoice, Collations, Query, Shape};
+use sv_query::{CollationChoice, Collations, Query, Shape, Window};
 
 use crate::arguments::{DoctorArguments, ExplainArguments, SourceArguments};
 use crate::cluster::NatsArguments;
@@ -74,15 +74,25 @@ async fn examine_log(nats: &NatsArguments, name: &str) -> Option<Finding> {
     Some(Finding { severity, problem, fix: fix.into() })
 }
 
-#[tokio::main(flavor = "current_thread")]
-pub async fn explain(arguments: &ExplainArguments) -> Result<()> {
-    let query = Query::parse(&Shape {
-        table: arguments.table.clone(),
+fn shape_to_explain(arguments: &ExplainArguments) -> Result<Shape> {
+    let given = Shape {
+        table: arguments.table.clone().unwrap_or_default(),
         filter: arguments.filter.clone(),
         params: (1..).zip(arguments.param.iter().cloned()).collect(),
         columns: arguments.columns.clone(),
+        window: Window::new(arguments.order_by.clone(), arguments.limit.as_deref())?,
         ..Shape::default()
-    })?;
+    };
+    let Some((name, path)) = arguments.shape.as_ref().zip(arguments.shapes.as_ref()) else {
+        return Ok(given);
+    };
+    let file = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(sv_http::named_shape(&file, name, &arguments.shape_param, given)?)
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn explain(arguments: &ExplainArguments) -> Result<()> {
+    let query = Query::parse(&shape_to_explain(arguments)?)?;
     let (mut source, mut catalog) = (Describer::open(&arguments.source.config()?).await?, Catalog::default());
     for name in query.tables() {
         let table = source.table(&name).await?;
