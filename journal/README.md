@@ -50,6 +50,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 
 - [The layers of `http`](http-layers.md): two protocols on one gate and one admission, with no circles.
 - [One writer, and workers that only read](writer-and-workers.md): a task leaves requests for the owner of the views, and what still keeps workers on one thread.
+- [Workers on threads](workers-on-threads.md): the writer reads and routes each move once, and the workers decide side by side.
 - [Operators](operators.md): plain rows and windows behind one type, and events with a relation, a weight and several encodings.
 - [One tuning](tuning.md): every threshold counts when it is reached, and random tests shrink them until they are.
 - [Reads, pages, events and plans](seams.md): the types that filtered reads, folds and related rows will have.
@@ -99,6 +100,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [Testing an upgrade](upgrades.md): old commits are built from the history. The SQL in Postgres turned out to be a fourth format, and a long resume took quadratic time.
 - [One binary for every distribution](packaging.md): it is linked against an old glibc, since a static one could not order text as Postgres does.
 - [Overload](overload.md): a node that hears the log but is too busy to deliver it fails its health check, and refuses nobody.
+- [Holding the log](holding-the-log.md): a node that cannot keep up takes its backlog in order, by one measure of lag.
 - [Seeing and refusing scans](scans.md): the cost is measured time by table, and the refusal goes by name and not by size.
 - [Health](health.md): the leader judges whether it delivers and every node asks it. Errors say who is to blame, and a locked table holds up nobody else.
 - [Hot groups](hot-groups.md): each serve node keeps a copy of what it reads most, current from the log. They have since been removed.
