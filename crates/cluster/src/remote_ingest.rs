@@ -126,8 +126,10 @@ impl Ingest for Cluster {
         Ok(parts.boxed())
     }
 
+    /// It is not sent again if the leader stops answering, since the first scan may still be running.
     async fn scan_keys(&self, scan: KeyScan) -> Result<ScannedKeys, IngestError> {
-        match wait_and_ask(self, NodeRequest::ScanKeys(scan)).await? {
+        match ask_leader(self, &NodeRequest::ScanKeys(scan)).await?.0 {
+            NodeReply::IngestFailed(error) => Err(error),
             NodeReply::ScannedKeys(keys) => Ok(keys),
             _ => Err(misfit().into()),
         }
