@@ -45,6 +45,8 @@ First syncs have one share between them, divided among their users. A lane for e
 
 ## What is left
 
+None of this has been measured on real servers. Nor has the rate of several workers on idle cores.
+
 Live delivery, cohorts and first syncs are still three schedules. A span that has waited is still sifted twice, a window that is dropped still loses its margin, and every resume reads the store. `scan_limit.rs`, `recent.rs` and `timeline.rs` keep their own lists of frontiers.
 
 ## Tests that changed
