@@ -67,6 +67,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [One evaluator](evaluator.md): a batch's work is done once for each plan, waiting is by view, and every join works from its smaller side.
 - [Derived keys](derived-keys.md): ranges, prefixes, arrays and jsonb are all equality lookups, and a route is chosen apart from the access path.
 - [Ordering text](collations.md): the engine loads a library that provably sorts as the source's does, since no built-in order is the database's.
+- [A team's first rows](summaries.md): kept once with their versions, so that first syncs, joins and resumes of windows read none of its groups.
 - [Windows](windows.md): a fence and a cache of the rows near it, with an index so that a change beyond the fence visits nobody.
 - [Subsets](subsets.md): they are read at the client's own offset, and sought in the shape's rows once the store has those.
 - [Sleepers](sleepers.md): a resume from long ago has its own lane, turn and connection, so that a wave of them delays nobody who stayed.

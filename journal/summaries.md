@@ -38,6 +38,21 @@ My first version also cut windows of three rows, and a story showed the needless
 **Quotas and skimming stay.** I deleted skimming, and put it back after reading `a_window_that_catches_up_reads_few_rows_of_the_projects_that_came_beyond_it`: with whole quotas that resume reads all 4,000 moved rows. A summary begins at
 the frontier, so it cannot help a cold node, an absence of over a lease, or a window with a filter. Skimming now ends in the same ceilings as summaries, so the stage knows only one way of being given too few rows.
 
+## Times
+
+One run of each, in release builds without LTO, on a machine with no idle core. The scripts are in `tests/known-issues/late`. The second row is `storm-of-different-windows` without the users' own teams.
+
+| | `c4532aff` | with summaries and filters |
+|---|--:|--:|
+| 40 windows resume over 2 s, under a busy team of 50,000 projects | 2 to 4 s each, as recorded earlier | all current after 2.0 s, and one alone in under 0.1 s |
+| a storm replaces 3,000 windows of the same 1,000 rows | 0.8 s | **2.9 s** |
+| the same, each with a row of its own | 4.9 s | 5.8 s |
+
+**I guessed wrongly that refilling would cost as little as a twin's copy,** and deleted twins before I had timed it. It has not been profiled. Either a window must share its difference with the last one that had the same crossings, or twins must
+return from the parent of `e22309aa`.
+
+Three windows whose filters match few rows took 950 ms of CPU, and the same filters with no limit 520 ms. The aim was at most 880.
+
 ## Filters
 
 A window's first three pages have no filter, and are shared. With a filter from the start, a thousand members who each hide their own tasks would make a thousand reads of the whole team in place of one. Later pages carry the filter.

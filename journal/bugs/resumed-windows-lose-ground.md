@@ -34,7 +34,7 @@ The opening read needs only a key for each group that is no later than its first
 A cohort of clients that are far behind waits up to 0.15 s for the members of the last. Members that were passed over no longer make the others wait.
 
 **What is left.** The forty come back over 2 s, and were current after 4.1 and 4.2 s under load. One alone took 0.9 and 1.5 s. That was on five or six cores of a machine whose other threads were all busy, in a build without LTO.
-[Our copy of the script](../../tests/known-issues/late/resumed-windows-lose-ground.mjs) allows 4 s, so it is still expected to fail. Clients that keep arriving make four openings in a row, and five pages follow.
+Our copy of the script allows 4 s, so it is still expected to fail. Clients that keep arriving make four openings in a row, and five pages follow.
 The later changes for [resumes across large transactions](resumes-across-large-transactions.md) made no difference here. On four cores, the last was current 3.1 s after the first came back, with them and without.
 
 ## Cost
