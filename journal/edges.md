@@ -24,7 +24,7 @@ Following one chosen node would have been simpler, but every change would then w
 
 - **All of a late node's subscriptions moved at once.** With two nodes that doubles the other's load, and relieves nothing, since subscriptions linger. We saw that by reading, not in a run. A node that still advances now loses 320 a second, and only one that is stuck loses all.
 - **Subscriptions stayed on their nodes across an incarnation,** until each node reported it. A node on an old primary never would, and could have answered a first sync. The edge now takes all of them again. This too was found by reading.
-- **A new client whose offset was not behind its subscription's lane was sent to the store,** although the tail was live. In one run of the rough mix, a dead edge's 6,331 clients took 7 s to be current elsewhere.
+- **A new client whose offset was not behind its subscription's lane was sent to the store,** although the tail was live. In one run of the rough mix, a dead edge's 6,331 clients took 7 s to be current elsewhere. Two more took 3.3 and 9.4 s. The one run after the fix took 2.7 s, which is still over the limit of 2 s, and its cold resume took 1,499 ms.
 - **We meant to build TLS between nodes.** It was there already, and needed only a test with an edge.
 
 ## Replacing a lost serve node

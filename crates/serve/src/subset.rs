@@ -75,7 +75,7 @@ impl SubsetReader {
         self.client.tab = Some(tab);
     }
 
-    /// As [`Subscription::act_for`](crate::Subscription::act_for).
+    /// As [`Subscription::act_for`](crate::subscription::Subscription::act_for).
     pub fn act_for(&mut self, user: u32) {
         self.client.user = user;
     }
