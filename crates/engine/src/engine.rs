@@ -7,10 +7,9 @@ use sv_model::{Batch, Catalog, Epoch, Group, Mark, Position, Priority};
 use sv_query::{Params, Plan};
 
 use crate::budget::Budget;
-use crate::caches::{Fetch, FetchId};
 use crate::first_sync::FirstSync;
 use crate::ids::{LoadId, PlanId, ReadId, RequestId, SubscriptionId, WorkerId};
-use crate::interface::{Effect, Ending, Input, ReadFailure, Reason, Statistics};
+use crate::interface::{Effect, Ending, Fetch, FetchId, Input, ReadFailure, Reason, Statistics};
 use crate::live::Workers;
 use crate::loads::Asker;
 use crate::member::Member;

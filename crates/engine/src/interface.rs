@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sv_model::{Batch, Checkpoint, Cursor, Epoch, Group, Page, Position, Priority, Row, Want};
+use sv_model::{
+    ArrangementId, Batch, Checkpoint, Cursor, Directory, Epoch, Group, Page, Position, Priority, Row, Want,
+};
 use sv_query::{EvalError, Filter, Params, Plan};
 
-use crate::caches::{FetchId, Fetched};
 use crate::event::Event;
 use crate::ids::{ReadId, RequestId, SubscriptionId};
 use crate::probe::NOT_HYDRATED;
@@ -144,6 +145,26 @@ pub struct ReadRequest {
     pub asker: Option<SubscriptionId>,
     /// The store may leave out the rows that this rejects.
     pub filter: Option<Arc<Filter>>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FetchId(pub(crate) u64);
+
+/// A call to the store that fills a cache. No subscription waits for it.
+#[derive(Debug)]
+pub enum Fetch {
+    /// A directory that is complete up to a position.
+    Directory {
+        arrangement: ArrangementId,
+        through: Position,
+        limit_bytes: usize,
+    },
+    Rows(ReadRequest),
+}
+
+pub enum Fetched {
+    Directory(Result<Directory, ReadFailure>),
+    Rows(Result<Page, ReadFailure>),
 }
 
 /// Why a read failed, as far as that changes what the engine does next.

@@ -99,13 +99,13 @@ mod window;
 mod worker;
 mod writer;
 
-pub use caches::{Fetch, FetchId, Fetched};
 pub use encodings::Encoding;
 pub use engine::Engine;
 pub use event::{Candidate, Event, Operation, Relation};
 pub use ids::{Map, PlanId, ReadId, RequestId, SubscriptionId};
 pub use interface::{
-    Counters, Effect, Ending, Identity, Input, ReadFailure, ReadRequest, Reason, Statistics,
+    Counters, Effect, Ending, Fetch, FetchId, Fetched, Identity, Input, ReadFailure, ReadRequest, Reason,
+    Statistics,
 };
 pub use progress::Progress;
 pub use subset::SubsetRead;

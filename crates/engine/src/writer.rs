@@ -10,11 +10,11 @@ use sv_model::{Batch, Catalog, Checkpoint, Group, Mark, Position, Priority, Want
 use sv_query::{Params, Plan};
 
 use crate::budget::Budget;
-use crate::caches::{Directories, Fetch, FetchId, Fetched};
+use crate::caches::Directories;
 use crate::empty_groups::EmptyGroups;
 use crate::event::Candidate;
 use crate::ids::{LoadId, PlanId, SubscriptionId};
-use crate::interface::{ReadRequest, Reason};
+use crate::interface::{Fetch, FetchId, Fetched, ReadRequest, Reason};
 use crate::loads::Asker;
 use crate::reach::{ViewKey, constants};
 use crate::reads::PageSummary;

@@ -11,9 +11,8 @@ use std::sync::Arc;
 
 use sv_model::{Arrangement, ArrangementId, Batch, Catalog, Directory, Group, KeyFilter, Position, planted};
 
-use super::{Fetch, FetchId};
 use crate::ids::Set;
-use crate::interface::ReadFailure;
+use crate::interface::{Fetch, FetchId, ReadFailure};
 use crate::tuning::Tuning;
 
 /// The memory of one hash in a set.

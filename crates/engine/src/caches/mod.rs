@@ -6,31 +6,10 @@
 mod directories;
 mod own_rows;
 
-use sv_model::{ArrangementId, Directory, Page, Position};
-
 pub use self::directories::Directories;
 pub use self::own_rows::{OwnRows, PlanRows};
-use crate::interface::{ReadFailure, ReadRequest};
+use crate::interface::ReadFailure;
 use crate::tuning::Tuning;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct FetchId(pub(crate) u64);
-
-#[derive(Debug)]
-pub enum Fetch {
-    /// A directory that is complete up to a position.
-    Directory {
-        arrangement: ArrangementId,
-        through: Position,
-        limit_bytes: usize,
-    },
-    Rows(ReadRequest),
-}
-
-pub enum Fetched {
-    Directory(Result<Directory, ReadFailure>),
-    Rows(Result<Page, ReadFailure>),
-}
 
 /// How many ticks must pass before a fetch that has failed is tried again.
 fn pause_after(failure: ReadFailure, tuning: &Tuning) -> u64 {

@@ -13,10 +13,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use sv_model::{ArrangementId, Batch, Group, Key, Page, Position, Priority, Row, planted};
 
-use super::FetchId;
 use crate::budget::Budget;
 use crate::ids::{FamilyId, PlanId, ViewId};
-use crate::interface::{ReadFailure, ReadRequest};
+use crate::interface::{FetchId, ReadFailure, ReadRequest};
 use crate::plans::Plans;
 use crate::scan::Scan;
 use crate::tuning::Tuning;
