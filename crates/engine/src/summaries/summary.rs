@@ -12,11 +12,10 @@ use sv_query::Plan;
 
 use super::list::List;
 use crate::budget::Budget;
-use crate::caches::FetchId;
 use crate::empty_groups::EmptyGroups;
 use crate::event::Candidate;
 use crate::ids::Map;
-use crate::interface::ReadRequest;
+use crate::interface::{FetchId, ReadRequest};
 use crate::listing::Listing;
 use crate::margins::rows_outside;
 use crate::plan::SharedPlan;
