@@ -101,7 +101,7 @@ ROUGH = --mix dependencies,batches,filters,windows,channels
 .PHONY: bench-rough bench-against
 bench-rough:
 	cargo build --release --locked -p sharedview -p kestrel -p kestrel-producer
-	$(RELEASE)/kestrel run --profile machine $(ROUGH) --rows 1000000 --subscriptions 4000 --clients 12000 --serve-nodes 13 \
+	$(RELEASE)/kestrel run --profile machine $(ROUGH) --rows 1000000 --subscriptions 4000 --clients 12000 --edges 2 \
 		--seconds 20 --seed $(or $(SEED),1) --keep-data $(RELEASE)/kestrel-data $(if $(JSON),--json $(JSON)) $(ARGS)
 
 # Another build and this one in turn: make bench-against OTHER=path/to/sharedview PROFILE=machine ARGS='--seconds 60'

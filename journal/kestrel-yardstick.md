@@ -68,6 +68,20 @@ A copy of the loaded data takes 5 to 6 s to start from, where loading takes 35 t
 
 No test was removed or loosened. Two were given the new fields and arguments.
 
+## Edges
+
+Behind edges a client keeps its connection when its serve node dies, so Kestrel cannot tell whose node it was. Every delivery that is under way from the kill until the gate's limit is therefore judged by `failover`, and later ones by `latency`.
+That is laxer for bystanders during those 1 or 2 s than it is without edges.
+
+Three more repairs apply to whichever engine is run:
+
+- **The rough mix's writers were 2 s behind their schedule.** We had guessed at the locks of the 5,000-row transaction. `pg_stat_activity` showed a one-row update running for 1.9 s with no lock to wait for, which we took for the merge of a GIN index's pending list. The list is now a sixteenth of the size.
+- **Waking the clients was billed to the engine.** 17 to 20% of an edge's samples were in the kernel's unlock after a wake-up. A worker now sleeps for 200 µs before it waits for its sockets, which raised its median own delay from 0.06 to about 0.5 ms.
+  The one pair of runs that should have shown the gain was spoilt by the next item, so we have no figure for it. Cores from before and after it are not comparable.
+- **The log producer's scan of keys made every task,** under the lock that its writes need, and put them 2 to 8 s behind.
+
+Kestrel also uses mimalloc now, since glibc's allocator was a sixth of its profile. We did not time that by itself.
+
 ## Two comparisons with the baseline
 
 Both ran the standard mix for 60 s on a VM with 32 cores, with `2b732361` and a newer build in turn, under the same generator. Times are in ms, and no run is left out.

@@ -40,3 +40,6 @@ With four clients to a query, `c4532aff` took 19.4 µs on a WebSocket, 22.9 with
 
 - **Channels.** A checkpoint is a position of all the channel's shapes. A relay could write one if none of the others has had an event and their lanes have passed it, which costs a seat for each shape.
 - **Long polls.** 17 µs of each is the kernel's. The rest is a new request, parsed and admitted in cold memory, with no function over 5%.
+- **Heartbeats of idle channels** are as they were.
+
+Under the small reproducer of the rough mix, two edges still took 2.3 to 2.6 cores for about 108,000 deliveries a second, or 21 to 24 µs each. 55% of that was the kernel's. Its queries have under three clients each, and a fifth of its deliveries are long polls or channels.

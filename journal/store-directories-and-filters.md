@@ -44,3 +44,14 @@ An ordered page is filtered after it is made. If an eighth or less passes, and t
 
 `not_ready` and folds, of [the agreement](seams.md). Compaction at full size: the next thing to try is to write rows back only every minute or so, and replay them from the history after a crash. A priority for the log over reads, and large transactions.
 The one existing test that changed is the store's model, which now also runs with no row cache and with a tiny one.
+
+## Second reading
+
+A model that wrote none of it read the directories, the row cache, the filter and the merge, and found no wrong answer. It settled these by reading, and added no test.
+
+| guess | why not |
+|---|---|
+| A row is inserted between `take_empty` and the group becoming resident. | The intake writes the history since that position over it. |
+| A directory begins inside a large transaction, and misses its first parts. | The store applies a transaction only whole. |
+| `DISTINCT` merges texts that are different keys, in a nondeterministic collation. | The planner makes no key of such a column. |
+| Rows are cached that a change has overtaken. | They are taken only if the group has not changed since their position, under the lock that a change takes. |
