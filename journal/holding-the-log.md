@@ -26,6 +26,9 @@ A test then showed that a lost read had been mended only by the lease. A live re
 **The log is paced** when clients' writes crowd out the engine. This is probably the second steady state that the earlier entry did not trace, though its load was not run again. The guess there was that moves wait behind small deliveries in the scheduler. Giving them equal shares was not enough.
 In the run that still failed, the engine's work came to 17 s and 76,000 writes to prompt clients came to 49 s. The scheduler does not see the writes, and the driver got one slice for each round of them. Taking the log at most five times a second makes each write carry more.
 
+**Tails hold three buffers while the node is late,** and take no pages of catch-up. By `61b814d6` the slow serve node collapsed again, with 13,934 pages of catch-up and no subscription dropped by the engine: clients had fallen off their tails.
+The likely cause is that deciding had become cheaper, so the engine got further ahead of the writes. With both changes there are 100 pages, which are those of the start.
+
 ## One measure of lag
 
 `lag.rs` replaces `overload.rs` and `stalls.rs`, which each had a list of frontiers and a sweep. A position's age counts from when the process first heard a later one broadcast.

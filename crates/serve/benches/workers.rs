@@ -44,7 +44,7 @@ async fn measure_with(config: Config) {
         let (began, cpu_before, mut pairs) = (Instant::now(), cpu_time(), 0.0);
         while began.elapsed() < TIME {
             version += 1;
-            let position = world.commit((0..rows).map(|id| put(0, id, id, version)));
+            let position = world.commit((0..rows).map(|id| put(0, id, id % 10, version)));
             for feed in feeds.iter_mut().step_by(100) {
                 let chunk = feed.next().await.unwrap();
                 assert_eq!((chunk.events.len() as i64, chunk.through), (rows, Some(position)));

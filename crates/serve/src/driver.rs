@@ -195,7 +195,8 @@ impl Driver {
         if let (None, Some(stall)) = (&self.lag.stall, &lag.stall) {
             tracing::warn!("{stall}");
         }
-        state.step(Input::Late(lag.is_general()));
+        state.is_late = lag.is_general();
+        state.step(Input::Late(state.is_late));
         *self.node.lag.lock() = (Instant::now(), lag.clone());
         self.lag = lag;
     }

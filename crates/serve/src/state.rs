@@ -37,6 +37,8 @@ use crate::tail_writer::TailWriter;
 
 /// A write to a socket costs about as much as encoding this many rows.
 const WRITE_COST: usize = 16;
+/// A node that is late can deliver a whole buffer before its clients have read the last, so its tails hold this many.
+const TAILS_WHILE_LATE: usize = 3;
 
 struct Entry {
     /// Whether live delivery has given up on it, and it has not caught up since.
@@ -77,6 +79,8 @@ pub(crate) struct State {
     /// The share of new queries to refuse, and how much of a refusal is owed.
     pub shed_share: f64,
     shed_owed: f64,
+    /// Whether the node as a whole was late at the last tick.
+    pub is_late: bool,
 }
 
 impl State {
@@ -107,6 +111,7 @@ impl State {
             turns_together: 1,
             shed_share: 0.0,
             shed_owed: 0.0,
+            is_late: false,
         }
     }
 
@@ -134,7 +139,9 @@ impl State {
     /// Shows clients how far the engine has come, and wakes those that have news. It must follow any run of steps.
     pub fn publish(&mut self) {
         self.frontiers.publish(&self.engine);
-        self.tails.trim(self.engine.buffer_limit());
+        let while_late =
+            self.front.config.buffer_bytes.saturating_mul(if self.is_late { TAILS_WHILE_LATE } else { 0 });
+        self.tails.trim(self.engine.buffer_limit().max(while_late));
         self.tails.wake_clients();
     }
 

@@ -216,11 +216,7 @@ impl Workers {
         position: Position,
     ) {
         views.into_iter().for_each(|view| self.barriers.lift(plan, view, position));
-        self.each_delivering(plan, |deliveries, worker, _| {
-            if worker.id.number() == 0 || !planted!("barrier-lifted-for-one-worker") {
-                deliveries.unblock(worker, position);
-            }
-        });
+        self.each_delivering(plan, |deliveries, worker, _| deliveries.unblock(worker, position));
     }
 
     /// It must be told of a span's changed views before the span's rows are posted.
@@ -259,7 +255,8 @@ impl Workers {
             (self.barriers.of(plan), Operator::of(shared.plans.get(plan)).order().is_some());
         let mut shares = Vec::<Share<'_>>::new();
         for ((worker, by_plan), mut part) in self.each.iter_mut().zip(parts) {
-            if part.posts.is_empty() && part.by_key.is_empty() {
+            let is_lost = planted!("move-reaches-one-worker") && is_bulk && worker.id.number() > 0;
+            if part.posts.is_empty() && part.by_key.is_empty() || is_lost {
                 continue;
             }
             // Windows sort a bundle lazily and in place, so each worker must have its own.

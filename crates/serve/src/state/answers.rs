@@ -111,7 +111,8 @@ impl State {
         let (shared, Asker::CatchUp(reply, from, _)) = self.take_asker(request) else {
             unreachable!("it asked for events")
         };
-        if shared.is_open().is_ok() {
+        // On a late node the page would push unread changes out of other tails, whose clients would then need pages too.
+        if shared.is_open().is_ok() && !self.is_late {
             self.tails.keep_page(shared.id, &from, &page, now);
         }
         self.woken += WRITE_COST + page.0.len();
