@@ -48,6 +48,8 @@ First syncs have one share between them, divided among their users. A lane for e
 
 ## What is left
 
+**It can still fail.** At `b50163be`, 13 of 15 runs with seeds 0 to 4 recover in time. `slow-serve` with seed 3 and `slow-stores` with seed 2 do not, and were not traced. In both, clients had to catch up.
+
 None of this has been measured on real servers. Nor has the rate of several workers on idle cores.
 
 Live delivery, cohorts and first syncs are still three schedules. A span that has waited is still sifted twice, a window that is dropped still loses its margin, and every resume reads the store. `scan_limit.rs`, `recent.rs` and `timeline.rs` keep their own lists of frontiers.

@@ -45,6 +45,8 @@ Each commit reaches 16,000 subscriptions through two subqueries, with no sockets
 | one worker, at `d01dba59` | 0.43 | 4.1 |
 | four workers on one thread, at `d01dba59` | 0.52 | 4.7 |
 
+At `b50163be`, with a load average near 60 on 32 cores, one, four and eight workers gave 0.50, 0.57 and 0.62 for one row, and 5.3, 5.2 and 4.2 for ten. **So no gain from threads has been shown.**
+
 So a delivery costs about 2 µs, and a further row in it almost nothing. Roughly half of that profile is serial: routing, filling the tails and waking their clients. Four threads can therefore at most double the rate. The next step is for each worker to fill its own tails.
 
 ## Tests that changed
