@@ -1,7 +1,9 @@
 //! Once the caches are filled, a move reads the store only for rows that it will deliver.
 
-use sv_engine::{Effect, Input, SubscriptionId, TICK};
-use sv_model::TableId;
+use std::sync::Arc;
+
+use sv_engine::{Effect, Input, Operation, SubscriptionId, TICK, Tuning};
+use sv_model::{Catalog, Column, Incarnation, Position, TableId};
 
 use crate::database::{Database, Write};
 use crate::node::{LIMITS, Node};
@@ -75,6 +77,31 @@ fn a_directory_outlives_a_deleted_shape_but_not_a_rewrite_of_its_table() {
     }
 }
 
+#[test]
+fn a_directory_goes_if_its_keys_can_have_changed_unseen() {
+    fn column(catalog: &mut Catalog, slot: usize) -> &mut Column {
+        &mut Arc::make_mut(catalog.tables.get_mut(&TableId(0)).unwrap()).columns[slot]
+    }
+    let reads_after = |migrate: fn(&mut Catalog, Position)| {
+        let node = &mut with_a_directory();
+        let database = &mut node.database;
+        migrate(Arc::make_mut(&mut database.catalog), database.position);
+        node.log.extend(database.publish(Vec::new(), Some(database.catalog.clone()), 1));
+        node.follow_all();
+        go_live(node, &VISIBLE.replace('?', "0"));
+        share(node, [2000]);
+        node.reads.len()
+    };
+    assert_eq!(reads_after(|it, at| column(it, 2).schema_version = at), 0);
+    assert_eq!(reads_after(|it, at| column(it, 1).schema_version = at), 1);
+    assert_eq!(reads_after(|it, at| column(it, 1).altered_at = at), 1);
+    assert_eq!(reads_after(|it, at| it.arrangements.values_mut().for_each(|(_, start)| *start = at)), 1);
+    assert_eq!(
+        reads_after(|it, _| it.lineage = it.lineage.followed_by(Position(1), Incarnation(7)).into()),
+        1
+    );
+}
+
 fn assigned(user: i64) -> String {
     format!("assignee = ? AND {VISIBLE}").replace('?', &user.to_string())
 }
@@ -127,4 +154,36 @@ fn the_rows_of_subscriptions_that_have_ended_are_freed() {
     assert!((1..all / 30).contains(&node.engine.statistics().own_row_bytes));
     node.step(Input::Unsubscribe(ids[0]));
     assert_eq!(node.engine.statistics().own_row_bytes, 0);
+}
+
+/// A user joins another team, and loses their task in it while the team's view is being loaded. They must be given the
+/// task and then lose it, whatever has happened to the rows in memory `meanwhile`.
+fn assert_a_late_move_has_its_old_row(user: i64, meanwhile: impl Fn(&mut Node)) {
+    let (node, (team, project)) = (&mut with_own_rows().0, (TEAM + 1, 5));
+    go_live(node, &assigned(SUBSCRIBERS));
+    commit(node, [put(1, project, team, project)]);
+    commit(node, [put(2, 1000, team, user)]);
+    commit(node, [(0, project * ASSIGNEES + user, None)]);
+    meanwhile(node);
+    node.settle();
+    let events = node.effects.iter().flat_map(|effect| match effect {
+        Effect::Deliver { events, .. } => &events[..],
+        _ => &[],
+    });
+    assert_eq!(Vec::from_iter(events.map(|it| it.operation)), [Operation::Insert, Operation::Delete]);
+}
+
+#[test]
+fn a_move_does_not_use_rows_that_were_loaded_after_it() {
+    assert_a_late_move_has_its_old_row(SUBSCRIBERS, Node::fill_caches);
+}
+
+#[test]
+fn a_move_does_not_use_rows_whose_history_has_been_trimmed() {
+    assert_a_late_move_has_its_old_row(0, |node| {
+        for _ in 0..=Tuning::default().own_row_history.ticks() {
+            node.now += TICK;
+            node.step(Input::Tick);
+        }
+    });
 }

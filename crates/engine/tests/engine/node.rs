@@ -9,7 +9,7 @@ use sv_engine::{
     Effect, Engine, Fetch, FetchId, Fetched, Input, Limits, ReadId, ReadRequest, RequestId, SubscriptionId,
     Tuning,
 };
-use sv_model::{Batch, Position};
+use sv_model::{Batch, Item, Position, Want};
 use sv_query::Query;
 
 use crate::database::{Database, append, shape};
@@ -90,9 +90,19 @@ impl Node {
         }
     }
 
+    /// It leaves out every item that the read's filter allows it to.
     pub fn answer(&mut self, index: usize) {
-        let (read, ReadRequest { groups, want, after, limit_bytes, .. }) = self.reads.remove(index);
-        self.step(Input::Page { read, page: self.database.read(&groups, want, after.as_ref(), limit_bytes) });
+        let (read, ReadRequest { groups, want, after, limit_bytes, filter, .. }) = self.reads.remove(index);
+        let mut page = self.database.read(&groups, want.clone(), after.as_ref(), limit_bytes);
+        if let Some(filter) = filter {
+            if let (Want::Ordered { range, .. }, Some(_)) = (&want, &page.more) {
+                page.last_seen = page.last_row().map(|row| row.keep(&range.order.slots()));
+            }
+            let is_rejected =
+                |it: &mut Item| it.old.iter().chain(&it.new).all(|row| filter.rejects(row, &|_| {}));
+            page.filtered_out = page.items.extract_if(.., is_rejected).map(|item| item.group).collect();
+        }
+        self.step(Input::Page { read, page });
     }
 
     /// Answers every read, and those that follow from the answers.
