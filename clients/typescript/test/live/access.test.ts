@@ -2,9 +2,9 @@
 
 import assert from "node:assert/strict"
 import { before, type TestContext, test } from "node:test"
-import WebSocket from "ws"
 import { type ClientOptions, createClient, type Query } from "../../src/index.js"
 import { MemoryStore } from "../helpers.js"
+import { reportingPages } from "./frames.js"
 import { setting, source, startProxy, token, until } from "./support.js"
 
 before(() =>
@@ -34,14 +34,15 @@ const concurrency = true
 
 for (const transport of ["websocket", "sse"] as const) {
   function connect(t: TestContext, options: Partial<ClientOptions>) {
-    const requests: string[] = []
+    let firstSyncs = 0
+    const WebSocket = reportingPages(() => firstSyncs++)
     const counted = (url: string, init: RequestInit) => {
-      requests.push(url)
+      firstSyncs += Number(url.includes("offset=-1"))
       return fetch(url, init)
     }
     const client = createClient({ url: setting.url, transport, WebSocket, fetch: counted, ...options })
     t.after(() => client.close())
-    return { client, firstSyncs: () => requests.filter((url) => url.includes("offset=-1")).length }
+    return { client, firstSyncs: () => firstSyncs }
   }
 
   test(`over ${transport}`, { concurrency }, (t) =>

@@ -3,9 +3,9 @@
 import assert from "node:assert/strict"
 import { existsSync, writeFileSync } from "node:fs"
 import { test } from "node:test"
-import WebSocket from "ws"
 import { type ClientOptions, createClient, type Query } from "../../src/index.js"
 import { MemoryStore, resultsIn } from "../helpers.js"
+import { reportingPages } from "./frames.js"
 import { setting, source, textOf, until } from "./support.js"
 
 // Each snapshot and restore ends the pool's sessions.
@@ -45,6 +45,7 @@ for (const [restore, isLonger] of [
     /** Requests that `isHeld` names wait for the restore. */
     function connect(who: string, options: Partial<ClientOptions>, isHeld = (_url: string) => false) {
       const seen = { firstSyncs: 0, held: 0 }
+      const WebSocket = reportingPages(() => seen.firstSyncs++)
       const gated = async (url: string, init: RequestInit) => {
         seen.firstSyncs += Number(url.includes("offset=-1"))
         if (isHeld(url) && ++seen.held) await restored
