@@ -127,6 +127,8 @@ pub struct AccessPathChooser<'a> {
     pub origins: Option<&'a mut Origins>,
     /// The columns of the outer table by which the operator lets a client look up anybody's rows.
     pub lookup_columns: &'a [Slot],
+    /// Whether a client's unique key may find a row that the shape then rejects.
+    pub may_look_up_hidden_rows: bool,
     /// If the select is a window, the first column of its order.
     pub leading: Option<&'a SortColumn>,
     /// If this is used up, the choice must be discarded.

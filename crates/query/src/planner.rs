@@ -38,24 +38,9 @@ pub fn plan(
     uses_collation_report: bool,
     allowance: &Allowance,
 ) -> Checked<(Plan, Params)> {
-    let (selects, tables, constants, nodes) = Default::default();
-    let origins = (query.has_client_params() || of_client.is_some()).then(Origins::default);
-    let filter = if origins.is_some() { with_clients_conditions(filter, of_client) } else { filter };
-    let (lookup_columns, charges) = (query.lookup_columns(&table)?, Vec::new());
-    let leading = window.as_ref().map(|order| order.columns[0].clone());
-    let mut planner = Planner {
-        selects,
-        tables,
-        constants,
-        nodes,
-        origins,
-        dependencies,
-        leading,
-        allowance,
-        lookup_columns,
-        charges,
-    };
-    planner.select(&table, filter, KeySpec::default(), None, false);
+    let lookup_columns = query.lookup_columns(&table)?;
+    let outer = (&table, &lookup_columns[..]);
+    let planner = plan_selects(query, outer, window.as_ref(), (filter, of_client), dependencies, allowance);
     if allowance.left() == 0 {
         return Err(TOO_MUCH_WORK.to_string());
     }
@@ -153,14 +138,59 @@ pub fn plan(
     ))
 }
 
+fn plan_selects<'a>(
+    query: &Query,
+    (table, lookup_columns): (&Arc<Table>, &'a [Slot]),
+    window: Option<&Order>,
+    (filter, of_client): (Expr, Option<Expr>),
+    dependencies: Dependencies,
+    allowance: &'a Allowance,
+) -> Planner<'a> {
+    let has_client = query.has_client_params() || of_client.is_some();
+    let attempt = |filter, dependencies, may_look_up_hidden_rows| {
+        let (selects, tables, constants, nodes, charges) = Default::default();
+        let mut planner = Planner {
+            selects,
+            tables,
+            constants,
+            nodes,
+            origins: has_client.then(Origins::default),
+            dependencies,
+            leading: window.map(|order| order.columns[0].clone()),
+            allowance,
+            lookup_columns,
+            may_look_up_hidden_rows,
+            charges,
+        };
+        let filter = match has_client {
+            true => with_clients_conditions(filter, of_client.clone(), may_look_up_hidden_rows),
+            false => filter,
+        };
+        planner.select(table, filter, KeySpec::default(), None, false);
+        planner
+    };
+    let spare = has_client.then(|| filter.clone());
+    let mut planner = attempt(filter, dependencies, true);
+    // Bytes are counted for the whole query, so those of a hidden row would be among them.
+    if let Some(filter) = spare
+        && planner.charges.contains(&Charge::Bytes)
+        && planner.charges.iter().any(|it| matches!(it, Charge::Lookups(_)))
+    {
+        planner = attempt(filter, planner.dependencies, false);
+    }
+    planner
+}
+
 /// Adds the client's filter to the shape's, as its last conjunct.
-fn with_clients_conditions(filter: Expr, of_client: Option<Expr>) -> Expr {
+fn with_clients_conditions(filter: Expr, of_client: Option<Expr>, may_look_up_hidden_rows: bool) -> Expr {
     let (mut conjuncts, added) =
         (filter.split(&Op::And), of_client.as_ref().map_or(&[][..], narrowing::conjuncts));
     if added.iter().any(|it| matches!(it.op, Op::Literal(..)) && it.op != Expr::boolean(true).op) {
         return Expr::boolean(false);
     }
-    push_into_subqueries(&mut conjuncts, added);
+    if may_look_up_hidden_rows {
+        push_into_subqueries(&mut conjuncts, added);
+    }
     Expr::new(Op::And, conjuncts.into_iter().chain(of_client.map(|it| Expr::new(Op::Narrowing, [it]))))
 }
 
@@ -233,7 +263,8 @@ struct Planner<'a> {
     /// Who chose each constant. It is tracked only if the client chose a parameter, since it affects no other
     /// plan.
     origins: Option<Origins>,
-    lookup_columns: Vec<Slot>,
+    lookup_columns: &'a [Slot],
+    may_look_up_hidden_rows: bool,
     /// That of each select.
     charges: Vec<Charge>,
     /// The first column of a window's order.
@@ -290,6 +321,7 @@ impl Planner<'_> {
             constants,
             origins: origins.as_mut(),
             lookup_columns,
+            may_look_up_hidden_rows: self.may_look_up_hidden_rows,
             leading,
             allowance,
         }

@@ -88,7 +88,10 @@ impl AccessPathChooser<'_> {
         let is_better = |it: &Access| {
             own.as_ref().is_none_or(|own| it.cost < own.cost || is_clients && it.cost == own.cost)
         };
-        if let Some((access, keys)) = self.unique(&lookups).filter(|(access, _)| is_better(access)) {
+        if let Some((access, keys)) = self.unique(&lookups)
+            && is_better(&access)
+            && (self.may_look_up_hidden_rows || !hides_rows(&access))
+        {
             let rounded = 1 << keys.next_power_of_two().ilog2().next_multiple_of(2);
             let charge = if hides_rows(&access) { Charge::Lookups(rounded) } else { Charge::Bytes };
             return (Some(access), charge);

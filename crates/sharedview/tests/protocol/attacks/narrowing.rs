@@ -4,6 +4,7 @@ use futures::future::join_all;
 use serde_json::json;
 
 use super::{KEY, user, world_with};
+use crate::program::run;
 use crate::{World, ids};
 
 /// User 1 is in teams 1 and 2. Issue 5 is not theirs, is large, and is the only one whose `points` are zero.
@@ -30,6 +31,11 @@ const SHAPES: &str = r#"
     table = "comments"
     where = "issue IN (SELECT id FROM issues WHERE team IN (SELECT team FROM members WHERE person = $1))"
     params = [{ claim = "sub" }]
+
+    [shapes.of_colleague]
+    table = "issues"
+    where = "team = $1 AND team IN (SELECT team FROM members WHERE person = $2)"
+    params = [{ claim = "sub" }, { request = "colleague" }]
 
     [shapes.first]
     table = "issues"
@@ -112,5 +118,56 @@ async fn a_search_box_and_a_dozen_tabs_meet_no_limit() {
         let search = |n| format!("/v1/shapes/issues?offset=-1&where=points=$1&params[1]={}", 50 * tab + n);
         let answers = join_all((1..=50).map(async |n| me.get(&search(n)).await.status)).await;
         assert_eq!(answers, [200; 50]);
+    }
+}
+
+#[tokio::test]
+async fn a_query_that_is_charged_by_bytes_looks_up_no_hidden_row() {
+    let (world, _file) = tracker().await;
+    let me = user(&world, json!({}));
+    for (id, expected) in [(9999, &[][..]), (5, &[]), (1, &[1])] {
+        let page = me.get(&format!("/v1/shapes/of_colleague?offset=-1&colleague=1&where=id={id}")).await;
+        assert_eq!(page.status, 200, "a 429 would say that issue 5 exists, and is large");
+        assert_eq!(ids(&page.messages()), expected);
+    }
+}
+
+#[tokio::test]
+async fn an_order_does_not_fail_on_a_hidden_row() {
+    let (world, _file) = tracker().await;
+    let me = user(&world, json!({}));
+    let path = "/v1/shapes/issues?where=id+IN+(1,5,6)&order_by=body+DESC&limit=2";
+    let first = me.get(&format!("{path}&offset=-1")).await;
+    assert_eq!(ids(&first.messages()), [1]);
+    world
+        .sql("UPDATE issues SET body = repeat('z', CASE id WHEN 1 THEN 1 ELSE 300000 END) WHERE id IN (1, 6)")
+        .await;
+    assert_eq!(ids(&me.get(&format!("{path}&{}&live=true", first.place())).await.messages()), [1]);
+}
+
+#[tokio::test]
+async fn explain_gives_the_plan_and_the_refusals_that_a_client_gets() {
+    let (world, file) = tracker().await;
+    let (url, file) = (world.postgres.url(), file.path().to_str().unwrap());
+    let explain = |more: &str| {
+        let command = ["explain", "--database-url", &url, "--shapes", file, "--shape"];
+        run(&Vec::from_iter(command.into_iter().chain(more.split(' '))))
+    };
+    for (arguments, key, is_used) in [
+        ("issues --shape-param 42", r#"("person") = 42"#, true),
+        ("issues --shape-param 42 --where id=$1 --param 7", r#"("id") = 7"#, true),
+        ("issues --shape-param 42 --where label=7 --order-by points --limit 5", r#"("label") = 7"#, false),
+    ] {
+        let (succeeded, said) = explain(arguments);
+        assert!(succeeded && said.contains(&format!("\n  by {key}")) == is_used, "{arguments}: {said}");
+    }
+    for (arguments, advice) in [
+        ("missing", "no shape has that name"),
+        ("issues", "--shape-param"),
+        ("issues --shape-param 42 --where secret=1", "does not exist"),
+        ("first --where id=1", "cannot be narrowed"),
+    ] {
+        let (succeeded, said) = explain(arguments);
+        assert!(!succeeded && said.contains(advice), "{arguments}: {said}");
     }
 }
