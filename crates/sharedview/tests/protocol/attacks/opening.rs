@@ -62,3 +62,17 @@ async fn users_share_the_encoded_rows_of_a_team_and_each_gets_only_their_own() {
         assert_eq!(sync(name, "4", &[1]).await, has_title);
     }
 }
+
+#[tokio::test]
+async fn how_a_response_is_cut_says_nothing_of_a_hidden_column() {
+    let cards = format!("{CARDS}; UPDATE cards SET title = repeat('x', 40000) WHERE id = 2");
+    let (world, _file) = world_with(SHAPES, &cards, &["--jwt-secret", KEY]).await;
+    let me = user(&world, json!({ "teams": [0] }));
+    assert_eq!(ids(&me.get("/v1/shapes/cards?offset=-1&where=id+IN+(1,2)").await.messages()).len(), 2);
+    let is_whole = async |id: u32| {
+        let page = me.get(&format!("/v1/shapes/ids?offset=-1&where=id={id}")).await;
+        assert_eq!(ids(&page.messages()).len(), 1);
+        page.headers.contains_key("content-length")
+    };
+    assert_eq!([is_whole(1).await, is_whole(2).await], [true, true]);
+}
