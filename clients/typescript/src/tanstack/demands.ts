@@ -3,6 +3,7 @@
 import type { LoadSubsetOptions } from "@tanstack/db"
 import type { Client, Narrowing, Query, Snapshot } from "../api.js"
 import type { Column } from "../delta.js"
+import { limitOf } from "../keys.js"
 import { narrowingOf } from "./sql.js"
 
 /** One filter and order. Requests that differ only by their limits share it, and it grows to the largest. */
@@ -10,9 +11,6 @@ interface Part<T> {
   readonly name: string
   readonly query: Query<T>
   wasReady?: boolean
-  limit?: number
-  /** It settles when the query has that limit. */
-  growth?: Promise<void>
 }
 
 export class Demands<T> {
@@ -82,28 +80,17 @@ export class Demands<T> {
     const { limit, ...narrowing } = narrowingOf(request, this.#columns)
     const name = JSON.stringify(narrowing, (_, value) => (/^(bigint|number)$/.test(typeof value) ? `${value}` : value))
     const known = this.#parts.get(name)
-    const part: Part<T> = known ?? { name, limit, query: this.open({ ...narrowing, limit }) }
+    const part: Part<T> = known ?? { name, query: this.open({ ...narrowing, limit }) }
     this.#parts.set(name, part)
     this.#requests.set(request, part)
     if (!known) {
       part.query.subscribe(() => this.onChange())
       this.onChange()
-    } else if (limit !== undefined && limit > part.limit!) {
-      this.#grow(part, limit)
     }
-    if (isReady(part.query) && !part.growth) return true
-    return this.#whileWanted(request, part.growth ?? part.query.ready)
-  }
-
-  #grow(part: Part<T>, limit: number) {
-    const [former, growth] = [part.limit, part.query.grow(limit)]
-    Object.assign(part, { limit, growth })
-    const settle = (reached?: number) =>
-      part.growth === growth && Object.assign(part, { limit: reached, growth: undefined })
-    growth.then(
-      () => settle(limit),
-      () => settle(former),
-    )
+    const { query } = part
+    // A request waits only for its own limit, since a larger one may be refused, or need a network that is down.
+    if (limit !== undefined && limit > limitOf(query.key)!) return this.#whileWanted(request, query.grow(limit))
+    return isReady(query) || this.#whileWanted(request, query.ready)
   }
 
   /** Closing a query rejects its promises, which is no failure if the request has been withdrawn. */

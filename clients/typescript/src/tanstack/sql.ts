@@ -7,7 +7,8 @@ import type { Column } from "../delta.js"
 type Expression = IR.BasicExpression
 
 const ORDERING = new Map(Object.entries({ gt: ">", gte: ">=", lt: "<", lte: "<=" }))
-const INFIX = new Map(Object.entries({ eq: "=", and: "AND", or: "OR", add: "+", subtract: "-", multiply: "*" }))
+const INFIX = new Map(Object.entries({ eq: "=", and: "AND", or: "OR" }))
+const ARITHMETIC = new Map(Object.entries({ add: "+", subtract: "-", multiply: "*" }))
 const FUNCTIONS = ["upper", "lower", "coalesce"]
 const TEXT = ["text", "varchar"]
 /** JavaScript orders the parsed values of these types as Postgres does. A `numeric` or an enum is text to it. */
@@ -30,6 +31,7 @@ class Writer {
     if (expression.type === "ref") return `"${this.#column(expression).name.replaceAll('"', '""')}"`
     if (expression.type === "val") return expression.value == null ? "NULL" : `$${this.values.push(expression.value)}`
     const { name, args } = expression
+    if (name === "in") return this.#membership(args[0]!, args[1]!)
     const all = args.map((argument) => this.write(argument))
     const [first, second] = all
     if (ORDERING.has(name)) {
@@ -37,10 +39,14 @@ class Writer {
       return `(${first}${isText ? ' COLLATE "C"' : ""} ${ORDERING.get(name)} ${second})`
     }
     if (INFIX.has(name)) return `(${all.join(` ${INFIX.get(name)} `)})`
+    if (ARITHMETIC.has(name)) {
+      // TanStack DB takes NULL for zero.
+      const operands = all.map((text) => (text.startsWith("$") ? text : `coalesce(${text}, 0)`))
+      return `(${operands.join(` ${ARITHMETIC.get(name)} `)})`
+    }
     if (FUNCTIONS.includes(name)) return `${name}(${all.join(", ")})`
     // To TanStack DB a backslash is an ordinary character.
     if (name === "like" || name === "ilike") return `(${first} ${name} ${second} ESCAPE '')`
-    if (name === "in") return `(${first} = ANY(${second}))`
     if (name === "not") return `(NOT ${first})`
     if (name === "isNull") return `(${first} IS NULL)`
     if (name === "isUndefined" && args[0]?.type === "ref") return "false"
@@ -53,6 +59,15 @@ class Writer {
       throw new Error('an on-demand collection orders text only with stringSort: "lexical"')
     }
     return `${this.write(expression)}${isText ? ' COLLATE "C"' : ""} ${options.direction} NULLS ${options.nulls}`
+  }
+
+  /** To TanStack DB it is NULL only if the item is, whereas in SQL a NULL in the list, or an empty one, matters too. */
+  #membership(item: Expression, list: Expression): string {
+    const text = this.write(item)
+    if (list.type !== "val")
+      return `(CASE WHEN ${text} IS NOT NULL THEN (${text} = ANY(${this.write(list)})) IS TRUE END)`
+    const values = Array.isArray(list.value) ? list.value.filter((value) => value != null) : []
+    return values.length > 0 ? `(${text} = ANY($${this.values.push(values)}))` : `(${text} <> ${text})`
   }
 
   /** It throws if the two would order the expression differently, whatever its collation. */
