@@ -162,12 +162,6 @@ async fn tabs_render_and_save_only_what_postgres_had_while_tabs_and_nodes_die() 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "a benchmark"]
-async fn the_speed_of_the_client_in_chromium() -> Result<()> {
-    run("speed", Some(install::chromium()?)).await
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_client_narrows_its_shapes_and_grows_its_windows() -> Result<()> {
     run("narrowing", None).await
 }
