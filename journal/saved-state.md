@@ -76,3 +76,27 @@ These figures are from drawing the waits of 150,000 clients, scaled to 1.5 milli
 | **0.75 to 1.25 s, and after 15 s 1.35 to 1.85 s** | 1.25 s | 1.5 million | 1.85 s | 0.9 million |
 
 So a short outage does end with 60% more attempts a second. No schedule has everybody back in 1.25 s with under 1.2 million.
+
+## Second reading
+
+A model that had written none of it read this, and the client's side of [narrowing](narrowing.md) and of [opening on the channel](opening-a-query.md). The model of the engine gained narrowed windows, `grows_from`, `page` frames and restores. Each bug has a test that failed first.
+
+| bug | cure |
+|---|---|
+| After a change of claims while offline, the old rows were saved under the new claims. | They need a checkpoint from a link that opened with those claims, or are withdrawn. |
+| New claims were not sent if the channel's only named shape was still waiting for its `page`. It stayed live with the old ones. | Such shapes count. |
+| On demand, rows were missing where a filter met NULL. TanStack DB's arithmetic takes it for zero, and its `in` ignores it in the list. | The SQL says the same. |
+| A leader that was frozen through a restore woke, answered an old request, and put undone rows back on another tab's screen as live. | A follower heeds only the leader that it last heard of. |
+| A leader that was frozen or closing took a sign-out's erasure for an eviction, and wrote everything again. | It pauses before it refills, and listens until its last write has ended. |
+| A window that had grown was saved only with its last limit, so a reload, which asks for the first, showed nothing. | With a store, the first stays open. That is one more subscription for each such list. |
+| `grow` resolved without growing if the larger window was withdrawn in the task that brought it. | It waits again. |
+| On demand, a request for rows that were there waited for a longer list, and failed with it. | Each waits for its own limit. |
+
+Two cures for the first were rejected on paper. Any checkpoint after the `token` frame will not do, since it may have been on its way. Withdrawing at once would never let a token with a nonce finish a sync.
+
+These guesses were wrong. `#losesNothingBy` does not strand a follower that is ahead of a restored Postgres: it takes over, and refetches. A window can grow from a saved position, from a follower, and while its leader crashes.
+
+| changed test | why |
+|---|---|
+| `the_speed_of_the_client_in_chromium` is deleted | It was ignored, and never ended on a test cluster. `test/live/speed.test.ts` says how to run it by itself. |
+| "a small query opens on the channel" begins with 10 rows, and not 50 | Fifty do not fit in its cluster's pages of 2,000 bytes, so the node rightly sent the client to HTTP, and the test failed. |

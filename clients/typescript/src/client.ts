@@ -52,6 +52,7 @@ export class LiveClient implements Client {
     this.#host = {
       core: this.#core,
       results: new Results(this.#core.state, options.parsers ?? {}),
+      isSaved: options.store !== undefined,
       open: (key, raw, patience) => this.#open(key, raw, patience),
       release: (query, keep) => this.#release(query, keep),
       call: (listeners, argument) => this.#call(listeners, argument),
@@ -151,6 +152,7 @@ export class LiveClient implements Client {
       options: this.#options,
       core: this.#core,
       token: this.#network.token,
+      links: this.#network.links,
       dispatch: this.#dispatch,
       report: this.#report,
       open: () => this.#patiences(),

@@ -97,6 +97,11 @@ export class Connection {
     this.#events.disconnected(isPlanned)
   }
 
+  /** Replaces the link, if there is one, without asking for new credentials. */
+  reopen() {
+    if (this.#link) void this.#open(false)
+  }
+
   /** Gives up on the link, and tries another after a while. */
   retry() {
     this.#transport = this.#isSettled ? 0 : (this.#transport + 1) % this.#options.transports.length
@@ -108,7 +113,7 @@ export class Connection {
     return this.#options.transports[this.#transport] === "websocket"
   }
 
-  async #open() {
+  async #open(needsCredentials = true) {
     if (this.#link && this.#hasFirstWorked) this.#transport = 0
     if (this.#link) this.stop(true)
     const attempt = ++this.#attempt
@@ -118,7 +123,7 @@ export class Connection {
     this.#expectFrameWithin(2 * time)
     const isCurrent = () => attempt === this.#attempt && !this.#isClosed
     try {
-      await this.#events.prepare()
+      await (needsCredentials && this.#events.prepare())
       if (!isCurrent()) return
       const first = this.#events.opening()
       if (first.length === 0) return this.stop()

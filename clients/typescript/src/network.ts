@@ -45,6 +45,8 @@ export class Network {
   readonly #lives = new Map<number, Requests>()
   readonly #openings = new Openings()
   readonly #closed = new AbortController()
+  /** How many links have been opened, and the number of the last that has brought a checkpoint. */
+  readonly links = { opened: 0, confirmed: 0, reopen: () => this.#connection.reopen() }
 
   constructor(
     options: ClientOptions,
@@ -80,6 +82,7 @@ export class Network {
         prepare: () => this.#prepare(),
         opening: () => {
           const { cursor, entries } = core.opening()
+          this.links.opened++
           return openFrames(
             cursor,
             Array.from(entries, (entry) => this.#shapeOf(entry)),
@@ -90,6 +93,7 @@ export class Network {
             return dispatch({ type: "page", id: frame.id, page: { ...frame, isUpToDate: true } })
           if (frame.type === "ended" && this.#openings.refuse(frame.id, frame.status)) return
           if (frame.type === "checkpoint") {
+            this.links.confirmed = this.links.opened
             identify()
             this.token.checkUser()
           }
@@ -177,8 +181,9 @@ export class Network {
   }
 
   #sendToken(token: string) {
-    const isNamed = ({ query }: Entry) => isPersonal(query) && !isProxied(query)
-    if (this.#core.opening().entries.some(isNamed)) this.#connection.send({ type: "token", token })
+    const isNamed = ({ query }: { query: QueryKey }) => isPersonal(query) && !isProxied(query)
+    const shapes = [...this.#core.opening().entries, ...this.#openings.all()]
+    if (shapes.some(isNamed)) this.#connection.send({ type: "token", token })
   }
 
   async #prepare() {

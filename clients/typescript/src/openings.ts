@@ -22,6 +22,10 @@ export class Openings {
     return isSmall && !isProxied(query) && query.length <= LONGEST_KEY
   }
 
+  all(): Iterable<{ query: QueryKey }> {
+    return this.#open.values()
+  }
+
   begin(id: number, query: QueryKey, askHttp: () => void) {
     this.#open.set(id, { query, askHttp })
   }

@@ -11,6 +11,8 @@ const NO_ROWS: Rows = { rows: Object.freeze([]), keys: Object.freeze([]), source
 export interface Host {
   core: Core
   results: Results
+  /** Whether the client has a store. */
+  isSaved: boolean
   open(key: QueryKey, isRaw: boolean, patience: number): LiveQuery
   release(query: LiveQuery, keep?: number): void
   call<Argument>(listeners: Set<(argument: Argument) => void>, argument: Argument): void
@@ -20,6 +22,8 @@ export class LiveQuery implements Query {
   #key: QueryKey
   /** The larger windows that it is growing into. */
   readonly #larger = new Set<LiveQuery>()
+  /** The window that it began as. That is what the app asks for after a reload, so it stays open for the store. */
+  #first?: LiveQuery
   readonly patience: number
   readonly #host: Host
   readonly #isRaw: boolean
@@ -66,11 +70,15 @@ export class LiveQuery implements Query {
     const larger = this.#host.open(withLimit(this.key, limit), this.#isRaw, this.patience)
     this.#larger.add(larger)
     try {
-      await larger.ready
-      if (!this.#closed && this.key === larger.#key) [this.#key, larger.#key] = [larger.#key, this.#key]
+      // Its rows may have been withdrawn again by the time that this goes on.
+      do await larger.ready
+      while (limitOf(this.key)! < limit)
+      if (this.#closed || this.key !== larger.#key) return
+      ;[this.#key, larger.#key] = [larger.#key, this.#key]
+      if (this.#host.isSaved) this.#first ??= larger
     } finally {
       this.#larger.delete(larger)
-      larger.end(0)
+      if (larger !== this.#first) larger.end(0)
       this.notify()
     }
   }
@@ -143,7 +151,7 @@ export class LiveQuery implements Query {
     this.#snapshot = undefined
     this.#listeners.clear()
     this.#settle()
-    for (const larger of this.#larger) larger.end(keep)
+    for (const other of [...this.#larger, this.#first]) other?.end(keep)
     this.#host.release(this, keep)
   }
 

@@ -124,6 +124,59 @@ savedStory("new claims keep the rows, which are then saved under them", async (w
   assert.deepEqual([await reload(world, options), world.firstSyncs], ["behind", NAMES.length])
 })
 
+for (const link of ["is cut", "is silent", "has a checkpoint on its way"]) {
+  savedStory(
+    `rows do not pass to new claims that the engine has not seen, if the link ${link}`,
+    async (world, records) => {
+      let team = ""
+      const options = { store: deviceStore(records), token: () => tokenOf("ada", { team }) }
+      await reload(world, options)
+      await world.agrees()
+      const [first] = world.engine.links
+      first!.advance()
+      if (link === "is cut") first!.cut()
+      team = "2"
+      await world.client.refresh()
+      if (link.includes("checkpoint")) first!.deliver()
+      await world.clock.pass(9000)
+      assert.deepEqual([world.client.state().rows.size, records.byOwner.size], [0, 0])
+      assert.equal(await reload(world, options), "loading")
+      world.userIn = () => "ada2"
+      await world.agrees()
+    },
+  )
+}
+
+savedStory(
+  "tokens that come late, and differ every time, do not keep the client reconnecting",
+  async (world, records) => {
+    await reload(world, { store: deviceStore(records), token: async () => tokenOf("ada", { nonce: Math.random() }) })
+    await world.agrees(8000)
+    const links = [...world.engine.links]
+    await world.agrees(20_000)
+    assert(links.length === 1 && world.engine.links.has(links[0]!))
+  },
+)
+
+savedStory(
+  "after a reload a window that had grown is shown, and grows again, without the network",
+  async (world, records) => {
+    const list = world.open("numbers:0:1")
+    await world.agrees()
+    for (const limit of [2, 3]) await Promise.all([list.grow(limit), world.agrees()])
+    assert.equal(world.client.state().queries.size, NAMES.length + 2)
+    await reload(world, { store: deviceStore(records) })
+    const again = world.open("numbers:0:1")
+    assert.deepEqual([again.status, again.rows.length], ["behind", 1])
+    await again.grow(3)
+    assert.equal(again.rows.length, 3)
+    await Promise.all([again.grow(4), world.agrees()])
+    assert.equal(world.firstSyncs, NAMES.length + 1)
+    world.close(again)
+    assert.equal(world.client.state().queries.size, NAMES.length)
+  },
+)
+
 savedStory("tokens whose claims differ every time still sync", async (world, records) => {
   await reload(world, { store: deviceStore(records), token: () => tokenOf("ada", { nonce: Math.random() }) })
   for (let commits = 0; commits < 10; commits++) await world.agrees()

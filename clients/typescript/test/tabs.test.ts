@@ -2,9 +2,10 @@
 
 import assert from "node:assert/strict"
 import { test } from "node:test"
+import { limitOf } from "../src/keys.js"
 import { Browser, scriptWith, type Tab } from "./model/browser.js"
 import type { Patch } from "./model/bundle.js"
-import { NAMES } from "./model/database.js"
+import { NAMES, nameOf } from "./model/database.js"
 import { story } from "./model/story.js"
 import { tokenOf, World } from "./model/world.js"
 
@@ -14,8 +15,10 @@ const seeds = Array.from(
   (_, index) => Number(process.env.SEED ?? 0) + index,
 )
 
-async function simulate(seed: number, script: string): Promise<number> {
+async function simulate(seed: number, script: string, isNarrowed = false): Promise<number> {
   const world = new World(seed)
+  const names = isNarrowed ? ["mine", "notes", "mine:0:1", "numbers:2:1", "numbers:2:2", "others:4:1"] : NAMES
+  world.engine.opens = isNarrowed
   const [{ random, engine, clock }, browser] = [world, new Browser(world, script)]
   const any = <Item>(items: Iterable<Item>): Item | undefined => [...items][random([...items].length || 1)]
   const inTab = (action: (tab: Tab) => unknown) => () => {
@@ -24,18 +27,25 @@ async function simulate(seed: number, script: string): Promise<number> {
   }
   function openTab() {
     if (browser.tabs.size >= 4) any(browser.tabs)!.crash()
-    const tab: Tab = browser.open(random(5) ? "ada" : "ben", [any(NAMES)!], seed % 2 ? { user: () => tab.user } : {})
+    const tab: Tab = browser.open(random(5) ? "ada" : "ben", [any(names)!], seed % 2 ? { user: () => tab.user } : {})
   }
   function toggle(tab: Tab) {
     if (random(4) < tab.queries.size) tab.close(any(tab.queries)!)
-    else tab.query(any(NAMES)!)
+    else tab.query(any(names)!)
+  }
+  function grow(tab: Tab) {
+    const query = any([...tab.queries].filter(({ key }) => limitOf(key)))
+    const limit = query ? limitOf(query.key)! + 1 + random(2) : 0
+    const check = () => assert(!tab.queries.has(query!) || limitOf(query!.key)! >= limit, "it has not grown")
+    const growth = query?.grow(limit).then(check)
+    growth?.catch((error) => /closed/.test(`${error}`) || world.errors.push(error))
   }
   /** One tab opens a query just as another closes it. */
   function handOver(tab: Tab) {
     const query = any(tab.queries)
     if (!query) return
     tab.close(query)
-    inTab((other) => other.query(query.key.match(/\w+$/)![0]))()
+    inTab((other) => other.query(nameOf(query.key)))()
   }
   /** All tabs freeze just after a change, and a new one resumes from the store, on a node that lags and does not say so. */
   async function leadFromBehind() {
@@ -76,6 +86,7 @@ async function simulate(seed: number, script: string): Promise<number> {
     [3, () => any(engine.links)?.cut()],
     [1, () => world.truncate(random(2) ? "a" : "b")],
     [1, () => browser.records.byOwner.clear()],
+    [isNarrowed ? 10 : 0, inTab(grow)],
   ]
   const choices = actions.flatMap(([weight, action]) => Array<() => unknown>(weight).fill(action))
   try {
@@ -105,6 +116,12 @@ test("every state that a tab shows or saves is the model's at its position", asy
   }
   t.diagnostic(`${judged} results were judged`)
   assert(judged > 500 * seeds.length)
+})
+
+test("so it is with narrowed queries, which open on the channel and grow", async () => {
+  for (const seed of seeds.filter((_, index) => index % 3 === 0)) {
+    await simulate(seed, SCRIPT, true).catch((cause) => Promise.reject(new Error(`seed ${seed} failed`, { cause })))
+  }
 })
 
 const MUTANTS: Record<string, Patch> = {
@@ -254,4 +271,105 @@ tabStory("a follower's `saved` waits for the leader's write, and fails with it",
   await browser.agrees()
   await Promise.all([assert.rejects(client.saved(), /disk is full/), world.clock.pass(200)])
   Reflect.deleteProperty(world.errors, "push")
+})
+
+tabStory("a follower's window grows by its new rows, beside the leader's smaller one", async (browser, ...tabs) => {
+  const lists = tabs.map((tab) => tab.query("numbers:0:1"))
+  await browser.agrees()
+  await Promise.all([lists[1]!.grow(3), browser.agrees()])
+  assert.deepEqual([...lists.map(({ rows }) => rows.length), browser.world.firstSyncs], [1, 3, 4])
+  const growth = lists[1]!.grow(4)
+  await browser.world.clock.pass(30)
+  tabs[0].crash()
+  await browser.agrees()
+  await growth
+  assert.match(lists[1]!.key, /limit=4$/)
+})
+
+tabStory("a window that a follower has grown is shown offline by the next tab", async (browser, ...tabs) => {
+  const list = tabs[1].query("numbers:0:1")
+  await browser.agrees()
+  await Promise.all([list.grow(3), browser.agrees(2000)])
+  for (const tab of tabs) tab.crash()
+  const again = browser.open().query("numbers:0:1")
+  await browser.world.clock.pass(200)
+  assert.equal(again.status, "behind")
+  await again.grow(3)
+  assert.deepEqual([again.key, again.rows], [list.key, list.rows])
+})
+
+/** Makes twenty commits, lets the tabs see them, does something else, and undoes them. */
+async function restore(browser: Browser, meanwhile: () => unknown) {
+  const { database, engine } = browser.world
+  for (let commits = 0; commits < 19; commits++) browser.world.write()
+  await browser.agrees()
+  const position = database.head - 20
+  await meanwhile()
+  database.restore(position)
+  for (const link of [...engine.links]) link.cut()
+}
+
+for (const frozen of ["nobody", "the leader", "a follower"]) {
+  for (const commits of [0, 18, 30]) {
+    tabStory(`tabs follow a restore and ${commits} commits, with ${frozen} frozen`, async (browser, ...tabs) => {
+      const sleeper = { "the leader": tabs[0], "a follower": tabs[1] }[frozen]
+      await restore(browser, () => sleeper && Object.assign(sleeper, { isFrozen: true }))
+      if (sleeper === tabs[1]) tabs[0].crash()
+      browser.open("ada", ["mine"])
+      for (let count = 0; count < commits; count++) browser.world.write()
+      await browser.agrees(4000)
+      sleeper?.wake()
+      await browser.agrees(5000)
+    })
+  }
+}
+
+tabStory("a leader that wakes after a restore gives nobody what was undone", async (browser, leader) => {
+  await restore(browser, async () => {
+    leader.isFrozen = true
+    for (let count = 0; count < 2; count++) browser.open("ada", ["mine"])
+    await browser.world.run(4000)
+  })
+  await browser.agrees(2000)
+  leader.wake()
+  await browser.agrees(5000)
+})
+
+/** Holds up the leader's next write, and signs the follower out. The result lets the write go on. */
+async function signOutDuringWrite({ records, world }: Browser, follower: Tab, meanwhile: () => unknown) {
+  let proceed: (() => void) | undefined
+  records.before = ({ size }) => size > 0 && !proceed && new Promise<void>((resolve) => (proceed = resolve))
+  world.write()
+  await world.run(400)
+  meanwhile()
+  await follower.signIn(undefined)
+  await world.clock.pass(100)
+  assert.equal(records.byOwner.size, 0)
+  return proceed!
+}
+
+tabStory("a leader that froze in a write does not fill the store again after a sign-out", async (browser, ...tabs) => {
+  const [leader, follower] = tabs
+  let written = 0
+  const proceed = await signOutDuringWrite(browser, follower, () => {
+    // A browser may run a woken tab's tasks from the store before its messages.
+    for (const channel of browser.channels) {
+      const { tab, onmessage } = channel
+      if (tab === leader) channel.onmessage = (event) => void setTimeout(() => onmessage!(event), 50)
+    }
+    leader.isFrozen = true
+  })
+  browser.records.after = () => (written += browser.records.byOwner.size)
+  proceed()
+  await browser.world.clock.pass(100)
+  leader.wake()
+  await browser.world.clock.pass(1000)
+  assert.equal(written, 0)
+})
+
+tabStory("nor does a leader that was closing", async (browser, leader, follower) => {
+  const proceed = await signOutDuringWrite(browser, follower, () => void leader.client.close())
+  proceed()
+  await browser.world.clock.pass(1000)
+  assert.equal(browser.records.byOwner.size, 0)
 })

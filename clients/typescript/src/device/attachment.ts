@@ -3,6 +3,7 @@
 import type { ClientOptions } from "../api.js"
 import type { Core, Effect, Event } from "../core.js"
 import type { QueryKey } from "../delta.js"
+import type { Network } from "../network.js"
 import type { Token } from "../token.js"
 
 export type Publication = Extract<Effect, { type: "publish" }>
@@ -17,6 +18,7 @@ export interface ClientParts {
   readonly options: ClientOptions
   readonly core: Core
   readonly token: Token
+  readonly links: Readonly<Network["links"]>
   dispatch(event: Event): void
   report(error: unknown): void
   /** The queries that are open, each with its patience. */

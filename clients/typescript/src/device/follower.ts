@@ -24,6 +24,11 @@ export interface FollowerEvents {
 export class Follower {
   /** The last report that was applied, unless one has been missed since. */
   #last?: { run: string; number: number }
+  /**
+   * The only tab whose reports count. One that was deposed while frozen answers old requests when it wakes, and takes its
+   * rows for live although a restore of Postgres may have undone them.
+   */
+  #leader?: string
   /** The run in place of which the whole state has been asked for. */
   #abandoned?: string
   #version = 0
@@ -53,8 +58,14 @@ export class Follower {
   }
 
   /** Introduces the tab to a new leader. */
-  greet() {
+  greet(leader: string) {
+    this.#leader = leader
     if (this.#timer) this.start()
+  }
+
+  /** That tab has found that it does not lead. */
+  forget(leader: string) {
+    if (this.#leader === leader) this.#leader = undefined
   }
 
   /** The leader is alive, though it has nothing to report yet. */
@@ -65,7 +76,7 @@ export class Follower {
   /** `saved` takes the leader's place for those who wait. */
   stop(saved: () => Promise<void>) {
     clearTimeout(this.#timer)
-    this.#timer = this.#last = undefined
+    this.#timer = this.#last = this.#leader = undefined
     this.#hasTried = true
     for (const { settle } of this.#savers.splice(0)) settle(saved())
   }
@@ -83,7 +94,9 @@ export class Follower {
 
   take(report: Report) {
     const { run, number, changes, resume, isLive, isCheckpoint, saved } = report
-    if (!this.#timer || !this.session.admits(changes.size > 0 ? resume.user : undefined)) return
+    if (!this.#timer) return
+    this.#leader ??= report.leader
+    if (report.leader !== this.#leader || !this.session.admits(changes.size > 0 ? resume.user : undefined)) return
     this.session.follow()
     this.#silence = 0
     const isNext = run === this.#last?.run && number === this.#last.number + 1 && !this.#hasCrossed(report)

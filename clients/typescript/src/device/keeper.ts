@@ -16,6 +16,8 @@ export interface DeviceStoreOptions {
 
 /** In milliseconds. How long new claims must last before rows are saved under them. Some tokens differ every time. */
 const SETTLING_TIME = 5000
+/** How long the engine then has to confirm the rows for those claims. */
+const CONFIRMING_TIME = 3000
 
 export function keep(records: Records, options: DeviceStoreOptions, tabs?: Device["tabs"]): DeviceStore {
   const { maxSize = 50_000_000 } = options
@@ -33,6 +35,8 @@ class Keeper implements Attachment {
   #ended: Promise<unknown> = Promise.resolve()
   /** The last session, if it ended only because the user's claims changed. Signing out must still erase it. */
   #former?: Session
+  /** While the claims are new: the first link to open with them, and whether all rows have been published from one. */
+  #change?: { link: number; isConfirmed?: boolean; isSettled?: boolean }
   #waiting: (() => void)[] = []
   #timer?: Timer
   #isClosed = false
@@ -81,6 +85,10 @@ class Keeper implements Attachment {
 
   published(publication: Publication) {
     this.#session?.published(publication)
+    const change = this.#change
+    if (!change || !publication.isCheckpoint || this.client.links.confirmed < change.link) return
+    change.isConfirmed = true
+    if (change.isSettled) this.#begin(this.#identity!)
   }
 
   refreshed() {
@@ -141,12 +149,32 @@ class Keeper implements Attachment {
   /** The rows stay, since the engine says which queries the new claims change. Meanwhile the client is on its own. */
   #changeClaims() {
     this.#end("leave")
-    this.#timer = setTimeout(() => this.#begin(this.#identity!), SETTLING_TIME)
+    this.#change = { link: this.client.links.opened + 1 }
+    this.#timer = setTimeout(() => this.#settle(), SETTLING_TIME)
     if (!this.client.core.isLeading) this.client.dispatch({ type: "restore", saved: undefined })
+  }
+
+  /**
+   * No row may be saved or shared under claims that it was not fetched with, until the engine has seen them. It does not
+   * acknowledge a `token` frame, so only a checkpoint on a new link shows that. Without one, the rows go.
+   */
+  #settle() {
+    const [{ core, links, dispatch }, change] = [this.client, this.#change!]
+    if (change.isConfirmed) return this.#begin(this.#identity!)
+    change.isSettled = true
+    this.#timer = setTimeout(() => {
+      dispatch({ type: "follow", isNewUser: true })
+      // A listener may have changed the user.
+      if (change === this.#change) this.#begin(this.#identity!)
+    }, CONFIRMING_TIME)
+    links.reopen()
+    if (change === this.#change && core.state.results.size === 0) this.#begin(this.#identity!)
   }
 
   #begin(identity: string) {
     if (this.#isClosed) return
+    clearTimeout(this.#timer)
+    this.#change = undefined
     const owner = `${ROWS}${this.client.options.url} ${identity}`
     const session: Session = new Session(this.client, this.device, owner, (user) => {
       this.client.token.checkUser()
@@ -161,7 +189,7 @@ class Keeper implements Attachment {
   #end(rows: "save" | "leave" | "erase") {
     const [session, former] = [this.#session, this.#former]
     clearTimeout(this.#timer)
-    this.#session = undefined
+    this.#session = this.#change = undefined
     this.#former = rows === "erase" ? undefined : (session ?? former)
     this.#ended = Promise.all([this.#ended, session?.end(rows), rows === "erase" && former?.erase()]).then(() => {})
   }

@@ -28,7 +28,10 @@ export class Leader {
   readonly #tabs = new Map<string, Tab>()
   readonly #ended = new AbortController()
 
-  constructor(private readonly session: Session) {}
+  constructor(
+    private readonly session: Session,
+    private readonly name: string,
+  ) {}
 
   take(request: Request) {
     const { client } = this.session
@@ -99,6 +102,7 @@ export class Leader {
       missing.set(key, error && { message: error.message, status: error.status, isFinal: core.status(key) === "error" })
     }
     tab.channel.postMessage({
+      leader: this.name,
       run: tab.run,
       changes: tab.number === 0 ? wholeOf(core.state) : news,
       isCheckpoint: isCheckpoint || tab.number === 0,

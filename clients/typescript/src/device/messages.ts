@@ -28,10 +28,13 @@ export interface Request {
  * It goes to all the tabs of one user. A tab that has the lock says `loading` while it reads the store, then `leading`,
  * and `deposed` if it finds that the lock was stolen.
  */
-export type Notice = Request | { type: "loading" | "leading" | "deposed" | "refresh" | "signed out" }
+export type Notice =
+  Request | { type: "leading" | "deposed"; tab: string } | { type: "loading" | "refresh" | "signed out" }
 
 /** It goes from the leader to one follower. */
 export interface Report {
+  /** The tab that sent it. */
+  leader: string
   /** It names a run of reports that begins with the whole state. Their numbers count from 0. */
   run: string
   number: number

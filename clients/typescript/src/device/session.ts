@@ -24,6 +24,8 @@ export class Session {
   /** Whom the token names, or else whose the first rows were. */
   user?: string
   #writer?: Writer
+  /** The end of the writes of all former writers. */
+  #stopped?: Promise<unknown>
   #leading?: Promise<void>
   /** It changes whenever the client begins or ceases to lead. */
   #turn = 0
@@ -72,7 +74,7 @@ export class Session {
   /** Removes the owner's records, and saves no more. */
   async erase() {
     this.#isErased = true
-    await this.#writer?.stop()
+    await Promise.all([this.#stopped, this.#writer?.stop()])
     await this.device.records.write(this.owner, new Map()).catch(this.client.report)
   }
 
@@ -105,7 +107,8 @@ export class Session {
     const writer = this.#writer
     this.#writer = this.#leading = undefined
     this.#turn++
-    return writer?.stop()
+    if (writer) this.#stopped = Promise.all([this.#stopped, writer.stop()]).then(() => {})
+    return this.#stopped
   }
 }
 

@@ -28,6 +28,7 @@ export function tabsOf(store: string): Device["tabs"] {
 
 export class Tabs {
   readonly #session: Session
+  readonly #name = `${PROTOCOL} ${crypto.randomUUID()}`
   /** The name of the leader's lock, and of the channel for notices. */
   readonly #group: string
   readonly #notices: BroadcastChannel
@@ -43,7 +44,7 @@ export class Tabs {
   #hasLeft = false
 
   constructor(session: Session, presence: string) {
-    const tab = `${PROTOCOL} ${crypto.randomUUID()}`
+    const tab = this.#name
     this.#session = session
     this.#group = `${PROTOCOL} ${presence}`
     this.#follower = new Follower(session, tab, {
@@ -82,28 +83,31 @@ export class Tabs {
   leave(hasSignedOut: boolean): () => void {
     if (hasSignedOut) this.#post({ type: "signed out" })
     this.#hasLeft = true
-    this.#notices.close()
     this.#reports.close()
     this.#follower.stop(() => Promise.reject(new Error("the client was closed, or its user changed, before it saved")))
     this.#leader?.end()
     return () => {
+      this.#notices.close()
       this.#claim.abort()
       this.#gone.abort()
     }
   }
 
   #take(notice: Notice) {
+    // This holds after leaving too, or a last write could bring back what another tab has erased.
+    if (notice.type === "signed out") void this.#session.erase()
+    if (this.#hasLeft) return
     if (notice.type === "request") {
       if (this.#leader) this.#leader.take(notice)
       else if (this.#hasLock) this.#post({ type: "loading" })
     } else if (notice.type === "loading") {
       this.#follower.heard()
     } else if (notice.type === "leading") {
-      if (!this.#hasLock) this.#follower.greet()
+      if (!this.#hasLock) this.#follower.greet(notice.tab)
     } else if (notice.type === "deposed") {
+      this.#follower.forget(notice.tab)
       this.#depositions = [...this.#recentDepositions(), Date.now()]
     } else {
-      if (notice.type === "signed out") void this.#session.erase()
       // The client reports a token that fails.
       this.#session.client.refresh().catch(() => {})
     }
@@ -119,8 +123,8 @@ export class Tabs {
       if (error?.name !== "AbortError") return this.#lead(signal)
       this.#leader?.end()
       ;[this.#leader, this.#hasLock] = [undefined, false]
-      this.#post({ type: "deposed" })
-      this.#take({ type: "deposed" })
+      this.#post({ type: "deposed", tab: this.#name })
+      this.#take({ type: "deposed", tab: this.#name })
       this.#seekLead(false)
       this.#follower.start()
       this.#session.follow()
@@ -134,8 +138,8 @@ export class Tabs {
     this.#follower.stop(() => this.#session.flush())
     await leading
     if (claim.aborted || this.#hasLeft) return
-    this.#leader = new Leader(this.#session)
-    this.#post({ type: "leading" })
+    this.#leader = new Leader(this.#session, this.#name)
+    this.#post({ type: "leading", tab: this.#name })
   }
 
   #recentDepositions(): number[] {

@@ -2,7 +2,7 @@
 // a store that is slow or failing costs no memory, and one that was lost is filled again from the state.
 
 import type { Changes, State } from "../state.js"
-import type { Timer } from "../timing.js"
+import { sleep, type Timer } from "../timing.js"
 import { Ledger } from "./format.js"
 import type { Records } from "./records.js"
 
@@ -12,7 +12,7 @@ const [PAUSE, MAX_PAUSE] = [100, 60_000]
 export class Writer {
   #ledger: Ledger
   #isDue = false
-  #isStopped = false
+  readonly #stopped = new AbortController()
   #writing?: Promise<void>
   #timer?: Timer
   #setbacks = 0
@@ -52,9 +52,13 @@ export class Writer {
 
   /** Begins no more writes. It resolves when the last has ended. */
   async stop() {
-    this.#isStopped = true
+    this.#stopped.abort()
     clearTimeout(this.#timer)
     await this.#writing?.catch(() => {})
+  }
+
+  get #isStopped() {
+    return this.#stopped.signal.aborted
   }
 
   #schedule() {
@@ -86,6 +90,8 @@ export class Writer {
         if (!head) throw new Error("the store's write must return true when it has written")
         // The records have been evicted, or somebody else has written them.
         this.#forget()
+        // Or another tab has erased them, as its user signed out. This one may have been frozen, and have yet to hear.
+        await sleep(PAUSE, this.#stopped.signal)
       }
     } catch (error) {
       this.#forget()

@@ -3,7 +3,9 @@
 import assert from "node:assert/strict"
 import { before, type TestContext, test } from "node:test"
 import WebSocket from "ws"
-import { createClient, type Narrowing, type Query } from "../../src/index.js"
+import { deviceStore } from "../../src/device.js"
+import { type ClientOptions, createClient, type Narrowing, type Query } from "../../src/index.js"
+import { MemoryRecords } from "../model/records.js"
 import { tanstacks } from "./adapter-support.js"
 import { Oracle, setting, source, token, until } from "./support.js"
 
@@ -12,14 +14,15 @@ const MINE = "SELECT * FROM cards WHERE board IN (SELECT id FROM boards WHERE ow
 before(() =>
   source.query(`
     CREATE TABLE boards (id int PRIMARY KEY, owner text); CREATE INDEX ON boards (owner);
-    CREATE TABLE cards (id int PRIMARY KEY, board int, title text, rank int, at timestamptz); CREATE INDEX ON cards (board);
+    CREATE TABLE cards (id int PRIMARY KEY, board int, title text, rank int, at timestamptz, links int[] DEFAULT '{1005,NULL}');
+    CREATE INDEX ON cards (board);
     INSERT INTO boards SELECT n, n % 2 FROM generate_series(0, 9) n;
     INSERT INTO cards SELECT n, n % 10, md5(n::text), n * 7919 % 2003, to_timestamp(n * 7919 % 2003 / 4.0)
       FROM generate_series(0, 1999) n; ANALYZE`),
 )
 
 /** A client that counts its requests over HTTP, and the rows that it is sent by any way. */
-function connect(t: TestContext, raw: boolean) {
+function connect(t: TestContext, raw: boolean, options: Partial<ClientOptions> = {}) {
   const seen = { requests: 0, rows: 0, sockets: [] as WebSocket[] }
   const count = (text: string) => {
     seen.rows += text.split('"operation"').length - 1
@@ -28,6 +31,7 @@ function connect(t: TestContext, raw: boolean) {
     url: setting.url,
     token: token("1"),
     raw,
+    ...options,
     WebSocket: class extends WebSocket {
       constructor(url: string) {
         super(url)
@@ -52,9 +56,10 @@ test("a small query opens on the channel, and a window grows by its new rows alo
   const { client, seen } = connect(t, false)
   await client.query("boards").ready
   Object.assign(seen, { requests: 0, rows: 0 })
-  const list = client.query("cards", { where: "rank > $1", values: [100], orderBy: "rank DESC", limit: 50 })
+  // They must fit in one page, which has 2,000 bytes here.
+  const list = client.query("cards", { where: "rank > $1", values: [100], orderBy: "rank DESC", limit: 10 })
   await list.ready
-  assert.deepEqual([seen.requests, seen.rows], [0, 50])
+  assert.deepEqual([seen.requests, seen.rows], [0, 10])
   const [lengths, first] = [[] as number[], list.rows[0]]
   list.subscribe(({ rows }) => lengths.push(rows.length))
   await list.grow(80)
@@ -108,7 +113,58 @@ for (const [version, db] of Object.entries(tanstacks)) {
     await until("the rows have been let go", () => cards.size === 0)
     await cards.cleanup()
   })
+
+  test(`an on-demand collection treats NULL as an eager one does, in ${version}`, async (t) => {
+    await source.query("UPDATE cards SET rank = NULL WHERE id IN (1001, 1003)")
+    type Card = { id: number; rank: number; links: number[] }
+    const found: string[][] = []
+    for (const syncMode of ["eager", "on-demand"] as const) {
+      const [{ client }, getKey] = [connect(t, false), (card: Card) => card.id]
+      const cards = db.createCollection(
+        db.sharedviewCollectionOptions<Card, number>({ client, query: "cards", syncMode, getKey }),
+      )
+      const late = new db.Query().from({ card: cards }).where(({ card }) => db.gt(card.id, 1000))
+      const lists = [
+        late.where(({ card }) => db.lt(db.add(card.rank, 5), 30)),
+        late.where(({ card }) => db.eq(db.multiply(card.rank, card.id), 0)),
+        late.where(({ card }) => db.not(db.inArray(card.rank, [7, null]))),
+        late.where(({ card }) => db.not(db.inArray(card.rank, []))),
+        late.where(({ card }) => db.not(db.inArray(card.id, card.links))),
+      ].map((query) => db.createLiveQueryCollection(() => query.orderBy(({ card }) => card.id).limit(3)))
+      found.push([])
+      // Each is alone, so that it cannot use the rows that another has loaded.
+      for (const list of lists) {
+        await list.preload()
+        found.at(-1)!.push(ids(list.toArray))
+        await list.cleanup()
+      }
+      await cards.cleanup()
+    }
+    assert.deepEqual(found[1], found[0])
+  })
 }
+
+test("a window that was grown and saved resumes, and grows from its saved position", async (t) => {
+  const store = deviceStore(new MemoryRecords())
+  const narrowing = { where: "rank > $1", values: [100], orderBy: "rank DESC", limit: 10 }
+  const first = connect(t, false, { store }).client
+  const list = first.query("cards", narrowing)
+  await list.ready
+  await list.grow(20)
+  const saved = list.rows
+  await first.close()
+  await source.query(`DELETE FROM cards WHERE id = ${saved[2]!.id}`)
+
+  const { client, seen } = connect(t, false, { store })
+  const again = client.query("cards", narrowing)
+  await again.ready
+  await again.grow(20)
+  assert.deepEqual([again.status, again.rows], ["behind", saved])
+  await again.grow(30)
+  const expected = await idsOf("AND rank > 100 ORDER BY rank DESC LIMIT 30")
+  await until("it is current", () => ids(again.rows) === expected)
+  assert(seen.rows <= 16, `${seen.rows} rows were sent`)
+})
 
 test("every state is Postgres's while queries open and grow, rows move, links break and a node dies", async (t) => {
   const narrowings: Record<string, Narrowing> = {

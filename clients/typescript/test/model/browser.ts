@@ -2,9 +2,11 @@
 // own copy of the client, with globals of its own, and all that it shows or saves is judged.
 
 import assert from "node:assert/strict"
+import type { ResumeToken } from "../../src/delta.js"
 import { Ledger } from "../../src/device/format.js"
 import type { Client, ClientOptions, Query, Row } from "../../src/index.js"
 import { bundle, type Patch } from "./bundle.js"
+import { nameOf, queryOf } from "./database.js"
 import { ENGINE } from "./engine.js"
 import { MemoryRecords } from "./records.js"
 import type { start } from "./tab-script.js"
@@ -12,8 +14,6 @@ import { tokenOf, type World } from "./world.js"
 
 export const scriptWith = (patches: Patch[] = []) =>
   bundle(patches, { format: "iife", globalName: "script" }, "test/model/tab-script.ts")
-
-const nameOf = (key: string) => key.match(/\w+$/)![0]
 
 interface LockRequest {
   name: string
@@ -80,10 +80,14 @@ export class Browser {
     }
   }
 
-  compare(key: string, rows: readonly Row[], user: string, position: unknown) {
+  compare(key: string, rows: readonly Row[], user: string, { cursor, cursorCheck }: ResumeToken) {
     const [{ database }, name] = [this.world, nameOf(key)]
     const shown = database.isOrdered(name) ? rows : [...rows].sort((a, b) => Number(a.id) - Number(b.id))
-    assert.deepEqual(shown, database.result({ name, user }, Number(position)), `${user}'s ${name} at ${position}`)
+    assert.deepEqual(
+      shown,
+      database.result({ name, user }, Number(cursor), cursorCheck),
+      `${user}'s ${name} at ${cursor}`,
+    )
     this.world.judged++
   }
 
@@ -110,7 +114,7 @@ export class Browser {
         key,
         Array.from(edits, (edit) => edit!.text),
         user,
-        resume.cursor,
+        resume,
       )
     }
   }
@@ -130,6 +134,7 @@ export class Tab {
   readonly #timers = new Set<unknown>()
   readonly #shown = new Set<Query>()
   #position = 0n
+  #witness?: number
 
   constructor(
     private readonly browser: Browser,
@@ -165,7 +170,7 @@ export class Tab {
   }
 
   query(name: string): Query {
-    const query = this.client.query(name)
+    const query = this.client.query(...queryOf(name))
     this.queries.add(query)
     query.subscribe(() => this.judge())
     return query
@@ -185,17 +190,20 @@ export class Tab {
 
   /** With unlimited patience, a query that has been shown stays shown unless it is refused. */
   judge() {
-    const { position } = this.client
+    const [{ position }, { resume }] = [this.client, this.client.state()]
     for (const query of this.queries) {
       if (query.status === "loading" || query.status === "error") {
         assert(!this.#shown.delete(query) || query.status === "error", `${query.key} is loading again`)
         assert.deepEqual(query.rows, [])
         continue
       }
-      assert(this.#shown.size === 0 || position! >= this.#position, "the position went back")
-      this.browser.compare(query.key, query.rows, this.user!, position)
+      const isUndone = this.browser.world.database.witness(Number(this.#position)) !== this.#witness
+      const isKept = this.browser.world.database.witness(Number(position)) === resume.cursorCheck
+      assert(this.#shown.size === 0 || isUndone || isKept, "what a restore has undone is shown again")
+      assert(this.#shown.size === 0 || isUndone || position! >= this.#position, "the position went back")
+      this.browser.compare(query.key, query.rows, this.user!, resume)
       this.#shown.add(query)
-      this.#position = position!
+      ;[this.#position, this.#witness] = [position!, resume.cursorCheck]
     }
     for (const query of this.#shown) if (!this.queries.has(query)) this.#shown.delete(query)
   }

@@ -1,6 +1,6 @@
 // Two small tables with their whole history, and each query's result worked out afresh at any position.
 
-import type { TextRow } from "../../src/index.js"
+import type { Narrowing, TextRow } from "../../src/index.js"
 import type { Message, Schema } from "../../src/protocol.js"
 
 export type TableName = "a" | "b"
@@ -24,6 +24,27 @@ const SHAPES: Record<string, Definition> = {
 }
 export const NAMES = Object.keys(SHAPES)
 
+/** A shape's name may be followed by `:least:limit`. It is then narrowed to a window of the rows with `n >= least`. */
+function definitionOf(name: string): Definition {
+  const [plain, least, limit] = name.split(":")
+  const shape = SHAPES[plain!]!
+  const admits = (row: ModelRow, user: string) => shape.admits(row, user) && Number(row.n) >= Number(least)
+  return limit ? { ...shape, admits, limit: Number(limit) } : shape
+}
+
+/** The arguments of `client.query` for such a name. */
+export function queryOf(name: string): [string, Narrowing] {
+  const [plain, least, limit] = name.split(":")
+  return [plain!, limit ? { where: "n >= $1", values: [least!], orderBy: "n", limit: Number(limit) } : {}]
+}
+
+/** The name in a query's key or URL. */
+export function nameOf(key: string): string {
+  const [path, search] = key.split("?")
+  const [plain, given] = [path!.match(/\w+$/)![0], new URLSearchParams(search)]
+  return given.has("limit") ? `${plain}:${given.get("params[1]")}:${given.get("limit")}` : plain
+}
+
 /** A shape as one user has it. */
 export interface Shape {
   name: string
@@ -37,6 +58,12 @@ export class Database {
   /** By position. */
   readonly #history: Tables[] = [{ a: { generation: 0, rows: new Map() }, b: { generation: 0, rows: new Map() } }]
 
+  /** By position, how many restores came before its commit. */
+  readonly #timelines = [0]
+  #restores = 0
+  /** It keeps the states that have been undone. */
+  readonly #byWitness = new Map<number | undefined, Tables>()
+
   get head(): number {
     return this.#history.length - 1
   }
@@ -45,25 +72,43 @@ export class Database {
     const tables = structuredClone(this.#history.at(-1)!)
     change(tables)
     this.#history.push(tables)
+    this.#timelines.push(this.#restores)
+    this.#byWitness.set(this.witness(this.head), tables)
+  }
+
+  /** Undoes the commits after a position, so that others get their positions. */
+  restore(position: number) {
+    this.#history.length = this.#timelines.length = position + 1
+    this.#restores++
+  }
+
+  witness(position: number): number | undefined {
+    return position > this.head ? undefined : Number.MAX_SAFE_INTEGER - position - 1e9 * this.#timelines[position]!
+  }
+
+  /** Whether that has been the position's witness, before or after any restore. */
+  hasWitnessed(position: number, witness: number | undefined): boolean {
+    return this.#byWitness.has(witness) && (Number.MAX_SAFE_INTEGER - witness!) % 1e9 === position
   }
 
   generation({ name }: Shape, position = this.head): number {
-    return this.#history[position]![SHAPES[name]!.table].generation
+    return this.#history[position]![definitionOf(name).table].generation
   }
 
   schema({ name }: Shape): Schema {
     return Object.fromEntries(
-      SHAPES[name]!.columns.map((it) => [it, { type: "text", pk_index: it === "id" ? 0 : undefined }]),
+      definitionOf(name).columns.map((it) => [it, { type: "text", pk_index: it === "id" ? 0 : undefined }]),
     )
   }
 
   isOrdered(name: string): boolean {
-    return SHAPES[name]!.limit !== undefined
+    return definitionOf(name).limit !== undefined
   }
 
-  result({ name, user }: Shape, position = this.head): TextRow[] {
-    const { table, columns, admits, limit } = SHAPES[name]!
-    const rows = [...this.#history[position]![table].rows.values()].filter((row) => admits(row, user))
+  result({ name, user }: Shape, position = this.head, witness?: number): TextRow[] {
+    const { table, columns, admits, limit } = definitionOf(name)
+    const tables = this.#byWitness.get(witness) ?? this.#history[position]!
+    const rows = [...tables[table].rows.values()].filter((row) => admits(row, user))
     rows.sort((a, b) => (limit ? Number(a.n) - Number(b.n) : 0) || Number(a.id) - Number(b.id))
     return rows.slice(0, limit).map((row) => Object.fromEntries(columns.map((column) => [column, row[column]])))
   }
@@ -78,7 +123,7 @@ export class Database {
   }
 
   #differences({ name }: Shape, before: TextRow[], after: TextRow[]): Message[] {
-    const { table, limit } = SHAPES[name]!
+    const { table, limit } = definitionOf(name)
     const ids = [...new Set([...before, ...after].map(({ id }) => id!))].sort()
     return ids.flatMap((id): Message[] => {
       const [old, row] = [before, after].map((rows) => rows.find((it) => it.id === id))

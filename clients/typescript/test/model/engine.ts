@@ -2,8 +2,8 @@
 // says so. Its handles and offsets are unlike the real ones, so a client that looked inside them would fail.
 
 import assert from "node:assert/strict"
-import type { ClientFrame, Cursor, NodeFrame, ShapeEntry } from "../../src/protocol.js"
-import type { Database, Shape } from "./database.js"
+import type { ClientFrame, Cursor, NodeFrame, PageFrame, ShapeEntry } from "../../src/protocol.js"
+import { type Database, nameOf, type Shape } from "./database.js"
 
 export const [ENGINE, PROXY] = ["http://engine.test", "http://proxy.test"]
 export const [HEARTBEAT, TICKET_LIFETIME] = [4000, 60_000]
@@ -32,6 +32,8 @@ export class Engine {
   readonly log: (string | ClientFrame)[] = []
   /** What the next POSTs of a channel get. */
   readonly refusals: number[] = []
+  /** Whether new links take shapes that have no rows yet. */
+  opens = false
   readonly WebSocket: new (
     url: string,
   ) => unknown
@@ -104,7 +106,7 @@ export class Engine {
     const text = path
       ? atob(token.split(".")[1]!.replace(/-/g, "+").replace(/_/g, "/"))
       : token.slice(token.indexOf(".") + 1)
-    const { sub, exp, name = path!.split(/[/?]/)[3], team = "" } = JSON.parse(text)
+    const { sub, exp, name = nameOf(path!), team = "" } = JSON.parse(text)
     return exp * 1000 > Date.now() ? { name, user: sub + team, expiry: exp * 1000 } : undefined
   }
 
@@ -119,18 +121,29 @@ export class Engine {
     return { "electric-handle": this.handleOf(shape), "sharedview-refetch-reason": reason }
   }
 
-  #answer({ origin, pathname, searchParams }: URL, token: string | undefined): Response {
+  /** The headers of a 409, if a restore has undone the position. */
+  undone(position: number, check: number | undefined): Record<string, string> | undefined {
+    return this.database.witness(position) === check ? undefined : { "sharedview-refetch-reason": "restored" }
+  }
+
+  #answer({ origin, pathname, search, searchParams }: URL, token: string | undefined): Response {
     const { database } = this
-    const shape = this.authorize(origin === PROXY ? `/v1/shapes${pathname}` : pathname, token)
+    const shape = this.authorize(origin === PROXY ? `/v1/shapes${pathname}` : pathname + search, token)
     if (!shape) return Response.json({ message: "the token will not do" }, { status: 401 })
     const offset = searchParams.get("offset")!
     const isFirst = offset === "-1" || offset === "now"
-    const refetch = isFirst ? undefined : this.refetch(shape, searchParams.get("handle")!)
+    const growsFrom = searchParams.get("grows_from")
+    const held = growsFrom ? { ...shape, name: shape.name.replace(/\d+$/, growsFrom) } : shape
+    const [position, check] = offset.split("_").map(Number)
+    const undone = growsFrom ? this.undone(position!, check) : undefined
+    const refetch = isFirst ? undefined : (this.refetch(held, searchParams.get("handle")!) ?? undone)
     if (refetch) return Response.json([{ headers: { control: "must-refetch" } }], { status: 409, headers: refetch })
     const [kind, at, sent] = isFirst
       ? ["page", database.head, 0]
-      : offset.split(":").map((it, index) => (index ? Number(it) : it))
+      : (growsFrom ? `page:${position}:${growsFrom}` : offset).split(":").map((it, index) => (index ? Number(it) : it))
     const rows = offset === "now" ? [] : database.firstSync(shape, Number(at))
+    // A window that grows skips its first rows.
+    if (searchParams.has("limit")) rows.sort((a, b) => (a.headers.sort_key! < b.headers.sort_key! ? -1 : 1))
     const end = Number(sent) + PAGE_ROWS
     let [messages, next]: [unknown[], string] = [
       rows.slice(Number(sent), end),
@@ -151,7 +164,7 @@ export class Engine {
 
 export class Link {
   readonly incoming: ClientFrame[] = []
-  readonly outgoing: (NodeFrame | string)[] = [{ type: "opened", heartbeat: HEARTBEAT }]
+  readonly outgoing: (NodeFrame | PageFrame | string)[] = []
   readonly members = new Map<number, Member & { url?: string }>()
   /** Sends a part of a frame. A WebSocket tells nothing of those. */
   trickle = () => {}
@@ -164,6 +177,7 @@ export class Link {
     readonly end: () => void,
   ) {
     engine.links.add(this)
+    this.outgoing.push({ type: "opened", heartbeat: HEARTBEAT, opens: engine.opens })
   }
 
   cut() {
@@ -188,11 +202,16 @@ export class Link {
       assert.equal(frame.type === "open", !this.#isOpen, "a link begins with `open`")
       assert(JSON.stringify(frame).length < 72 << 10)
       if (frame.type === "open") {
-        if (frame.cursor) assert(frame.cursor_handle && frame.cursor_check === checkOf(Number(frame.cursor)))
-        ;[this.#position, this.#isOpen] = [Number(frame.cursor ?? 0), !frame.more]
-        for (const entry of frame.shapes) this.#add({ token: frame.token, ...entry }, frame)
+        const [position, check] = [Number(frame.cursor ?? 0), frame.cursor_check]
+        if (frame.cursor) assert(frame.cursor_handle && this.engine.database.hasWitnessed(position, check))
+        const undone = frame.cursor && this.engine.undone(position, check)
+        ;[this.#position, this.#isOpen] = [undone ? 0 : position, !frame.more]
+        for (const entry of frame.shapes) {
+          if (undone) this.endShape(entry.id, 409, undone)
+          else this.#add({ token: frame.token, ...entry }, frame)
+        }
       } else if (frame.type === "add") {
-        this.#add(frame, {})
+        this.#add(frame.offset === "-1" && this.engine.opens ? this.#sendPage(frame) : frame, {})
       } else if (frame.type === "remove") {
         this.members.delete(frame.id)
       } else {
@@ -204,6 +223,15 @@ export class Link {
         }
       }
     }
+  }
+
+  /** Returns the shape as it would be added after that first sync. */
+  #sendPage(entry: ShapeEntry): ShapeEntry {
+    const [{ database }, shape] = [this.engine, this.engine.authorize(entry.url, entry.token)]
+    const place = { id: entry.id, handle: shape ? this.engine.handleOf(shape) : "", offset: `through:${database.head}` }
+    const page = shape && { schema: database.schema(shape), messages: database.firstSync(shape, database.head) }
+    if (page) this.outgoing.push({ type: "page", ...place, ...page })
+    return { ...entry, ...place }
   }
 
   #add({ id, url, token, handle, offset }: ShapeEntry, { cursor }: Cursor) {
@@ -246,11 +274,9 @@ export class Link {
     this.outgoing.push({
       type: "checkpoint",
       position: `${position}`,
-      check: checkOf(position),
+      check: database.witness(position),
       joined,
       behind: position < database.head,
     })
   }
 }
-
-const checkOf = (position: number) => Number.MAX_SAFE_INTEGER - position

@@ -5,12 +5,10 @@ import type { Client, ClientOptions, Delta, Query, QueryOptions, Row } from "../
 import { createClient, DeltaSum } from "../../src/index.js"
 import { MemoryStore, resultsIn, seeded, sign } from "../helpers.js"
 import { Clock } from "./clock.js"
-import { Database, type TableName } from "./database.js"
+import { Database, nameOf, queryOf, type TableName } from "./database.js"
 import { ENGINE, Engine, PROXY } from "./engine.js"
 
 export const tokenOf = (sub: string, claims = {}): string => sign("key", { sub, ...claims })
-
-const nameOf = (key: string) => key.match(/(\w+)(\?.*)?$/)![1]!
 
 export class World {
   readonly random: (limit: number) => number
@@ -69,9 +67,10 @@ export class World {
   }
 
   open(name: string, { isProxied = false, ...options }: QueryOptions & { isProxied?: boolean } = {}): Query {
+    const [plain, narrowing] = queryOf(name)
     const query = isProxied
       ? this.client.query({ url: `${PROXY}/${name}`, ...options })
-      : this.client.query(name, options)
+      : this.client.query(plain, { ...narrowing, ...options })
     this.queries.add(query)
     query.subscribe(() => this.judge())
     return query
