@@ -201,6 +201,7 @@ impl PageReader {
         };
         let charge = match self.subscription.plan().charge {
             Charge::Nothing if self.subset.is_some() => Charge::Bytes,
+            _ if self.subset.as_ref().is_some_and(|(subset, _)| subset.chooses_groups()) => Charge::Bytes,
             charge => charge,
         };
         meter.run((self.subscription.clone(), charge), read).await

@@ -171,3 +171,16 @@ async fn explain_gives_the_plan_and_the_refusals_that_a_client_gets() {
         assert!(!succeeded && said.contains(advice), "{arguments}: {said}");
     }
 }
+
+#[tokio::test]
+async fn a_subset_that_chooses_its_own_keys_pays_for_their_bytes_under_a_lookup_too() {
+    let shapes = r#"
+        limits = { source_bytes_per_user = "4MB" }
+        shapes.open = { table = "issues", where = "points <> 7" }"#;
+    let tracker = format!("{TRACKER}; UPDATE issues SET body = repeat('x', 20000000) WHERE id = 5");
+    let (world, _file) = world_with(shapes, &tracker, &["--jwt-secret", KEY]).await;
+    let me = user(&world, json!({}));
+    let many = Vec::from_iter((10_000..11_000).map(|id| id.to_string())).join(",");
+    let path = format!("/v1/shapes/open?offset=-1&where=id+IN+({many})&subset__where=label=5");
+    assert_eq!([me.get(&path).await.status, me.get(&path).await.status], [200, 429]);
+}
