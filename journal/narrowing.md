@@ -56,3 +56,25 @@ The engine's random test, the simulation, the comparison with Postgres and the c
 | `a_token_reaches_its_own_rows_and_nothing_else` | `where=true` gets a 200. |
 | `a_shape_gets_the_status_that_its_request_would`, and the client's list of mistakes | The refused option is `columns`, and not `where`. |
 | The adapters' refused mode | It is `progressive`, and not `on-demand`. |
+
+## Second reading
+
+A model that wrote none of this read the server's side. It found these, and each has a test that failed first.
+
+| bug | fix |
+|---|---|
+| A plan's charge was the largest of its selects'. So if one select had a `request` key or a listed column, another's unique lookup was charged by bytes, and a 429 revealed a hidden row and its size. | Such a query is planned again without those lookups. |
+| A subset that chose its own keys paid only for the shape's lookups, and so had no budget. | It is charged by bytes. |
+
+These guesses were wrong:
+
+- *Shared work runs a client's filter, or skips it.* A narrowed select is never `keyed`, so it is not decided once for all, and has no summary. The store's filter, the screen and common conditions leave `Op::Narrowing` out. Sifting uses only its plain equalities.
+- *An order fails on a hidden row whose text is too long.* Only admitted rows are checked. A test now shows it, for a first sync and a change.
+- *A window grows across a restore or a migration.* The smaller handle is judged as a resume, and the larger window must have the same identity and incarnation. This was only read.
+- *A partial unique index counts as a unique key.* The catalog leaves those out.
+- *`23bc984e` weakened the simulation.* Its second pass had resumed a narrowed stream with the plain shape, which is another query. The checks and the random draws are unchanged.
+
+These stay open, and none was measured:
+
+- A user's lists and plans are bounded only by their number of queries. Removing a plan visits every sieve.
+- A window under a keyed subquery ignores `AccessPath::only`, and the store is not given a client's filter. So a selective narrowed window reads all of its user's rows up to its last.

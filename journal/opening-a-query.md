@@ -38,3 +38,16 @@ In the profile of 1,000 rows, deflate was about a sixth, and encoding and copyin
 `47464df9` parsed each text once. It put a lock in the core, and the profile gave parsing a tenth of a new query at most, so it was taken out untimed. A whole plan cannot be kept by its text, since values are folded into it.
 
 Tokens are remembered for the node, and not for each connection, so an idle connection is no larger. A closed query's subscription already lingers for a minute. The client's `keep` stays zero, since a store would show the rows of closed queries.
+
+## Second reading
+
+A model that wrote none of this read it.
+
+- **Runs were cut by the bytes of whole rows,** hidden columns included. So whether a response was chunked gave a hidden column's length, and a row with a long one was refused on a channel. Pages now drop those columns first. The end of a full page still depends on them, as it always has, and `SECURITY.md` now says so.
+- **Counting `page` frames keeps the tests as strict as they were,** but `access.test.ts` and `restores.test.ts` had been left out, and could not have seen a refetch on a WebSocket. They count them now, and pass.
+
+These guesses were wrong:
+
+- *A `KeptText`'s address is reused.* Its entry is removed before its bytes are freed, and whoever looks one up holds those bytes.
+- *Two dialects or lists of columns share a run.* No dialect changes a first sync's rows, and `Plan::format` covers all else that is written.
+- *A remembered token outlives its expiry or its key.* The expiry is read at every use, and each reading of the JWKS forgets all tokens. The cache holds the old keys, so their address cannot be reused.
