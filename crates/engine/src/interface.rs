@@ -307,6 +307,8 @@ counters! {
     pub window_cuts: u64,
     /// Visits to windows that were saved, because a batch's rows were beyond their fences.
     pub windows_spared: u64,
+    /// Deliveries to windows that were copied from another with the same rows.
+    pub windows_copied: u64,
     /// Transactions that came in several batches.
     pub split_transactions: u64,
     /// Pages of catch-up that were asked for, and the cohorts in which they were read.

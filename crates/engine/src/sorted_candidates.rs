@@ -4,14 +4,14 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 
-use sv_model::{Position, SortKey};
+use sv_model::{Group, Position, SortKey};
 
 use crate::budget::Budget;
 use crate::event::Candidate;
-use crate::ids::Map;
+use crate::ids::{Map, Set};
 use crate::plan::SharedPlan;
 use crate::tournament::Tournament;
 
@@ -46,6 +46,7 @@ pub struct SortedCandidates {
     pub costly: Vec<Entry>,
     /// Those that have no key. That is an error only for the windows whose filters admit them.
     pub unsortable: Vec<Arc<Candidate>>,
+    groups: OnceLock<Set<Group>>,
 }
 
 impl SortedCandidates {
@@ -84,6 +85,18 @@ impl SortedCandidates {
         }
         sorted.entries.sort_by(|a, b| (a.run, &a.key).cmp(&(b.run, &b.key)));
         sorted
+    }
+
+    /// The groups of all the candidates.
+    pub fn groups(&self) -> &Set<Group> {
+        self.groups.get_or_init(|| {
+            let collated = self.tournaments.iter().flat_map(|it| &it.entries);
+            let keyed = self.entries.iter().chain(collated).chain(&self.costly);
+            let all = keyed.map(|entry| &entry.candidate).chain(&self.unsortable);
+            let mut groups = Set::default();
+            all.for_each(|candidate| _ = groups.insert(candidate.group.clone()));
+            groups
+        })
     }
 
     /// Whether any of them may concern a window that watches these keys. It is true if the budget runs out.

@@ -104,6 +104,14 @@ impl Plan {
             .collect()
     }
 
+    /// A subscription's constants, apart from those of some of the subqueries.
+    pub fn constants_outside(&self, params: &Params, subqueries: &[SelectId]) -> Vec<Box<[Key]>> {
+        let is_inside =
+            |number: &usize| subqueries.iter().any(|it| self.selects[*it].constants.contains(number));
+        let outside = params.all().iter().enumerate().filter(|(number, _)| !is_inside(number));
+        outside.map(|(_, keys)| keys.clone()).collect()
+    }
+
     /// The columns whose values it reads or returns. One may come twice.
     pub fn used_columns(&self) -> impl Iterator<Item = ColumnId> {
         self.dependencies.used_columns()

@@ -11,6 +11,7 @@ use sv_model::{Position, Priority, planted};
 
 use super::barriers::Barriers;
 use super::fence_index::{FenceIndex, Skipped};
+use super::twins::{Outcome, Search, Twin, Twins};
 use crate::budget::{Budget, Turn};
 use crate::bundle::Bundle;
 use crate::event::Event;
@@ -38,6 +39,8 @@ struct Pending {
     routed: SmallVec<[(Position, Arc<Bundle>); 1]>,
     /// An advance that has taken more than one turn, with the transactions that it covers.
     running: Option<Box<(Span, Advance)>>,
+    /// A running window's search for a twin.
+    search: Option<Box<Search>>,
     /// Whether a client is waiting to hear that the subscription has advanced.
     is_awaited: bool,
 }
@@ -60,12 +63,13 @@ pub struct Deliveries {
     previous: Arc<[Event]>,
     /// It is empty unless the plan is a window's.
     fences: FenceIndex,
+    twins: Twins,
 }
 
 impl Deliveries {
     pub fn new(plan: PlanId) -> Deliveries {
-        let (pending, routed, blocked, previous, fences) = Default::default();
-        Deliveries { plan, pending, routed, blocked, previous, fences }
+        let (pending, routed, blocked, previous, fences, twins) = Default::default();
+        Deliveries { plan, pending, routed, blocked, previous, fences, twins }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -146,6 +150,7 @@ impl Deliveries {
     }
 
     pub fn tick(&mut self, shared: &Shared, worker: &mut Worker, barriers: &Barriers) {
+        self.twins.tick(shared, worker);
         self.forget_skipped_if_current(barriers);
         let old = self.fences.tick(shared);
         self.post_skipped(
@@ -338,12 +343,30 @@ impl Deliveries {
                 let (operator, state) =
                     (Operator::of(shared.plans.get(self.plan)), State::take_live(worker, id));
                 let advance = operator.advance(shared, worker, stretch, state, ready.chain(skipped));
-                let advance =
+                let mut advance =
                     advance.expect("only reading a state can fail, and a live subscription has its own");
                 self.routed -= count - pending.routed.len();
+                let storm = &shared.tuning.twin_rows;
+                if let Some(stage) =
+                    advance.window().filter(|_| storm.count(scale >= Scale::of_rows(storm.get())))
+                {
+                    let undelivered = Span { after: after.max(delivered), ..span };
+                    pending.search = Search::new(shared, worker, (own, id), (undelivered, stage), budget);
+                }
                 (span, advance)
             }
         };
+        if let (Some(search), Some(stage)) = (&mut pending.search, advance.window()) {
+            match self.twins.find(search, id, own, shared) {
+                Twin::None => {}
+                Twin::Awaited => return pending.running = Some(Box::new((span, advance))),
+                Twin::Finished(Outcome { events, margin }) => {
+                    budget.charge(events.len() / 4);
+                    worker.counters.windows_copied += 1;
+                    stage.copy(events, margin);
+                }
+            }
+        }
         match advance.run(shared, worker, budget) {
             Err(reason) => return self.fall_behind(worker, id, reason.cause()),
             Ok(Turn::Finished) => {}
@@ -356,8 +379,12 @@ impl Deliveries {
             }
         }
         let watches_more = advance.watches_more();
+        let search = pending.search.take().and_then(|it| Some((it, advance.window()?.furthest().clone())));
         let (events, state) = advance.finish(&mut self.previous);
         state.into_iter().for_each(|state| state.keep_live(worker, id));
+        if let Some((search, furthest)) = search {
+            self.twins.end(worker, (*search, id), Some((&events, furthest)));
+        }
         worker.subscriptions.get_mut(id).expect("it was just read").delivered = Some(span.through);
         if std::mem::take(&mut pending.is_awaited) || !events.is_empty() {
             worker.effects.push(Effect::Deliver { subscription: id, through: span.through, events });
@@ -386,7 +413,7 @@ impl Deliveries {
 
     /// Ends a subscription's live delivery. Its clients catch up, which makes it live again.
     pub fn fall_behind(&mut self, worker: &mut Worker, id: SubscriptionId, cause: &'static str) {
-        self.forget(id);
+        self.forget(worker, id);
         State::take_live(worker, id);
         if let Some(subscription) = worker.subscriptions.get_mut(id).filter(|it| it.delivered.is_some()) {
             (subscription.delivered, subscription.fell_behind) = (None, Some(worker.now));
@@ -402,7 +429,9 @@ impl Deliveries {
         old.into_iter().for_each(|id| self.fall_behind(worker, id, cause));
     }
 
-    pub fn forget(&mut self, id: SubscriptionId) {
-        self.routed -= self.pending.remove(&id).map_or(0, |it| it.routed.len());
+    pub fn forget(&mut self, worker: &mut Worker, id: SubscriptionId) {
+        let Some(Pending { routed, search, .. }) = self.pending.remove(&id) else { return };
+        self.routed -= routed.len();
+        search.into_iter().for_each(|search| self.twins.end(worker, (*search, id), None));
     }
 }

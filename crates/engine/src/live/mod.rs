@@ -16,7 +16,9 @@ mod barriers;
 mod deliveries;
 mod fence_index;
 mod joining;
+mod quiet_views;
 mod stalls;
+mod twins;
 mod workers;
 
 use std::collections::{BTreeSet, VecDeque};

@@ -147,7 +147,7 @@ impl Workers {
     pub fn remove(&mut self, id: SubscriptionId) -> Option<Subscription> {
         let (worker, by_plan) = &mut self.each[self.owners.remove(id)?.number()];
         let subscription = worker.subscriptions.remove(id).expect("its owner has it");
-        by_plan.get_mut(&subscription.plan).into_iter().for_each(|it| it.forget(id));
+        by_plan.get_mut(&subscription.plan).into_iter().for_each(|it| it.forget(worker, id));
         State::take_live(worker, id);
         Some(subscription)
     }

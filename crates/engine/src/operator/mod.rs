@@ -245,4 +245,9 @@ impl Advance {
     pub fn watches_more(&self) -> bool {
         matches!(self, Advance::Window(stage) if stage.has_read())
     }
+
+    /// For live delivery's twins, which copy one window's work to another.
+    pub fn window(&mut self) -> Option<&mut WindowStage> {
+        if let Advance::Window(stage) = self { Some(stage) } else { None }
+    }
 }

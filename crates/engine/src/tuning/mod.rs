@@ -311,6 +311,16 @@ tuning! {
         storm_rows: fixed(512) >= 0,
         /// A window's reads carry its filter after this many pages. Those before are shared with windows of other filters.
         unfiltered_pages: fixed(3) >= 1,
+        /// Windows look for twins once they have been given this many rows together. It counts in powers of 16.
+        twin_rows: fixed(4096) >= 1,
+        /// A window that reads more views than this is not worth comparing with others.
+        twin_views: fixed(64) >= 0,
+        /// Nor is one with more bytes of constants than this.
+        twin_constant_bytes: fixed(4096) >= 0,
+        /// A view with more values than this is not worth listing for each reader, to learn that a storm leaves it alone.
+        quiet_values: fixed(256) >= 0,
+        /// A window that has fewer rows than this to deal with costs less than the read of its quiet views.
+        rows_to_read_quiet_views: fixed(128) >= 0,
         /// All summaries together. They take at most a quarter of [`Limits::window_bytes`].
         summary_bytes: memory(128 << 20) >= 2048,
         /// A summary that has more changes than this forgets the older half.
@@ -356,6 +366,8 @@ tuning! {
         between_pages: 2000,
         /// Fences drift and windows end, which leaves an index of fences coarser than it need be. It is made again after this.
         fence_index_lifetime: 10_000,
+        /// A window waits this long for the first row of its quiet views. It can do without, if the store is away.
+        quiet_wait: 800,
     }
 }
 
@@ -446,6 +458,7 @@ impl Tuning {
         let deadline = self.deadline;
         assert!(deadline >= 4 * TICK, "the engine notices a delay only at a tick");
         assert!(2 * self.longest_load.value < deadline, "a change can wait behind two spans that load views");
+        assert!(self.quiet_wait.value + TICK < deadline, "a window must have time to do without its twin");
         assert!(
             self.longest_shared_read.value.max(2 * self.slow_read.value) + TICK < deadline,
             "those who are parted from a slow read must have time for their own"

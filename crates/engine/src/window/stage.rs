@@ -18,10 +18,11 @@ use super::first_rows::FirstRows;
 use crate::budget::{Budget, Turn};
 use crate::bundle::Bundle;
 use crate::event::{Candidate, Event, Operation};
-use crate::ids::SubscriptionId;
+use crate::ids::{Set, SubscriptionId};
 use crate::interface::Reason;
 use crate::loads::Asker;
 use crate::margins::margin::{Crossings, Inconsistent, Margin};
+use crate::plan::SharedPlan;
 use crate::probe::Memo;
 use crate::progress::Span;
 use crate::shared::Shared;
@@ -58,6 +59,8 @@ pub struct WindowStage {
     applying: Option<(Vec<Event>, usize)>,
     reading: Option<FirstRows>,
     reads: u32,
+    /// The furthest that the margin reached before any cut.
+    furthest: SortKey,
     /// The bundles may lack the rows from this key on.
     ceiling: Option<SortKey>,
     events: Vec<Event>,
@@ -88,7 +91,7 @@ impl WindowStage {
                 Box::new(Margin::new(span.after, reader.limit(), bounds))
             }
         };
-        let (applying, reading, reads, events) = Default::default();
+        let (applying, reading, reads, furthest, events) = Default::default();
         Ok(WindowStage {
             asker,
             subscription,
@@ -100,6 +103,7 @@ impl WindowStage {
             applying,
             reading,
             reads,
+            furthest,
             ceiling,
             events,
         })
@@ -110,9 +114,47 @@ impl WindowStage {
         matches!(self.unsettled, Some((None, _)))
     }
 
-    /// Only a read can make the margin watch more keys.
+    /// Only a read, its own or a [copied](WindowStage::copy) one, can make the margin watch more keys.
     pub fn has_read(&self) -> bool {
         self.reads > 0
+    }
+
+    /// No row from this key on has made any difference to its events or its margin.
+    pub fn furthest(&self) -> &SortKey {
+        self.margin.watched().end.max(&self.furthest)
+    }
+
+    /// Whether it is likely to deal with so many rows: it watches them in its bundles, or a cut may have it read them.
+    pub fn has_rows(&self, plan: &SharedPlan, count: usize) -> bool {
+        let (watched, mut opened, mut found) = (self.margin.watched(), Set::default(), 0);
+        let budget = &mut Budget::new(plan.tuning.sparing_work.get());
+        let mut reaches_count = |part: &Arc<Bundle>| {
+            found += match part.sorted(plan) {
+                None => self.margin.limit() * usize::from(part.is_watched(plan, watched.clone(), budget)),
+                Some(sorted) => {
+                    let next = |place: &usize| sorted.seek(place + 1, &watched);
+                    std::iter::successors(sorted.seek(0, &watched), next).take(count).count()
+                        + sorted.tournaments.iter().map(|it| it.entries.len()).sum::<usize>()
+                        + sorted.costly.len()
+                }
+            };
+            found >= count
+        };
+        self.margin.limit() >= count
+            && self.bundles.iter().any(|bundle| bundle.any_sorted_part(plan, &mut opened, &mut reaches_count))
+    }
+
+    pub fn bundles(&self) -> &[Arc<Bundle>] {
+        &self.bundles
+    }
+
+    /// Takes the outcome of a window that has the same rows for the whole span, as far as it has looked. The stage must not have run.
+    pub fn copy(&mut self, events: &[Event], margin: &Margin) {
+        self.reads += u32::from(margin.watched().end > self.margin.watched().end);
+        let since = margin.since.max(self.margin.since);
+        *self.margin = margin.clone();
+        (self.margin.since, self.events, self.todo) =
+            (since, events.to_vec(), Todo::Decided(BTreeMap::new()));
     }
 
     /// The events, and the margin at the end of the span. The events are shared with `previous` if they are the same.
@@ -192,6 +234,7 @@ impl WindowStage {
                 return self.read(shared, worker, budget);
             }
             worker.counters.window_cuts += u64::from(key < *self.margin.watched().end);
+            self.furthest = self.furthest().clone();
             self.margin.cut(&key, &mut crossings);
         }
         budget.charge(4 * events.len());

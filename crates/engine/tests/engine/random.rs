@@ -146,6 +146,10 @@ impl Run {
     fn of_storms(seed: u64) -> Run {
         let run = Run::tuned(seed, true, 11..24, |tuning| {
             (tuning.storm_rows, tuning.small_delivery) = (Threshold::new(1), Threshold::new(0));
+            (tuning.twin_rows, tuning.rows_to_read_quiet_views) = (Threshold::new(1), Threshold::new(1));
+            if seed.is_multiple_of(3) {
+                (tuning.quiet_values, tuning.twin_views) = (Threshold::new(1), Threshold::new(2));
+            }
             (tuning.sorted_apart, tuning.many_readers) = (Threshold::new(1), Threshold::new(0));
         });
         run.with_teams()

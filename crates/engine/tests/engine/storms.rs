@@ -1,4 +1,4 @@
-//! Transactions that change much of many windows at once.
+//! Windows that have the same rows share the work of a storm, and those that only nearly do are still exact.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -69,16 +69,19 @@ fn any_changes_to_own_teams(random: &mut StdRng) -> Vec<Write> {
 }
 
 #[test]
-fn windows_are_exact_in_storms_that_overlap() {
-    storms(40, false);
+fn windows_with_the_same_rows_share_a_storm_and_all_are_exact() {
+    let copied = copies_in_storms(40, false);
+    assert!(copied > 1000, "only {copied} deliveries were copied");
 }
 
 #[test]
-fn so_are_those_of_users_who_have_other_teams() {
-    storms(130, true);
+fn so_do_those_whose_other_teams_have_no_rows_near_the_window() {
+    let copied = copies_in_storms(130, true);
+    assert!(copied > 500, "only {copied} deliveries were copied");
 }
 
-fn storms(limit: usize, have_own_teams: bool) {
+fn copies_in_storms(limit: usize, have_own_teams: bool) -> u64 {
+    let mut copied = 0;
     for seed in 0..std::env::var("SEEDS").map_or(12, |it| it.parse().unwrap()) {
         let random = &mut StdRng::seed_from_u64(seed);
         let members = (0..USERS).map(|user| row(2, user, [i64::from(user % 10 == 0), user]));
@@ -129,21 +132,29 @@ fn storms(limit: usize, have_own_teams: bool) {
                 );
             }
         }
+        copied += node.engine.statistics().counters.windows_copied;
     }
+    copied
 }
 
-/// A hundred members of team 0 have windows, and each has a team of their own with one task. Returns how many are
-/// served after their tasks have changed places, and the work for each event. If there are `ticks`, the store is away.
-fn storm_beside_own_teams(limit: i64, ticks: usize) -> (usize, u64) {
-    let own = |own| [row(2, own, [own, own - OWN]), row(1, own, [own, own]), row(0, own, [own, 5000])];
+/// What became of a hundred windows in a storm.
+#[derive(Debug)]
+struct Storm {
+    served: usize,
+    copied: u64,
+    /// The units of work for each hundred rows of the windows.
+    work: u64,
+}
+
+/// A hundred members of team 0 have windows, and each has a team of their own with one task, at a `place` in the order.
+/// Team 0's tasks then change places. If there are `ticks`, the store is away.
+fn storm_beside_own_teams((filter, limit): (&str, i64), place: i64, ticks: usize) -> Storm {
+    let own = |own| [row(2, own, [own, own - OWN]), row(1, own, [own, own]), row(0, -own, [own, place])];
     let members = (0..100).flat_map(|user| own(OWN + user).into_iter().chain([row(2, user, [0, user])]));
-    let node = &mut node_with(members.chain((0..3 * limit).map(|id| row(0, id, [0, id]))).chain([row(
-        1,
-        0,
-        [0, 0],
-    )]));
+    let tasks = (0..3 * limit).map(|id| row(0, id, [0, id]));
+    let node = &mut node_with(members.chain(tasks).chain([row(1, 0, [0, 0])]));
     let window = |user: i64| {
-        format!("{} ORDER BY assignee, id LIMIT {limit}", VISIBLE.replace('?', &user.to_string()))
+        format!("{} {filter} ORDER BY assignee, id LIMIT {limit}", VISIBLE.replace('?', &user.to_string()))
     };
     (0..100).for_each(|user| _ = follow(node, &window(user)));
     let before = node.engine.work_done();
@@ -158,20 +169,31 @@ fn storm_beside_own_teams(limit: i64, ticks: usize) -> (usize, u64) {
     } else {
         node.work_until_idle()
     }
-    let served = node
-        .effects
-        .iter()
-        .filter(|it| matches!(it, Effect::Deliver { events, .. } if events.len() as i64 >= limit - 1));
-    (served.count(), (node.engine.work_done() - before) / 100 / limit as u64)
+    let is_served =
+        |it: &&Effect| matches!(it, Effect::Deliver { events, .. } if events.len() as i64 >= limit - 1);
+    Storm {
+        served: node.effects.iter().filter(is_served).count(),
+        copied: node.engine.statistics().counters.windows_copied,
+        work: (node.engine.work_done() - before) / limit as u64,
+    }
+}
+
+#[test]
+fn one_stage_serves_a_team_whose_members_are_each_in_another_team_too() {
+    for window in [("", 200), ("", 1000), ("AND id <> -5", 1000)] {
+        let storm = storm_beside_own_teams(window, 5000, 0);
+        assert!(matches!(storm, Storm { served: 100, copied: 99, work: ..=100 }), "{window:?}: {storm:?}");
+    }
 }
 
 #[test]
 fn the_members_of_a_team_do_not_each_decide_the_rows_of_a_storm() {
-    let (served, work) = storm_beside_own_teams(1000, 0);
-    assert!(served == 100 && work <= 4, "{served} were served, for {work} units an event");
+    let storm = storm_beside_own_teams(("", 1000), -5000, 0);
+    assert!(matches!(storm, Storm { served: 100, copied: 0, work: ..500 }), "{storm:?}");
 }
 
 #[test]
-fn a_smaller_storm_does_not_wait_for_the_store() {
-    assert_eq!(storm_beside_own_teams(200, 10).0, 100);
+fn windows_do_not_wait_long_for_the_store_to_show_that_they_are_twins() {
+    let storm = storm_beside_own_teams(("", 200), 5000, 10);
+    assert_eq!((storm.served, storm.copied), (100, 0));
 }
