@@ -64,6 +64,12 @@ Nor can the gap after the upgrade be closed without a refetch, since a forged un
 
 The test of a group that is too large, below, is still strict. With the search for other access paths taken out of `Admission::meter`, it fails.
 
+## A refetch for unsigned handles lost
+
+`59f5dbbf` closed the gap after the upgrade: it accepted an unsigned handle only if its shape had had nothing but inserts since its offset. But one update is enough to fail that, so most clients of a proxy that had been offline would have refetched.
+That breaks the promise that stored handles keep working, and the test of the upgrade passed only once its shape left out the column that it updates. The leak ends after `--retention`, shows only the client's own query, and is one that the release always had.
+So we took that check out, and gave the test its workload back. The leak is a known issue again, now with a test. The same commit [closed the lag](stream-starts.md), and that part stays.
+
 ## Tests
 
 `newcomers.rs` tries feeds, pages, subsets and channels, with a token, a proxy and a ticket. One older test, of a group that is too large, had a third user resume with the second one's handle, to get a fresh budget. That is now refused.

@@ -71,6 +71,13 @@ impl Admission {
         stream_start::await_access(&self.serve, subscription, token).await
     }
 
+    /// Call it after choosing that position, if nothing is read there. Once its epoch has ended, a subscription gives its
+    /// beginning as its head, and a node that is still in that epoch would honour the seal.
+    pub fn require_epoch(&self, subscription: &Subscription) -> Result<(), Refusal> {
+        let is_current = self.serve.epoch() == Some(subscription.identity().epoch);
+        is_current.then_some(()).ok_or_else(Refusal::overtaken)
+    }
+
     /// The checks of an offset that admission leaves out: its handle's seal, its age, and the rows that a client has read
     /// ahead of it. Nothing may be read at a position that a client chose without them. Returns the handle to go on with.
     pub async fn check_offset(
@@ -80,16 +87,12 @@ impl Admission {
         ahead: Option<&ReadAhead>,
         (holder, grant): (Option<&Holder>, Option<&Grant>),
     ) -> Result<Handle, Refusal> {
-        let is_unproven = holder.is_some() && handle.seal.is_none();
         let handle = match holder {
             Some(holder) => holder.check(handle, offset, || self.serve.catalog().signed_from)?,
             None => Handle { seal: None, ..handle },
         };
         if self.earliest_offset(subscription, grant).is_some_and(|earliest| offset < earliest) {
             return Err(Refusal::Refetch("offset_age"));
-        }
-        if is_unproven {
-            Box::pin(stream_start::require_only_inserts(&self.serve, subscription, offset)).await?;
         }
         let Some(&ReadAhead { history, position }) = ahead else { return Ok(handle) };
         // A node that is behind those rows must not say that the client is up to date.

@@ -5,7 +5,7 @@
 
 use parking_lot::Mutex;
 use sv_model::{Position, SourceHistory};
-use sv_serve::{Operation, Refusal, Serve, Subscription};
+use sv_serve::{Refusal, Serve, Subscription};
 
 /// A position that Postgres had not passed when a user's latest token was issued.
 #[derive(Default)]
@@ -35,23 +35,4 @@ pub async fn await_access(
         *start.0.lock() = Some((claims, history, subscription.head()));
     }
     Ok(())
-}
-
-/// Orders a refetch unless the shape has only gained rows since the offset. Its past then has nothing that a first sync
-/// would not give, so it may be read without proof of access at the time.
-pub async fn require_only_inserts(
-    serve: &Serve,
-    subscription: &Subscription,
-    offset: Position,
-) -> Result<(), Refusal> {
-    await_access(serve, subscription, None).await?;
-    let mut feed = subscription.follow(offset);
-    loop {
-        let chunk = feed.next().await?;
-        if chunk.events.iter().any(|event| event.operation != Operation::Insert) {
-            return Err(Refusal::Refetch("unknown_handle"));
-        } else if chunk.current {
-            return Ok(());
-        }
-    }
 }

@@ -140,6 +140,10 @@ impl Serve {
         self.front.catalog()
     }
 
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.front.epoch()
+    }
+
     pub fn status(&self) -> Status {
         let (subscriptions, view_bytes) = match &self.source {
             Source::Engine(node, _) => {
