@@ -1,6 +1,6 @@
 # Where a signed stream may begin
 
-[Signed handles](signed-handles.md) left three leaks, none of which had a test. This entry closes them.
+[Signed handles](signed-handles.md) left three leaks, none of which had a test. This entry closes two of them.
 
 ## A new member saw their node's lag
 
@@ -31,15 +31,21 @@ A forged unsigned handle is the same bytes as a real one, so whatever it shows, 
 |---|---|
 | Refuse them all | Not built. Every client of a proxy would download everything again, though most shapes do not change while a cluster restarts. |
 | Send only the net change since the offset | Not built. A delete still names its row's key, which can be an email address. |
-| **Accept one if the shape has had only inserts since its offset** | Chosen. Every earlier state is then a subset of the present one. |
-
-The node first passes Postgres's position, and then reads the changes once to check them and once to send them. A forger can still learn *when* the shape last lost or changed a row, but nothing of that row.
+| Accept one if the shape has had only inserts since its offset | Built in `59f5dbbf`, and [taken out](signed-handles.md#a-refetch-for-unsigned-handles-lost). Every earlier state is then a subset of the present one, but too many clients refetch. |
 
 ## Row-level security without event triggers
 
 Only the monitor noticed it, once a second. It is now one more part of what the check of the catalog compares, so it takes effect before any later change is passed on. The part exists only while row-level security is on, and the upgrade to schema 33 adds it to the stored baselines.
 Where the engine can have neither event triggers nor notices, switching it on or off now makes every client refetch, as any migration does there.
 
-## Tests that changed
+## Second reading
 
-`a_proxys_clients_go_on_and_those_with_a_token_refetch_once` gained three shapes, with a delete, an update and an insert. Its first proxied shape now leaves out the column that the test keeps updating.
+A model that had not written it listed every caller of `sealed` and of `head`. It found two leaks, and saw the test of each fail.
+
+| guess | outcome |
+|---|---|
+| The wait also ends when the epoch does, and a subscription of an ended epoch gives its beginning as its head. | **True.** The 409 that offers a start to a client of only changes was then signed for the whole of the old epoch, which a lagging node would honour. The two places that seal without reading now check the epoch. |
+| Growing a window seals the larger one at the smaller one's offset, with no wait. | **True, and a leak if the limit is a permission.** A user who had only the shape with `limit = 1`, and was then given one with `limit = 3`, could read its past. A named shape's own window no longer grows, and a narrowed query is signed with another key. A proxy decides for itself whether to pass `grows_from` on. |
+| A request shares a reading of the head that began before it. | False, by reading: a caller takes the number of the next reading, on the node and on the leader. |
+| A token's remembered position serves a newer token, or another history. | False, by reading: it is kept under all the claims and the history. |
+| First rows in a channel, subsets or edges skip the wait. | False, by reading. |

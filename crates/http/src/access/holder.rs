@@ -33,6 +33,11 @@ impl Holder {
     /// this very query to somebody at its start.
     pub fn behind_proxy(cipher: &Cipher, shape: &Shape, user: Option<&str>) -> Holder {
         let key = cipher.sign(&("shape", shape.filter.as_deref().map(str::trim_ascii), &shape.params));
+        // A client writes part of a narrowed query, so it could make that query's short hash equal another's. Nor may a
+        // window that a shape imposes pass for one that its client chose.
+        let key = shape.narrowing.as_ref().map_or(key, |it| {
+            cipher.sign(&("narrowed", key, &shape.table, &shape.columns, &it.filter, &it.params))
+        });
         let user = user.map_or(NOBODY, |user| number(cipher.sign(&("user", user))) | 1);
         Holder { key, user, has_token: false }
     }
@@ -44,8 +49,7 @@ impl Holder {
     }
 
     /// Returns the handle to go on with, if its client may read from the offset. `signed_from` is
-    /// [`sv_model::Catalog::signed_from`], and is asked for only if the handle has no seal. Such a handle proves nothing,
-    /// so the caller must also check [what it would show](crate::stream_start::require_only_inserts).
+    /// [`sv_model::Catalog::signed_from`], and is asked for only if the handle has no seal.
     pub fn check(
         &self,
         handle: Handle,

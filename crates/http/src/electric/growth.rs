@@ -43,11 +43,15 @@ impl SmallerWindow {
                 "send it with a larger `limit`, the smaller window's `handle` and `offset`, and no `live`";
             return Err(Problem::invalid("grows_from", advice));
         };
+        // A named shape's own limit is a permission, which a smaller window's client may not have had at its offset.
+        if grant.is_some_and(|grant| grant.claims.is_some()) && shape.narrowing.is_none() {
+            return Err(Refusal::Refetch("other_query").into());
+        }
         let smaller = Shape { window: Some(Window { limit, ..window }), ..shape.clone() };
         let check = |subscription: Subscription, handle| async move {
             let access = (continuation.holder.as_ref(), grant);
             let handle = admission.check_offset(&subscription, (handle, at), None, access).await?;
-            // An unsigned handle is accepted for what its own past would show, and the larger window's shows more.
+            // Anybody can make an unsigned handle, so it is good only for going on with its own stream.
             if handle.seal.is_some() && continuation.handle.is_some_and(|given| given.seal.is_none()) {
                 return Err(Refusal::Refetch("unknown_handle"));
             }

@@ -164,6 +164,9 @@ impl Shapes {
                     return refusal.into();
                 }
                 let start = it.head();
+                if let Err(refusal) = self.admission.require_epoch(&it) {
+                    return refusal.into();
+                }
                 let handle = handle::text_with_note(sealed(holder, handle, start), Start::OfStream(start));
                 Problem::RefetchWith((!is_first).then_some(reason), handle)
             }

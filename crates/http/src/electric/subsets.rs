@@ -152,6 +152,7 @@ impl SubsetAnswer<'_> {
                     true => self.rewound(&subscription, handle).await?,
                     false => subscription.head(),
                 };
+                admission.require_epoch(&subscription)?;
                 let (handle, start) = (sealed(holder, handle, at), Start::Offered(at, round, rand::random()));
                 return Err(Problem::RefetchWith(None, handle::text_with_note(handle, start)));
             }

@@ -221,3 +221,48 @@ async fn a_stream_does_not_begin_within_its_nodes_lag() {
         }
     }
 }
+
+/// A shape's own limit is a permission, and this user has had only the smallest until now.
+#[tokio::test]
+async fn a_named_window_does_not_grow_into_the_past_of_another_shape() {
+    let docs = "table = 'docs', where = 'org = $1', params = [{ claim = 'org' }]";
+    let shapes = format!(
+        "shapes.free = {{ {docs}, order_by = 'id', limit = 1 }}
+        shapes.more = {{ {docs}, order_by = 'id', limit = 3, require = {{ plan = 'paid' }} }}
+        shapes.all = {{ {docs}, require = {{ plan = 'paid' }} }}"
+    );
+    let (world, _file) = world_with(&shapes, DOCS, &FLAGS[..2]).await;
+    let [free, paid] =
+        ["free", "paid"].map(|plan| user(&world, json!({ "sub": "1", "org": "acme", "plan": plan })));
+    let place = free.get("/v1/shapes/free?offset=-1").await.place();
+    world.sql("DELETE FROM docs WHERE id = 2").await;
+    let mut statuses = Vec::new();
+    for larger in ["more?", "all?order_by=id&limit=3&"] {
+        statuses.push(paid.get(&format!("/v1/shapes/{larger}grows_from=1&{place}")).await.status);
+    }
+    assert_eq!(statuses, [409, 409]);
+}
+
+/// A subscription of an epoch that has ended gives its beginning as its head. Other nodes may still be in that epoch.
+#[tokio::test]
+async fn a_stream_whose_wait_is_ended_by_a_new_epoch_is_not_signed_for_the_old_one() {
+    let (world, _file) = world_with(SHAPES, DOCS, &FLAGS[..5]).await;
+    let before = delete_the_salaries(&world, Way::Proxy).await;
+    let locker = world.postgres.connect().await.unwrap();
+    // The stream stops at a write to a catalog, and its check meets this lock.
+    locker.batch_execute("BEGIN; LOCK sharedview.watched").await.unwrap();
+    world.sql("CREATE ROLE unused").await;
+    let newcomer = Member::new(&world, Way::Proxy, "newcomer");
+    let end_the_epoch = async {
+        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+        let end = "SELECT pg_terminate_backend(active_pid, 60000), pg_drop_replication_slot(slot_name)
+            FROM pg_replication_slots; COMMIT";
+        locker.batch_execute(end).await.unwrap();
+    };
+    let (first, ()) = tokio::join!(newcomer.get("log=changes_only&offset=1_0&handle=unknown"), end_the_epoch);
+    if first.status != 503 {
+        let number = |text: &str| text.split(['-', '_']).next().unwrap().parse::<u64>().unwrap();
+        let start = number(first.header("electric-handle").split_once('.').unwrap().1);
+        assert!(start > number(before.header("electric-offset")), "{first:?}");
+    }
+}
