@@ -50,3 +50,8 @@ That proves the first condition of the known issue. The limit of 5 s is a choice
 This one is not impossible. Publishing each partition by itself would close it, but the decoder and the check of the catalog rest on changes coming under the table's name. Refusing every partitioned table without event triggers would too, at the cost of all who never attach such a partition. We built neither.
 
 **A read is charged a deposit, and not its size, before it is made.** Postgres cannot tell a group's size without reading it. A charge of the largest possible size would refuse a user's second read while the first is under way, and a cap at the user's budget would make a larger group unreadable, also for the others who share that read. [The deposit](deposits.md) stays.
+
+## Second reading
+
+A model that had not written it found no bug. It guessed that the second attempt of `keep_all_writable` could take another error's detail for a relation, or queue while it held an earlier table's lock, but `queue_for_first_lock` refuses both.
+It also guessed that the upgrade to schema 33 would take existing row-level security for a migration. That step had no test, and now has one.

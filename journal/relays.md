@@ -43,3 +43,13 @@ With four clients to a query, `c4532aff` took 19.4 µs on a WebSocket, 22.9 with
 - **Heartbeats of idle channels** are as they were.
 
 Under the small reproducer of the rough mix, two edges still took 2.3 to 2.6 cores for about 108,000 deliveries a second, or 21 to 24 µs each. 55% of that was the kernel's. Its queries have under three clients each, and a fifth of its deliveries are long polls or channels.
+
+## Second reading
+
+A model that had not written it found no bug, by reading alone. Its wrong guesses:
+
+- **A gap or a duplicate at a seat.** A stream sits only if it has all that the relay has written, and is dismissed if it has part of a chunk.
+- **An `up-to-date` before a subset's position, or gzip with no header.** A stream sits only after it has sent an `up-to-date` itself.
+- **A plain body that is labelled as gzip.** A live request cannot begin a stream, so its body is always events.
+- **A second write to a full socket, or bytes left in TLS's buffer.** Either dismisses the stream, which flushes before it sits again.
+- **A panic in `into_transport`.** The relay's share of the connection is in the seat, and is dropped with the body.

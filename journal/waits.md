@@ -24,7 +24,7 @@ We expected the interval to be. But a poll took 0.5 to 1.3 ms, and is followed b
 So [the notices](catalog-notices.md) that large schemas already used are now the default, and `--poll-catalog` keeps the other way. No check changed.
 
 408 of the source's 414 tests passed with notices at once. The other six name a wait event, an error or an outcome of polling. In one, notices make a table leave sooner, and in one they place a doubt that polling could not.
-The suite now has notices on Postgres 15 and 17, and polls on the others. Five of its tests poll on every version, as do those that run on only one. `a_holder_that_has_stopped_reading_can_be_evicted` accepts either wait event.
+At first the suite had notices only on Postgres 15 and 17, and five of its tests polled on every version, as did those that run on only one. `a_holder_that_has_stopped_reading_can_be_evicted` accepts either wait event.
 Two end-to-end tests that held the stream up by locking what the poll reads now also write to a catalog, and those of the planned reconnect give the flag.
 
 ## The pace
@@ -55,3 +55,17 @@ A wider window made it 35 to 46 ms. Having Postgres stream from 1 MB in place of
 With four more indexes and a window that never narrowed, the walsender fell steadily behind, so it is the limit. `a_stalled_reader_keeps_the_stream_until_evicted` now writes its rows in five transactions, to stay under that size.
 
 For a million rows, `sweep --scenario backfill --cluster` had the bystander 13 to 354 ms behind the bare reader and a move 0 to 930 ms, in three rounds. That was with notices, the old window and blocks of 4 MB.
+
+## Second reading
+
+A model that had not written it gave every test of the source the default, on every version. Seven modules that test the check of the catalog run once more with polling, and `SV_POLL_CATALOG` makes all that run on each version do so. The tests that had been made to poll:
+
+| test | with notices |
+|---|---|
+| `a_deep_value_does_not_crash…` | **A bug.** A check found the walsender gone before its error was read, so the session gave only the vaguer reason. It now reads that error first, and the test is unchanged. |
+| `a_doubt_ends_the_history…` | Only the table leaves, before any later change. The test asserts each way's outcome. |
+| `a_partition_that_the_triggers_saw_come_and_go…` | In one of its eight cases the table leaves before the write. The test asserts each way's outcome. |
+| The two of `a_partition_that_a_long_transaction_rolled_back…` | They still begin by polling. One goes on to notices, and the other is its twin for polling. |
+| `a_stalled_reader_keeps_the_stream_until_evicted` | It still polls, since a walsender that is blocked in a notice hears nothing. Two other tests cover stalls and evictions with notices. |
+
+**Wrong guesses.** We looked for a slot that is acknowledged before the save, and for a change of the log's format, but the code that saves and acknowledges had not changed. `Window::relax` only sizes a buffer. We did not try notices through a pooler.

@@ -34,6 +34,8 @@ use crate::unsent;
 
 /// How often a status update is sent. Each asks for a reply, which is how an idle source shows that it is alive.
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
+/// How long a session that has lost its slot waits to hear why, before it ends.
+const LAST_MESSAGE_PATIENCE: Duration = Duration::from_millis(100);
 /// The connection counts as lost after this many unanswered status updates, which is five seconds. It is a count
 /// and not a time, so that a pause of this process is not blamed on Postgres.
 const MAX_UNANSWERED: u32 = 25;
@@ -205,6 +207,15 @@ impl Stream<'_> {
             outcome = check => outcome,
             Err(error) = self.read_ahead() => return Err(error),
         };
+        // A check finds only that the walsender has gone. What it sent last says why.
+        if outcome.is_err()
+            && self.holder.is_none()
+            && session.has_lost_slot.load(Ordering::SeqCst)
+            && let Ok(Ok(Some(cause))) =
+                tokio::time::timeout(LAST_MESSAGE_PATIENCE, self.unread_error()).await
+        {
+            return Err(cause);
+        }
         outcome.map_err(|error| {
             session.end(error);
             Error::SessionEnded(session.reason_ended())

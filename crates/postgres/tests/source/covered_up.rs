@@ -404,7 +404,6 @@ async fn every_leader_makes_a_table_in_doubt_leave_at_the_same_position(
 async fn a_doubt_ends_the_history_if_it_is_not_known_what_was_passed_on(
     options: PostgresOptions,
 ) -> Result<()> {
-    crate::follower::POLLS_CATALOG.set(true);
     let mut world = World::start(options).await?;
     let catalog = world.follow_and_stop().await?;
     for step in [&world.switched_off(&unlogged("leaf")), WITNESS] {
@@ -412,7 +411,17 @@ async fn a_doubt_ends_the_history_if_it_is_not_known_what_was_passed_on(
     }
     world.postgres.crash();
     world.postgres.restart().await?;
-    world.assert_starts_over(world.resume(catalog).await?, "a crash").await
+    let mut follower = world.resume(catalog).await?;
+    if crate::follower::POLLS_CATALOG.get() {
+        return world.assert_starts_over(follower, "a crash").await;
+    }
+    // With notices it is known: no leader has passed a write to the catalog that it had not checked.
+    let mut news = follower.news().await?;
+    // The crash may have taken the slot back before the joins.
+    news.retain(|it| it != "joined");
+    assert_eq!(news[..2], ["left", "> 1"]);
+    assert!(follower.catalog.table_named(&name("s.parted")).is_none());
+    Ok(())
 }
 
 async fn nothing_that_comes_later_removes_a_doubt(options: PostgresOptions) -> Result<()> {

@@ -22,9 +22,23 @@ pub fn versions() -> Vec<u32> {
     versions.split(',').map(|version| version.parse().unwrap()).collect()
 }
 
+/// The version of each run of a module's tests, and whether it polls the catalog. Every version has the default. The tests of
+/// the catalog's check run again with polling on the last version, and with `SV_POLL_CATALOG` set all tests do on every version.
+pub fn runs(module: &str) -> Vec<(u32, bool)> {
+    const OF_THE_CHECK: [&str; 7] =
+        ["covered_up", "ordinary_commands", "passing", "switched_off", "truncations", "unchecked", "vacuums"];
+    let (versions, is_of_the_check) =
+        (versions(), module.split("::").any(|name| OF_THE_CHECK.contains(&name)));
+    let polls = |version: &&u32| {
+        std::env::var_os("SV_POLL_CATALOG").is_some() || is_of_the_check && versions.last() == Some(*version)
+    };
+    let polling = versions.iter().filter(polls).map(|version| (*version, true));
+    versions.iter().map(|version| (*version, false)).chain(polling).collect()
+}
+
 thread_local! {
     /// The running test's [`Config::polls_catalog`].
-    pub static POLLS_CATALOG: std::cell::Cell<bool> = const { std::cell::Cell::new(true) };
+    pub static POLLS_CATALOG: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
 }
 
 pub fn source_config(url: impl Into<String>) -> Config {

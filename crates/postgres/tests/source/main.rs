@@ -1,16 +1,15 @@
 //! The source against real servers. Every test runs on Postgres 15 and 19, or on the versions in
 //! `SV_POSTGRES_VERSIONS`, such as `15,16,17,18,19`.
 
-/// Makes a test for each function, which is given each version in turn. Some versions have the default, which is
-/// notices, and the others poll the catalog.
+/// Makes a test for each function, which is given each version in turn. See [`follower::runs`].
 macro_rules! on_each_version {
     ($($test:ident),* $(,)?) => {
         mod each_version {
             $(#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
             async fn $test() {
-                for version in crate::follower::versions() {
-                    println!("on Postgres {version}");
-                    crate::follower::POLLS_CATALOG.set(![15, 17].contains(&version));
+                for (version, polls) in crate::follower::runs(module_path!()) {
+                    println!("on Postgres {version}, polling: {polls}");
+                    crate::follower::POLLS_CATALOG.set(polls);
                     let options = sv_testbed::PostgresOptions { version, ..Default::default() };
                     super::$test(options).await.unwrap();
                 }

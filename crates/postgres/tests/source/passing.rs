@@ -186,7 +186,6 @@ async fn nothing_is_passed_on_of_a_partition_that_the_triggers_did_not_see(
 async fn a_partition_that_the_triggers_saw_come_and_go_costs_only_its_table(
     options: PostgresOptions,
 ) -> Result<()> {
-    crate::follower::POLLS_CATALOG.set(true);
     let world = World::start(options).await?;
     let write = "INSERT INTO parted VALUES (11)";
     let again = "ALTER TABLE parted ATTACH PARTITION middle DEFAULT";
@@ -205,7 +204,12 @@ async fn a_partition_that_the_triggers_saw_come_and_go_costs_only_its_table(
             world.postgres.execute(&format!("SET search_path = s; {step}")).await?;
         }
         let news = world.resume(catalog).await?.news().await?;
-        assert!(news.contains(&"> 11|~".into()), "{steps:?}: {news:?}");
+        if steps.contains(&again) && !crate::follower::POLLS_CATALOG.get() {
+            // The check at the first command already sees the last, so the table leaves before the write.
+            assert_eq!(news, ["left"]);
+        } else {
+            assert!(news.contains(&"> 11|~".into()), "{steps:?}: {news:?}");
+        }
     }
     Ok(())
 }

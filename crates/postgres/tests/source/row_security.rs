@@ -9,6 +9,7 @@ use crate::follower::{Follower, Role, admit, set_up, source_config, until};
 
 on_each_version!(
     without_event_triggers_row_security_is_known_before_any_later_change,
+    row_security_that_an_earlier_schema_did_not_list_is_no_migration,
     a_tables_owner_gets_past_no_policy_through_its_reader,
     an_owner_that_reads_run_as_cannot_alter_their_function_to_gain_rights,
     default_privileges_let_no_owner_call_another_tables_reader,
@@ -268,5 +269,27 @@ async fn without_event_triggers_row_security_is_known_before_any_later_change(
         assert_eq!(news[..2], ["Columns([])".into(), format!("> {id}")]);
         assert_eq!(follower.table("t").row_security, switch == "ENABLE");
     }
+    Ok(())
+}
+
+async fn row_security_that_an_earlier_schema_did_not_list_is_no_migration(
+    options: PostgresOptions,
+) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    let table = "CREATE TABLE t (id int PRIMARY KEY); ALTER TABLE t ENABLE ROW LEVEL SECURITY";
+    let url = set_up(&postgres, Role::Owner, table).await?;
+    let mut follower = Follower::open(&url, Catalog::default()).await?;
+    follower.join("t").await?;
+    follower.news().await?;
+    follower.acknowledge(&postgres, follower.position).await?;
+    let catalog = follower.catalog.clone();
+    let identity = follower.stop(&postgres).await?;
+    let as_released = "UPDATE sharedview.followed SET row_versions = row_versions - 'row security';
+        COMMENT ON SCHEMA sharedview IS 'version 31, checksum 0'";
+    postgres.execute(as_released).await?;
+
+    let mut follower = Follower::open(&url, catalog).await?;
+    postgres.execute("ANALYZE t; GRANT SELECT ON t TO PUBLIC; INSERT INTO t VALUES (1)").await?;
+    assert_eq!((follower.news().await?, follower.opened.identity), (vec!["> 1".into()], identity));
     Ok(())
 }

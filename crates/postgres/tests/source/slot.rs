@@ -358,6 +358,7 @@ async fn a_silent_connection_is_noticed(options: PostgresOptions) -> Result<()> 
     Ok(())
 }
 
+/// A walsender that is blocked in a notice hears nothing. See `a_stalled_reader_keeps_a_stream_with_notices` for that.
 async fn a_stalled_reader_keeps_the_stream_until_evicted(options: PostgresOptions) -> Result<()> {
     crate::follower::POLLS_CATALOG.set(true);
     let (postgres, mut follower) = start(options, SCHEMA).await?;
