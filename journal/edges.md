@@ -56,7 +56,7 @@ A third of the simulation's seeds have two edges, which suffer every fault that 
 | `relayed-gap-unnoticed` | one in 250 |
 | An edge admits a client to a subscription whose end a lagging node has yet to report. | none of 500 seeds, but a test in `serve/edges.rs` |
 | An edge does not have its witness confirmed. | a test there. We ran no seeds. |
-| An edge keeps a trusted node whose history has parted from its own. | **nothing:** none of 500 seeds, and there is no test |
+| An edge keeps a trusted node whose history has parted from its own. | none of 500 seeds, but a test there since the second reading |
 
 Only the first three stay in the code, since the simulation must catch each that does.
 
@@ -64,3 +64,18 @@ With `SV_THROUGH_EDGE=1` the protocol's tests run through an edge. Of the 107 th
 
 **The campaign has not passed with edges.** Its one round ran at low priority under a load average of 150. NATS itself timed out, the cluster never became healthy, and no fault was injected. The checker found no wrong state, but 227 clients did not recover, and an edge called itself healthy for 10 s without delivering.
 That round showed a weakness: a stall of 0.75 s in either process ends a session, and all its subscriptions are taken again just when there is no time for it. A session should outlast a stall, and silence alone should move subscriptions.
+
+## Second reading
+
+A model that had written none of this read it. Each of these four has a test in `serve/edges.rs`.
+
+- **An edge could join two futures.** It compared a node's commit with its own only if the node's stretch of the log had one up to the edge's position. A node that *lacked* the edge's last commit passed, and continued feeds that had been sent that commit. The two last commits are now compared at every update.
+- **Rows could come from a future that had not been compared yet.** A page of a first sync waited for no update, and went out with the edge's witness. It now waits until its node's log has been applied as far as the page's position, which it nearly always has.
+- **A client could ask for empty pages without a pause.** After a failover, the edge's tail can begin later than the new node's lane is held. The node took a client in between to be able to wait in the edge's tail. It now finds the subscription's exact position first.
+- **Warm spares went cold a minute after a promotion,** since the edge kept those of the former incarnation. They had no test. `SV_WARM_SPARES=0` also turned them on, and the code's advice on when to use them contradicted this entry.
+
+These guesses were wrong, by reading alone. Workers on threads cannot make a frontier pass unsent events, since one thread carries out all their effects before it publishes. A plan that several workers hold back is held at the least of their positions. A tail that changes lanes during a round of updates is either in that round, or behind its frontiers.
+
+The protocol's tests of narrowed queries, growing windows, new streams' wait for the source and quotas passed unchanged through an edge, and now all run that way. Seeds 0 to 449 passed just before these fixes, and 0 to 599 after them.
+
+One case stays open. An edge that skips ahead to a new node has no commits for the stretch that it skipped, so it cannot compare a slower node with them until that node is past it.

@@ -131,7 +131,12 @@ impl Witnesses {
 
     /// The witness, if finding it needs no read.
     pub fn in_memory(&self, position: Position) -> Option<Witness> {
-        self.known.read().last_through(position).map(CommitTime::witness)
+        self.last_commit(position).map(CommitTime::witness)
+    }
+
+    /// The last commit up to the position, if finding it needs no read.
+    pub fn last_commit(&self, position: Position) -> Option<CommitTime> {
+        self.known.read().last_through(position)
     }
 
     /// It is `None` if the time of the commit is gone for good, or was never kept. The node must have reached the position.

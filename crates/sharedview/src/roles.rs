@@ -122,7 +122,9 @@ pub fn serve_config(
         // trimmed.
         lease: http.lease * 3 / 2,
         retention: limits.retention,
-        warm_spares: std::env::var_os("SV_WARM_SPARES").is_some(),
+        // A faster failover for twice the evaluation, so it is for clusters whose failovers are late and that have cores to
+        // spare. The field's comment has the figures, from `journal/edges.md`.
+        warm_spares: std::env::var_os("SV_WARM_SPARES").is_some_and(|value| value == "1"),
         ..sv_serve::Config::default()
     };
     let cores = std::thread::available_parallelism().map_or(1, usize::from);

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use sv_engine::Ending;
-use sv_model::{Batch, CommitTime, Transaction};
+use sv_model::{Batch, CommitTime, Position, Transaction};
 use sv_ports::{NodeId, Priority};
 use tokio::time::{Instant, sleep};
 
@@ -102,6 +102,9 @@ impl State {
                 transactions: commits.into_iter().map(bare).collect(),
             }
         });
+        let former_commit = upstream.last_commit;
+        let newest = batch.as_ref().and_then(|it| it.transactions.last());
+        upstream.last_commit = newest.map(CommitTime::of).or(former_commit);
         let Some((_, mark)) = self.front.progress.get() else { return Ok(()) };
         let (has_gap, is_new) = (from.frontier() > mark.frontier(), !upstream.is_trusted());
         match upstream.trust {
@@ -110,13 +113,15 @@ impl State {
             _ => {}
         }
         let place = upstream.place.clone();
-        if !self.agrees_with(&place, batch.as_ref()) {
+        let commits = batch.iter().flat_map(|it| &it.transactions).map(CommitTime::of);
+        if !self.agrees_with(&place, from.frontier(), former_commit.into_iter().chain(commits)) {
             return Err("it is in another history of the database".into());
         }
         if place.catalog_since > self.front.registry.read().catalog_since {
             if place.catalog.lineage.current() != self.front.catalog().lineage.current() {
                 // Another node may go on in the former incarnation, and must answer for nothing in this one.
                 Vec::from_iter(self.subscriptions.keys()).into_iter().for_each(|id| self.detach(id));
+                self.subscriptions.values_mut().for_each(|entry| entry.spare = None);
             }
             self.tails.change_catalog((place.epoch, &place.catalog, place.catalog_since), []);
         }
@@ -136,18 +141,24 @@ impl State {
     }
 
     /// Whether one of the two histories is the start of the other, as far as the edge can tell.
-    fn agrees_with(&self, place: &Place, batch: Option<&Batch>) -> bool {
+    ///
+    /// `commits` are the node's latest, and include all that it has after `from`.
+    fn agrees_with(
+        &self,
+        place: &Place,
+        from: Position,
+        mut commits: impl DoubleEndedIterator<Item = CommitTime>,
+    ) -> bool {
         let (registry, frontier) = (self.front.registry.read(), self.front.frontier());
         let (ours, theirs) = (&registry.catalog.lineage, &place.catalog.lineage);
-        let common = batch.and_then(|it| it.transactions.iter().rfind(|it| it.position <= frontier));
-        let has_our_witness = |commit: &Transaction| {
-            let own =
-                self.front.witnesses.in_memory(frontier.min(place.mark.frontier()).max(commit.position));
-            own.is_none_or(|own| own == CommitTime::of(commit).witness())
+        let common = frontier.min(place.mark.frontier());
+        let has_our_commit = |own: CommitTime| match commits.rfind(|it| it.position <= common) {
+            Some(commit) => commit.witness() == own.witness(),
+            None => own.position <= from,
         };
         place.epoch == registry.epoch
             && (ours.includes(theirs.current(), place.mark.frontier())
                 || theirs.includes(ours.current(), frontier))
-            && common.is_none_or(has_our_witness)
+            && self.front.witnesses.last_commit(common).is_none_or(has_our_commit)
     }
 }

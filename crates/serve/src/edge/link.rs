@@ -11,7 +11,7 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use serde::de::DeserializeOwned;
 use sv_engine::{Map, SubscriptionId};
-use sv_model::format;
+use sv_model::{CommitTime, Position, format};
 use sv_ports::{NodeId, Outage, Priority, Relays, Tab, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -37,8 +37,8 @@ pub(super) struct Link {
     session: u64,
     relays: Arc<dyn Relays>,
     notes: Inbox<(Key, Note)>,
-    /// How many updates have been applied.
-    applied: watch::Sender<u64>,
+    /// How many updates have been applied, and how far they have taken the node's log.
+    applied: watch::Sender<(u64, Position)>,
     is_closed: watch::Sender<bool>,
 }
 
@@ -46,6 +46,8 @@ pub(super) struct Link {
 pub(super) struct Upstream {
     pub link: Arc<Link>,
     pub place: Place,
+    /// The last that it has sent in this session.
+    pub last_commit: Option<CommitTime>,
     pub trust: Trust,
     pub condition: Condition,
     pub opened: Instant,
@@ -105,6 +107,7 @@ impl Link {
         call: Call,
         about: Option<(&Shared, Option<Tab>)>,
     ) -> Result<Result<Answer, Refusal>, Unanswered> {
+        let rows_at = if let Call::FirstSync { at, .. } = call { Some(at) } else { None };
         let (request, (shared, tab)) = (format::encode(&(self.session, call)).into(), about.unzip());
         let answer = async {
             let reply = self.relays.request(self.node, priority, request, tab.flatten()).await.ok()?;
@@ -118,7 +121,11 @@ impl Link {
                 shared.has_unreadable_group.fetch_or(has_unreadable_group, Relaxed);
                 shared.source_bytes.fetch_add(source_bytes, Relaxed);
             }
-            self.applied.until(|applied| (*applied >= after_updates).then_some(())).await;
+            // Rows go out with the edge's witness, so the node's commits must have been compared that far.
+            let rows_at = rows_at.filter(|_| outcome.is_ok()).unwrap_or_default();
+            self.applied
+                .until(|&(count, through)| (count >= after_updates && through >= rows_at).then_some(()))
+                .await;
             Some(outcome.map_err(Refusal::from))
         };
         tokio::select! {
@@ -153,13 +160,14 @@ impl Edge {
     pub(super) async fn follow(self: Arc<Edge>, node: NodeId) {
         let mut messages = self.relays.follow(node);
         let Ok(Hello { session, place }) = next(&mut messages).await else { return sleep(RETRY).await };
-        let (notes, applied, is_closed, frontier, lanes, held_lanes, subscriptions, awaiting) =
-            Default::default();
+        let applied = watch::Sender::new((0, place.mark.frontier()));
+        let (notes, is_closed, frontier, lanes, held_lanes, subscriptions, awaiting) = Default::default();
         let link = Arc::new(Link { node, session, relays: self.relays.clone(), notes, applied, is_closed });
         let (trust, condition, heard) = (Trust::Unknown, Condition::Stuck, Instant::now());
         let upstream = Upstream {
             link: link.clone(),
             place,
+            last_commit: None,
             trust,
             condition,
             opened: heard,
@@ -189,8 +197,11 @@ impl Edge {
         loop {
             let mut update: Update = next(&mut messages).await?;
             events.add(std::mem::take(&mut update.events)).map_err(|error| error.to_string())?;
+            let reached = update.log.as_ref().map(|log| log.to.frontier());
             self.change(|state| state.apply(link.node, update, &events))?;
-            link.applied.send_modify(|applied| *applied += 1);
+            link.applied.send_modify(|(count, through)| {
+                (*count, *through) = (*count + 1, reached.unwrap_or(*through))
+            });
         }
     }
 }

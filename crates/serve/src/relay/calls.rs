@@ -145,19 +145,38 @@ async fn confirm(
 /// The edge's tail begins where the edge took the subscription, so the node's own often has what it lacks.
 async fn catch_up(client: &Client, from: Progress, earlier_pages: u32) -> Result<CaughtUp, Refusal> {
     client.reach(from.complete()).await?;
+    if let Some(page) =
+        client.front.hearing.unless_let_go(async { Ok(from_tail(client, &from).await) }).await?
     {
-        let tail = client.shared.tail.lock();
-        match (tail.after(&from), tail.position().map(Progress::Through)) {
-            (Found::Events(events, reached, false), _) => return Ok((events, reached)),
-            (Found::Events(events, _, true), Some(end)) => return Ok((events, end)),
-            // If that is no progress, the lane is held back, and the client waits for it in the edge's tail.
-            (Found::Nothing, Some(end)) if end > from || matches!(from, Progress::Through(_)) => {
-                return Ok((Default::default(), end.max(from)));
-            }
-            _ => {}
-        }
+        return Ok(page);
     }
     client.answer(&mut client.ask(|reply| Request::CatchUp { from, earlier_pages, reply })).await
+}
+
+/// The page makes progress unless `from` is the node's frontier, since the edge would otherwise ask again at once.
+async fn from_tail(Client { front, shared, .. }: &Client, from: &Progress) -> Option<CaughtUp> {
+    let frontier = front.frontier();
+    loop {
+        let changed = shared.changed.notified();
+        let (found, end) = {
+            let tail = shared.tail.lock();
+            (tail.after(from), Progress::Through(tail.position()?))
+        };
+        match found {
+            Found::Events(events, reached, is_newest) => {
+                return Some((events, if is_newest { end } else { reached }));
+            }
+            Found::Nothing if end > *from => return Some((Default::default(), end)),
+            Found::Nothing if matches!(from, Progress::Through(_)) => {}
+            _ => return None,
+        }
+        if from.complete() >= frontier {
+            return Some((Default::default(), from.clone()));
+        }
+        // The lane is held back, and the subscription itself may be much further.
+        shared.await_position(frontier);
+        changed.await;
+    }
 }
 
 /// Makes the subscription live, with a tail that continues the edge's if one page is enough for that. Otherwise the edge's

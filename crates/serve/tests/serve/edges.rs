@@ -8,7 +8,8 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use parking_lot::Mutex;
-use sv_model::TableId;
+use sv_engine::Ending;
+use sv_model::{Batch, Incarnation, TableId};
 use sv_ports::{Ingest, NodeId, Outage, Priority, Relay as _, Relays, Tab, watch};
 use sv_serve::{Channel, Config, Feed, Refusal, Relay, Serve};
 use tokio::time::{sleep, timeout};
@@ -28,6 +29,14 @@ enum Wire {
     /// The updates wait, as behind a full socket. Calls go through.
     Held,
     Cut,
+}
+
+/// How the second node's future differs from the first's.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fork {
+    CommitAtAnotherTime,
+    CommitMissing,
+    Incarnation,
 }
 
 struct Nodes {
@@ -77,12 +86,16 @@ struct Rig {
 impl Rig {
     /// All users are in team 1, which has project 1.
     async fn new() -> Rig {
+        Rig::with_edge(Config::default()).await
+    }
+
+    async fn with_edge(config: Config) -> Rig {
         let world = kestrel();
         world.commit((0..USERS).map(|user| put(MEMBERS, user, 1, user)).chain([put(TEAM_PROJECTS, 1, 1, 1)]));
         let serves = [world.serve(Config::default()).await, world.serve(Config::default()).await];
         let relays = Mutex::new(serves.clone().map(|serve| Relay::start(serve, 0)));
         let nodes = Arc::new(Nodes { relays, wires: Default::default() });
-        let edge = Serve::start_edge(Config::default(), nodes.clone(), world.clone(), world.clone());
+        let edge = Serve::start_edge(config, nodes.clone(), world.clone(), world.clone());
         pass_time(&world, 2).await;
         Rig { world, serves, nodes, edge }
     }
@@ -98,6 +111,30 @@ impl Rig {
 
     fn counts(&self) -> [usize; 2] {
         self.serves.each_ref().map(|serve| serve.status().subscriptions)
+    }
+
+    /// Gives the first node a task. The second then goes further, in a future without it, which is also the store's.
+    async fn fork(&self, fork: Fork) {
+        let common = self.edge.status().frontier;
+        self.world.0.lock().held_back = Some(Vec::new());
+        self.world.0.lock().database.forgetful = true;
+        self.world.commit([put(TASKS, 1, 1, 0)]);
+        match fork {
+            Fork::Incarnation => self.world.0.lock().begin_incarnation_after(common, Incarnation(1)),
+            _ => _ = self.world.commit([]),
+        }
+        let batches = self.world.0.lock().held_back.replace(Vec::new()).unwrap();
+        let [undone, mut next] = <[Batch; 2]>::try_from(batches).unwrap();
+        next.from = undone.from;
+        if fork != Fork::CommitMissing {
+            next.transactions.insert(0, undone.transactions[0].clone());
+            next.transactions[0].changes = Default::default();
+            next.transactions[0].committed_at += i64::from(fork == Fork::CommitAtAnotherTime);
+        }
+        for (node, batch) in [undone, next].into_iter().enumerate() {
+            self.world.0.lock().send_to(node, batch);
+            sleep(MOMENT).await;
+        }
     }
 
     fn set(&self, wires: [Wire; 2]) {
@@ -247,10 +284,7 @@ async fn a_restore_that_only_the_edge_remembers_sends_its_clients_away() {
         rig.world.commit([put(TASKS, 1, 1, 0)]);
         pass_time(&rig.world, 2).await;
         let outcome = feeds[0].next().await.map(|chunk| chunk.events.len());
-        assert_eq!(
-            outcome,
-            if is_restored { Err(Refusal::from(sv_engine::Ending::Restarted)) } else { Ok(1) }
-        );
+        assert_eq!(outcome, if is_restored { Err(Refusal::from(Ending::Restarted)) } else { Ok(1) });
     }
 }
 
@@ -270,4 +304,85 @@ async fn clients_from_another_edge_find_their_tails_live_even_while_a_move_holds
     let mut feed = rig.edge.subscribe(&shape("tasks", &visible_to(1))).await.unwrap().follow(offset);
     let catch_up = async { while !feed.next().await.unwrap().current {} };
     timeout(MOMENT, catch_up).await.expect("it has waited for the store");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_feed_goes_on_from_one_future_into_another() {
+    for fork in [Fork::CommitAtAnotherTime, Fork::Incarnation, Fork::CommitMissing] {
+        let rig = Rig::new().await;
+        let (feeds, common) = (rig.users().await, rig.edge.status().frontier);
+        rig.fork(fork).await;
+        rig.set([Wire::Cut, Wire::Open]);
+        for _ in 0..10 {
+            rig.world.commit([]);
+            let batches = rig.world.0.lock().held_back.replace(Vec::new()).unwrap();
+            batches.into_iter().for_each(|batch| rig.world.0.lock().send_to(1, batch));
+            sleep(MOMENT).await;
+        }
+        let ending = if fork == Fork::Incarnation { Ending::NewIncarnation } else { Ending::Restarted };
+        for (user, mut feed) in (0..).zip(feeds) {
+            assert_eq!(feed.now().await.err(), Some(ending.into()), "{fork:?}");
+            let anew = rig.edge.subscribe(&shape("tasks", &visible_to(user))).await.unwrap();
+            assert_eq!(anew.follow(common).next().await.unwrap().events.len(), 0, "{fork:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_rows_come_from_a_future_that_the_edge_has_yet_to_hear_of() {
+    let rig = Rig::new().await;
+    rig.set([Wire::Cut, Wire::Open]);
+    sleep(MOMENT).await;
+    let subscription = rig.edge.subscribe(&shape("tasks", &visible_to(1))).await.unwrap();
+    rig.set([Wire::Open; 2]);
+    pass_time(&rig.world, 1).await;
+    rig.set([Wire::Open, Wire::Held]);
+    rig.fork(Fork::CommitAtAnotherTime).await;
+    let (page, ()) = tokio::join!(subscription.first_sync(subscription.head(), None), async {
+        sleep(MOMENT).await;
+        rig.set([Wire::Cut, Wire::Open]);
+    });
+    assert_eq!(page.err(), Some(Ending::Restarted.into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_behind_a_moved_tail_advances_while_the_new_nodes_lane_is_held() {
+    let rig = Rig::new().await;
+    rig.world.commit([put(TEAM_PROJECTS, 2, 2, 2), put(TASKS, 2, 2, 0)]);
+    rig.set([Wire::Open, Wire::Cut]);
+    let _direct = [live(&rig.serves[1], &visible_to(0)).await, live(&rig.serves[1], &visible_to(1)).await];
+    rig.world.0.lock().delay = Some(Box::new(|| Duration::from_secs(5)));
+    rig.world.commit([put(MEMBERS, 100, 2, 0)]);
+    sleep(MOMENT).await;
+    rig.world.0.lock().delay = None;
+    let offset = rig.world.commit([]);
+    rig.world.commit([]);
+    sleep(MOMENT).await;
+    let _feed = live(&rig.edge, &visible_to(1)).await;
+    rig.set([Wire::Cut, Wire::Open]);
+    pass_time(&rig.world, 1).await;
+    let mut feed = rig.edge.subscribe(&shape("tasks", &visible_to(1))).await.unwrap().follow(offset);
+    assert!(timeout(MOMENT, feed.next()).await.unwrap().unwrap().current);
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_warm_spares_a_failover_reads_nothing_even_after_a_promotion() {
+    for (warm_spares, is_promoted) in [(false, false), (true, false), (true, true)] {
+        let rig = Rig::with_edge(Config { warm_spares, ..Config::default() }).await;
+        let mut feeds = rig.users().await;
+        pass_time(&rig.world, 1).await;
+        if is_promoted {
+            rig.world.0.lock().begin_incarnation(Incarnation(1));
+            pass_time(&rig.world, 1).await;
+            feeds = rig.users().await;
+        }
+        pass_time(&rig.world, 2 * Config::default().linger.as_secs()).await;
+        rig.world.0.lock().reads = 0;
+        rig.set([Wire::Cut, Wire::Open]);
+        rig.world.commit([put(TASKS, 1, 1, 0)]);
+        for feed in &mut feeds {
+            assert_eq!(next_tasks(feed, 1).await, [1]);
+        }
+        assert_eq!(rig.world.0.lock().reads == 0, warm_spares, "promoted: {is_promoted}");
+    }
 }

@@ -148,6 +148,11 @@ impl Inner {
         self.publish(|_| batches);
     }
 
+    /// Sends a batch to one node alone. They are numbered in the order in which they started.
+    pub fn send_to(&self, node: usize, batch: Batch) {
+        self.followers[node].unbounded_send(LogEvent::Batch(batch.into())).unwrap();
+    }
+
     /// Changes the database, and sends the batches to every node.
     fn publish(&mut self, change: impl FnOnce(&mut Database) -> Vec<Batch>) -> Position {
         let mut batches = change(&mut self.database);

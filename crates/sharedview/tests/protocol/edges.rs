@@ -15,7 +15,18 @@ pub async fn engine_or_edge(postgres: &Postgres, options: EngineOptions) -> Resu
 /// Runs this program again, for the tests that depend most on what is behind the protocol.
 #[test]
 fn clients_cannot_tell_an_edge_from_a_single_process() {
-    let modules = ["messages", "streams", "channels", "snapshots", "newcomers", "tokens", "attacks::subsets"];
+    let modules = [
+        "messages",
+        "streams",
+        "channels",
+        "snapshots",
+        "newcomers",
+        "tokens",
+        "attacks::subsets",
+        "narrowing",
+        "opening",
+        "hoarding",
+    ];
     // It restarts its engine in order to empty the tails, and the serve node behind an edge keeps its own.
     let skipped = "channels::a_long_resume_says_that_it_is_behind";
     let mut tests = std::process::Command::new(std::env::current_exe().unwrap());
