@@ -74,3 +74,9 @@ So we took that check out, and gave the test its workload back. The leak is a kn
 
 `newcomers.rs` tries feeds, pages, subsets and channels, with a token, a proxy and a ticket. One older test, of a group that is too large, had a third user resume with the second one's handle, to get a fresh budget. That is now refused.
 It restarts the node instead, and the same user resumes. Its data and its assertions are unchanged.
+
+## What asking for Postgres's position costs
+
+The independent check counted 415 statements for 200 first syncs of cached rows behind a proxy, where `c4532aff` made 19 for 653. Such a request also gets a 503 while Postgres is down, where it got its rows. So two guarantees now have an exception.
+
+We cannot have both. A deletion and a grant can commit just before Postgres crashes, and before any node has heard of them. A node that answers without asking then shows the deleted row to the new member. We chose to refuse, since a failure may refuse but must not leak.
