@@ -55,3 +55,6 @@ This one is not impossible. Publishing each partition by itself would close it, 
 
 A model that had not written it found no bug. It guessed that the second attempt of `keep_all_writable` could take another error's detail for a relation, or queue while it held an earlier table's lock, but `queue_for_first_lock` refuses both.
 It also guessed that the upgrade to schema 33 would take existing row-level security for a migration. That step had no test, and now has one.
+
+A run of the whole suite on busy cores did find one nearby. `a_clean_restore_under_a_running_engine_succeeds` failed, because the trigger that records a table's identity had gone before `pg_restore` dropped it.
+`put_back_identities` does that if it runs just after the restore has emptied the publication. From schema 34 it waits while `pg_restore` is connected, and a test makes that call by hand.

@@ -220,6 +220,11 @@ DECLARE
   is_complete bool := true;
 BEGIN
   IF unused = '{}' THEN RETURN true; END IF;
+  -- `pg_restore --clean` empties our publication, and then fails on any trigger that has gone before it drops it.
+  IF EXISTS (SELECT FROM pg_stat_get_activity(NULL) JOIN pg_database db ON db.oid = datid WHERE datname = current_database()
+      AND application_name = 'pg_restore' AND pg_has_role(usesysid, datdba, 'MEMBER')) THEN
+    RETURN false;
+  END IF;
   -- What is dear is asked once for each table, and not for each partition.
   unused := ARRAY(SELECT unnest(relations) FROM (SELECT coalesce(pg_partition_root(relation)::oid, relation), array_agg(relation)
       FROM unnest(unused) relation GROUP BY 1 OFFSET 0) tables(root, relations)

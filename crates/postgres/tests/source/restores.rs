@@ -11,6 +11,7 @@ on_each_version!(
     restoring_data_fails_nothing_and_costs_no_refetch,
     rows_that_do_get_into_the_schema_are_diagnosed_and_removed,
     a_clean_restore_under_a_running_engine_succeeds,
+    no_identity_is_put_back_during_a_restore,
     a_schema_that_is_incomplete_or_old_is_installed_again,
     an_administrator_upgrades_the_schema_in_place_unless_a_lesser_role_owns_it,
     the_owner_of_the_database_can_dump_it,
@@ -203,6 +204,24 @@ async fn a_promoted_standby_is_followed_without_a_restart(options: PostgresOptio
         assert_eq!(diagnosis(&url).await?.contains("is unreadable"), is_unreadable);
         follow(&standby, &url).await?;
         assert_eq!(diagnosis(&url).await?, "");
+    }
+    Ok(())
+}
+
+/// `--clean` takes a table out of the publication, and then fails if the trigger that records its identity has gone.
+async fn no_identity_is_put_back_during_a_restore(options: PostgresOptions) -> Result<()> {
+    let (postgres, mut follower) = start(options, SCHEMA).await?;
+    follower.join("t").await?;
+    follower.stop(&postgres).await?;
+    let restore = postgres.connect().await?;
+    let clean = "SET application_name = pg_restore; ALTER PUBLICATION sharedview DROP TABLE t";
+    restore.batch_execute(clean).await?;
+    let put_back = "DELETE FROM sharedview.followed; SELECT sharedview.put_back_identities()";
+    let trigger = "SELECT FROM pg_trigger WHERE tgname = 'sharedview_replica_identity'";
+    for expected in [1, 0] {
+        postgres.execute(put_back).await?;
+        assert_eq!(restore.query(trigger, &[]).await?.len(), expected);
+        restore.batch_execute("RESET application_name").await?;
     }
     Ok(())
 }
