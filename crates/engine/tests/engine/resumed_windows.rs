@@ -1,13 +1,14 @@
 //! Windows that catch up together across large moves, with summaries and without. The `random` tests have too few rows.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::Duration;
 
 use rand::prelude::*;
 use sv_engine::{Effect, Event, Input, Limits, Operation, Progress, SubscriptionId, TICK, Threshold, Tuning};
 use sv_model::{ArrangementId, Cursor, Group, Key, Position, TableId};
 
 use crate::database::{Database, Values, Write, values};
-use crate::moves::{follow, row};
+use crate::moves::{follow, node_with, row};
 use crate::node::{LIMITS, Node};
 use crate::stories::{TABLES, VISIBLE};
 
@@ -135,4 +136,70 @@ fn resume_together(seed: u64) {
 #[test]
 fn windows_that_resume_together_are_told_what_live_ones_were() {
     (0..16).for_each(resume_together);
+}
+
+/// They come back over 2 s, after 20 s away. Meanwhile the team's tasks and projects go on changing, and a read takes a tick.
+#[test]
+fn forty_windows_that_return_to_a_large_busy_team_are_each_current_in_two_seconds() {
+    const LARGE: i64 = 5000;
+    let own =
+        |user: i64| [row(2, user, [0, user]), row(2, -user, [user, user]), row(1, -user, [user, -user])];
+    let projects = (0..LARGE).flat_map(|id| [row(0, id, [id, id]), row(1, id, [0, id])]);
+    let node = &mut node_with(projects.chain((1..=41).flat_map(own)));
+    let window =
+        |user: i64| format!("{} ORDER BY assignee LIMIT 50", VISIBLE.replace('?', &user.to_string()));
+    let load = |node: &mut Node, n: i64| {
+        let edits = (10 * n..10 * n + 10).map(|it| it * 7919 % LARGE).map(|id| row(0, id, [id, id + n]));
+        let moves = [(1, n + 5, None), row(1, n, [0, n]), row(1, LARGE + n, [0, LARGE + n])];
+        for write in edits.chain(moves).chain([row(0, -1 - n % 41, [-1 - n % 41, -n])]) {
+            node.log.extend(node.database.commit([write], usize::MAX));
+        }
+        node.follow_all();
+        node.now += TICK;
+        node.step(Input::Tick);
+    };
+    follow(node, &window(41));
+    node.fill_caches();
+    let left = Progress::Through(node.database.position);
+    let mut away = Vec::from_iter((1..=40).map(|user| (user, first_rows(&node.database, (user, 50)))));
+    let (back, mut ticks) = (node.now + Duration::from_secs(20), 0..);
+    while node.now < back {
+        load(node, ticks.next().unwrap());
+        node.settle();
+        node.fill_caches();
+    }
+    node.effects.clear();
+
+    let (mut clients, mut asked, mut right, mut groups_read) = (Vec::new(), HashMap::new(), Vec::new(), 0);
+    while away.len() + clients.len() + asked.len() > 0 {
+        load(node, ticks.next().unwrap());
+        for (user, rows) in away.split_off(away.len().saturating_sub(2)) {
+            clients.push((left.clone(), (user, node.subscribe("tasks", &window(user)), node.now, rows)));
+        }
+        for (from, client) in clients.drain(..) {
+            let request = node.new_request();
+            node.step(Input::CatchUp { request, subscription: client.1, from });
+            asked.insert(request, client);
+        }
+        for (user, _, began, _) in asked.values() {
+            assert!(node.now < *began + Duration::from_secs(2), "user {user} is not current");
+            let at = Progress::Through(node.database.position);
+            right.push((*user, at, first_rows(&node.database, (*user, 50))));
+        }
+        (0..node.reads.len()).for_each(|_| node.answer(0));
+        node.work_until_idle();
+        groups_read += node.reads.iter().map(|read| read.1.groups.len()).sum::<usize>();
+        for effect in std::mem::take(&mut node.effects) {
+            let Effect::CaughtUp { request, events, reached } = effect else { continue };
+            let (user, id, began, mut rows) = asked.remove(&request).unwrap();
+            for (_, before, after) in events.iter().map(message) {
+                assert!(before.is_none_or(|it| rows.remove(&it)) && after.is_none_or(|it| rows.insert(it)));
+            }
+            match right.iter().find(|it| it.0 == user && it.1 == reached) {
+                Some((.., expected)) => assert_eq!(rows, *expected),
+                None => clients.push((reached, (user, id, began, rows))),
+            }
+        }
+    }
+    assert!(groups_read < LARGE as usize, "together they read {groups_read} groups");
 }
