@@ -66,10 +66,13 @@ impl Event {
 
     /// A storm gives thousands of subscriptions the same events one after another, so a list that equals the `previous`
     /// one is shared with it.
-    pub(crate) fn share(events: Vec<Event>, previous: &mut Arc<[Event]>) -> Arc<[Event]> {
-        if events.is_empty() {
+    pub(crate) fn share(
+        events: impl AsRef<[Event]> + Into<Arc<[Event]>>,
+        previous: &mut Arc<[Event]>,
+    ) -> Arc<[Event]> {
+        if events.as_ref().is_empty() {
             return Arc::default();
-        } else if !Event::are_same(&events, previous) {
+        } else if !Event::are_same(events.as_ref(), previous) {
             *previous = events.into();
         }
         previous.clone()
@@ -86,7 +89,7 @@ impl Event {
             Arc::ptr_eq(&a.candidate, &b.candidate)
                 && (a.operation, a.relation, a.weight) == (b.operation, b.relation, b.weight)
         };
-        ours.len() == theirs.len() && ours.iter().zip(theirs).all(is_same)
+        std::ptr::eq(ours, theirs) || ours.len() == theirs.len() && ours.iter().zip(theirs).all(is_same)
     }
 
     /// The memory that keeping the event adds. Only the first event to be asked pays for anything that is shared.

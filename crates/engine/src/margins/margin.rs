@@ -47,6 +47,17 @@ impl Crossings {
         self.0.len()
     }
 
+    /// The primary keys of the first and the last.
+    pub fn ends(&self) -> Option<[Key; 2]> {
+        Some([self.0.first()?, self.0.last()?].map(|(row, _)| row.primary_key.clone()))
+    }
+
+    pub fn are_same(&self, other: &Crossings) -> bool {
+        let mut pairs = self.0.iter().zip(&other.0);
+        self.count() == other.count()
+            && pairs.all(|((a, to), (b, way))| to == way && (Arc::ptr_eq(a, b) || a.row == b.row))
+    }
+
     /// For each row in the order of primary keys: what the window had of it before, and what it has now.
     pub fn net(&self) -> impl Iterator<Item = (&Key, Option<&Row>, Option<&Row>)> {
         // Nearly all keys differ in their first bytes, and numbers are sorted several times as fast as keys.
@@ -197,10 +208,8 @@ impl Margin {
             self.covers.start = self.bounds.start.clone();
         }
         let place = self.place_of(key);
-        self.rows
-            .range(place.min(self.inside)..self.inside)
-            .for_each(|it| crossings.note(it, Direction::Out));
-        self.rows.truncate(place);
+        let leaving = self.rows.drain(place..).take(self.inside.saturating_sub(place));
+        crossings.0.extend(leaving.map(|row| (row, Direction::Out)));
         self.inside = self.inside.min(place);
         self.covers.end = key.clamp(&self.covers.start, &self.covers.end).clone();
     }
@@ -245,9 +254,9 @@ impl Margin {
             return Err(Inconsistent);
         }
         first[..earlier].iter().rev().for_each(|row| self.rows.push_front(row.clone()));
-        self.rows.extend(first[known..].iter().cloned());
         self.inside += std::mem::take(&mut self.uncached);
         let last = first.last().filter(|_| !are_all).map(|last| last.key.clone().just_after());
+        self.rows.extend(first.into_iter().skip(known));
         let end = last.unwrap_or_else(|| self.bounds.end.clone());
         self.covers = self.bounds.start.clone()..end.max(self.covers.end.clone());
         Ok(())

@@ -10,10 +10,11 @@ pub mod pages;
 use std::sync::{Arc, Weak};
 
 use slotmap::SecondaryMap;
-use sv_model::{ArrangementId, Cursor, Group, Key, Position, Row, SortKey, Xid};
+use sv_model::{ArrangementId, Cursor, Group, Key, Position, Row, Slot, SortKey, Xid};
 
-use self::margin::{Margin, SortedRow};
+use self::margin::{Crossings, Margin, SortedRow};
 use self::pages::Pages;
+use crate::budget::Budget;
 use crate::event::{Candidate, Event, Operation};
 use crate::ids::{Map, PlanId, SubscriptionId};
 use crate::key_map::KeyMap;
@@ -44,6 +45,14 @@ struct PlanCache {
     added: usize,
     /// The events of this tick. A candidate is encoded once, however many windows it goes to.
     candidates: Map<(Position, Key, Operation), Arc<Candidate>>,
+    /// This tick's too, by the number of their crossings and the [ends](Crossings::ends) of those.
+    differences: Map<(Position, usize, [Key; 2]), Difference>,
+}
+
+/// What one transaction did to some windows.
+struct Difference {
+    crossings: Crossings,
+    events: Arc<[Event]>,
 }
 
 pub struct Windows {
@@ -138,8 +147,35 @@ impl Windows {
         })
     }
 
+    /// Returns a transaction's events for a window, unless no row crossed. Windows that gain and lose the same rows share
+    /// them, whatever other rows they have.
+    pub fn share_events(
+        &mut self,
+        (plan, columns): (PlanId, &[Slot]),
+        (position, xid): (Position, Xid),
+        crossings: Crossings,
+        budget: &mut Budget,
+    ) -> Option<Arc<[Event]>> {
+        let key = (position, crossings.count(), crossings.ends()?);
+        budget.charge(crossings.count() / 8);
+        if let Some(known) = self.plans.entry(plan).or_default().differences.get(&key)
+            && known.crossings.are_same(&crossings)
+        {
+            return Some(known.events.clone());
+        }
+        budget.charge(crossings.count());
+        let changed = crossings.net().filter(|(_, before, after)| match (before, after) {
+            (Some(before), Some(after)) => !before.agrees_with(after, columns.iter().copied()),
+            _ => before.is_some() || after.is_some(),
+        });
+        let events = Arc::from_iter(changed.map(|row| self.share_event(plan, (position, xid), row)));
+        let difference = Difference { crossings, events: events.clone() };
+        self.plans.entry(plan).or_default().differences.insert(key, difference);
+        Some(events)
+    }
+
     /// Returns the event for a row that the window had as `before`, and now has as `after`.
-    pub fn share_event(
+    fn share_event(
         &mut self,
         plan: PlanId,
         (position, xid): (Position, Xid),
@@ -171,7 +207,7 @@ impl Windows {
             self.between_pages = [Map::default(), std::mem::take(&mut self.between_pages[0])];
         }
         for cache in self.plans.values_mut() {
-            cache.candidates = Map::default();
+            (cache.candidates, cache.differences) = Default::default();
             if cache.added > cache.kept {
                 cache.rows.retain(|_, row| row.strong_count() > 0);
                 (cache.kept, cache.added) = (cache.rows.iter().count(), 0);

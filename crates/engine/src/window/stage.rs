@@ -63,7 +63,8 @@ pub struct WindowStage {
     furthest: SortKey,
     /// The bundles may lack the rows from this key on.
     ceiling: Option<SortKey>,
-    events: Vec<Event>,
+    /// In lists that other windows may share.
+    events: Vec<Arc<[Event]>>,
 }
 
 impl WindowStage {
@@ -149,17 +150,21 @@ impl WindowStage {
     }
 
     /// Takes the outcome of a window that has the same rows for the whole span, as far as it has looked. The stage must not have run.
-    pub fn copy(&mut self, events: &[Event], margin: &Margin) {
+    pub fn copy(&mut self, events: &Arc<[Event]>, margin: &Margin) {
         self.reads += u32::from(margin.watched().end > self.margin.watched().end);
         let since = margin.since.max(self.margin.since);
         *self.margin = margin.clone();
         (self.margin.since, self.events, self.todo) =
-            (since, events.to_vec(), Todo::Decided(BTreeMap::new()));
+            (since, vec![events.clone()], Todo::Decided(BTreeMap::new()));
     }
 
     /// The events, and the margin at the end of the span. The events are shared with `previous` if they are the same.
     pub fn finish(self, previous: &mut Arc<[Event]>) -> (Arc<[Event]>, Box<Margin>) {
-        (Event::share(self.events, previous), self.margin)
+        let events = match &self.events[..] {
+            [only] => Event::share(only.clone(), previous),
+            several => Event::share(several.concat(), previous),
+        };
+        (events, self.margin)
     }
 
     pub fn run(&mut self, shared: &Shared, worker: &mut Worker, budget: &mut Budget) -> Result<Turn, Reason> {
@@ -279,21 +284,15 @@ impl WindowStage {
     }
 
     fn settle(&mut self, shared: &Shared, worker: &mut Worker, budget: &mut Budget) -> Result<(), Reason> {
-        let (xid, crossings) = self.unsettled.as_mut().expect("the fence has yet to settle");
+        let (_, crossings) = self.unsettled.as_mut().expect("the fence has yet to settle");
         if !self.margin.settle(crossings) {
             return self.read(shared, worker, budget);
         }
-        if let Some(xid) = *xid {
-            let (plan, windows) = (self.asker.task.plan, &mut worker.windows);
+        if let Some((Some(xid), crossings)) = self.unsettled.take() {
+            let (plan, at) = (self.asker.task.plan, (self.span.after, xid));
             let columns = &shared.plans.get(plan).plan.columns;
-            let changed = crossings.net().filter(|(_, before, after)| match (before, after) {
-                (Some(before), Some(after)) => !before.agrees_with(after, columns.iter().copied()),
-                _ => before.is_some() || after.is_some(),
-            });
-            budget.charge(crossings.count() / 2);
-            self.events.extend(changed.map(|row| windows.share_event(plan, (self.span.after, xid), row)));
+            self.events.extend(worker.windows.share_events((plan, columns), at, crossings, budget));
         }
-        self.unsettled = None;
         Ok(())
     }
 

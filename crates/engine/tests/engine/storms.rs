@@ -189,7 +189,7 @@ fn one_stage_serves_a_team_whose_members_are_each_in_another_team_too() {
 #[test]
 fn the_members_of_a_team_do_not_each_decide_the_rows_of_a_storm() {
     let storm = storm_beside_own_teams(("", 1000), -5000, 0);
-    assert!(matches!(storm, Storm { served: 100, copied: 0, work: ..500 }), "{storm:?}");
+    assert!(matches!(storm, Storm { served: 100, copied: 0, work: ..360 }), "{storm:?}");
 }
 
 #[test]
