@@ -31,7 +31,7 @@ Counts and sums can share `summary.rs`, which says which groups are followed and
 
 ## What went, and what did not
 
-**Twins and quiet views went.** They served only windows with the very same rows. Now a transaction with over 512 watched rows cuts the window at the first of them. The window refills from its teams' shared pages, whose rows need
+**Twins and quiet views went, and [had to return](#twins-return).** They served only windows with the very same rows. Now a transaction with over 512 watched rows cuts the window at the first of them. The window refills from its teams' shared pages, whose rows need
 no test if the filter is only its keys, and its crossings are references to shared rows. The price is that each window works out its own difference, where a twin copied one, and reads its unshared groups as quiet views did.
 My first version also cut windows of three rows, and a story showed the needless read. A window that is cut anyway before 512 events now takes the old way.
 
@@ -48,10 +48,40 @@ One run of each, in release builds without LTO, on a machine with no idle core. 
 | a storm replaces 3,000 windows of the same 1,000 rows | 0.8 s | **2.9 s** |
 | the same, each with a row of its own | 4.9 s | 5.8 s |
 
-**I guessed wrongly that refilling would cost as little as a twin's copy,** and deleted twins before I had timed it. It has not been profiled. Either a window must share its difference with the last one that had the same crossings, or twins must
-return from the parent of `e22309aa`.
+**I guessed wrongly that refilling would cost as little as a twin's copy,** and deleted twins before I had timed it.
 
 Three windows whose filters match few rows took 950 ms of CPU, and the same filters with no limit 520 ms. The aim was at most 880.
+
+## Twins return
+
+A second model took over the regression. **The design that lost is `e22309aa`'s: refilling in place of twins.**
+
+In a profile of the storm, over half of the time went on sorting each window's 2,000 crossings and looking up the shared event for each. About a quarter was the refill. So the plan was to share events between windows that have the same crossings, and to leave twins out.
+Before building that, I added `AND id <> -5` to the filter. The storm then took **10 s, where it had taken 0.7 s.** Only a filter that is nothing but its subquery is cut and refilled. Any other window decides and applies every row,
+and events are under a third of that. The regression was thus worse than the one workload had shown, and shared events could not have mended it.
+
+Both were built, since each serves windows that the other does not:
+
+- `2de463ce` restores twins and quiet views. Each worker has its own, so a storm runs one stage for each worker. That stage may be cut and refilled, which its `furthest` key allows for. Their threshold is now `twin_rows`, since the cut has taken the name `storm_rows`.
+- `720b6bec` keeps each transaction's crossings and events for a tick. A window with the same crossings takes those events, whatever other rows it has. A twin now takes a reference to the events too, and not a copy.
+
+| seconds for 3,000 windows of 1,000 rows | `c4532aff` | no twins | twins | twins and shared events |
+|---|--:|--:|--:|--:|
+| the same rows | 0.5, 0.6, 0.6, 0.7, 0.7, 0.8 | 2.9 | 1.0 | 0.4, 0.4, 0.5, 0.8, 0.9 |
+| the same rows, and a further condition | 0.7 | 10.0 | 1.7 | 0.5 |
+| each has a row of its own | 4.9, 7.5 | 3.4, 5.8 | 5.1 | 1.2, 1.2, 2.4 |
+| a row of its own, and a further condition | 8.1 | | | 5.9 |
+
+These are all the runs, with those above. No core was idle in any, and one window alone took 0.2 to 0.9 s, so differences of under a factor of two mean little. Twins alone were timed beside a build, and with no run of `c4532aff` beside them.
+The last column's build also has that hour's other changes, to workers among them. Shared events were not timed without twins, but the third row has no twins, and so shows what they gain alone.
+
+The last row [remains open](bugs/storm-of-large-windows.md#what-remains), and `storm-of-different-windows` now has that workload. Left to try: cut and refill such windows too, and test the page's rows.
+
+**Why no test failed.** `storms.rs` allowed four units of work for each event, which is what the slow code took, and sorting and looking up an event was charged half a unit. The test again counts copies, with 200 rows, with 1,000, and with a further condition.
+It allows one unit for each row: twins take 0.4 to 0.5. Windows with rows of their own are allowed 3.6, and took 4.1 before events were shared.
+
+`resumed-windows-lose-ground` had been deleted because it passed, but no test had its workload: in `summaries.rs` the windows resume one at a time, and nothing is written meanwhile.
+`forty_windows_that_return_to_a_large_busy_team_are_each_current_in_two_seconds` has it now, in simulated time, with a tenth of the projects and far fewer writes. It asserts the rows, the time and the groups that are read.
 
 ## Filters
 
@@ -67,6 +97,6 @@ Columns are not passed: a window's limit of 64 MiB and the ends of its pages cou
 
 ## Tests that changed
 
-- `twins.rs` is now `storms.rs`, with the same workloads. The counts of copies went with twins. It asserts the rows, that a storm of 200 rows is served with the store away, and a bound on the work for each event in a storm of 1,000.
+- `twins.rs` is now `storms.rs`, with the same workloads. The counts of copies went with twins, and returned with them. It asserts the rows, that a storm of 200 rows is served with the store away, and a bound on the work for each event in a storm of 1,000.
 - `skimming.rs` is now `resumed_windows.rs`. Its seeds also tick and fill the caches, and it has eight more in which every team has a summary.
-- The random test's storms have summaries in place of quiet views, and also run as a test of their own.
+- The random test's storms have summaries as well as quiet views, and also run as a test of their own.

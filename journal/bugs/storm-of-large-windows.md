@@ -22,6 +22,7 @@ A stage that does run is cheaper: it remembers its subquery's answers, takes row
 
 Windows that each have rows of their own among the first 1,500 have different events, and each works them out. So do those whose subquery names projects directly, since every user then has a view of their own.
 The profile of such a storm is flat: filters, hash tables and reference counts, over some 7,000 rows a window. Trimming those did not come near the factor of four that is needed.
+Since then, windows whose filter is only the subquery [refill from shared pages and share their events](../summaries.md#twins-return), which takes 1.2 to 2.4 s. With a further condition they still take 6 s.
 Left to try: run one stage for the shared views alone, and derive each window's events from its events and the window's few own rows.
 
 ## Cost
@@ -30,7 +31,7 @@ A window that is first of its kind copies its margin, which is kept for one tick
 
 ## Tests
 
-`crates/engine/tests/engine/twins.rs`. The script passes. With the threshold taken away, 2,500 seeds of the random test of windows made 15,200 copies, and all states were exact.
+`crates/engine/tests/engine/storms.rs`. The script passes. With the threshold taken away, 2,500 seeds of the random test of windows made 15,200 copies, and all states were exact.
 With a team for each user whose one task is far from the window, the 3,000 windows take 0.8 s on six cores. With that task at the top they take 6.6 s.
 Expected to fail: [`late/storm-of-different-windows`](../../tests/known-issues/late/storm-of-different-windows.mjs).
 

@@ -1,5 +1,6 @@
 // One commit replaces nearly all of 3,000 windows of 1,000 rows. Each window also has a task from a team of its user's own, so
-// no two can share the work, and the last is seconds late. That breaks the promise of 2 s, although only 19 clients are
+// no two are twins, and a condition besides its subquery, so each decides every row.
+// The last is seconds late. That breaks the promise of 2 s, although only 19 clients are
 // connected and no socket is the limit. A user of another team, and one of another table, show whether others suffer.
 import { Postgres, sleep, until } from '../lib.mjs';
 import { Engine, commit, every, follow, range, run, seconds, spareCores } from './timing.mjs';
@@ -23,7 +24,7 @@ await run('storm-of-different-windows', async () => {
     );
   const user = (id) => ({
     table: 'tasks',
-    where: `project_id IN (SELECT project_id FROM team_projects WHERE team_id IN (SELECT team_id FROM team_members WHERE user_id = ${id}))`,
+    where: `project_id IN (SELECT project_id FROM team_projects WHERE team_id IN (SELECT team_id FROM team_members WHERE user_id = ${id})) AND id <> -5`,
     order_by: 'rank DESC',
     limit: 1000,
   });
