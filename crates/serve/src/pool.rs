@@ -70,3 +70,28 @@ impl Threads for Pool {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    /// A timer that is polled any later panics, and on these threads that aborts the process.
+    #[test]
+    fn a_future_that_is_in_a_poll_does_not_outlive_the_runtime() {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let (pool, alive, (began, has_begun)) = (Pool::new(1), Arc::new(()), oneshot::channel());
+        let held = alive.clone();
+        let busy = async move {
+            let _held = held;
+            began.send(()).unwrap();
+            std::thread::sleep(Duration::from_millis(200));
+            std::future::pending::<()>().await
+        };
+        runtime.spawn(async move { pool.host(busy.boxed()).await });
+        runtime.block_on(has_begun).unwrap();
+        drop(runtime);
+        assert_eq!(Arc::strong_count(&alive), 1);
+    }
+}

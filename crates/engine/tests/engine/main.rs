@@ -25,3 +25,4 @@ mod stories;
 mod storms;
 mod subsets;
 mod summaries;
+mod threads;
