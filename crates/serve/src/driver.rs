@@ -100,7 +100,13 @@ impl Driver {
         let mut is_behind = false;
         tokio::select! {
             biased;
-            _ = self.ticks.tick() => self.tick(),
+            _ = self.ticks.tick() => {
+                self.tick();
+                // On a slow node a tick is due at every step. If the log had no turn, the node would think itself cut off.
+                if self.intake.is_open() && let Some(Some(event)) = self.log.next().now_or_never() {
+                    is_behind = self.take_log(event);
+                }
+            }
             Some(event) = self.log.next(), if self.intake.is_open() => is_behind = self.take_log(event),
             finished = self.reads.next() => take_answer(&self.node, finished),
             fetched = self.fetches.next() => self.node.state.write().step(fetched),
