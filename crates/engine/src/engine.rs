@@ -429,6 +429,7 @@ impl Engine {
             return self.fail_load(id, Reason::ReadFailed);
         }
         let (shared, waiters) = (writer.shared(), Vec::from_iter(load.waiters.iter().copied()));
+        let failing_for = workers.writer.reads.note_failure(read, failure, workers.writer.now);
         let mut impatient = Vec::new();
         for own in waiters.chunk_by(|a, b| a.worker == b.worker) {
             if own[0].worker != WorkerId::WRITER {
@@ -437,7 +438,7 @@ impl Engine {
                 impatient.extend(
                     tasks.end_impatient(shared, worker, &mut live, own.to_vec(), (failure, waited)).1,
                 );
-            } else if !is_live_patient(shared, failure, waited) {
+            } else if !is_live_patient(shared, failure, failing_for) {
                 own.iter().for_each(|task| pipelines.fail(shared, workers, *task));
                 impatient.extend(own);
             }

@@ -101,7 +101,7 @@ impl Pipelines {
         read: ReadId,
         failure: ReadFailure,
     ) {
-        let &Read { task, began, .. } = workers.writer.reads.get(read).expect("the read is under way");
+        let &Read { task, .. } = workers.writer.reads.get(read).expect("the read is under way");
         if let (Job::Move(id), ReadFailure::Locked) = (task.job, failure) {
             self.of(task.plan).meet_lock(shared, workers, id);
         }
@@ -109,7 +109,8 @@ impl Pipelines {
         if !writer.reads.is_reading(task) {
             return;
         }
-        match !is_hopeless(task, task, failure) && is_live_patient(shared, failure, writer.now - began) {
+        let waited = writer.reads.note_failure(read, failure, writer.now);
+        match !is_hopeless(task, task, failure) && is_live_patient(shared, failure, waited) {
             true => writer.effects.push(writer.reads.retry(read, &shared.tuning)),
             false => self.fail(shared, workers, task),
         }

@@ -7,7 +7,7 @@ use slotmap::SlotMap;
 use sv_model::{Cursor, Group, Page};
 
 use crate::ids::{Map, ReadId, WorkerId};
-use crate::interface::{Effect, ReadRequest};
+use crate::interface::{Effect, ReadFailure, ReadRequest};
 use crate::scheduler::Task;
 use crate::tuning::Tuning;
 
@@ -18,6 +18,7 @@ pub struct Read {
     pub began: Duration,
     /// The pause before its last retry.
     pause: Option<Duration>,
+    unavailable_since: Option<Duration>,
 }
 
 /// A page that is waiting for its task's turn.
@@ -81,11 +82,21 @@ impl Reads {
 
     pub fn start(&mut self, task: Task, request: ReadRequest, now: Duration) -> Effect {
         assert!(!request.groups.is_empty(), "a read names at least one group");
-        let read = self.reads.insert(Read { task, request: request.clone(), began: now, pause: None });
-        let read = read.toggle(self.worker);
+        let read = Read { task, request: request.clone(), began: now, pause: None, unavailable_since: None };
+        let read = self.reads.insert(read).toggle(self.worker);
         let earlier = self.by_task.insert(task, Outstanding::Asked(read));
         assert!(earlier.is_none(), "a task has one read at a time");
         Effect::Read { read, request, delay: Duration::ZERO }
+    }
+
+    /// Notes a failure, and returns how much of live delivery's patience the read has used. On a late node a read can be
+    /// slow for longer than a lease, and a moment's outage must not then end it.
+    pub fn note_failure(&mut self, id: ReadId, failure: ReadFailure, now: Duration) -> Duration {
+        let read = &mut self.reads[id.toggle(self.worker)];
+        match failure {
+            ReadFailure::Unavailable => now - *read.unavailable_since.get_or_insert(now),
+            _ => now - read.began,
+        }
     }
 
     /// Asks again after a pause, which doubles each time. This is the only place where a read is retried.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rand::prelude::*;
-use sv_engine::{Effect, Input, Limits, Operation, Progress, SubscriptionId};
+use sv_engine::{Effect, Input, Limits, Operation, Progress, ReadFailure, SubscriptionId};
 use sv_model::{Position, Row, TableId};
 
 use crate::database::{Database, Write, values};
@@ -230,5 +230,26 @@ fn a_failing_row_that_a_subquery_moves_ends_a_window_exactly_if_it_comes_before_
             assert_eq!(resumed.ids, live.ids, "resumed, with the seed {seed}");
         }
         assert_eq!(Client::sync(&mut node, &window).ids, live.ids, "new, with the seed {seed}");
+    }
+}
+
+/// The user joins a team, whose projects must be loaded, or the team gains a project, whose tasks must be read.
+#[test]
+fn on_a_late_node_a_read_that_was_slow_has_a_whole_lease_to_get_over_an_outage() {
+    for change in [write(2, 2, [2, 1]), write(1, 2, [1, 2])] {
+        let mut node = Node::new(Database::new(&TABLES), LIMITS);
+        commit(&mut node, [write(0, 1, [2, 1]), write(1, 1, [1, 1]), write(2, 1, [1, 1])]);
+        let client = Client::sync(&mut node, &VISIBLE.replace('?', "1"));
+        node.step(Input::Late(true));
+        commit(&mut node, [change]);
+        node.work_until_idle();
+        for stays_live in [true, false] {
+            node.now += LIMITS.lease;
+            node.step(Input::Tick);
+            for (read, _) in std::mem::take(&mut node.reads) {
+                node.step(Input::ReadFailed { read, failure: ReadFailure::Unavailable });
+            }
+            assert_eq!(node.engine.position_of(client.subscription).is_some(), stays_live);
+        }
     }
 }
