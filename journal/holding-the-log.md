@@ -48,7 +48,7 @@ First syncs have one share between them, divided among their users. A lane for e
 
 ## What is left
 
-**It can still fail.** At `b50163be`, 13 of 15 runs with seeds 0 to 4 recover in time. `slow-serve` with seed 3 and `slow-stores` with seed 2 do not, and were not traced. In both, clients had to catch up.
+**It can still fail.** At `b50163be`, 13 of 15 runs with seeds 0 to 4 recover in time. `slow-serve` with seed 3 and `slow-stores` with seed 2 do not, and are traced [below](#second-reading).
 
 None of this has been measured on real servers. Nor has the rate of several workers on idle cores.
 
@@ -57,3 +57,19 @@ Live delivery, cohorts and first syncs are still three schedules. A span that ha
 ## Tests that changed
 
 The three `known_issue_` tests of `overloads.rs` are ordinary tests, with their workloads and limits as they were.
+
+## Second reading
+
+A model that had not written the code read it, and traced the failing runs.
+
+- **Ticks starved the log.** In `slow-serve` with seed 3 every step outlasted a tick, and a tick goes first, so the log was not polled for about 6 s. Half the clients then got nothing for 20 s and fell off their tails, as happens when a node takes a silence for an outage and refuses them until it has caught up.
+  The log now has a turn after each tick. With that alone, seeds 0 to 9 recover within 15 s and need no page of catch-up.
+- **A moment's outage ended reads that had been slow.** Leases stretch on a late node, but a read's patience counted from its start. For moves and loads it now counts from the first failure. Windows' pages are as before.
+  Of seeds 0 to 9 of `slow-stores`, 2 and 7 failed at first; 1, 2, 7 and 8 with the first fix alone; and 2 and 7 with both.
+- **Those two still fail, and the scenario is at fault.** A process pays at once for all the work of a turn, at its speed of the moment. When the overload ends, the stores' clocks are 36 to 53 s ahead, so they stay stopped for most of the 60 s that recovery is given. That is also the pause in the first table.
+  The scenario was left as it is. It should count from when the stores run again. Catching up is slow all the same: without the second fix, seed 2 took about 110 s from then.
+- Seed 1074 of the faults already passed before these fixes, since other changes had altered its run. Why it was slow at `996a00cb` is not known.
+
+It was a wrong guess that `Hearing::excuse` breaks a promise. `up-to-date` means exact rows at a position, and everything that the node has. A held log counts as busy, so health fails after 5 s of lag. A node that is cut off while it holds the log notices that later, by the length of the hold.
+
+Not tried: a node that is already over 2.5 s behind holds the log for a quarter of its lag even if nothing is being delivered, so a locked table may add to the lag each time that it fills the buffer.

@@ -54,3 +54,17 @@ So a delivery costs about 2 µs, and a further row in it almost nothing. Roughly
 - `Tuning::shrunk` draws one, two or four workers, so the random tests, the simulation and the recorded streams all cover them.
 - With that, no seed of `every_state_is_right_on_both_sides_of_every_threshold` reached `concurrent_parts`. One seed in 32 now has a workload for it. The assertion is as it was.
 - The first planted bug, which lifted a barrier for only one worker, survived 60 seeds of streams, probably because a lease later those subscriptions caught up with the right events. `move-reaches-one-worker` replaced it, and is caught.
+
+## Second reading
+
+A model that had not written the code read it, and found no wrong answer. These guesses were wrong:
+
+| guess | |
+|---|---|
+| A subscription passes its barrier before the writer raises it. | Its worker stops after that task, and every step settles before anything is published. This was only read: no test aims at `waits_for_writer`. |
+| Two workers sort one bundle. | Each bundle is posted once, and copied then. Only collated keys are sorted in place, and no random test has those. A new test on real threads does, and fails without the copies. |
+| Encodings, memos, shared events or summaries race. | The first three are set once, and the loser of a race does without. Only the writer changes summaries. Some random runs now use real threads. |
+| The planted bug that was replaced shows a hole in the tests. | With a barrier lifted for one worker only, the engine's random test fails with "a client never caught up". Only the recorded streams miss it, since it is a delay. |
+| One worker's request names a load or a view that another's has just ended. | `divide` and `hold` allow for that. |
+
+The abort at shutdown now has a test in `pool.rs`.
