@@ -39,3 +39,14 @@ Each plan with a subquery made every change's key, and looked it up, for itself.
 | the same, 32 plans | 131.6 | 97.8 |
 
 So the cost no longer grows with the plans, but with few of them it is still 1,800 instructions a commit. A transaction of 5,000 narrow rows is a few milliseconds of the engine's time with two plans.
+
+## Second reading
+
+A model that wrote none of this read it, and found no bug. It settled these by reading.
+
+| wrong guess | why not |
+|---|---|
+| A row with a NULL key is proved to match through a view's NULL. | Such a row is in no group, so it is never routed. |
+| The second probe is skipped when a membership changes its role, since the value's count stays the same. | Versions record every transaction that touches a value, even with no net change. |
+| It is skipped because the first probe's answer was remembered. | A remembered answer counts as a change. |
+| A view that is still loading proves a value. | It must be hydrated from before the rows' transactions. |

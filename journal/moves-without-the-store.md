@@ -52,4 +52,16 @@ Not built: keeping the groups of plans with no own side, such as every project t
 ## Tests
 
 The engine's random test now answers fetches late, fails them, and gives directories that begin at any position, with dice of their own. A new workload gives every query an own group. `BUG=name` switches a planted bug on in it.
-Within 400 seeds it caught five of six. It missed own rows used before their position, so that switch was removed, and that guard has no test. The test of all thresholds leaves six of the new ones to the new workload.
+Within 400 seeds it caught five of six. It missed own rows used before their position, so that switch was removed, and that guard had no test until the second reading. The test of all thresholds leaves six of the new ones to the new workload.
+
+## Second reading
+
+A model that wrote none of this read it, and found no bug. The guard on own rows' position now has two tests, for rows that were loaded after a move and for history that was trimmed while it waited. Without the guard,
+both deliver a delete with no insert. A third test takes a directory through a restore, a rewritten key and an arrangement that begins again.
+
+| wrong guess | why not |
+|---|---|
+| Own rows are filed under one key, though the join's column is an array. | A subquery's values are looked up only in plain columns. |
+| A barrier on a subscription's own key is taken for a view, and the lookup panics. | Only routing and the barriers see it, and both take constants. |
+| A directory that was asked for before a migration arrives after it. | The fetch's id goes with the entry, so the answer is dropped. |
+| A key returns when only some of its views have been swept. | The rest are dropped, and all are loaded again. |

@@ -100,3 +100,22 @@ Columns are not passed: a window's limit of 64 MiB and the ends of its pages cou
 - `twins.rs` is now `storms.rs`, with the same workloads. The counts of copies went with twins, and returned with them. It asserts the rows, that a storm of 200 rows is served with the store away, and a bound on the work for each event in a storm of 1,000.
 - `skimming.rs` is now `resumed_windows.rs`. Its seeds also tick and fill the caches, and it has eight more in which every team has a summary.
 - The random test's storms have summaries as well as quiet views, and also run as a test of their own.
+
+## Second reading
+
+A model that wrote none of this read it. It found no wrong answer, and one thing without a bound.
+
+**A page of catch-up took everything that the summaries had for its span.** A project's rows come again each time that it enters or leaves the team. After 400 flips of a project of 1,000 tasks, a window's first page had
+400,000 events, where the store's way gave 5,000, and all its candidates were made in one step. Only the flips were limited, at 32,768 for a page of 1 MiB. The span now ends with the transaction that fills the page's memory for moved rows,
+and the next page goes on from the summaries. Falling back to the store would have been simpler, but would have sent the busiest teams there.
+
+The engine's test store ignored filters, so no window in those tests had met an empty page. It now leaves out every row that it may.
+
+| wrong guess | why not |
+|---|---|
+| A filtered page teaches a cache that a group is empty. | It is never a stream's first page, so its range is bounded and nothing is learned from it. Rows that were left out are counted too. |
+| `is_keyed` lets through a row with a NULL key, or one that a client's filter excludes. | No listed group has a NULL, and a plan with a client's filter is not keyed. |
+| A group that is forgotten and returns keeps old rows. | Only a trim forgets one, and that drops its versions and disowns the read under way. |
+| A transaction in parts adds a project after its rows were sifted out. | That drops the summary. |
+| A change is applied twice, where two paths share a view. | It is, but the second time changes no version. |
+| A refill takes a window past its ceiling. | The ceiling is applied again after each read. |

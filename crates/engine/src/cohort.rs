@@ -38,6 +38,7 @@ use crate::routing::{Router, Subscribers};
 use crate::scheduler::Task;
 use crate::shared::Shared;
 use crate::sifting::Sifting;
+use crate::summaries::summarised_select;
 use crate::summarised_span::{Ceilings, SummarisedSpan};
 use crate::worker::Worker;
 
@@ -220,6 +221,11 @@ impl Cohort {
         let mut subscribers = Subscribers::new(plan);
         for id in ids {
             worker.subscriptions.get(id).iter().for_each(|it| subscribers.add(plan, id, &it.params));
+        }
+        if self.may_have_ceilings() && summarised_select(plan).is_some() {
+            let router = (self.task.plan, router(shared, self.task, &subscribers, &reach));
+            let bytes = page_size::candidate_bytes(&shared.tuning, page_bytes);
+            reach.span = SummarisedSpan::within(shared, router, &reach, bytes);
         }
         let end = Progress::Through(reach.span.through);
         let params = self.members.keys().filter_map(|id| Some(&worker.subscriptions.get(*id)?.params));

@@ -98,6 +98,23 @@ pub struct SummarisedSpan {
 }
 
 impl SummarisedSpan {
+    /// The reach's span, up to the transaction with which the summaries' candidates exceed so many bytes. A group's rows
+    /// come again each time that it enters or leaves a view, so the size of the summaries is no bound.
+    pub fn within(
+        shared: &Shared,
+        (plan, router): (PlanId, Router<'_>),
+        reach: &Reach,
+        bytes: usize,
+    ) -> Span {
+        let (span, mut room) = (reach.span, Budget::new(bytes));
+        let summaries =
+            reach.views().filter_map(|(_, id)| shared.summaries.get(router, (plan, id), span.after));
+        let mut sizes = Vec::from_iter(summaries.flat_map(|it| it.sizes(span)));
+        sizes.sort_unstable();
+        let last = sizes.into_iter().find(|(_, bytes)| room.spend(*bytes).is_none());
+        last.map_or(span, |(through, _)| Span { through, ..span })
+    }
+
     /// Returns it with the listing of the other groups, or `None` if summaries would not help.
     pub fn of(
         shared: &Shared,

@@ -4,13 +4,14 @@
 //! every change to it comes here. Whether it counts at a position is asked of the view, so a move changes no version.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use sv_model::{Cursor, Edge, Group, Key, Mark, OrderedRange, Page, Position, Priority, Row, SortKey, Want};
 use sv_model::{Xid, planted};
 use sv_query::Plan;
 
-use super::list::List;
+use super::list::{List, Version};
 use crate::budget::Budget;
 use crate::empty_groups::EmptyGroups;
 use crate::event::Candidate;
@@ -62,6 +63,12 @@ fn only(at: Position) -> Span {
 
 fn group_of(plan: &SharedPlan, key: &Key) -> Group {
     Group { arrangement: plan.outer().paths[0].index.arrangement, key: key.clone() }
+}
+
+/// Which of its group's flips moved a version. One that wrote the row did not, since the change is its candidate.
+fn moves_of(flips: &[(Position, Xid)], version: &Version, replaced: Position) -> Range<usize> {
+    let first = flips.partition_point(|(at, _)| *at <= version.written);
+    first..first + flips[first..].partition_point(|(at, _)| *at < replaced)
 }
 
 impl Summary {
@@ -227,14 +234,44 @@ impl<'s> Summarised<'s> {
         present.map(move |key| group_of(self.plan, key))
     }
 
-    /// All that a span did to the rows before the end, apart from those of unread groups.
-    pub fn candidates(self, span: Span) -> Vec<Arc<Candidate>> {
+    /// For each group, the span's transactions in which it may have entered or left the view, in order.
+    fn flips(self, span: Span) -> Map<&'s Key, Vec<(Position, Xid)>> {
         let mut flips = Map::<&Key, Vec<_>>::default();
         for delta in self.view.deltas_in(span) {
             flips.entry(&delta.value).or_default().push((delta.position, delta.xid));
         }
         flips.values_mut().for_each(Vec::dedup);
-        let changed = self.summary.list.changes.iter().filter(|it| span.contains(it.position));
+        flips
+    }
+
+    fn changes(self, span: Span) -> impl Iterator<Item = &'s Arc<Candidate>> {
+        self.summary.list.changes.iter().filter(move |it| span.contains(it.position))
+    }
+
+    /// The memory that a span's [candidates](Summarised::candidates) would take, in parts that are each of one transaction.
+    pub fn sizes(self, span: Span) -> Vec<(Position, usize)> {
+        let mut sizes = Vec::from_iter(self.changes(span).map(|it| (it.position, it.bytes())));
+        // How much more each flip moves than the one before it in its group.
+        let (flips, mut growth) = (self.flips(span), Map::<(&Key, usize), isize>::default());
+        for (_, version, replaced) in self.summary.list.all() {
+            let Some(own) = flips.get(&version.group) else { continue };
+            let (moves, bytes) = (moves_of(own, version, replaced), self.candidate(version, own[0]).bytes());
+            *growth.entry((&version.group, moves.start)).or_default() += bytes as isize;
+            *growth.entry((&version.group, moves.end)).or_default() -= bytes as isize;
+        }
+        for (group, own) in &flips {
+            let mut bytes = 0;
+            for (place, (position, _)) in own.iter().enumerate() {
+                bytes += growth.get(&(*group, place)).unwrap_or(&0);
+                sizes.push((*position, bytes as usize));
+            }
+        }
+        sizes
+    }
+
+    /// All that a span did to the rows before the end, apart from those of unread groups.
+    pub fn candidates(self, span: Span) -> Vec<Arc<Candidate>> {
+        let (flips, changed) = (self.flips(span), self.changes(span));
         // Live delivery counts the holders of its own candidates.
         let changed = changed
             .map(|it| Candidate::changed(it.cursor(), it.xid, it.before.clone(), it.after.clone()).into());
@@ -247,18 +284,20 @@ impl<'s> Summarised<'s> {
         self.moved(|group| if is_present(self.view, group, Span::of(by.0)) { &only } else { &[] })
     }
 
-    /// A row that a transaction wrote is not among those that it moved, since the change is its candidate.
-    fn moved<'t>(self, transactions: impl Fn(&Key) -> &'t [(Position, Xid)]) -> Vec<Arc<Candidate>> {
+    fn moved<'t>(self, flips: impl Fn(&Key) -> &'t [(Position, Xid)]) -> Vec<Arc<Candidate>> {
         let mut moved = Vec::new();
         for (_, version, replaced) in self.summary.list.all() {
-            let is_unwritten = |(at, _): &&(Position, Xid)| version.written < *at && *at < replaced;
-            for &(position, xid) in transactions(&version.group).iter().filter(is_unwritten) {
-                let primary_key = self.plan.plan.table.primary_key_of(&version.row);
-                let at = Cursor { position, group: group_of(self.plan, &version.group), primary_key };
-                moved.push(Arc::new(Candidate::moved(at, xid, &version.row)));
-            }
+            let flips = flips(&version.group);
+            let moves = flips[moves_of(flips, version, replaced)].iter();
+            moved.extend(moves.map(|by| Arc::new(self.candidate(version, *by))));
         }
         moved
+    }
+
+    fn candidate(self, version: &Version, (position, xid): (Position, Xid)) -> Candidate {
+        let primary_key = self.plan.plan.table.primary_key_of(&version.row);
+        let at = Cursor { position, group: group_of(self.plan, &version.group), primary_key };
+        Candidate::moved(at, xid, &version.row)
     }
 
     /// Whether a new summary would serve windows that this one cannot.

@@ -142,3 +142,32 @@ fn a_window_whose_own_filter_passes_few_rows_gives_it_to_the_store() {
     assert!(node.effects.iter().any(is_filtered));
     assert_eq!(with_no_read(node, subscription, []), Vec::from_iter(4991..PROJECTS));
 }
+
+/// A project with all of a window's rows leaves its team and returns, 400 times in all. Returns how many events the first
+/// page of a resume has.
+fn first_page_after_flips(has_summary: bool) -> usize {
+    let projects = (0..PROJECTS).map(|id| row(1, id, [0, id]));
+    let tasks = (0..1000).map(|id| row(0, id, [0, id]));
+    let node = &mut node_with(projects.chain(tasks).chain((0..2).map(|user| row(2, user, [0, user]))));
+    let subscription = node.subscribe("tasks", &window(1).replace("LIMIT 10", "LIMIT 1000"));
+    let first = follow(node, &window(0));
+    if has_summary {
+        node.fill_caches();
+    }
+    node.step(Input::Unsubscribe(first));
+    let (request, from) = (node.new_request(), Progress::Through(node.engine.mark().frontier()));
+    for write in [(1, 0, None), row(1, 0, [0, 0])].into_iter().cycle().take(400) {
+        node.log.extend(node.database.commit([write], usize::MAX));
+    }
+    node.follow_all();
+    node.step(Input::CatchUp { request, subscription, from });
+    node.settle();
+    let page = |it: &Effect| if let Effect::CaughtUp { events, .. } = it { Some(events.len()) } else { None };
+    node.effects.iter().rev().find_map(page).unwrap()
+}
+
+#[test]
+fn a_summary_does_not_lift_the_bound_on_a_page_of_moved_rows() {
+    let [without, with] = [false, true].map(first_page_after_flips);
+    assert!((1..=2 * without).contains(&with), "a page has {with} events, and {without} with no summary");
+}
