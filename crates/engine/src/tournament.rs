@@ -14,7 +14,7 @@ use crate::budget::Budget;
 
 const NOBODY: usize = usize::MAX;
 
-/// It names the entries by their places. Each worker has [its own](crate::bundle::Copies), so the atomics are merely cells.
+/// It names the entries by their places. Each worker has its own copy, so the atomics are merely cells.
 pub struct Tournament<T> {
     pub entries: Vec<T>,
     /// The winner at `i` is the first of those at `2i` and `2i + 1`. The second half has the entries themselves.
