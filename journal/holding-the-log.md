@@ -64,6 +64,7 @@ A model that had not written the code read it, and traced the failing runs.
 
 - **Ticks starved the log.** In `slow-serve` with seed 3 every step outlasted a tick, and a tick goes first, so the log was not polled for about 6 s. Half the clients then got nothing for 20 s and fell off their tails, as happens when a node takes a silence for an outage and refuses them until it has caught up.
   The log now has a turn after each tick. With that alone, seeds 0 to 9 recover within 15 s and need no page of catch-up.
+  Seed 3 is its test. A smaller one on a paused clock was dropped, since it passed without the fix too.
 - **A moment's outage ended reads that had been slow.** Leases stretch on a late node, but a read's patience counted from its start. For moves and loads it now counts from the first failure. Windows' pages are as before.
   Of seeds 0 to 9 of `slow-stores`, 2 and 7 failed at first; 1, 2, 7 and 8 with the first fix alone; and 2 and 7 with both.
 - **Those two still fail, and the scenario is at fault.** A process pays at once for all the work of a turn, at its speed of the moment. When the overload ends, the stores' clocks are 36 to 53 s ahead, so they stay stopped for most of the 60 s that recovery is given. That is also the pause in the first table.

@@ -1,7 +1,7 @@
 //! When a node says that it is overloaded, and when it must not.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -64,32 +64,6 @@ async fn a_node_that_has_no_time_to_read_the_log_says_so() {
     assert!(matches!(verdicts[3], Some(Overload::LogUnread(6..))), "{verdicts:?}");
     pass_time(&world, 1).await;
     assert_eq!(serve.overload(), None);
-}
-
-/// Moves a paused clock in the middle of each slice, while the database goes on.
-#[derive(Debug)]
-struct SlowThread(Weak<World>);
-
-impl Threads for SlowThread {
-    fn run(&self, shares: Vec<Share<'_>>) {
-        advance(Duration::from_millis(250)).now_or_never();
-        self.0.upgrade().unwrap().commit([]);
-        shares.into_iter().for_each(|share| share());
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_node_whose_every_slice_outlasts_a_tick_still_hears_the_log() {
-    let (world, config) = (kestrel(), Config::default().with_workers(2));
-    let threads = Arc::new(SlowThread(Arc::downgrade(&world)));
-    let serve = world.serve(Config { threads, pool: None, ..config }).await;
-    // No row passes, since a slice that has woken enough clients ends early.
-    let filters = (1..=1000).map(|n| format!("project = 1 AND assignee + {n} < project"));
-    let _feeds = join_all(filters.map(async |filter| live(&serve, &filter).await)).await;
-    world.commit((0..10_000).map(|task| put(TASKS, task, 1, 0)));
-    sleep(Duration::from_secs(15)).await;
-    assert!(serve.health().is_ok(), "{:?}", serve.health());
-    assert!(serve.overload().is_some());
 }
 
 #[tokio::test(start_paused = true)]

@@ -38,6 +38,12 @@ fn a_serve_node_that_was_slow_catches_up() {
     assert_recovers(Overload::SLOW_SERVE, "out_of_memory");
 }
 
+/// In this seed a tick is due at each of the driver's steps for over six seconds.
+#[test]
+fn ticks_do_not_keep_a_slow_serve_node_from_the_log() {
+    assert_eq!(Overload::SLOW_SERVE.run(3).violation, None);
+}
+
 #[test]
 fn stores_that_were_slow_leave_nobody_behind() {
     assert_recovers(Overload::SLOW_STORES, "too_slow");
