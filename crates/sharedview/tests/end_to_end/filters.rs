@@ -242,6 +242,7 @@ async fn a_thousand_tags_are_read_a_few_at_a_time_while_rows_move_between_them()
     let mut scene = Scene::start(schema).await?;
     scene.synced(&Query::new("posts", "tags && '{-1}'"), Transport::LongPoll).await?;
     let before = scene.engine.metric("sharedview_source_reads_total").await?;
+    let groups_before = scene.engine.metric("sharedview_source_groups_read_total").await?;
     let tags = Vec::from_iter((0..1000).map(|tag| tag.to_string())).join(",");
     let query = Query::new("posts", "tags && $1").param(format!("{{{tags}}}"));
     scene.clients.add(scene.nodes.client(&query, Transport::LongPoll));
@@ -252,6 +253,8 @@ async fn a_thousand_tags_are_read_a_few_at_a_time_while_rows_move_between_them()
     }
     scene.follow(&query).await?;
     let reads = scene.engine.metric("sharedview_source_reads_total").await? - before;
-    assert!((16.0..=32.0).contains(&reads), "{reads} reads");
+    assert_eq!(scene.engine.metric("sharedview_source_groups_read_total").await? - groups_before, 1000.0);
+    // A statement has 32 tags at most. The two clients' pages overlap, so each page can end with a short one.
+    assert!((32.0..=40.0).contains(&reads), "{reads} reads");
     scene.judge().await.map(drop)
 }
