@@ -78,4 +78,4 @@ These guesses were wrong, by reading alone. Workers on threads cannot make a fro
 
 The protocol's tests of narrowed queries, growing windows, new streams' wait for the source and quotas passed unchanged through an edge, and now all run that way. Seeds 0 to 449 passed just before these fixes, and 0 to 599 after them.
 
-One case stays open. An edge that skips ahead to a new node has no commits for the stretch that it skipped, so it cannot compare a slower node with them until that node is past it.
+The reader suspected one more, and a test then showed it. An edge that skips ahead to a new node has no commits for the stretch that it skipped, and passed on a slower node's changes from another future. It now drops a node that reports from within that stretch, which must confirm the edge's position again.

@@ -73,6 +73,7 @@ impl State {
         let ended = self.subscriptions.drain().map(|(id, _)| (id, Ending::Restarted.into()));
         self.tails.change_catalog((epoch, &catalog, catalog_since), ended);
         self.front.start(epoch, mark.frontier());
+        self.skipped_to = Position::default();
         self.judge_nodes();
     }
 
@@ -112,6 +113,9 @@ impl State {
             Trust::Confirmed(at) if has_gap && has_others && at.elapsed() < GAP_PATIENCE => return Ok(()),
             _ => {}
         }
+        if from.frontier() < self.skipped_to {
+            return Err("its commits cannot be compared, since the edge has skipped them".into());
+        }
         let place = upstream.place.clone();
         let commits = batch.iter().flat_map(|it| &it.transactions).map(CommitTime::of);
         if !self.agrees_with(&place, from.frontier(), former_commit.into_iter().chain(commits)) {
@@ -126,7 +130,10 @@ impl State {
             self.tails.change_catalog((place.epoch, &place.catalog, place.catalog_since), []);
         }
         match batch {
-            _ if has_gap => self.front.skip_to(place.epoch, place.mark),
+            _ if has_gap => {
+                self.skipped_to = place.mark.frontier();
+                self.front.skip_to(place.epoch, place.mark)
+            }
             Some(mut batch) if batch.to >= mark => {
                 batch.transactions.retain(|it| it.position > mark.frontier());
                 self.front.advance(&Batch { from: mark, ..batch });

@@ -62,6 +62,8 @@ struct State {
     upstreams: BTreeMap<NodeId, Upstream>,
     placement: Placement,
     last_burst: Option<Instant>,
+    /// Where the last stretch ends whose commits the edge never heard.
+    skipped_to: Position,
     /// The lane of the tails that no node is filling. It never advances.
     no_lane: Arc<Lane>,
     /// The pages that have been asked for, by subscription, incarnation and start, each with all who wait for it.
@@ -110,6 +112,7 @@ impl Edge {
                 upstreams,
                 placement,
                 last_burst: None,
+                skipped_to: Position::default(),
                 no_lane,
                 catch_ups,
             };

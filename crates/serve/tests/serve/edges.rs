@@ -115,6 +115,14 @@ impl Rig {
 
     /// Gives the first node a task. The second then goes further, in a future without it, which is also the store's.
     async fn fork(&self, fork: Fork) {
+        for (node, batch) in self.futures(fork).into_iter().enumerate() {
+            self.world.0.lock().send_to(node, batch);
+            sleep(MOMENT).await;
+        }
+    }
+
+    /// The batch that [`Rig::fork`] gives each node.
+    fn futures(&self, fork: Fork) -> [Batch; 2] {
         let common = self.edge.status().frontier;
         self.world.0.lock().held_back = Some(Vec::new());
         self.world.0.lock().database.forgetful = true;
@@ -131,10 +139,7 @@ impl Rig {
             next.transactions[0].changes = Default::default();
             next.transactions[0].committed_at += i64::from(fork == Fork::CommitAtAnotherTime);
         }
-        for (node, batch) in [undone, next].into_iter().enumerate() {
-            self.world.0.lock().send_to(node, batch);
-            sleep(MOMENT).await;
-        }
+        [undone, next]
     }
 
     fn set(&self, wires: [Wire; 2]) {
@@ -326,6 +331,28 @@ async fn no_feed_goes_on_from_one_future_into_another() {
             assert_eq!(anew.follow(common).next().await.unwrap().events.len(), 0, "{fork:?}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_change_comes_from_a_node_whose_commits_the_edge_has_skipped() {
+    let rig = Rig::new().await;
+    let mut feeds = rig.users().await;
+    rig.set([Wire::Open, Wire::Cut]);
+    pass_time(&rig.world, 1).await;
+    let [undone, next] = rig.futures(Fork::CommitAtAnotherTime);
+    let ahead = next.to.frontier();
+    rig.world.0.lock().send_to(1, next);
+    sleep(MOMENT).await;
+    rig.set([Wire::Open; 2]);
+    let skip = async {
+        while rig.edge.status().frontier < ahead {
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    timeout(Duration::from_secs(5), skip).await.unwrap();
+    rig.world.0.lock().send_to(0, undone);
+    let chunk = timeout(MOMENT, feeds[0].next()).await;
+    assert!(!matches!(&chunk, Ok(Ok(chunk)) if !chunk.events.is_empty()), "{chunk:?}");
 }
 
 #[tokio::test(start_paused = true)]
