@@ -50,7 +50,8 @@ First syncs have one share between them, divided among their users. A lane for e
 
 **It can still fail.** At `b50163be`, 13 of 15 runs with seeds 0 to 4 recover in time. `slow-serve` with seed 3 and `slow-stores` with seed 2 do not, and are traced [below](#second-reading).
 
-None of this has been measured on real servers. Nor has the rate of several workers on idle cores.
+**On real servers it still collapses.** At `c392ba49`, 20 s of five times the commits made a node drop 3,937 of its 4,000 subscriptions for lack of memory, about 50 s after the burst. Four minutes after it, 87 of 100 clients were late, by 179 s at the median, and health said 200.
+No answer was wrong. The rate of several workers has not been measured on idle cores.
 
 Live delivery, cohorts and first syncs are still three schedules. A span that has waited is still sifted twice, a window that is dropped still loses its margin, and every resume reads the store. `scan_limit.rs`, `recent.rs` and `timeline.rs` keep their own lists of frontiers.
 

@@ -12,7 +12,7 @@ use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use rand::Rng;
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::{Builder, EnterGuard, Handle, Runtime};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, advance, sleep_until, timeout};
@@ -78,6 +78,11 @@ impl Running {
             }
         };
         self.core.take_turn(|| self.runtime.block_on(turn));
+    }
+
+    /// Until the guard is dropped, the time is this process's, and not the machine's.
+    pub fn enter(&self) -> EnterGuard<'_> {
+        self.runtime.enter()
     }
 
     pub fn pause(&mut self) {

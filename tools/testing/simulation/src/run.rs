@@ -369,11 +369,14 @@ impl Run {
         let is_current =
             |place: Option<_>| place.is_some_and(|(its, position)| Some(its) == epoch && position >= healed);
         let places = &self.audience.lock().places;
-        if let Some(serve) = serves
-            .iter()
-            .find(|it| it.health().is_err() || !is_current(it.status().epoch.zip(Some(it.status().frontier))))
-        {
-            Some(format!("a serve node is behind: {:?}", serve.status()))
+        let behind = |running: &Running| {
+            let (roles, _clock) = (running.process.roles()?, running.enter());
+            let serve = roles.serve.as_ref()?;
+            Some(serve.status())
+                .filter(|it| serve.health().is_err() || !is_current(it.epoch.zip(Some(it.frontier))))
+        };
+        if let Some(status) = self.running.values().find_map(behind) {
+            Some(format!("a serve node is behind: {status:?}"))
         } else if let Some(copy) = copies.iter().find(|copy| !is_current(copy.frontier)) {
             Some(format!("a store node is behind, at {:?}", copy.frontier))
         } else if let Some(shard) = self.shard_with_fewer_copies(2) {
