@@ -4,7 +4,7 @@ import WebSocket from "ws"
 export const isPage = (frame: unknown): boolean => String(frame).startsWith('{"type":"page"')
 
 /** A WebSocket that reports each first sync that it is sent. */
-export const reportingPages = (report: () => void) =>
+export const reportingPages = (report: () => void): (new (url: string) => WebSocket) =>
   class extends WebSocket {
     constructor(url: string) {
       super(url)
