@@ -56,6 +56,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [Reads, pages, events and plans](seams.md): the types that filtered reads, folds and related rows will have.
 - [Tails and feeds](tail-and-feeds.md): the interface at which workers and edges will be cut.
 - [Edges](edges.md): how that cut was made, where it left the plan, and how a lost serve node is replaced.
+- [Edges at full size](edges-at-full-size.md): the small reproducer hid stalls, a slow failover and half the edges' cost.
 - [Filters](filters.md): evaluated exactly as in Postgres, on rows that stay text, or else refused.
 - [Spellings](spellings.md): our own lexer follows Postgres's rules, and a test enumerates what can be written.
 - [The gaps in the language](language.md): `CASE`, row comparisons and subqueries as values are rewritten into terms that already have access paths.
