@@ -15,43 +15,44 @@ or if a checker gains an excuse for it. Only the verdicts may change. An excepti
 | `16d61bb2` | 78, of which 7 were carried over | 36 | 0 | 125 |
 | `3b8a5743` | 76 | 38 | 0 | 125 |
 | `9dca4370` | 76 | 38 | 0 | 125 |
-| `4b7e79f9` | **79, of which 3 were carried over** | **35** | **0** | **115 of the 119 that still give a verdict** |
+| `4b7e79f9` | 79, of which 3 were carried over | 35 | 0 | 115 of the 119 that still give a verdict |
+| `87fe0cff` | **77, of which 5 were carried over** | **37** | **0** | **the same, but 10 of those in `late/` were not run** |
 
-**D37, D39 and D80 now hold, and no promise that held has been lost.** Three did not hold when the check began, and were [mended during it](#at-4b7e79f9): D27, D44 and D91. B2, D2, D61 and D79 are broken only under `--electric-subsets`, so 83 hold without that flag.
-The check was made by someone who wrote none of the release but those three fixes. [Its runs](#the-runs-at-4b7e79f9) found no lost change, wrong answer, leak or crash. Most were made at `44ed9995`, and a shorter set at `4b7e79f9`.
-D65, D84 and D92 were carried over from `9dca4370` without a run, and so was each part of a verdict that says so.
+**D67 and D69 are lost, and none is gained.** That is [the price of closing a leak](#at-87fe0cff): with a secret, a new stream asks Postgres for its position. B2, D2, D61 and D79 are broken only under `--electric-subsets`, so 81 hold without that flag.
+The check was made by a model that wrote none of the change. [Its runs](#the-runs-at-87fe0cff) found no lost change, wrong answer, leak or crash. Most were made at `c392ba49`, and a shorter set at `87fe0cff`.
+B10, D65, D84, D92 and D98 were carried over without a run. So was each part of a verdict that says so, each known issue but K67, and each script in `late/` but the five that are named with the runs.
 
 Some promises have been changed on purpose. D21 no longer covers `pglite-sync`. Its on-demand and progressive modes, and D32 to D34, need `--electric-subsets`. D37 is about the new client, and D50 has higher minimum releases and Postgres 19.
-D96 covers what `2b732361` stored, and nodes of one release together. Clients with a token refetch once at that upgrade. [The new features' promises](#what-is-new) are counted apart.
+D96 covers what `2b732361` stored, and nodes of one release together. Clients with a token refetch once at that upgrade. The promises of [the new client](#what-is-new) and of [later features](#what-the-later-features-promise) are counted apart.
 
 - `check PROFILE` is the reviewers' `check.mjs PROFILE SEED`, and `documents` is their `documents.mjs`. Neither shares code with the project, and both are kept outside it.
 - The campaign is `make faults`. Other names are the project's own tests, which were not run for these verdicts. A page is a file in `docs/`.
-- **Held** means that the named check found nothing, at the size that it says. **BROKEN** names the reviewers' scripts that fail, without `.mjs`, and [the known issues](#known-issues) K1 to K70.
-  One known issue breaks a promise, however rare it is. A script is listed under the promises that it breaks most directly. [The raw summaries](results/promises/4b7e79f9.txt) have every script's verdict.
+- **Held** means that the named check found nothing, at the size that it says. **BROKEN** names the reviewers' scripts that fail, without `.mjs`, and [the known issues](#known-issues) K1 to K73.
+  One known issue breaks a promise, however rare it is. A script is listed under the promises that it breaks most directly. [The raw summaries](results/promises/87fe0cff.txt) have every script's verdict.
 
 ## The customer's promises
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `4b7e79f9` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `87fe0cff` |
 |---|---|---|---|---|---|
 | B1 | A change that is committed in Postgres is never lost, whatever engine nodes crash or restart. | requirements; guarantees | `check nodes`, `check mixed` (`Gap`, `NoRecovery`); campaign | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration` (held in both checkers) | held: no gap in `check` or the campaign; its script passes |
 | B2 | Each client sees its subset change in log order, with no gap or duplicate, and every state equals its query at one log position, moves included. | requirements; guarantees | `check` with any profile (`WrongState`, `Gap`, `OutOfOrder`); campaign | **BROKEN**: `query/shared-plan-skips-a-subquerys-condition`, `source/restored-dump-misses-migrations`, `source/partition-emptied-in-its-own-transaction`, `source/truncation-from-an-old-snapshot-is-lost`, `promises/hidden-partition-leaves-phantom-rows`, `promises/late-subset-reply-loses-a-change`, `sharing/shared-plan-has-another-users-paths`, `sharing/subset-during-a-migration-spoils-others-windows`, `store/flipped-bit-in-manifest-gives-old-rows`, `access/huge-transaction-is-dropped-silently-by-the-package` (held in both checkers) | **BROKEN**: K1, K4, K61, all under `--electric-subsets` (its scripts pass) |
 | B3 | A client that reconnects with its last offset gets exactly what it missed or an explicit refetch, and never a silently wrong subset. | requirements; guarantees | `check` (clients resume on random nodes and from old offsets); campaign | **BROKEN**: `engine/first-subsets-across-truncate-keep-old-rows`, `promises/late-subset-reply-loses-a-change`, `source/oversized-change-is-refused-for-a-day`, `engine/long-read-is-restarted-for-ever`, `store/foreign-history-file-is-believed`, `access/new-token-is-served-the-old-users-changes`, `operations/pglite-keeps-rows-that-a-restore-removed` (held in both checkers) | **BROKEN**: K9; K1, K4 and K61 under `--electric-subsets` (its scripts pass) |
-| B4 | While a client's serve node is up and reachable, a committed change reaches it within **2 s**. | requirements; guarantees | `check` (`Late`); campaign, on idle cores | **BROKEN**: the campaign's seeds 9101, 9102, 30 and 8102 (below); `late/large-transaction-delays-everybody`, `late/joins-to-a-large-team-stop-the-node`, `late/many-scans-fall-behind`, `source/vacuum-holds-up-the-stream`, `engine/guard-flip-freezes-the-node`, `engine/two-column-not-exists-rereads-the-shape`, `query/change-to-a-long-array-is-late` | **BROKEN**: `late/large-transaction-delays-everybody`, `late/many-scans-fall-behind`; K18, K21 to K39, K42 to K45, K50, K53, K58, K60, K67; the client's back-off (5 of its 7 scripts pass) |
+| B4 | While a client's serve node is up and reachable, a committed change reaches it within **2 s**. | requirements; guarantees | `check` (`Late`); campaign, on idle cores | **BROKEN**: the campaign's seeds 9101, 9102, 30 and 8102 (below); `late/large-transaction-delays-everybody`, `late/joins-to-a-large-team-stop-the-node`, `late/many-scans-fall-behind`, `source/vacuum-holds-up-the-stream`, `engine/guard-flip-freezes-the-node`, `engine/two-column-not-exists-rereads-the-shape`, `query/change-to-a-long-array-is-late` | **BROKEN**: seeds 1090221 and 1090222; `late/large-transaction-delays-everybody`, `late/many-scans-fall-behind`; K18, K21 to K27, K29 to K39, K42 to K45, K50, K53, K58, K60, K67, K72, K73; the client's back-off (5 of its 7 scripts pass) |
 | B5 | In failures and partitions, updates may be late or refused, but are never wrong. | requirements; guarantees | `check network`, `check history`, `check mixed`; campaign | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/failing-back-decodes-with-an-old-definition` (held in both checkers) | **BROKEN**: K9 (its 2 scripts pass) |
-| B6 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. | requirements | `check nodes`, `check network`, `check single+nodes`; campaign | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration`, `failover/cut-off-node-serves-the-old-primary` (held in both checkers) | held: `check nodes`, `network` and `single+nodes`; the campaign; its 2 scripts pass |
-| B7 | A node that comes back with an old or empty disk catches up before it votes or answers. | requirements | `check nodes` (`StaleAfterRestart`, `WrongState`) | **BROKEN**: `promises/restarted-node-answers-before-catching-up` (held in `check`) | **BROKEN**: K41, for a NATS server. The engine's own nodes held in `check nodes` and the campaign, and its script passes |
-| B8 | Data that was confirmed as saved, or that cannot be replaced, is never lost. | requirements | as B1; `check history` (a lost log must give a 409) | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration`, `operations/engine-drops-the-applications-table`, `operations/data-directory-destroys-other-files` (held in both checkers; no power cut was tried) | held: `check history`; the imitated power cuts of a cluster; its 3 scripts pass |
+| B6 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. | requirements | `check nodes`, `check network`, `check single+nodes`; campaign | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration`, `failover/cut-off-node-serves-the-old-primary` (held in both checkers) | held: `check nodes+tight`, `network` and `single+nodes`; the campaign; its 2 scripts pass |
+| B7 | A node that comes back with an old or empty disk catches up before it votes or answers. | requirements | `check nodes` (`StaleAfterRestart`, `WrongState`) | **BROKEN**: `promises/restarted-node-answers-before-catching-up` (held in `check`) | **BROKEN**: K41, for a NATS server. The engine's own nodes held in `check nodes+tight` and the campaign, and its script passes |
+| B8 | Data that was confirmed as saved, or that cannot be replaced, is never lost. | requirements | as B1; `check history` (a lost log must give a 409) | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration`, `operations/engine-drops-the-applications-table`, `operations/data-directory-destroys-other-files` (held in both checkers; no power cut was tried) | held: `check history`; its 3 scripts pass. Power cuts are carried over, but for the simulation's |
 | B9 | Other data may be recomputed, so the system carries on without it and does not wait. | requirements | kill two of three store nodes for good, and time first syncs, moves and resumes | **BROKEN**: `source/oversized-change-is-refused-for-a-day`, `store/full-stores-keep-their-shards` (held in that test, after waits of 6 s, or of 30 s for a refetch) | held: two store nodes lost for good; its 2 scripts pass |
-| B10 | Nothing is copied for each subscriber, and removing a subscription does not scan its view. | requirements; architecture | `cargo bench -p sv-serve --bench subscriptions`; Kestrel's `memory` gate | not checked | held: the benchmark `subscriptions`, where a removal takes 4 to 6 µs on 50 values or 50,000 |
+| B10 | Nothing is copied for each subscriber, and removing a subscription does not scan its view. | requirements; architecture | `cargo bench -p sv-serve --bench subscriptions`; Kestrel's `memory` gate | not checked | held: carried over |
 | B11 | A stalled subscriber cannot pin history without bound: it is cut loose. | requirements; protocol | `documents`; Kestrel's `stalled` gate | **BROKEN**: `late/slow-readers-pin-catch-up-pages` (held for one stalled stream) | held: `documents`; its script passes |
 | B12 | One change to a dependency does not swamp the source with catch-up queries, even for 30,000 subscriptions. | requirements; guarantees | `documents`; Kestrel's `source` gate | held for 500 subscriptions | held: `documents`, for 500 subscriptions. Kestrel's 2,000 are carried over |
-| B13 | All of that holds for 1.5 million clients, 400,000 subscriptions, 300 million rows, 25,000 commits a second and teams of 40,000. | requirements; README | Kestrel's `fleet` profile | **BROKEN**: `query/row-with-a-long-array-exhausts-memory`, `late/joins-to-a-large-team-stop-the-node` | **BROKEN**: K17, K28, K39 (its 2 scripts pass) |
+| B13 | All of that holds for 1.5 million clients, 400,000 subscriptions, 300 million rows, 25,000 commits a second and teams of 40,000. | requirements; README | Kestrel's `fleet` profile | **BROKEN**: `query/row-with-a-long-array-exhausts-memory`, `late/joins-to-a-large-team-stop-the-node` | **BROKEN**: K17, K39 (its 2 scripts pass) |
 
 ## The documents' promises
 
 ### Streams
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `4b7e79f9` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `87fe0cff` |
 |---|---|---|---|---|---|
 | D1 | At `up-to-date` the rows are the query's at `global_last_seen_lsn`, and every later change has a greater `lsn`. | protocol | `check` | **BROKEN**: `sharing/shared-plan-has-another-users-paths`, `promises/hidden-partition-leaves-phantom-rows` (held in both checkers) | held: `check`; the campaign; its 2 scripts pass |
 | D2 | No insert of a held key, no update or delete of an absent one, and no key twice in a transaction. | protocol | `check` | held | **BROKEN**: by design, a client of subsets is sent each update as an insert, even of a key that it holds. That needs `--electric-subsets` |
@@ -79,14 +80,14 @@ D96 covers what `2b732361` stored, and nodes of one release together. Clients wi
 
 ### Filters, windows and subsets
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `4b7e79f9` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `87fe0cff` |
 |---|---|---|---|---|---|
 | D24 | A filter gives Postgres's answer, or a 400 that names the problem. | queries | `check`; `cargo test -p sv-query` | **BROKEN**: `query/shared-plan-skips-a-subquerys-condition`, `query/seek-by-unordered-primary-key-loses-rows`, `query/lower-of-a-final-sigma-differs`, `query/search-for-an-emoji-fails-other-clients`, `sharing/shared-plan-has-another-users-paths` (held in `check`) | held: `check`; its 5 scripts pass |
 | D25 | A row that makes a filter fail ends only that subscription, with a 400. | queries | `documents` | **BROKEN**: `query/strangers-row-fails-a-guarded-subquery` | held: `documents`, adapted: the 400 follows one 409; its script passes |
 | D26 | Text is ordered exactly as the database does, or the query is refused. The order never changes under a client. | queries | campaign (libc and ICU windows) | **BROKEN**: `query/ordering-in-canadian-french-panics` (held in the campaign) | held: the campaign; its script passes |
-| D27 | New or dropped indexes and new statistics cause no refetch and no break in a stream. | queries | `check` (indexes come and go) | **BROKEN**: `engine/revision-of-paths-ends-served-clients` | held: `check`; its script passes. The simulation found a needless refetch on a channel, which this build fixes |
+| D27 | New or dropped indexes and new statistics cause no refetch and no break in a stream. | queries | `check` (indexes come and go) | **BROKEN**: `engine/revision-of-paths-ends-served-clients` | held: `check`; the simulation; its script passes |
 | D28 | A filter beyond the limits (**64** levels, **16** subqueries, **4,000** operators, **256 KiB**) is refused with a message. | limits | `documents` | held | held: `documents` |
-| D29 | A window equals Postgres's `ORDER BY … LIMIT` at every position, with ties, NULLs and moves, and has B1 to B4. | windows | `check`; campaign | **BROKEN**: `query/seek-by-unordered-primary-key-loses-rows`, `late/storm-holds-up-other-teams`, `sharing/subset-during-a-migration-spoils-others-windows` (held in both checkers) | **BROKEN**: K18, K21, K28, K58 (its 3 scripts pass) |
+| D29 | A window equals Postgres's `ORDER BY … LIMIT` at every position, with ties, NULLs and moves, and has B1 to B4. | windows | `check`; campaign | **BROKEN**: `query/seek-by-unordered-primary-key-loses-rows`, `late/storm-holds-up-other-teams`, `sharing/subset-during-a-migration-spoils-others-windows` (held in both checkers) | **BROKEN**: K18, K21, K58 (its 3 scripts pass) |
 | D30 | `OFFSET`, a limit over **1,000**, an order by a hidden column, and a subset of a window get a 400. | windows | `documents` | held | held: `documents` |
 | D31 | Pages by key range give every row once. | windows | `documents` | held | held: `documents` |
 | D32 | A subset's rows are the shape's matching rows at the position that its reply names. | subsets | `check` (`WrongSubset`); campaign | **BROKEN**: `query/seek-by-unordered-primary-key-loses-rows` (held in both checkers) | held: `check`; the campaign; its script passes |
@@ -95,11 +96,11 @@ D96 covers what `2b732361` stored, and nodes of one release together. Clients wi
 
 ### Channels
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `4b7e79f9` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `87fe0cff` |
 |---|---|---|---|---|---|
 | D35 | At every checkpoint all members equal their queries at one position, across resumes, joins, removals and refetches. | guarantees; channels | `check` (`Torn`); campaign | held on the wire | held: `check`, on the wire |
 | D36 | A checkpoint's position never decreases. | guarantees | `check` | **BROKEN**: `access/checkpoint-goes-back-on-a-lagging-node` (held in `check`) | **BROKEN**: by design, after a restore has undone the last checkpoint (held in `check`, and in its script's scenario with the new client) |
-| D37 | The package calls `onCheckpoint` only when every shape is at that position, and resumes on any node with no error or refetch. | client's README | `check` with `CLIENT` | **BROKEN**: `access/checkpoint-announced-before-sse-stream-has-it`, `access/checkpoint-announced-while-a-shape-is-left-behind`, `access/aborted-stream-silences-checkpoints-for-ever`, `access/channel-never-passes-a-large-row-on-a-slow-link`, `access/subset-stays-ahead-of-later-checkpoints`, `access/huge-transaction-is-dropped-silently-by-the-package`, `access/new-token-is-served-the-old-users-changes` (held in `check`) | held: `check`, with four clients of 15 queries; the scenarios of four scripts, with the new client |
+| D37 | The package calls `onCheckpoint` only when every shape is at that position, and resumes on any node with no error or refetch. | client's README | `check` with `CLIENT` | **BROKEN**: `access/checkpoint-announced-before-sse-stream-has-it`, `access/checkpoint-announced-while-a-shape-is-left-behind`, `access/aborted-stream-silences-checkpoints-for-ever`, `access/channel-never-passes-a-large-row-on-a-slow-link`, `access/subset-stays-ahead-of-later-checkpoints`, `access/huge-transaction-is-dropped-silently-by-the-package`, `access/new-token-is-served-the-old-users-changes` (held in `check`) | held: `check`, with four to seven clients; three scenarios of its scripts. The large transaction and the slow link are carried over |
 | D38 | A channel hears something every **4 s**, and its client is current elsewhere within **10 s** of a node's silent death. | channels | `documents`; campaign (`Pause Serve`) | held for the 4 s; the 10 s was not timed | held: `documents`, for the 4 s; the 10 s was not timed |
 | D39 | A channel carries up to **1,000** shapes, and each has B1 to B4. | channels; guarantees | `check` | **BROKEN**: `access/channel-over-its-limit-stalls-every-shape` (held for 12 shapes) | held: `check`; its script's scenario, with 1,000 queries of the new client. Its back-off counts as X18 |
 | D40 | A channel grants nothing: each shape is authorised by itself, and another origin's handshake with cookies is refused. | channels | `documents` | held | held: `documents` |
@@ -107,58 +108,58 @@ D96 covers what `2b732361` stored, and nodes of one release together. Clients wi
 
 ### Time
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `4b7e79f9` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `87fe0cff` |
 |---|---|---|---|---|---|
 | D42 | Clock jumps, stalled or reconnecting clients, migrations, vacuums, dumps and partition maintenance leave the limit at **2 s**. | guarantees | campaign (`--only Everyday`) | **BROKEN**: `source/vacuum-holds-up-the-stream` (held for steady clients in seed 8102, but for backfills) | **BROKEN**: K31, K33, K45, K50, K60, K66 (its script passes) |
 | D43 | With any node restarted by SIGTERM, or an ingester or a NATS server killed or wiped, a change takes at most **2 s**. | guarantees | `check nodes` (`LateInFault`); campaign | held | **BROKEN**: K32, K37 |
-| D44 | With one store node killed, paused, cut off, added or with a bad disk, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: `store/lagging-store-is-still-asked-first` | held: `check nodes`, `check network`; its script passes. History from before the upgrade took over 5 s until `44ed9995` |
-| D45 | With a serve node killed, or the engine's sessions terminated, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: in Kestrel's rough mix on an idle machine, the last client of a killed node was current after 22.7 s (held in `check` and in `late/failover-of-windows`) | **BROKEN**: K39 (its script passes) |
+| D44 | With one store node killed, paused, cut off, added or with a bad disk, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: `store/lagging-store-is-still-asked-first` | held: `check network`; the campaign; `features`; its script passes |
+| D45 | With a serve node killed, or the engine's sessions terminated, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: in Kestrel's rough mix on an idle machine, the last client of a killed node was current after 22.7 s (held in `check` and in `late/failover-of-windows`) | **BROKEN**: seed 1090222; K39 (its script passes) |
 | D46 | With an ingester paused or cut off from NATS, at most **5 s**. | guarantees | `check nodes`, `check network`; campaign | held in 6 faults aimed at the leader: 3.3 to 4.7 s | **BROKEN**: K32, K42 |
 | D47 | A transaction of up to **250,000 rows or 50 MB** keeps every delivery within **2 s**. A million narrow rows delay others by at most **1 s** on a quiet engine. | limits; postgres | campaign (`backfill`), read without its allowance | **BROKEN**: 12 steady clients took up to 2.9 s behind two transactions of 100,000 rows (seed 8102); `late/large-transaction-delays-everybody` | **BROKEN**: `late/large-transaction-delays-everybody`; K24, K26, K33, K60 |
-| D48 | Within **60 s** of a fault's healing every node is healthy, every shard has two copies and 97% of busy clients are current. A node or client that is behind gains on the log. | guarantees; architecture | `check` (`NoRecovery`, which requires 100%); campaign | **BROKEN**: `failover/dead-read-connection-stalls-a-move`, `failover/full-disk-is-never-trimmed`, `late/recovery-after-a-pause`, `late/resumed-windows-lose-ground`, `failover/long-search-for-a-crash-never-ends` (held in both checkers) | **BROKEN**: `late/recovery-after-a-pause`; K22, K29, K30, K34, K41, K53, K67 (4 of its 5 scripts pass) |
+| D48 | Within **60 s** of a fault's healing every node is healthy, every shard has two copies and 97% of busy clients are current. A node or client that is behind gains on the log. | guarantees; architecture | `check` (`NoRecovery`, which requires 100%); campaign | **BROKEN**: `failover/dead-read-connection-stalls-a-move`, `failover/full-disk-is-never-trimmed`, `late/recovery-after-a-pause`, `late/resumed-windows-lose-ground`, `failover/long-search-for-a-crash-never-ends` (held in both checkers) | **BROKEN**: `late/recovery-after-a-pause`; K22, K29, K30, K34, K41, K53, K67, K73 (4 of its 5 scripts pass) |
 | D49 | Only the clients that need it wait for a move, a locked table or a first sync. Clients that come back delay nobody. | guarantees; architecture; postgres | campaign | **BROKEN**: `late/locked-table-holds-up-other-users`, `late/first-syncs-take-the-moves-connections`, `store/move-waits-for-anothers-first-sync`, `engine/subquery-with-a-range-freezes-the-node`, `late/sorts-for-subsets-hold-up-windows`, `store/move-queues-behind-first-syncs-sorts`, `late/windows-over-a-large-subquery-stop-the-node` | **BROKEN**: K27, K50 (its 7 scripts pass) |
 
 ### Postgres
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `4b7e79f9` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `87fe0cff` |
 |---|---|---|---|---|---|
-| D50 | Postgres 15 to 18 work, and releases before 15.13, 16.9 and 17.5 are refused. | postgres | `check` with each `PG_BIN` | held on 15 and 18; no old release was tried | held: `check` on 15, 18 and 19; a script that starts on 17.5. 16 and 17 were not tried |
+| D50 | Postgres 15 to 18 work, and releases before 15.13, 16.9 and 17.5 are refused. | postgres | `check` with each `PG_BIN` | held on 15 and 18; no old release was tried | held: `check` on 18; a script each on 17.5 and 19. The others are carried over |
 | D51 | A harmless migration (index, constraint, default, grant, `VACUUM FULL`, empty partition) causes no refetch. | postgres | `documents`; campaign | **BROKEN**: `source/ordinary-commands-begin-an-epoch` | **BROKEN**: K55; by design, `REINDEX CONCURRENTLY` of a deferrable key causes a refetch (held in `documents`; its script passes) |
 | D52 | Every other migration is noticed, and makes just the listed shapes refetch, even if it is undone or a writer is open across it. | postgres | `documents`; campaign | **BROKEN**: `source/truncation-from-an-old-snapshot-is-lost`, `source/drop-during-a-type-change-stops-the-engine`, `source/ordinary-commands-begin-an-epoch` (held in both) | **BROKEN**: K59 (held in `documents` and the campaign; its 3 scripts pass) |
 | D53 | Without event triggers answers are as exact, and a migration costs only its own table. | postgres; managed-postgres | campaign (`--role owner`) | **BROKEN**: `source/restored-dump-misses-migrations`, `source/partition-emptied-in-its-own-transaction`, `source/undone-migration-gives-wrong-states`, `source/dropping-a-swapped-table-stops-the-engine`, `source/large-migration-is-checked-for-ever` | **BROKEN**: K31 (its 5 scripts pass) |
 | D54 | A migration that bypasses the triggers is found before any later change passes, but for X1. | postgres | `documents`; campaign | held | held: `documents`; the campaign. No script of ours shows the cases that were fixed |
 | D55 | The engine's triggers make no command fail, and syncing a table makes no write fail. | guarantees | `crates/postgres/tests` | **BROKEN**: `source/triggers-make-commands-fail`, `source/new-partition-cannot-be-updated` | **BROKEN**: K11, K13; by design, a command fails if its trigger cannot record that it has failed (1 script passes, and the other's table is now refused) |
 | D56 | Beginning to follow a table holds the application's queries up for at most **500 ms**. | postgres | `documents` | held | **BROKEN**: by design, some migrations wait for about 1 s behind a slow join (held in `documents`) |
-| D57 | A commit that is visible but not yet streamed, or the reverse, gives no wrong answer. | guarantees | the test `source`; `check promotions` | held in `check` | held: `check promotions` |
+| D57 | A commit that is visible but not yet streamed, or the reverse, gives no wrong answer. | guarantees | the test `source`; `check promotions` | held in `check` | held: `check mixed` |
 | D58 | A transaction that is streamed while open gives the same result as a small one. | postgres | `check` (odd seeds stream from 64 kB) | **BROKEN**: `source/uncommitted-value-replaces-the-slot`, `source/rolled-back-message-begins-an-epoch` (held in `check`) | held: `check`; its 2 scripts pass |
 | D59 | A value that Postgres cannot stream does not stop the engine. | guarantees | `tests/protocol/operations.rs` | **BROKEN**: `source/unprintable-label-begins-epochs-for-ever`, `failover/unstreamable-value-after-a-catalog-write-stalls`, `failover/unstreamable-value-before-a-crash-stalls` | held: its 3 scripts pass, and nothing else tried it |
 | D60 | After a dropped slot, a restore or a lossy failover, every client that saw what was lost gets a 409. | guarantees; log | `check history`; campaign | held | **BROKEN**: K9 |
 | D61 | A restart or crash of Postgres, or of all ingesters, costs no refetch. | guarantees; postgres | `check promotions`; campaign | **BROKEN**: `source/rolled-back-message-begins-an-epoch` (held in both checkers) | **BROKEN**: K14, under `--electric-subsets` (its script passes) |
 | D62 | On Postgres 17 and 18 a prepared promotion costs no refetch, and `promotion_is_free` says truly whether it would. | promotions | `check promotions`; campaign | held on 18 | **BROKEN**: K14, K52 |
 | D63 | After a free promotion, 4,000 clients get changes within **2.1 s** (a measured figure; the campaign requires 2 s), if there is CPU to spare. | promotions | campaign (`--only Promote`) | **BROKEN**: up to 3.4 s in seed 9101 and 5.9 s in 9102, with the cores at most 87% busy | **BROKEN**: K36 |
-| D64 | No promotion gives a wrong answer. The engine follows the primary on the latest timeline, and the first in the URL if two tie. | promotions | `check promotions`, `check history` | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/failing-back-decodes-with-an-old-definition`, `failover/two-standbys-promoted-to-one-timeline`, `failover/ingesters-take-the-log-from-each-other` (held in `check`) | held: `check promotions`, `check history`; the campaign; its 4 scripts pass |
+| D64 | No promotion gives a wrong answer. The engine follows the primary on the latest timeline, and the first in the URL if two tie. | promotions | `check promotions`, `check history` | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/failing-back-decodes-with-an-old-definition`, `failover/two-standbys-promoted-to-one-timeline`, `failover/ingesters-take-the-log-from-each-other` (held in `check`) | held: `check mixed`, `check history`; the campaign; its 4 scripts pass |
 | D65 | A standby that holds the stream back is logged within **2 s**, and fails every health check after **5 s**. | promotions | stop a standby named in `synchronized_standby_slots` | not checked | held: carried over |
 | D66 | A wide column that was left out of the log is right once a query uses it, and nobody refetches. | postgres | `check` (late clients); campaign | held | held: `check` (late clients); the campaign |
-| D67 | Rows that the store has are served without a query to Postgres. | guarantees | `documents` | held | held: `documents` |
+| D67 | Rows that the store has are served without a query to Postgres. | guarantees | `documents` | held | **BROKEN**: by design, a new signed stream asks Postgres for its position, and gets a 503 while Postgres is down (`cached`; held in `documents`) |
 | D68 | One change moves rows into **30,000** subscriptions for **one** query to Postgres, or none. | README; guarantees | `documents`; Kestrel's `source` gate | held for 500 | held: `documents`, for 500. Kestrel's 2,000 are carried over |
-| D69 | Postgres's load does not grow with clients or nodes: the leader has **3 + 8** connections, and a standby one. | postgres | `documents`; Kestrel's `source` gate | held in one process | held: `documents`, in one process. The leader opens one more for a moment every 5 s, and under load another |
+| D69 | Postgres's load does not grow with clients or nodes: the leader has **3 + 8** connections, and a standby one. | postgres | `documents`; Kestrel's `source` gate | held in one process | **BROKEN**: by design, those requests grow with new streams, up to 1,000 a second (`cached`; held for connections, in `documents`) |
 | D70 | Dumps, restores, role settings and new credentials cause no wrong answer, needless refetch or lasting stall. | guarantees; postgres | campaign (`--only Everyday`) | **BROKEN**: `source/restored-dump-misses-migrations` (held in the campaign) | held: the campaign, with role settings, grants and restores; its script passes. A new password is carried over |
 | D71 | A table that cannot be synced exactly (no key, a view, row-level security, …) is refused, with the fix. | postgres | `documents` | held for two kinds | held: `documents`, for two kinds |
 | D72 | `doctor`'s SQL is enough, `doctor` and `explain` change nothing, and `uninstall` removes what the engine made. | guarantees | `documents`; campaign (`--role reader`) | **BROKEN**: `operations/doctor-prints-a-table-owners-commands`, `operations/doctors-script-makes-the-applications-writes-fail` (held in both) | held: `documents`; its 2 scripts pass |
 
 ### Security
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `4b7e79f9` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `87fe0cff` |
 |---|---|---|---|---|---|
 | D73 | A node does not start without `--insecure` or a secret of **16** bytes. A stranger gets no rows. No secret, token or URL is logged. | SECURITY | `documents` | **BROKEN**: `access/post-channel-body-smuggles-a-request` (held in `documents`) | held: `documents`; its script passes |
 | D74 | No text from a client reaches Postgres as SQL, and catalogs cannot be synced. | guarantees | `documents` | held by example | held: `documents`, by example |
 | D75 | `--allow-table` holds in subqueries and named shapes too, and `--named-shapes-only` switches `/v1/shape` off. | permissions | `documents` | held for `--allow-table` | held: `documents`. Named shapes are carried over |
-| D76 | A token reaches only named shapes with its own claims. Handles and offsets grant nothing, and reveal no other row's key. | permissions | `documents`; `attacks.rs` | **BROKEN**: `query/shared-plan-skips-a-subquerys-condition`, `query/client-chooses-rows-despite-an-array-claim` (held in `documents`) | held: `documents`; its 2 scripts pass |
+| D76 | A token reaches only named shapes with its own claims. Handles and offsets grant nothing, and reveal no other row's key. | permissions | `documents`; `attacks.rs` | **BROKEN**: `query/shared-plan-skips-a-subquerys-condition`, `query/client-chooses-rows-despite-an-array-claim` (held in `documents`) | held: `documents`, adapted to narrowing; `features`; its 2 scripts pass |
 | D77 | A token needs a right signature, `sub` and `exp`, and `nbf`, `iss`, `aud` and `require` are enforced. | permissions | `documents` | held but for `iss` and JWKS, which were not tried | held: `documents`, and a script for keys that cannot be fetched. `iss` is carried over |
 | D78 | No response lasts over **5 s** past its token's expiry, and a channel's shape ends with a 401. | permissions; channels | `documents` | held | held: `documents` |
 | D79 | Deleting a membership takes effect as soon as it commits. `max_offset_age` bounds how far back a token reads. | permissions | `documents` | **BROKEN**: `engine/slow-first-subsets-miss-a-revocation`, `promises/restarted-node-answers-before-catching-up` (held for the first half) | **BROKEN**: K1 and K61, under `--electric-subsets` (its 2 scripts pass) |
 | D80 | A user gets a 429 beyond **100** open requests, **100** shapes a minute or **64 MiB** a minute read from Postgres. | permissions | `documents` | **BROKEN**: `access/abandoned-requests-escape-every-limit` (held for open requests) | held: `documents`; its script passes. For the fix of K12 we rely on the project's test |
-| D81 | No one user can use up a node's memory, connections or time. | SECURITY | `tests/protocol/attacks` | **BROKEN**: `query/one-subset-request-freezes-the-node`, `query/one-request-allocates-gigabytes-while-planning`, `access/one-user-fills-memory-with-unopened-channels`, `store/keys-of-empty-groups-are-unbounded` | **BROKEN**: K18 (its 4 scripts pass) |
+| D81 | No one user can use up a node's memory, connections or time. | SECURITY | `tests/protocol/attacks` | **BROKEN**: `query/one-subset-request-freezes-the-node`, `query/one-request-allocates-gigabytes-while-planning`, `access/one-user-fills-memory-with-unopened-channels`, `store/keys-of-empty-groups-are-unbounded` | **BROKEN**: K18, K71 (its 4 scripts pass) |
 | D82 | A stranger holds at most **256 KiB** on a connection and **256 MiB** in all, guesses once a second, and keeps nobody out. | SECURITY | `tests/protocol/attacks` | **BROKEN**: `access/stranger-holds-memory-with-compressed-frames`, `access/wrong-secrets-cut-off-large-post-channels` | held: its 2 scripts pass, and nothing else tried it |
 | D83 | A role that can only connect or read cannot cause a refetch or a wrong answer. A table's owner gains no privilege, and harms only that table's clients. | SECURITY; postgres | `crates/postgres/tests` | **BROKEN**: `source/message-prefix-replaces-the-slot`, `source/statistics-make-an-unreadable-event`, `source/logical-message-is-held-in-memory`, `access/table-owner-gains-bypassrls`, `operations/doctor-prints-a-table-owners-commands` | **BROKEN**: K10, K44, K55 (its 5 scripts pass) |
 | D84 | Only a holder of `--peer-secret` can join, and links between nodes and to NATS can be encrypted. | SECURITY; deployment | the test `cluster` | not checked | held: carried over |
@@ -167,20 +168,20 @@ D96 covers what `2b732361` stored, and nodes of one release together. Clients wi
 
 ### Failures and resources
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `4b7e79f9` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `87fe0cff` |
 |---|---|---|---|---|---|
 | D87 | After `kill -9` a single process's clients resume with the same handle. An empty or old directory gives a 409, never a gap. | guarantees | `documents`; `check single+nodes` | held | held: `documents`; `check single+nodes` |
 | D88 | A second process on the same directory takes over with no refetch, and answers 202 only if it could lead. | deployment | `documents`; campaign (`Handover`) | **BROKEN**: `failover/standby-that-cannot-lead-says-ready` (held for the takeover) | held: `documents`; the campaign's handovers; its script passes |
 | D89 | The cluster recovers by itself after losing every NATS server, store node or ingester, or everything. | guarantees | `check nodes`, `check mixed`; campaign | held | **BROKEN**: K41. Every node recovered in these runs |
-| D90 | A node that has stopped delivering says so within **10 s**, with a reason, and none raises a false alarm. | guarantees; configuration | `documents`; campaign (`FalseHealth`) | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/dead-read-connection-stalls-a-move` (held in both) | **BROKEN**: K66 (held in `documents` and the campaign, whose rounds end before the second reconnect; its 2 scripts pass) |
-| D91 | Clients keep their connections while no node hears the log, and for **90 s** while the store is away. | guarantees | campaign (`Disconnected`) | not checked; no round had such an outage alone | held: a script with outages of NATS and of the ingester for 50 s, and of the store for 85 s. On a busy log a channel was closed early until `44ed9995` |
+| D90 | A node that has stopped delivering says so within **10 s**, with a reason, and none raises a false alarm. | guarantees; configuration | `documents`; campaign (`FalseHealth`) | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/dead-read-connection-stalls-a-move` (held in both) | **BROKEN**: K66, K67, K73 (held in `documents` and the campaign; its 2 scripts pass) |
+| D91 | Clients keep their connections while no node hears the log, and for **90 s** while the store is away. | guarantees | campaign (`Disconnected`) | not checked; no round had such an outage alone | held: a script with outages of NATS and of the ingester for 50 s, and of the store for 85 s |
 | D92 | A full or overloaded node answers 503 with `Retry-After`. | guarantees; limits | `tests/protocol/connections.rs` | not checked | held: carried over |
-| D93 | History that both copies lost is read back from the saved log, with no refetch. A store node that is down is waited for **30 s**. | guarantees; store | `check nodes` (`empty disks`); campaign | held | held: `check nodes` (`empty disks`) |
-| D94 | A store node with an old, empty, corrupt or full disk gives no wrong answer, and recovers by itself. | guarantees | `check nodes`; campaign (`--only Disk`) | **BROKEN**: `store/flipped-bit-in-manifest-gives-old-rows`, `store/foreign-table-file-loses-rows`, `store/restart-on-full-disk-never-makes-room`, `store/unreadable-history-is-never-replaced` | held: `check nodes`; its 4 scripts pass |
-| D95 | SIGTERM stops a node cleanly, and a rolling restart fails no request. | guarantees | `check nodes`; `cluster/serve` | held for clean stops | held: `check nodes`, for clean stops |
+| D93 | History that both copies lost is read back from the saved log, with no refetch. A store node that is down is waited for **30 s**. | guarantees; store | `check nodes` (`empty disks`); campaign | held | held: a script that empties every store and then asks for every old offset |
+| D94 | A store node with an old, empty, corrupt or full disk gives no wrong answer, and recovers by itself. | guarantees | `check nodes`; campaign (`--only Disk`) | **BROKEN**: `store/flipped-bit-in-manifest-gives-old-rows`, `store/foreign-table-file-loses-rows`, `store/restart-on-full-disk-never-makes-room`, `store/unreadable-history-is-never-replaced` | held: `check nodes+tight`; its 4 scripts pass |
+| D95 | SIGTERM stops a node cleanly, and a rolling restart fails no request. | guarantees | `check nodes`; `cluster/serve` | held for clean stops | held: `check nodes+tight`, for clean stops |
 | D96 | A cluster is upgraded or rolled back a node at a time with no refetch, from `c37e495` on. A node refuses a format that it cannot read. | upgrading; formats | `cluster/upgrade` | not checked | **BROKEN**: by design, the clients of a table with a `box[]` or a `geometry[]` refetch at the upgrade (held in a script that upgrades a cluster and asks for every old offset) |
-| D97 | Clocks affect speed, and never an answer. | guarantees | campaign (`ClockJump`) | not checked | held: the campaign, with only jumps of clocks; commits dated 1990 and 2100 |
-| D98 | A subscription or a window takes at most **2 KiB** beyond what it shares. | guarantees; windows | Kestrel's `memory` gate | not checked | held: the benchmark `subscriptions`, at 1,712 bytes. Windows are carried over |
+| D97 | Clocks affect speed, and never an answer. | guarantees | campaign (`ClockJump`) | not checked | held: the two jumps of clocks in the short round. The rest is carried over |
+| D98 | A subscription or a window takes at most **2 KiB** beyond what it shares. | guarantees; windows | Kestrel's `memory` gate | not checked | held: carried over |
 | D99 | Every queue, cache and history has a bound, and a node exits by itself only if its disk is full or corrupt. | guarantees; architecture | `check` (`Crash`); Kestrel's `memory` gate | **BROKEN**: `query/row-with-a-long-array-exhausts-memory`, `store/evicted-rows-stay-on-disk`, `store/page-copies-a-row-for-each-group`, `late/slow-readers-pin-catch-up-pages`, `query/ordering-in-canadian-french-panics`, `query/one-row-has-gigabytes-of-composite-keys`, `operations/huge-flag-value-panics` (held no crash in either checker) | held: no crash in any run; its 7 scripts pass |
 | D100 | Engines with different names keep apart. An ingester exits, or stands by, if another engine has its name or its slot. | deployment; configuration; operations | start two engines | **BROKEN**: `operations/copy-of-the-database-takes-over-the-log`, `operations/wrong-database-url-steals-productions-slot`, `operations/names-of-two-engines-collide` | held: its 3 scripts pass |
 | D101 | The HAProxy and nginx configurations that the documents give pass every shape on, and the URL's TLS settings mean what they do in libpq. | deployment; postgres | `cluster/ecosystem` | **BROKEN**: `operations/one-503-takes-every-node-out-of-nginx`, `operations/wide-table-cannot-pass-the-shipped-proxies`, `operations/unknown-url-parameters-switch-tls-off` | held: its 3 scripts pass, and nothing else tried it |
@@ -245,6 +246,60 @@ All five have since been [replaced by rules](faults.md), which still allow any d
 | E5 | `protocol.rs:44` accepts any 429 or 5xx at any time, and no first sync is timed. | A first sync or a refetch that is refused until the end of a round, with nothing wrong. |
 
 ## What the check found
+
+### At `87fe0cff`
+
+**D67 and D69 were given up to close the leak K68** (`59f5dbbf`). We found that by reading the changes to the manual, since `documents` still passes both. A script then repeated one first sync of cached rows for 2 s, on a node with a secret:
+
+| | `c4532aff` | `c392ba49` |
+|---|--:|--:|
+| first syncs | 653 | 200 |
+| statements in Postgres, where an idle engine has 12 to 16 | 19 | **415** |
+| with Postgres down | 200 | **503** |
+
+At `87fe0cff`, 100 clients' 5,883 first syncs took 1,824 statements, which is within the manual's new bound.
+
+**An overload still outlasts its cause** (K67). At `c392ba49` the node took its backlog in order for 50 s after the burst, and then left 3,937 of 4,000 subscriptions to catch up, and called itself healthy. Four minutes after the burst, 87 of 100 clients were late.
+Another script of ours shared one of its three cores just then. At `87fe0cff` the script twice gave no verdict, because its control was late for 27 and 19 clients of 100. It then did the same at `c392ba49`, with 16, so that is no proof of a slower build.
+
+**The campaign has now passed with edges, in two rounds of three.** In seed 1090221, one change reached the two clients of one query with 2,063 ms unexcused, between a failover and the pause of an edge. We did not find out why.
+That round was slower throughout, with a median of 107 ms where the others had 18 and 27 ms. The simulation had most of the machine's other cores at the time.
+
+**Seed 1090222 failed without edges,** with 18 `Late` after the engine's sessions were terminated (D45). The three that it printed had 3.0 to 3.9 s unexcused, where 3 s is allowed. The ingester led again after 0.7 s, and we did not trace the rest.
+So both fresh rounds at `87fe0cff` failed, and all at `c392ba49` passed. The unchanged judge also took up to 2.5 times as long over the two, which suggests a slower machine. We did not run one seed on both builds, so a regression is not excluded.
+
+**Three seeds of the simulation failed, and passed when run alone.** We first blamed a full disk, and then state that seeds share. Stopping the process for 100 s gave each failure again to the byte: the simulation asked a node for its health by the machine's clock.
+`87fe0cff` mends that. We read the change, and the three now pass when stopped in the same way.
+
+**`documents` failed D76,** since it wanted a 400 for any `where` on a named shape, which narrowing now allows. It now requires that `where=true` gives exactly the user's own rows, and that `true) OR (true`, `table`, `columns` and a stray `params[1]` each get a 400. Another model read that change.
+
+**We read three changed tests.** The two of `5e28f607` keep their assertions under polling, and assert an exact outcome under notices. That of `49576a44` is stricter about groups but **looser about statements**: it would pass with 25 tags in each, where it needed 32.
+
+**Known issues.** K28, K68 and K70 are no longer listed, and K21 and K66 are narrower. K71 is the user who fills a small node by narrowing, K72 the 2.7 s after losing a serve node or an edge, and K73 edges on starved cores.
+
+#### What the later features promise
+
+`features` is a script with an edge, two serve nodes, tokens and 50,000 mostly empty projects. It compares 32 queries with Postgres after each commit. N1, N2, N3, N5, N8 and N10 held again, and N4 is still not checked.
+N6 and N7 (K69) are still broken. N9 now holds, where we rely on the project's test for K70.
+
+| | promise | page | verdict |
+|---|---|---|---|
+| N11 | Through an edge, both protocols give the same exact streams, whatever fails. | edges | held: three rounds of the campaign, and two of `check` |
+| N12 | Clients keep their connections, and do not refetch, when a serve node is killed, stopped or frozen. | edges | held: `features` |
+| N13 | An edge goes on at once after a kill, and after **0.75 s** of silence. Changes otherwise take at most **2 s**. | edges | **BROKEN**: seed 1090221; K72, K73 (held in `check edges`: 0.4 s and 1.0 s at most) |
+| N14 | With no serve node, an edge keeps its clients for **6 s**, and then fails its health check. | edges | held: `features` |
+| N15 | An edge leaves a node that is **1.2 s** behind. A frozen edge delays no other, and is dropped after **10 s**. Each query is evaluated on one node. | edges | not checked |
+| N16 | A narrowed query equals Postgres's at every checkpoint, and so does a window that grows. | narrowing | held: four runs of `check`, with 21 such queries; `features`, for growth |
+| N17 | A client's filter reveals no other row, even by an error or a unique key, and a hidden column looks absent. Subqueries and over **1,000** operators are refused. | narrowing | held: `features`, by example |
+| N18 | A lookup by a unique key reads only its rows, and a window with few matches costs about what its filter does. | narrowing; store | held: the two scripts in `screens/` |
+| N19 | Workers, summaries, directories and the cache of rows change no stream. | architecture; store | held: the recorded streams; `check` and the campaign, with 2 to 4 workers |
+| N20 | A directory costs the cluster one scan, and misses no later key. | store | held: `features`, which counted before its faults |
+| N21 | A window over a team that others read needs none of its rows, and a resume is quick. | windows | held for the time, in `late/resumed-windows-lose-ground`. Reads were not counted |
+| N22 | An overloaded node delivers its backlog in order, and says that it is overloaded. | architecture; limits | **BROKEN**: `outages/overload-outlasts-its-cause`; K67 |
+| N23 | With notices as the default, every migration is still noticed. | postgres | held: the campaign in all three roles; the scripts in `source/`. Beside 145 temporary tables a second, a change took 52 ms at most |
+| N24 | Batches are **1 to 2 ms** apart, and changes arrive 5 to 10 ms sooner. | configuration | not checked |
+| N25 | A signed stream begins after all that was committed when its client was given access. | permissions | held: its script, with no lagging node |
+| N26 | Saved rows are one user's, and are erased at a sign-out. Tabs share a connection, and none goes back. | saving | not checked, but for a store of our own in `check` |
 
 ### At `4b7e79f9`
 
@@ -651,6 +706,33 @@ Such a refetch is now excused only if all of these hold: its reason is `restored
 
 A developer wrote it, and two readers each added a condition. We wrote none of it, and read it again. **It is sound.** A client with such an offset has seen what the restore undid, so D60 requires that 409. It never excuses a wrong state or a gap.
 In a scripted run, before the last condition was added, it excused the real case and none of four forged ones. It still reports an undone offset from inside a first sync, or from before a lossy promotion.
+
+## The runs at `87fe0cff`
+
+These runs had seven cores of their own, in lanes of three and four, on a machine whose other cores were overloaded. The builds had no LTO. Each run had a network namespace, and kept its data in memory. The campaign had a tenth of its load, and fresh seeds but for the short round's.
+`check` was the last check's copy, with two more profiles: `edges` puts two edges before two serve nodes, and `narrow` adds a secret and three clients with tokens. [The raw summaries](results/promises/87fe0cff.txt) have the runs, and the scripts.
+
+| build | run | result |
+|---|---|---|
+| `87fe0cff` | seed 1090221, with edges; seed 1090222, as a reader | **both failed:** 2 and 18 `Late`, in 30 faults and 0.9 million states |
+| | the short round | ok |
+| | `check mixed+edges+narrow 1090201`; `documents`; `features`; the upgrade; four scenarios of the old package | ok |
+| | the 83 scripts of `access`, `defaults`, `engine`, `failover`, `promises`, `query`, `screens`, `sharing` and `store` | ok |
+| | 900 simulation seeds from each of 1093000 and 1094000; 5,000 seeds of the recorded streams | ok |
+| | `outages/overload-outlasts-its-cause`, twice | **no verdict** |
+| | `cached` | **failed** |
+| `c392ba49` | the same 122 scripts as at `4b7e79f9` | 118 pass. **The same 3 fail,** and the same 1 has no verdict. |
+| | seeds 1090121 and 1090123, with edges; 1090122, as an owner; the awkward round of 1090109; handovers 1090111; the short round | ok |
+| | `check edges+narrow 1090101`, `mixed+narrow 1090102`, `network 1090103`, `history 1090105`, `single+nodes+narrow 1090107` and `nodes+tight 1090108` | ok |
+| | `features`; `screens/`; the scripts for witnesses, the upgrade, B9 and D91; 5,000 seeds of the recorded streams | ok |
+| | in `late/`: `joins-to-a-large-team…`, `locked-table-holds-up…`, `resumed-windows…`, `slow-readers…` and `storm…` | ok |
+| | simulation seeds 1090000 to 1092499 | **1092409, 1092443 and 1092447 failed,** through the simulation's own bug |
+| | `documents`; `cached` | **failed** D76, before it was adapted; **failed** |
+| | `outages/overload-outlasts-its-cause`, twice | **failed,** and then **no verdict** |
+
+Two more runs never began, because of a wrong flag of ours.
+
+**Not run:** the campaign at its full load; real power cuts; Kestrel; the benchmark `subscriptions`; the rest of `late/` and `outages/`; `check` on any Postgres but 18; browsers and adapters; the project's other tests; fuzzing; and planted bugs.
 
 ## The runs at `4b7e79f9`
 
