@@ -4,7 +4,8 @@ use sv_simulation::{round, run, streams};
 
 #[test]
 fn no_promise_is_broken_and_every_rare_path_is_taken() {
-    let round = round(run, 0..100, 4, 1);
+    // Only about one seed in fifty cuts a lease.
+    let round = round(run, 0..300, 12, 1);
     assert_eq!(round.violations, [].into());
     assert_eq!(round.paths_never_taken(), [""; 0]);
 }
