@@ -28,3 +28,5 @@ A p99 that falls by a second each second means that those changes all arrived to
 | `1d6c207e` | 5.22 | 1.83 | 1.90 | 0.40 | 0.75 |
 
 Two edges took 2.3 to 2.6 cores for about as many deliveries in the reproducer. [Batches are now far more frequent](waits.md), and each wakes all 13 edges, which may be much of the difference. We have not profiled them at this size, or run the new build without edges.
+
+[The standard mix](../docs/performance.md#the-standard-mix) agrees, on a quiet host. Edges and serve nodes together take 5.8 to 5.9 cores, where the old serve nodes took 4.1 to 4.6.

@@ -59,6 +59,8 @@ Live delivery, cohorts and first syncs are still three schedules. A span that ha
 
 The three `known_issue_` tests of `overloads.rs` are ordinary tests, with their workloads and limits as they were.
 
+None of the simulation's first 100 seeds cuts a lease any more, so the test that every rare path is taken failed. It now runs those and 200 more.
+
 ## Second reading
 
 A model that had not written the code read it, and traced the failing runs.

@@ -113,7 +113,27 @@ Four runs are [void](../docs/kestrel.md#the-generators-own-delay) under the rais
 
 ### The second: `bc4e33f2`, seeds 301 to 303
 
-That left the question of whether the finished build costs more than the baseline. We ran one more set, on fresh seeds and a fresh VM. [Performance](../docs/performance.md#the-standard-mix) has its table. All six runs were exact.
+That left the question of whether the finished build costs more than the baseline. We ran one more set, on fresh seeds and a fresh VM. All six runs were exact.
+
+| | raised limit | baseline | `bc4e33f2` |
+|---|--:|--:|--:|
+| seconds that the cores waited for the host | | 20, 70, 114 | 83, 19, 4 |
+| ordinary changes, p50 | 6 | 25, 24, 24 | 27, 21, 20 |
+| p99 of the worst 10 s | 50 | 713, 1,147, 416 | 594, 257, 237 |
+| broadcasts, p99 of the worst 10 s | 150 | 721, 1,212, 422 | 594, 332, 313 |
+| both together, which is the first gate (250) | | 717, 1,155, 416 | 594, 272, 268 |
+| slowest delivery | 2,000 | 1,622, 3,949, 1,335 | 1,311, 733, 639 |
+| last client of a storm | 250 | 627, 2,392, 700 | 836, 565, 373 |
+| first syncs, p99 | 50 | 831, 1,925, 618 | 1,393, 598, 264 |
+| failover | 1,000 | 3,211, 5,112, 2,490 | 3,260, 2,720, 2,179 |
+| clients that never waited 1 s, % | 99.9 | 99.05, 93.07, 99.99 | 99.94, 99.99, 100 |
+| engine cores | 3.5 | 7.29, 6.89, 6.87 | 6.98, 6.59, 6.52 |
+| peak memory, GiB | 12 | 3.65, 3.54, 3.49 | 3.71, 3.71, 3.61 |
+| Postgres's cores | | 7.2, 7.1, 7.1 | 7.2, 6.8, 6.8 |
+| the generator's own p99 of the worst 10 s | 10 | 4.1, 5.7, 4.9 | 5.2, 8.1, 6.6 |
+| its own delay in the failover | 200 | 272, 289, 210 | 403, 205, 184 |
+| verdict under the first limits | | fail, fail, fail | fail, fail, fail |
+| verdict under the raised limits | | void, void, void | void, void, fail |
 
 | newer build against the baseline, in each pair | first set | second set |
 |---|--:|--:|

@@ -1000,3 +1000,5 @@ Promotions made changes up to 4.9 s late, and a backfill of two transactions of 
 `documents` **failed** D72, since `explain` lacked a function, and passed after `925d0c4`. The awkward round of seed 62001 **failed** with 136 `Late` and 80 `NoRecovery`, while its nodes called themselves overloaded.
 
 **Not run, for lack of time:** seed 9102; seeds 30 and 8102 at their full load; the campaign's handovers and power cuts of a single process; `check tight`; any checker on Postgres 15 to 17; and Kestrel. The project's tests, the simulation, fuzzing and planted bugs were no part of this check.
+
+Campaign 1090222 was later run on `c392ba49` too, and was late in the same operation, by up to 3.3 s. So the fixes between those two builds are not its cause.
