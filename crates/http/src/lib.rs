@@ -29,8 +29,10 @@ mod stream_start;
 mod transport;
 
 pub use access::error::AccessError;
-pub use access::named::named_shape;
+pub use access::misspellings::nearest as nearest_name;
+pub use access::named::NamedShape;
 pub use access::rules::Access;
+pub use access::shapes_file::ShapesFile;
 pub use access::tokens::{Keys, Tokens};
 pub use channel::local::{LocalChannel, LocalChannels};
 pub use config::Config;

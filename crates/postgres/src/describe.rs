@@ -1,5 +1,6 @@
 //! Describes tables as they would be if they joined, and collations, so that a query can be planned with no engine running.
 
+use serde::de::DeserializeOwned;
 use sv_model::collation::{CollationId, CollationReport};
 use sv_model::{Table, TableName};
 use sv_ports::IngestError;
@@ -7,6 +8,7 @@ use sv_ports::IngestError;
 use crate::client::Connection;
 use crate::collations;
 use crate::config::Config;
+use crate::error::Error;
 
 const FUNCTION: &str = "CREATE OR REPLACE FUNCTION";
 const DESCRIBE: &str = "SELECT coalesce((
@@ -39,6 +41,31 @@ impl Describer {
     pub async fn table(&mut self, TableName { schema, name }: &TableName) -> Result<Table, IngestError> {
         let table: Result<Table, String> = self.0.json(DESCRIBE, &[schema, name]).await?;
         table.map_err(IngestError::Invalid)
+    }
+
+    /// Runs a statement whose one value is JSON. If Postgres refuses it, the session can still be used.
+    pub async fn json<T: DeserializeOwned>(&mut self, sql: &str, values: &[&str]) -> Result<T, IngestError> {
+        self.json_after("", sql, values).await
+    }
+
+    /// The same after some commands, whose settings last only for this statement.
+    pub async fn json_after<T: DeserializeOwned>(
+        &mut self,
+        commands: &str,
+        sql: &str,
+        values: &[&str],
+    ) -> Result<T, IngestError> {
+        self.0.script("SAVEPOINT asking").await?;
+        let answer = async {
+            self.0.script(commands).await?;
+            self.0.json(sql, values).await
+        };
+        let answer = answer.await;
+        self.0.script("ROLLBACK TO asking; RELEASE asking").await?;
+        answer.map_err(|error| match error {
+            Error::Server { message, .. } => IngestError::Invalid(message),
+            other => other.into(),
+        })
     }
 
     pub async fn collation(&mut self, id: &CollationId) -> Result<CollationReport, IngestError> {

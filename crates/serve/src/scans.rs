@@ -15,7 +15,7 @@ pub enum ScanPolicy {
 }
 
 impl ScanPolicy {
-    pub(crate) fn check(&self, plan: &Plan, params: &Params) -> Result<(), QueryError> {
+    pub fn check(&self, plan: &Plan, params: &Params) -> Result<(), QueryError> {
         let ScanPolicy::Only(allowed) = self else { return Ok(()) };
         let Some(table) = plan.tables_scanned_for(params).find(|table| !allowed.contains(*table)) else {
             return Ok(());

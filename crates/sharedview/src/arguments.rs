@@ -13,6 +13,7 @@ use sv_query::{Query, Shape};
 use sv_serve::{ScanPolicy, TextOrderPolicy};
 
 use crate::cluster::{ClusterArguments, NatsArguments};
+use crate::shapes::arguments::{ExplainArguments, ShapesCommand};
 use crate::status::StatusArguments;
 
 /// Keeps live, filtered subsets of Postgres rows flowing to Electric clients.
@@ -35,6 +36,9 @@ pub enum Command {
     Doctor(DoctorArguments),
     /// Show how a query is routed, which views it shares, and which indexes the source lacks for it.
     Explain(ExplainArguments),
+    /// Work on a file of named shapes.
+    #[command(subcommand)]
+    Shapes(ShapesCommand),
     /// Remove the engine's slot, publication and triggers from a database.
     Uninstall(SourceArguments),
 }
@@ -97,41 +101,6 @@ impl ServeArguments {
 }
 
 #[derive(Args)]
-pub struct ExplainArguments {
-    /// The shape's table.
-    #[arg(long, required_unless_present = "shape", conflicts_with = "shape")]
-    pub table: Option<String>,
-    /// The shape's filter, or with --shape the client's.
-    #[arg(long = "where", value_name = "SQL")]
-    pub filter: Option<String>,
-    /// The value of $1 in --where. Give it again for $2, and so on.
-    #[arg(long, value_name = "VALUE", allow_hyphen_values = true)]
-    pub param: Vec<String>,
-    /// The shape's columns, separated by commas.
-    #[arg(long, value_name = "NAMES", conflicts_with = "shape")]
-    pub columns: Option<String>,
-    /// The order of a window.
-    #[arg(long, value_name = "SQL")]
-    pub order_by: Option<String>,
-    /// The limit of a window.
-    #[arg(long, value_name = "ROWS")]
-    pub limit: Option<String>,
-    /// A named shape, which is planned as it is for the holder of a token.
-    #[arg(long, value_name = "NAME", requires = "shapes")]
-    pub shape: Option<String>,
-    /// The TOML file that has it.
-    #[arg(long, env = "SHAREDVIEW_SHAPES", value_name = "FILE")]
-    pub shapes: Option<PathBuf>,
-    /// The value of the first of its `params`, whether a claim or not. Give it again for each of the others.
-    #[arg(long, value_name = "VALUE", allow_hyphen_values = true, requires = "shape")]
-    pub shape_param: Vec<String>,
-    #[command(flatten)]
-    pub text_order: TextOrderArgument,
-    #[command(flatten)]
-    pub source: SourceArguments,
-}
-
-#[derive(Args)]
 pub struct TextOrderArgument {
     /// How to order text in a libc or ICU collation: exactly as the source does or not at all, or in the engine's own
     /// Unicode order.
@@ -185,16 +154,8 @@ pub struct AccessArguments {
     /// Let anyone who can connect sync any table.
     #[arg(long, env = "SHAREDVIEW_INSECURE", value_parser = BoolishValueParser::new())]
     pub insecure: bool,
-    /// Refuse every table but these, in subqueries too. Give it to ingest nodes as well as serve nodes.
-    #[arg(long, env = "SHAREDVIEW_ALLOW_TABLE", value_name = "TABLE,...", value_delimiter = ',')]
-    pub allow_table: Vec<String>,
-    /// Refuse a shape that would read a whole table, or whose subquery would. One with no filter does.
-    #[arg(long, env = "SHAREDVIEW_REFUSE_SCANS", value_parser = BoolishValueParser::new())]
-    pub refuse_scans: bool,
-    /// The tables that may be scanned in spite of --refuse-scans.
-    #[arg(long, env = "SHAREDVIEW_ALLOW_SCAN", value_name = "TABLE,...", value_delimiter = ',')]
-    #[arg(requires = "refuse_scans")]
-    pub allow_scan: Vec<String>,
+    #[command(flatten)]
+    pub tables: TableArguments,
     /// Answer DELETE /v1/shape, which makes a shape's clients refetch. Ingest nodes need it too.
     #[arg(long, env = "SHAREDVIEW_ALLOW_SHAPE_DELETION", value_parser = BoolishValueParser::new())]
     pub allow_shape_deletion: bool,
@@ -228,7 +189,21 @@ pub struct AccessArguments {
     pub jwt_audience: Option<String>,
 }
 
-impl AccessArguments {
+#[derive(Args)]
+pub struct TableArguments {
+    /// Refuse every table but these, in subqueries too. Give it to ingest nodes as well as serve nodes.
+    #[arg(long, env = "SHAREDVIEW_ALLOW_TABLE", value_name = "TABLE,...", value_delimiter = ',')]
+    pub allow_table: Vec<String>,
+    /// Refuse a shape that would read a whole table, or whose subquery would. One with no filter does.
+    #[arg(long, env = "SHAREDVIEW_REFUSE_SCANS", value_parser = BoolishValueParser::new())]
+    pub refuse_scans: bool,
+    /// The tables that may be scanned in spite of --refuse-scans.
+    #[arg(long, env = "SHAREDVIEW_ALLOW_SCAN", value_name = "TABLE,...", value_delimiter = ',')]
+    #[arg(requires = "refuse_scans")]
+    pub allow_scan: Vec<String>,
+}
+
+impl TableArguments {
     /// The tables in `--allow-table`, or `None` if all are allowed.
     pub fn allowed_tables(&self) -> anyhow::Result<Option<BTreeSet<TableName>>> {
         Ok(Some(table_names("--allow-table", &self.allow_table)?).filter(|tables| !tables.is_empty()))

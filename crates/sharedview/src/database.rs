@@ -1,14 +1,11 @@
-//! The commands that need the database and no running node: `doctor`, `explain` and `uninstall`.
-
-use std::sync::Arc;
+//! The commands that need the database and no running node: `doctor` and `uninstall`.
 
 use anyhow::{Context, Result, ensure};
-use sv_model::{Catalog, one_line};
+use sv_model::one_line;
 use sv_ports::{LogEnd, LogWriter};
-use sv_postgres::{Config, Describer, Finding, Severity, SlotPolicy};
-use sv_query::{CollationChoice, Collations, Query, Shape, Window};
+use sv_postgres::{Config, Finding, Severity, SlotPolicy};
 
-use crate::arguments::{DoctorArguments, ExplainArguments, SourceArguments};
+use crate::arguments::{DoctorArguments, SourceArguments};
 use crate::cluster::NatsArguments;
 
 impl SourceArguments {
@@ -72,42 +69,6 @@ async fn examine_log(nats: &NatsArguments, name: &str) -> Option<Finding> {
         }
     };
     Some(Finding { severity, problem, fix: fix.into() })
-}
-
-fn shape_to_explain(arguments: &ExplainArguments) -> Result<Shape> {
-    let given = Shape {
-        table: arguments.table.clone().unwrap_or_default(),
-        filter: arguments.filter.clone(),
-        params: (1..).zip(arguments.param.iter().cloned()).collect(),
-        columns: arguments.columns.clone(),
-        window: Window::new(arguments.order_by.clone(), arguments.limit.as_deref())?,
-        ..Shape::default()
-    };
-    let Some((name, path)) = arguments.shape.as_ref().zip(arguments.shapes.as_ref()) else {
-        return Ok(given);
-    };
-    let file = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(sv_http::named_shape(&file, name, &arguments.shape_param, given)?)
-}
-
-#[tokio::main(flavor = "current_thread")]
-pub async fn explain(arguments: &ExplainArguments) -> Result<()> {
-    let query = Query::parse(&shape_to_explain(arguments)?)?;
-    let (mut source, mut catalog) = (Describer::open(&arguments.source.config()?).await?, Catalog::default());
-    for name in query.tables() {
-        let table = source.table(&name).await?;
-        catalog.tables.insert(table.id, table.into());
-    }
-    let mut known = sv_serve::unicode_collation();
-    let (plan, params) = loop {
-        let collations = Collations::new(known.clone());
-        let planned = query.plan(&catalog, &collations);
-        let Some(CollationChoice::Source(id)) = collations.into_missing() else { break planned? };
-        let found = arguments.text_order.policy().apply(source.collation(&id).await?);
-        Arc::make_mut(&mut known).insert(CollationChoice::Source(id), found);
-    };
-    print!("{}", plan.explain(&params));
-    Ok(())
 }
 
 #[tokio::main(flavor = "current_thread")]

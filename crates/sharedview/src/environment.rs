@@ -15,6 +15,9 @@ const PREFIX: &str = "SHAREDVIEW_";
 pub fn check() -> Result<()> {
     let (known, program) = (known(), Arguments::command());
     let command = std::env::args_os().nth(1).and_then(|name| program.find_subcommand(name));
+    let command = command.map(|outer| {
+        std::env::args_os().nth(2).and_then(|name| outer.find_subcommand(name)).unwrap_or(outer)
+    });
     for name in command.into_iter().flat_map(clap::Command::get_arguments).filter_map(clap::Arg::get_env) {
         let is_empty = std::env::var(name).is_ok_and(|value| value.trim().is_empty());
         ensure!(!is_empty, "{} is empty: give it a value, or unset it", name.display());

@@ -10,6 +10,7 @@ mod health;
 mod process;
 mod roles;
 mod serve;
+mod shapes;
 mod standby;
 mod status;
 mod telemetry;
@@ -45,7 +46,8 @@ fn run() -> anyhow::Result<()> {
         Command::Dev(arguments) => dev::run(*arguments),
         Command::Status(arguments) => status::print(&arguments),
         Command::Doctor(arguments) => database::doctor(&arguments),
-        Command::Explain(arguments) => database::explain(&arguments),
+        Command::Explain(arguments) => shapes::explain(&arguments),
+        Command::Shapes(command) => shapes::run(&command),
         Command::Uninstall(source) => database::uninstall(&source),
     }
 }

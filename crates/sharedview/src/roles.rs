@@ -66,7 +66,7 @@ pub fn start_ingest(arguments: &ServeArguments, log: Arc<dyn LogWriter>) -> Resu
     };
     let config = sv_ingest::Config {
         policy: sv_ingest::Policy {
-            tables: arguments.access.allowed_tables()?,
+            tables: arguments.access.tables.allowed_tables()?,
             allows_shape_deletion: arguments.access.allow_shape_deletion,
         },
         retention: arguments.limits.retention,
@@ -112,7 +112,7 @@ pub fn serve_config(
         window_bytes: limits.window_bytes,
         max_window_rows: limits.max_window_rows,
         max_subscriptions: limits.max_subscriptions,
-        scans: access.scan_policy()?,
+        scans: access.tables.scan_policy()?,
         text_order: text_order.policy(),
         linger: limits.linger,
         resume_grace: limits.resume_grace,

@@ -152,7 +152,7 @@ fn access(ServeArguments { access: arguments, is_dev, .. }: &ServeArguments) -> 
             Access::new(Some(secret)).with_open_metrics(arguments.open_metrics)
         }
     };
-    if let Some(tables) = arguments.allowed_tables()? {
+    if let Some(tables) = arguments.tables.allowed_tables()? {
         access = access.only_tables(tables);
     }
     let Some(path) = &arguments.shapes else {
@@ -165,9 +165,7 @@ fn access(ServeArguments { access: arguments, is_dev, .. }: &ServeArguments) -> 
     };
     let tokens =
         Tokens { keys, issuer: arguments.jwt_issuer.clone(), audience: arguments.jwt_audience.clone() };
-    let unreadable = || format!("cannot read the shapes in {}", path.display());
-    let file = std::fs::read_to_string(path).with_context(unreadable)?;
-    access.with_named_shapes(&file, tokens).with_context(unreadable)
+    Ok(access.with_named_shapes(Arc::new(crate::shapes::read(path)?), tokens))
 }
 
 struct Node {

@@ -8,7 +8,12 @@
 /// slips: `limt` is a mistake, but `like` and `blog` are other words than `live` and `log`.
 pub fn meant(name: &str, ours: &[&'static str]) -> Option<&'static str> {
     // This prefix is what remains of an `&` that was escaped for HTML.
-    let given = letters(name.trim_start_matches("amp;"));
+    nearest(name.trim_start_matches("amp;"), ours.iter().copied())
+}
+
+/// The name that differs least from this one, if a slip would explain the difference.
+pub fn nearest<'a>(name: &str, ours: impl Iterator<Item = &'a str>) -> Option<&'a str> {
+    let given = letters(name);
     let slips = |own: &str| {
         let own = letters(own);
         let allowed = if own.len() < 10 { 1 } else { 2 };
@@ -19,7 +24,7 @@ pub fn meant(name: &str, ours: &[&'static str]) -> Option<&'static str> {
         let slips = strsim::osa_distance(&own, &given);
         (slips <= allowed && (own.len() > 4 || is_reordered)).then_some(slips)
     };
-    ours.iter().filter_map(|own| Some((slips(own)?, *own))).min().map(|(_, own)| own)
+    ours.filter(|_| !given.is_empty()).filter_map(|own| Some((slips(own)?, own))).min().map(|(_, own)| own)
 }
 
 fn letters(name: &str) -> String {

@@ -11,6 +11,8 @@ pub mod parameters;
 pub mod quota;
 pub mod rules;
 mod secret;
+pub mod shapes_file;
+mod subqueries;
 mod tables;
 mod tickets;
 pub mod tokens;

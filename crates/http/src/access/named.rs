@@ -10,18 +10,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::error::AccessError;
 use super::parameters::{Parameters, refuse_blank};
-use super::quota::{Limits, RequestLimit};
+use super::quota::RequestLimit;
+use super::subqueries::{Param, Subqueries, unused_claim};
 use crate::transport::problem::Problem;
-
-/// The TOML file of named shapes. A misspelt key is an error, since a `where` that was ignored would open the
-/// whole table.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ShapesFile {
-    #[serde(default)]
-    pub limits: Limits,
-    pub shapes: BTreeMap<String, Definition>,
-}
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -49,14 +40,6 @@ pub struct Definition {
     public: bool,
 }
 
-#[derive(Deserialize)]
-#[serde(rename_all = "lowercase")]
-enum Param {
-    Claim(String),
-    /// A parameter in the URL, whose value the client is free to choose.
-    Request(String),
-}
-
 pub struct NamedShape {
     definition: Definition,
     window: Option<Window>,
@@ -64,7 +47,11 @@ pub struct NamedShape {
 }
 
 impl NamedShape {
-    pub fn new(definition: Definition) -> Result<NamedShape, QueryError> {
+    pub(crate) fn new(mut definition: Definition, subqueries: &Subqueries) -> Result<NamedShape, QueryError> {
+        if let Some(filter) = &mut definition.filter {
+            let expanded = subqueries.expand(filter, &mut definition.params);
+            *filter = expanded.map_err(|message| QueryError { parameter: "where", message })?;
+        }
         let requests = definition.max_requests.map_or(Semaphore::MAX_PERMITS, |most| most as usize);
         let window =
             Window::new(definition.order_by.clone(), definition.limit.map(|it| it.to_string()).as_deref())?;
@@ -80,19 +67,55 @@ impl NamedShape {
         {
             refuse_blank(key, text.as_deref())?;
         }
-        let shape = self.with(vec![Default::default(); params.len()], ReplicaMode::Default);
+        let shape = self.example();
         Query::parse(&shape)?;
         for (number, param) in (1..).zip(params) {
             let mut without = shape.clone();
-            without.params.remove(&number);
+            without.origins.remove(&number);
             if let (Param::Claim(name), Ok(_)) = (param, Query::parse(&without)) {
-                let message = format!(
-                    "`where` does not use ${number}, so the claim `{name}` restricts nothing: use it, or take it out of `params`"
-                );
-                return Err(QueryError { parameter: "params", message });
+                return Err(QueryError { parameter: "params", message: unused_claim("where", number, name) });
             }
         }
         Ok(())
+    }
+
+    /// The shape without its values. It is planned with examples in their place.
+    pub fn example(&self) -> Shape {
+        let origin = |param: &Param| if let Param::Claim(_) = param { Origin::Claim } else { Origin::Client };
+        let values = self.definition.params.iter().map(|param| (String::new(), origin(param)));
+        Shape { params: BTreeMap::new(), ..self.with(values.collect(), ReplicaMode::Default) }
+    }
+
+    /// The shape that a request would get. `values` are those of all its `params`, claims too, and `added` has the
+    /// client's filter and window.
+    pub fn with_values(&self, values: &[String], added: Shape) -> Result<Shape, AccessError> {
+        let params = &self.definition.params;
+        if values.len() != params.len() {
+            let count = params.len();
+            return Err(AccessError(format!(
+                "give --claims, or --shape-param for each of its {count} `params`"
+            )));
+        }
+        let values = params.iter().zip(values).map(|(param, text)| match param {
+            Param::Request(_) => (text.clone(), Origin::Client),
+            Param::Claim(_) if text.starts_with('{') => (text.clone(), Origin::ClaimList),
+            Param::Claim(_) => (text.clone(), Origin::Claim),
+        });
+        let shape = self.with(values.collect(), ReplicaMode::Default);
+        self.narrowed(shape, added).map_err(|error| AccessError(error.message))
+    }
+
+    /// The same from a token's claims, and the parameters in the URL.
+    pub fn for_user(
+        &self,
+        claims: &Value,
+        request: &[(String, String)],
+        added: Shape,
+    ) -> Result<Shape, AccessError> {
+        let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(request).finish();
+        let shape = Parameters::parse(&query).and_then(|parameters| self.shape(claims, &parameters));
+        let shape = shape.and_then(|shape| Ok(self.narrowed(shape, added)?));
+        shape.map_err(|problem| AccessError(format!("the request gets a {problem}")))
     }
 
     fn permission(&self) -> Permission {
@@ -105,11 +128,11 @@ impl NamedShape {
         self.definition.queryable_columns.clone()
     }
 
-    pub async fn enter(&self) -> Result<OwnedSemaphorePermit, Problem> {
+    pub(crate) async fn enter(&self) -> Result<OwnedSemaphorePermit, Problem> {
         self.requests.enter("requests for this shape").await
     }
 
-    pub fn shape(&self, claims: &Value, parameters: &Parameters) -> Result<Shape, Problem> {
+    pub(crate) fn shape(&self, claims: &Value, parameters: &Parameters) -> Result<Shape, Problem> {
         let forbidden =
             |name| Problem::other(StatusCode::FORBIDDEN, format!("the token's `{name}` will not do"));
         for (name, wanted) in &self.definition.require {
@@ -175,25 +198,6 @@ fn has_own_limit(parameter: &'static str) -> QueryError {
         parameter,
         message: "a named shape has its own limit here, and so cannot be narrowed".into(),
     }
-}
-
-/// The shape that a request would get, for `explain`. `values` are those of all its `params`, claims too, and `added`
-/// has the client's filter and window.
-pub fn named_shape(file: &str, name: &str, values: &[String], added: Shape) -> Result<Shape, AccessError> {
-    let failed = |error: &dyn std::fmt::Display| AccessError(format!("{name}: {error}"));
-    let mut file: ShapesFile = toml::from_str(file).map_err(|error| AccessError(error.to_string()))?;
-    let definition = file.shapes.remove(name).ok_or_else(|| failed(&"no shape has that name"))?;
-    let named = NamedShape::new(definition).map_err(|error| failed(&error))?;
-    let params = &named.definition.params;
-    if values.len() != params.len() {
-        return Err(failed(&format!("give --shape-param for each of its {} `params`", params.len())));
-    }
-    let values = params.iter().zip(values).map(|(param, text)| match param {
-        Param::Request(_) => (text.clone(), Origin::Client),
-        Param::Claim(_) if text.starts_with('{') => (text.clone(), Origin::ClaimList),
-        Param::Claim(_) => (text.clone(), Origin::Claim),
-    });
-    named.narrowed(named.with(values.collect(), ReplicaMode::Default), added).map_err(|error| failed(&error))
 }
 
 /// Finds a claim by its name, or by a JSON pointer. Names are often URLs, so a dot cannot be the separator.

@@ -1,7 +1,7 @@
 //! Who may sync what. The engine's secret opens any shape on the allowed tables. A token opens only the
 //! shapes that the operator has named, with the values that its claims give them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,12 +15,11 @@ use sv_query::{Origin, Permission, Shape};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
-use super::error::AccessError;
 use super::holder::Holder;
-use super::named::{NamedShape, ShapesFile};
 use super::parameters::Parameters;
 use super::quota::{Quotas, ShapeId, User};
 use super::secret::{HttpSecret, LINE_ENDS};
+use super::shapes_file::ShapesFile;
 use super::tables::AllowedTables;
 use super::tickets::Ticket;
 use super::tokens::{Token, Tokens};
@@ -40,8 +39,7 @@ pub struct Access {
 
 struct Named {
     tokens: Tokens,
-    shapes: BTreeMap<String, NamedShape>,
-    max_offset_age: Option<Duration>,
+    file: Arc<ShapesFile>,
 }
 
 /// What a valid token or ticket has given one request.
@@ -85,21 +83,13 @@ impl Access {
     }
 
     /// Opens the shapes in a TOML file to the holders of tokens.
-    pub fn with_named_shapes(self, file: &str, tokens: Tokens) -> Result<Access, AccessError> {
-        let file: ShapesFile = toml::from_str(file).map_err(|error| AccessError(error.to_string()))?;
-        let mut shapes = BTreeMap::new();
-        for (name, definition) in file.shapes {
-            let shape =
-                NamedShape::new(definition).map_err(|error| AccessError(format!("{name}: {error}")))?;
-            shapes.insert(name, shape);
-        }
-        let (quotas, max_offset_age) = (Quotas::new(file.limits), file.limits.max_offset_age);
-        Ok(Access { named: Some(Named { tokens, shapes, max_offset_age }), quotas, ..self })
+    pub fn with_named_shapes(self, file: Arc<ShapesFile>, tokens: Tokens) -> Access {
+        Access { quotas: Quotas::new(file.limits), named: Some(Named { tokens, file }), ..self }
     }
 
     /// How far back a token may read, if the file of named shapes says.
     pub fn max_offset_age(&self) -> Option<Duration> {
-        self.named.as_ref()?.max_offset_age
+        self.named.as_ref()?.file.limits.max_offset_age
     }
 
     pub(crate) fn check_tables(&self, shape: &Shape) -> Result<(), Problem> {
@@ -120,7 +110,7 @@ impl Access {
         token: Token,
         parameters: &Parameters<'_>,
     ) -> Result<(Shape, Grant), Problem> {
-        let named = self.named.as_ref().and_then(|it| it.shapes.get(name)).ok_or_else(no_such_shape)?;
+        let named = self.named.as_ref().and_then(|it| it.file.shapes.get(name)).ok_or_else(no_such_shape)?;
         let shape = named.shape(&token.claims, parameters)?;
         let holder = Holder::of_token(&self.cipher, &shape, &token.user);
         let mut grant = self.grant(&token.user, holder, &shape, token.expiry).await?;

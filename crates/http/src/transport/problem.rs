@@ -56,6 +56,18 @@ impl Problem {
     }
 }
 
+impl std::fmt::Display for Problem {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Problem::Invalid(parameter, message) => write!(f, "400: {parameter}: {message}"),
+            Problem::Refetch(reason, _) => write!(f, "409: {reason}"),
+            Problem::RefetchWith(reason, _) => write!(f, "409: {}", reason.unwrap_or("subset_start")),
+            Problem::Unavailable(message) => write!(f, "503: {message}"),
+            Problem::Other(status, message) => write!(f, "{}: {message}", status.as_str()),
+        }
+    }
+}
+
 /// Older clients pass this body on to the application, and do so only if its type is JSON.
 fn must_refetch(reason: Option<&'static str>, handle: Option<String>) -> Response {
     if let Some(reason) = reason {

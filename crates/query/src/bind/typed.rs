@@ -7,6 +7,7 @@ use sv_model::{Column, Row, TypeKind};
 
 use super::collation::Derivation;
 use crate::Origin;
+use crate::examples::{NO_VALUE, UNGIVEN, example};
 use crate::parse::Checked;
 use crate::value::{Allowance, Ty, Value, cast};
 
@@ -102,10 +103,7 @@ impl Typed {
     pub fn with_value<T>(&self, then: impl FnOnce(Value<'_>) -> T) -> Checked<T> {
         let evaluator =
             Evaluator { row: &Row::default(), subscription: None, memo: None, allowance: &self.allowance() };
-        evaluator
-            .value(&self.expr)
-            .map(then)
-            .map_err(|error| format!("a constant in the filter has no value: {error}"))
+        evaluator.value(&self.expr).map(then).map_err(|error| format!("{NO_VALUE}: {error}"))
     }
 
     fn allowance(&self) -> Rc<Allowance> {
@@ -146,11 +144,13 @@ impl Typed {
         let from = self.ty.clone();
         if let (Ty::Unknown, Some(text)) = (&from, self.literal()) {
             match (self.origin, to.is_array()) {
+                _ if text == Some(UNGIVEN) => {}
                 (Origin::Claim, true) => return Err(format!("a claim must be a list to be used as {to}")),
                 (Origin::ClaimList, false) => return Err(format!("a claim that is a list cannot be {to}")),
                 _ => {}
             }
-            let value = text.map_or(Ok(Value::Null), |text| {
+            let example = (text == Some(UNGIVEN)).then(|| example(to));
+            let value = example.as_deref().or(text).map_or(Ok(Value::Null), |text| {
                 let shown: String = text.chars().take(100).collect();
                 Value::input(to, text, &self.allowance())
                     .map_err(|error| format!("'{shown}' is not a valid {to}: {error}"))

@@ -3,6 +3,8 @@
 //! The parser's own tokenizer serves many dialects, and differs from Postgres in escapes, in numbers and in where
 //! an operator ends. A spelling whose meaning depends on the server's version or encoding is refused.
 
+use std::ops::Range;
+
 use num_bigint::BigUint;
 use sqlparser::tokenizer::Token;
 
@@ -20,6 +22,18 @@ pub fn tokens(text: &str) -> Checked<Vec<Token>> {
         tokens.push(token);
     }
     Ok(tokens)
+}
+
+/// The tokens, each with its place in the text. That of a string may include blanks and comments after it.
+pub fn placed_tokens(text: &str) -> Checked<Vec<(Range<usize>, Token)>> {
+    let (mut lexer, mut tokens) = (Lexer { rest: text }, Vec::new());
+    let syntax_error = |problem| format!("syntax error: {problem}");
+    loop {
+        lexer.skip_blanks().map_err(syntax_error)?;
+        let start = text.len() - lexer.rest.len();
+        let Some(token) = lexer.token().map_err(syntax_error)? else { return Ok(tokens) };
+        tokens.push((start..text.len() - lexer.rest.len(), token));
+    }
 }
 
 struct Lexer<'a> {

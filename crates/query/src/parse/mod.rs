@@ -6,6 +6,7 @@
 
 mod expression;
 mod functions;
+mod lexemes;
 mod lexer;
 mod order_by;
 mod refusals;
@@ -16,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::ops::Range;
 
+pub use lexemes::Lexeme;
 pub use order_by::{SortItem, order_by};
 use sqlparser::ast::{self, ArrayElemTypeDef, DataType, Ident};
 use sqlparser::dialect::PostgreSqlDialect;
@@ -154,6 +156,9 @@ impl<'a> Converter<'a> {
             number.ok_or_else(|| format!("write parameters as $1, $2 and so on, not {placeholder}"))?;
         self.param_bytes += self.params.get(&number).map_or(0, String::len);
         let problem = match self.params.get(&number) {
+            None if let Some(origin) = self.origins.get(&number) => {
+                return Ok(Node::Param(crate::examples::UNGIVEN.into(), *origin));
+            }
             None => format!("the filter uses ${number}: give params[{number}]"),
             Some(value) if value.contains('\0') => format!("params[{number}] must not contain a zero byte"),
             Some(_) if self.param_bytes > MAX_BYTES => {

@@ -1,0 +1,78 @@
+//! Reads the TOML file of named shapes. Each mistake is reported with its line.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::Deserialize;
+use toml::de::{DeTable, DeValue};
+
+use super::error::AccessError;
+use super::named::{Definition, NamedShape};
+use super::quota::Limits;
+use super::subqueries::{Subqueries, Subquery};
+
+/// A misspelt key is an error, since a `where` that was ignored would open the whole table.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Contents {
+    #[serde(default)]
+    limits: Limits,
+    #[serde(default)]
+    subqueries: BTreeMap<String, Subquery>,
+    shapes: BTreeMap<String, Definition>,
+}
+
+/// A file that has passed every check which needs no database.
+pub struct ShapesFile {
+    pub(crate) limits: Limits,
+    pub shapes: BTreeMap<String, Arc<NamedShape>>,
+    /// The line of each key, by its path.
+    lines: BTreeMap<Vec<String>, usize>,
+}
+
+impl ShapesFile {
+    pub fn parse(text: &str) -> Result<ShapesFile, AccessError> {
+        let malformed = |error: toml::de::Error| AccessError(error.to_string());
+        let Contents { limits, subqueries, shapes } = toml::from_str(text).map_err(malformed)?;
+        let mut file = ShapesFile { limits, shapes: BTreeMap::new(), lines: BTreeMap::new() };
+        let line_ends = Vec::from_iter(text.match_indices('\n').map(|(at, _)| at));
+        file.note_lines(&[], DeTable::parse(text).map_err(malformed)?.get_ref(), &line_ends);
+        let subqueries = Subqueries(subqueries);
+        for name in subqueries.0.keys() {
+            subqueries
+                .check(name)
+                .map_err(|error| AccessError(file.at(["subqueries", name, "sql"], &error)))?;
+        }
+        for (name, definition) in shapes {
+            let shape = NamedShape::new(definition, &subqueries)
+                .map_err(|error| AccessError(file.about(&name, error.parameter, &error.message)))?;
+            file.shapes.insert(name, Arc::new(shape));
+        }
+        Ok(file)
+    }
+
+    pub fn get(&self, name: &str) -> Result<&NamedShape, AccessError> {
+        Ok(self.shapes.get(name).ok_or_else(|| AccessError(format!("{name}: no shape has that name")))?)
+    }
+
+    /// Puts the shape's name, and the line of one of its keys, before a message.
+    pub fn about(&self, shape: &str, key: &str, message: &str) -> String {
+        self.at(["shapes", shape, key], message)
+    }
+
+    fn at(&self, path: [&str; 3], message: &str) -> String {
+        let path = path.map(String::from);
+        let line = self.lines.get(&path[..]).or(self.lines.get(&path[..2])).unwrap_or(&1);
+        format!("line {line}: {}: {message}", path[1])
+    }
+
+    fn note_lines(&mut self, parent: &[String], table: &DeTable, line_ends: &[usize]) {
+        for (key, value) in table {
+            let path = [parent, &[key.get_ref().to_string()]].concat();
+            if let DeValue::Table(table) = value.get_ref() {
+                self.note_lines(&path, table, line_ends);
+            }
+            self.lines.insert(path, 1 + line_ends.partition_point(|end| *end < key.span().start));
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! The operator's tools for named shapes. None of the commands changes the database, or needs a running node.
+
+pub mod arguments;
+mod check;
+pub mod schema;
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use sv_http::ShapesFile;
+
+use self::arguments::{CheckArguments, ExplainArguments, ShapesCommand};
+use self::check::{Finding, Rules, Verdict};
+use self::schema::Schema;
+
+pub fn read(path: &Path) -> Result<ShapesFile> {
+    let read = || anyhow::Ok(ShapesFile::parse(&std::fs::read_to_string(path)?)?);
+    read().with_context(|| format!("cannot read the shapes in {}", path.display()))
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(command: &ShapesCommand) -> Result<()> {
+    match command {
+        ShapesCommand::Check(arguments) => print_check(arguments).await,
+    }
+}
+
+async fn print_check(arguments: &CheckArguments) -> Result<()> {
+    let CheckArguments { tables, text_order, source, max_window_rows, .. } = arguments;
+    let path = arguments.file.as_ref().or(arguments.shapes.as_ref()).expect("clap requires one");
+    let file = read(path)?;
+    let rules = Rules {
+        tables: tables.allowed_tables()?,
+        scans: tables.scan_policy()?,
+        max_window_rows: *max_window_rows,
+    };
+    let mut schema = Schema::open(&source.config()?, text_order.policy()).await?;
+    let findings = check::check(&file, &rules, &mut schema).await?;
+    for Finding { verdict, message, .. } in &findings {
+        let severity = if *verdict == Verdict::Refused { "error" } else { "warning" };
+        println!("{severity}: {}, {message}", path.display());
+    }
+    let (failed, all) =
+        (findings.iter().filter(|it| it.verdict == Verdict::Refused).count(), file.shapes.len());
+    ensure!(failed == 0, "{failed} of {all} shapes failed the check");
+    println!("{all} of {all} shapes can be served.");
+    Ok(())
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn explain(arguments: &ExplainArguments) -> Result<()> {
+    let shape = arguments.shape()?;
+    let mut schema = Schema::open(&arguments.source.config()?, arguments.text_order.policy()).await?;
+    let (plan, params) = schema.plan(&shape).await?;
+    print!("{}", plan.explain(&params));
+    Ok(())
+}
