@@ -7,6 +7,7 @@ pub mod control;
 pub mod histogram;
 pub mod meter;
 pub mod model;
+pub mod people;
 pub mod postgres;
 pub mod report;
 pub mod run;

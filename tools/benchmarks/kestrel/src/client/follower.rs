@@ -66,7 +66,17 @@ impl Shared {
         })
     }
 
-    fn now(&self) -> i64 {
+    pub fn number_client(&self) -> u32 {
+        self.next_client.replace(self.next_client.get() + 1)
+    }
+
+    /// The sockets are polled before a task that yields goes on, so one client connects for each poll.
+    pub async fn take_turn(&self) {
+        let _turn = self.turn.lock().await;
+        tokio::task::yield_now().await;
+    }
+
+    pub fn now(&self) -> i64 {
         now() + self.clock_offset
     }
 
@@ -82,7 +92,7 @@ impl Shared {
         number.is_multiple_of(screens::ONE_IN).then(|| Box::new(Screen::new(user, keeps_rows)))
     }
 
-    fn complain(&self, count: Count, mut complaint: String) {
+    pub fn complain(&self, count: Count, mut complaint: String) {
         self.count(count);
         complaint.truncate(complaint.floor_char_boundary(160));
         let complaints = &mut self.progress.borrow_mut().complaints;
@@ -142,7 +152,7 @@ impl Follower {
         let (long_polls, keeps_rows) = (habit != Habit::Stalls && random.chance(0.1), random.chance(0.01));
         Follower {
             shared: shared.clone(),
-            number: shared.next_client.replace(shared.next_client.get() + 1),
+            number: shared.number_client(),
             subscription,
             habit,
             long_polls,
@@ -199,9 +209,7 @@ impl Follower {
     async fn connect(&mut self, receive_buffer: Option<u32>) -> Result<Connection> {
         let (began, node) = (now(), self.shared.assignment.nodes[self.node]);
         if self.lost_node().is_some() {
-            // The sockets are polled before a task that yields goes on, so one client connects for each poll.
-            let _turn = self.shared.turn.lock().await;
-            tokio::task::yield_now().await;
+            self.shared.take_turn().await;
         }
         self.own.add(began, now());
         let source = 1 + self.shared.random.borrow_mut().below(64) as u8;

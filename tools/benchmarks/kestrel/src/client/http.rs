@@ -5,14 +5,19 @@ use std::future::poll_fn;
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::AsRawFd;
+use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
 use nix::sys::time::TimeValLike;
+use socket2::{SockFilter, SockRef};
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::{TcpSocket, TcpStream};
+use tokio_rustls::TlsConnector;
+
+use super::tls::{ClientConfig, SERVER_NAME, Tls};
 
 /// How long a response may be silent before the client gives up, as in the real client.
 const SILENCE: Duration = Duration::from_secs(45);
@@ -40,6 +45,7 @@ pub enum Piece<'a> {
 
 pub struct Connection {
     stream: TcpStream,
+    tls: Option<Box<Tls>>,
 }
 
 impl Connection {
@@ -54,7 +60,36 @@ impl Connection {
         let stream = tokio::time::timeout(CONNECT_TIMEOUT, socket.connect(node)).await??;
         stream.set_nodelay(true)?;
         setsockopt(&stream, sockopt::ReceiveTimestamp, &true)?;
-        Ok(Connection { stream })
+        Ok(Connection { stream, tls: None })
+    }
+
+    pub async fn secure(self, config: &Arc<ClientConfig>) -> Result<Connection> {
+        let connecting = TlsConnector::from(config.clone()).connect(SERVER_NAME.try_into()?, self.stream);
+        let (stream, session) = connecting.await?.into_inner();
+        Ok(Connection { stream, tls: Some(Box::new(Tls(session))) })
+    }
+
+    /// Drops every packet that arrives from now on, so that the kernel acknowledges none, as if a laptop had been shut.
+    pub fn fall_silent(&self) -> io::Result<()> {
+        const RETURN: u16 = 0x06;
+        SockRef::from(&self.stream).attach_filter(&[SockFilter::new(RETURN, 0, 0, 0)])
+    }
+
+    /// Makes a request, and reads all of its response.
+    pub async fn exchange(&mut self, target: &str, headers: &str) -> Result<(Head, Vec<u8>)> {
+        let (mut response, mut head, mut body) =
+            (self.request(target, headers).await?, Head::default(), Vec::new());
+        while !response.is_complete() {
+            let take = |piece: Piece| {
+                match piece {
+                    Piece::Head(whole) => head = whole,
+                    Piece::Body(bytes) => body.extend(bytes),
+                }
+                Ok(())
+            };
+            self.read(&mut response, take).await?;
+        }
+        Ok((head, body))
     }
 
     pub async fn get(&mut self, target: &str, gzip: bool) -> Result<Response> {
@@ -85,7 +120,8 @@ impl Connection {
     }
 
     pub async fn write(&mut self, bytes: &[u8]) -> Result<()> {
-        Ok(self.stream.write_all(bytes).await?)
+        let records = self.tls.as_mut().map(|tls| tls.encrypt(bytes)).transpose()?;
+        Ok(self.stream.write_all(records.as_deref().unwrap_or(bytes)).await?)
     }
 
     /// Waits for more of the response, and passes its head or body bytes to `take`.
@@ -108,7 +144,11 @@ impl Connection {
                 loop {
                     ready!(self.stream.poll_read_ready(context))?;
                     let Some((length, arrived)) = self.try_receive(buffer)? else { continue };
-                    let fed = response.feed(&buffer[..length], &mut |piece| take(piece, arrived));
+                    let mut feed = |bytes: &[u8]| response.feed(bytes, &mut |piece| take(piece, arrived));
+                    let fed = match &mut self.tls {
+                        Some(tls) => tls.decrypt(&buffer[..length], feed),
+                        None => feed(&buffer[..length]),
+                    };
                     return Poll::Ready(fed.map(|()| length));
                 }
             })

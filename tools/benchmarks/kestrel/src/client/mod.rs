@@ -1,7 +1,7 @@
 //! Light clients that speak Electric's protocol over real sockets, and the process that holds them.
 
 mod follower;
-mod gunzip;
+pub(crate) mod gunzip;
 pub mod http;
 pub mod ledger;
 mod memo;
@@ -10,7 +10,8 @@ pub mod real;
 pub mod records;
 pub mod screen;
 pub mod timings;
-mod websocket;
+pub mod tls;
+pub(crate) mod websocket;
 pub mod worker;
 
-pub use follower::{idle_connection, shared_preference};
+pub use follower::{Shared, idle_connection, shared_preference};

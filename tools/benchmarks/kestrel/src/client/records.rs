@@ -11,6 +11,8 @@ use crate::histogram::Histogram;
 use crate::model::oracle::{Claim, Owed};
 use crate::model::screens::Companion;
 use crate::model::subscribers::{Habit, Kind, Subscription};
+use crate::people::crowd::Setting;
+use crate::people::oracle::Account;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Assignment {
@@ -26,6 +28,8 @@ pub struct Assignment {
     pub columns: Option<String>,
     /// Whether the mix has `channels`.
     pub channels: bool,
+    /// It is set in the `screens` mix. Each client's subscription is then the named shape that its queries narrow.
+    pub screens: Option<Setting>,
     pub clients: Vec<(Subscription, Habit)>,
     pub unread: Vec<Subscription>,
     pub churn_per_second: f64,
@@ -63,7 +67,13 @@ pub enum Count {
     /// The clients that have had four shapes on a channel, and the checkpoints that they have taken.
     Screens,
     Checkpoints,
+    /// The queries that people have opened, and how many of those they no longer wait for.
+    Opened,
+    Settled,
+    /// Queries that a channel left to HTTP.
+    Fetched,
     Left,
+    FellSilent,
     Resumed,
     Arrived,
     ArrivedOnUnread,
@@ -102,6 +112,11 @@ impl Progress {
         self.counts[count as usize]
     }
 
+    /// The queries that are waiting for their first rows.
+    pub fn opening(&self) -> u64 {
+        self.get(Count::Opened) - self.get(Count::Settled)
+    }
+
     pub fn merged(parts: &[Progress]) -> Progress {
         let mut whole = Progress::default();
         for part in parts {
@@ -127,6 +142,10 @@ pub enum Cause {
     /// It had chosen to leave, so the changes that it missed are not timed.
     Resume,
     Refetch,
+    /// A person opened one more query.
+    Open {
+        is_unread: bool,
+    },
     /// It lost its connection to this node.
     CutOff {
         node: u16,
@@ -163,6 +182,7 @@ pub struct Outcome {
     pub samples: Vec<Claim>,
     /// The claims and samples of the shapes that share a channel with the tasks.
     pub companions: Vec<Claim<Companion>>,
+    pub accounts: Vec<Account>,
     pub waits: Vec<Wait>,
     pub owed: Vec<Owed>,
     pub refetched_at: Vec<i64>,

@@ -57,6 +57,8 @@ pub struct Committed {
     /// When the bare reader had it, if a backfill was holding that reader up.
     pub bare_read_at: Option<i64>,
     pub class: Class,
+    /// Whether it takes a user out of a team, or a project away from one.
+    pub revokes: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -141,6 +143,8 @@ pub struct Timings {
     /// Those that took over [`LATE`], by second and the serve node that sent them.
     pub late: BTreeMap<(i64, u16), Histogram>,
     pub behind_bare_reader: Histogram,
+    /// Those that take access away, whatever their class.
+    pub revocations: Times,
     /// The clients that waited [`LONG_WAIT`] for a delivery, each with the last second in which that was committed.
     pub kept_waiting: BTreeMap<u32, i64>,
 }
@@ -174,6 +178,9 @@ impl Timings {
         if received_at - commit.bare_read_at.unwrap_or(commit.at) >= LONG_WAIT {
             self.kept_waiting.insert(receipt.client, second);
         }
+        if commit.revokes {
+            self.revocations.record(took, own);
+        }
         let times = match (commit.class, commit.bare_read_at) {
             (Class::Storm, _) => return self.storms.at(receipt.position).record(took, own),
             (_, Some(read_at)) => {
@@ -202,6 +209,7 @@ impl Timings {
         self.beside_backfill.merge(&other.beside_backfill);
         self.storms.merge(&other.storms);
         self.handed_over.merge(&other.handed_over);
+        self.revocations.merge(&other.revocations);
         self.kinds.merge(&other.kinds);
         self.in_source.merge(&other.in_source);
         self.in_engine.merge(&other.in_engine);

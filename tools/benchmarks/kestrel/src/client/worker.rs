@@ -13,6 +13,7 @@ use super::records::{Assignment, Count, Outcome, Request};
 use super::timings::Timings;
 use crate::control::{Part, Peer};
 use crate::model::subscribers::{Habit, Subscription};
+use crate::people::crowd::{Crowd, People};
 
 pub const MOST_SOCKETS: usize = 15_000;
 /// The share of new clients that ask for data which nobody has read.
@@ -55,24 +56,37 @@ pub async fn run(coordinator: &str) -> Result<()> {
     let mut peer = Peer::join(coordinator, Part::Worker).await?;
     let assignment: Assignment = peer.receive().await?;
     let shared = Shared::new(assignment, peer.clock_offset);
-    LocalSet::new().run_until(obey(peer, shared)).await
+    let tasks = LocalSet::new();
+    if let Some(setting) = &shared.assignment.screens {
+        let gather = People::gather(Crowd::new(shared.clone(), setting)?);
+        return tasks.run_until(obey(peer, &shared, gather, People::churn, People::finish)).await;
+    }
+    let churn = |clients, ended| churn(shared.clone(), clients, ended);
+    tasks.run_until(obey(peer, &shared, gather(shared.clone()), churn, finish)).await
 }
 
 /// Answers the coordinator's requests. Each phase of the run is a task that owns the clients, and returns them
 /// for the next phase.
-async fn obey(mut peer: Peer, shared: Rc<Shared>) -> Result<()> {
-    let mut phase = spawn_local(gather(shared.clone()));
+async fn obey<All: 'static, Churn: Future<Output = All> + 'static>(
+    mut peer: Peer,
+    shared: &Shared,
+    gather: impl Future<Output = All> + 'static,
+    churn: impl Fn(All, oneshot::Receiver<()>) -> Churn,
+    finish: impl AsyncFn(All),
+) -> Result<()> {
+    let mut phase = spawn_local(gather);
     let mut end_churn = None;
     loop {
         match peer.receive().await? {
             Request::Progress => {}
             Request::Begin => {
                 let (end, ended) = oneshot::channel::<()>();
-                (phase, end_churn) = (spawn_local(churn(shared.clone(), phase.await?, ended)), Some(end));
+                (phase, end_churn) = (spawn_local(churn(phase.await?, ended)), Some(end));
             }
             Request::End => drop(end_churn.take()),
             Request::Finish => {
-                peer.send(&finish(&shared, (&mut phase).await?).await).await?;
+                finish((&mut phase).await?).await;
+                peer.send(&outcome(shared)).await?;
                 continue;
             }
             Request::Clock => {
@@ -165,11 +179,14 @@ async fn stall(shared: Rc<Shared>, mut follower: Follower) {
     }
 }
 
-async fn finish(shared: &Shared, clients: Clients) -> Outcome {
+async fn finish(clients: Clients) {
     for running in clients.ordinary.into_iter().chain(clients.sleepy) {
         running.stop().await.claim(true);
     }
     clients.away.iter().for_each(|(_, follower)| follower.claim(false));
+}
+
+fn outcome(shared: &Shared) -> Outcome {
     let mut positions: Vec<_> = shared.receipts.borrow().iter().map(|receipt| receipt.position).collect();
     positions.sort_unstable();
     let positions = positions.chunk_by(u64::eq).map(|same| (same[0], same.len() as u32)).collect();

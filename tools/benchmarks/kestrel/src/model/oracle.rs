@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::filters::Filter;
 use super::state::{By, Change, Commit, Index, Link, State};
 use super::subscribers::{Kind, Subscription};
-use super::task::{Cells, Digest, Operation, Task};
+use super::task::{Cells, Digest, Task, change_between};
 use super::traffic::Storm;
 use super::windows::Windows;
 use super::world::{GIANT_TEAM, World};
@@ -90,24 +90,31 @@ pub struct Verdict {
     pub never_delivered: Vec<(u64, usize)>,
 }
 
-/// Checks every claim. `commits` is the whole log since the start, in order. Threads share the subscriptions,
-/// and each replays the log.
+/// Checks every claim. `commits` is the whole log since the start, in order.
 pub fn judge(world: &World, commits: &[Commit], claims: &[Claim], owed: &[Owed]) -> Verdict {
-    let index = Index::new(world);
-    let most_threads = (REPLAYED_AT_ONCE / commits.len().max(1)).clamp(1, 16);
-    let threads =
-        std::thread::available_parallelism().map_or(1, |cores| cores.get().min(most_threads)) as u64;
-    let hasher = foldhash::fast::FixedState::default();
-    let judge_share = |share| {
-        let is_mine = |subscription| hasher.hash_one(subscription) % threads == share;
-        let mut replay = Replay::new(State::new(world, &index));
+    in_shares(world, commits, |start, is_mine| {
+        let mut replay = Replay::new(start);
         for (index, owed) in owed.iter().enumerate().filter(|(_, owed)| is_mine(owed.subscription)) {
             replay.watch(owed.subscription);
             replay.owed.push((index, *owed));
         }
         replay.owed.sort_unstable_by_key(|(_, owed)| std::cmp::Reverse(owed.after));
         replay.judge(commits, claims.iter().filter(|claim| is_mine(claim.subscription)).collect())
-    };
+    })
+}
+
+/// Divides the subscriptions among threads, each of which is to replay the log from the state that it is given.
+pub fn in_shares(
+    world: &World,
+    commits: &[Commit],
+    judge: impl Fn(State, &dyn Fn(Subscription) -> bool) -> Verdict + Sync,
+) -> Verdict {
+    let index = Index::new(world);
+    let most_threads = (REPLAYED_AT_ONCE / commits.len().max(1)).clamp(1, 16);
+    let threads =
+        std::thread::available_parallelism().map_or(1, |cores| cores.get().min(most_threads)) as u64;
+    let hasher = foldhash::fast::FixedState::default();
+    let judge_share = |share| judge(State::new(world, &index), &|it| hasher.hash_one(it) % threads == share);
     let mut verdict = Verdict::default();
     std::thread::scope(|scope| {
         let shares: Vec<_> = (0..threads).map(|share| scope.spawn(move || judge_share(share))).collect();
@@ -238,6 +245,15 @@ impl<'a> Replay<'a> {
     }
 
     pub fn commit(&mut self, commit: &Commit) {
+        self.commit_observed(commit, |_, _| {});
+    }
+
+    /// Shows `observe` each row that changes in a subscription, as that had it before and has it after.
+    pub fn commit_observed(
+        &mut self,
+        commit: &Commit,
+        mut observe: impl FnMut(Subscription, [Option<Task>; 2]),
+    ) {
         while let Some((index, owed)) = self.owed.pop_if(|(_, owed)| owed.after < commit.position) {
             self.streams.entry(owed.subscription).or_default().waiting.push((index, owed.until));
         }
@@ -264,14 +280,7 @@ impl<'a> Replay<'a> {
 
         let mut reached = 0;
         let mut record = |subscription, before: Option<Cells>, after: Option<Cells>| {
-            let (operation, cells) = match (before, after) {
-                (None, Some(after)) => (Operation::Insert, after),
-                (Some(before), None) => (Operation::Delete, before.key_only()),
-                (Some(before), Some(after)) if before != after => {
-                    (Operation::Update, after.changed_from(&before))
-                }
-                _ => return,
-            };
+            let Some((operation, cells)) = change_between(before, after) else { return };
             let stream = self.streams.get_mut(&subscription).expect("the subscription is watched");
             stream.changes.add(cells.change_hash(operation, commit.position));
             if stream.last_change != commit.position {
@@ -286,10 +295,14 @@ impl<'a> Replay<'a> {
             for (subscription, was) in subscriptions.into_iter().zip(&mut was) {
                 let is = admitted(&self.state, new, subscription);
                 record(subscription, before.filter(|_| was), after.filter(|_| is));
+                if old.filter(|_| was) != new.filter(|_| is) {
+                    observe(subscription, [old.filter(|_| was), new.filter(|_| is)]);
+                }
             }
         }
         for (window, ids) in windows {
             for (old, new) in self.windows.advance(&self.state, window, ids) {
+                observe(Subscription::Window(window), [old, new]);
                 record(
                     Subscription::Window(window),
                     old.map(|task| task.cells()),

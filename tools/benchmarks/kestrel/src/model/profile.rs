@@ -27,6 +27,8 @@ pub struct Mix {
     pub maintenance: bool,
     /// A tenth of the clients that see their teams' tasks hold three more shapes, all on one channel.
     pub channels: bool,
+    /// Every client is a person with a dozen queries on a channel. See [`crate::people`].
+    pub screens: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -97,6 +99,21 @@ impl Profile {
         }
     }
 
+    /// The `screens` mix has budgets of its own.
+    pub fn with(self, mix: Mix) -> Profile {
+        let (engine_cores, engine_gib) = match (mix.screens, self.size) {
+            (true, Size::Fleet) => (Some(96.0), Some(192.0)),
+            (true, Size::Machine) => (Some(13.0), Some(24.0)),
+            _ => (self.engine_cores, self.engine_gib),
+        };
+        Profile { mix, engine_cores, engine_gib, ..self }
+    }
+
+    /// The users who see their teams' tasks. With those of the other subscriptions, `screens` has 1.2 million.
+    pub fn viewers(&self) -> u32 {
+        self.subscribed(if self.mix.screens { 913_000 } else { 195_000 })
+    }
+
     /// Scales a number of subscriptions from the `fleet` profile down to this one.
     pub fn subscribed(&self, in_fleet: u32) -> u32 {
         (u64::from(in_fleet) * u64::from(self.subscriptions)).div_ceil(400_000) as u32
@@ -121,7 +138,7 @@ impl Profile {
 
     pub fn raised_engine_cores(&self) -> Option<f64> {
         let raised = if self.mix == Mix::default() { 3.5 } else { 5.0 };
-        if self.size == Size::Machine { Some(raised) } else { self.engine_cores }
+        if self.size == Size::Machine && !self.mix.screens { Some(raised) } else { self.engine_cores }
     }
 
     pub fn deliveries_per_second(&self) -> f64 {
@@ -136,6 +153,6 @@ impl Profile {
 
     /// How many clients leave each second, and how many arrive.
     pub fn churn_per_second(&self) -> f64 {
-        f64::from(self.clients) * 800.0 / 1_500_000.0
+        f64::from(self.clients) * if self.mix.screens { 5_000.0 } else { 800.0 } / 1_500_000.0
     }
 }

@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
-use super::filters::Filter;
+use super::filters::{Filter, ROWS};
 use super::profile::Profile;
 use super::random::Random;
 use super::task::Task;
@@ -45,6 +45,12 @@ pub enum Kind {
     DueWindow,
     /// `Visible`, on a channel with three more shapes.
     Channel,
+    /// All of a person's queries in the `screens` mix, and then each kind of those.
+    Screen,
+    List,
+    Related,
+    Count,
+    Plain,
     /// One that only the sweep has.
     Other,
 }
@@ -97,10 +103,18 @@ impl Subscription {
         (clause, numbers.iter().map(u32::to_string).collect())
     }
 
+    /// The where clause, with its parameters in their places.
+    pub fn bound_clause(self) -> String {
+        let (clause, parameters) = self.query();
+        (1..).zip(parameters).fold(clause, |clause, (number, value)| {
+            clause.replace(&format!("${number}"), &format!("'{value}'"))
+        })
+    }
+
     /// A window's `order_by` and `limit`.
     pub fn window(self) -> Option<(&'static str, usize)> {
         let Subscription::Window(window) = self else { return None };
-        Some((window.order_by(), LIMIT))
+        Some((window.order.text(), LIMIT))
     }
 
     /// Whether two subscriptions differ only in their parameters.
@@ -142,9 +156,16 @@ impl Subscribers {
         let all = 0..subscriptions.len() as u32;
         let popular = |random: &mut Random| subscriptions[random.popular(&all, 0.5) as usize];
 
-        let one_percent = profile.clients.div_ceil(100) as usize;
+        let mut added = if profile.mix.filters { filtered(profile, world) } else { Vec::new() };
+        // Every screen has its user's newest tasks already.
+        let is_added =
+            |window: &Window| profile.mix.windows && !(profile.mix.screens && window.order == Order::Newest);
+        added.extend(Window::all(profile, world).filter(is_added).map(Subscription::Window));
+        // The people of `screens` have habits of their own, and include the clients that the rough mix adds.
+        let one_percent = if profile.mix.screens { 0 } else { profile.clients.div_ceil(100) as usize };
+        let others = if profile.mix.screens { added.len() } else { one_percent };
         let mut clients: Vec<_> = subscriptions.iter().map(|one| (*one, Habit::Ordinary)).collect();
-        while clients.len() + one_percent < profile.clients as usize {
+        while clients.len() + others < profile.clients as usize {
             clients.push((popular(&mut random), Habit::Ordinary));
         }
         let (mut readers, mut readers_of_team) = (HashMap::default(), HashMap::default());
@@ -161,21 +182,21 @@ impl Subscribers {
                 if index % 4 == 0 { busiest[index / 4 % busiest.len()] } else { popular(&mut random) };
             clients.extend([(stalls, Habit::Stalls), (popular(&mut random), Habit::Sleeps)]);
         }
-        if profile.mix.filters {
-            let filtered = filtered(profile, world);
-            clients.extend(filtered.iter().map(|one| (*one, Habit::Ordinary)));
-            subscriptions.extend(filtered);
-        }
-        for window in Window::all(profile, world).filter(|_| profile.mix.windows).map(Subscription::Window) {
-            clients.push((window, Habit::Ordinary));
-            subscriptions.push(window);
-        }
+        clients.extend(added.iter().map(|one| (*one, Habit::Ordinary)));
+        subscriptions.extend(&added);
         (1..clients.len()).for_each(|index| clients.swap(index, random.below(index + 1)));
 
         let outside_giant_team = |user: &u32| !world.teams_of_user.get(*user).contains(&GIANT_TEAM);
         // Users with neighbouring ids share teams, and so data. Only every twentieth is taken.
         let cold = spread(users.cold.clone(), (users.cold.len() as u32).div_ceil(20));
-        let unread = cold.filter(outside_giant_team).map(Subscription::Visible).collect();
+        let unread = if profile.mix.screens {
+            // A person's own teams have been read, so they look at a customer's tasks instead.
+            let customers =
+                (0..world.active_task_count() / ROWS).map(|it| Subscription::Filtered(Filter::Customer(it)));
+            customers.filter(|customer| added.binary_search(customer).is_err()).collect()
+        } else {
+            cold.filter(outside_giant_team).map(Subscription::Visible).collect()
+        };
         Subscribers { subscriptions, clients, unread, readers, readers_of_team }
     }
 

@@ -18,6 +18,7 @@ pub const COLUMNS: [&str; 12] = [
 pub const UPDATED_AT: usize = 7;
 pub const DETAILS: usize = 8;
 pub const ATTRIBUTES: usize = 11;
+pub const STATUSES: [&str; 4] = ["open", "in_progress", "in_review", "done"];
 
 /// A row of `tasks`. Its title, status and priority are computed from `updated_at`, so that millions of writes
 /// take little memory.
@@ -39,11 +40,17 @@ pub fn content(updated_at: i64) -> (String, &'static str, i16) {
         ["billing", "search", "mobile", "nightly", "onboarding", "legacy", "export", "admin"];
     const THINGS: [&str; 8] =
         ["report", "page", "pipeline", "dashboard", "contract", "job", "flow", "schema"];
-    const STATUSES: [&str; 4] = ["open", "in_progress", "in_review", "done"];
     let bits = mix(updated_at as u64) as usize;
     let (verb, kind, thing) = (VERBS[bits & 7], KINDS[(bits >> 3) & 7], THINGS[(bits >> 6) & 7]);
     let title = format!("{verb} the {kind} {thing} {:06x}", (bits >> 32) & 0xff_ffff);
-    (title, STATUSES[(bits >> 9) & 3], ((bits >> 11) & 3) as i16)
+    let (status, priority) = status_and_priority(updated_at);
+    (title, STATUSES[usize::from(status)], priority.into())
+}
+
+/// The status is an index of [`STATUSES`].
+pub fn status_and_priority(updated_at: i64) -> (u8, u8) {
+    let bits = mix(updated_at as u64);
+    ((bits >> 9) as u8 & 3, (bits >> 11) as u8 & 3)
 }
 
 impl Task {
@@ -144,6 +151,18 @@ impl Cells {
     /// The same change at another position hashes differently.
     pub fn change_hash(&self, operation: Operation, position: u64) -> u64 {
         mix(self.row_hash() ^ mix(position * 4 + operation as u64))
+    }
+}
+
+/// The message that takes a client from one version of a row to another.
+pub fn change_between(before: Option<Cells>, after: Option<Cells>) -> Option<(Operation, Cells)> {
+    match (before, after) {
+        (None, Some(after)) => Some((Operation::Insert, after)),
+        (Some(before), None) => Some((Operation::Delete, before.key_only())),
+        (Some(before), Some(after)) if before != after => {
+            Some((Operation::Update, after.changed_from(&before)))
+        }
+        _ => None,
     }
 }
 

@@ -27,6 +27,23 @@ pub struct Window {
     pub user: u32,
 }
 
+impl Order {
+    pub fn text(self) -> &'static str {
+        match self {
+            Order::Newest => "updated_at DESC",
+            Order::DueFirst => "due_at",
+        }
+    }
+
+    /// The primary key breaks ties. They are common, since a transaction gives all its tasks the same time.
+    pub fn rank(self, task: &Task) -> (i64, u32) {
+        match self {
+            Order::Newest => (-task.updated_at, task.id),
+            Order::DueFirst => (task.details.expect("the part has due dates").due.into(), task.id),
+        }
+    }
+}
+
 impl Window {
     pub fn all(profile: &Profile, world: &World) -> impl Iterator<Item = Window> {
         let among = |users: &std::ops::Range<u32>, count, order| {
@@ -39,23 +56,8 @@ impl Window {
         ))
     }
 
-    pub fn order_by(self) -> &'static str {
-        match self.order {
-            Order::Newest => "updated_at DESC",
-            Order::DueFirst => "due_at",
-        }
-    }
-
-    /// The primary key breaks ties. They are common, since a transaction gives all its tasks the same time.
-    fn rank(self, task: &Task) -> (i64, u32) {
-        match self.order {
-            Order::Newest => (-task.updated_at, task.id),
-            Order::DueFirst => (task.details.expect("the part has due dates").due.into(), task.id),
-        }
-    }
-
     fn first(self, mut tasks: Vec<Task>) -> Vec<Task> {
-        tasks.sort_unstable_by_key(|task| self.rank(task));
+        tasks.sort_unstable_by_key(|task| self.order.rank(task));
         tasks.truncate(LIMIT);
         tasks.shrink_to_fit();
         tasks
@@ -161,9 +163,10 @@ impl Windows {
 fn patched(state: &State, window: Window, old: &[Task], mut ids: Vec<u32>) -> Option<Vec<Task>> {
     ids.sort_unstable();
     ids.dedup();
-    let last = old.get(LIMIT - 1).map(|task| window.rank(task));
+    let last = old.get(LIMIT - 1).map(|task| window.order.rank(task));
     let changed = ids.iter().filter_map(|id| state.task(*id)).filter(|task| {
-        last.is_none_or(|last| window.rank(task) <= last) && state.admits(Subscription::Window(window), task)
+        last.is_none_or(|last| window.order.rank(task) <= last)
+            && state.admits(Subscription::Window(window), task)
     });
     let unchanged = old.iter().copied().filter(|task| ids.binary_search(&task.id).is_err());
     let rows = window.first(unchanged.chain(changed).collect());

@@ -104,7 +104,7 @@ impl World {
         world.users.movers = next_users(RESERVED);
         world.users.organisation = next_users(pool);
         world.users.large_team = next_users(pool);
-        world.users.viewers = next_users(profile.subscribed(195_000));
+        world.users.viewers = next_users(profile.viewers());
         world.users.cold = next_users(0);
         let subscribed_labels = profile.subscribed(5_000);
         world.labels = ((profile.rows / 1_000) as u32).max(subscribed_labels);

@@ -21,10 +21,10 @@ use sv_testbed::{Postgres, PostgresOptions, Scratch, free_port};
 use self::kept::Kept;
 use self::writer::Writer;
 use crate::model::maintenance::original_columns;
-use crate::model::subscribers::Subscription;
 use crate::model::task::{Cells, Digest};
 use crate::model::traffic::WARM_UP;
 use crate::model::world::World;
+use crate::people::query::Query;
 use crate::run::Load;
 use crate::source::{History, SourceRead};
 
@@ -217,7 +217,7 @@ impl Database {
     }
 
     /// Postgres's own answers to some subscriptions' queries. The writes must have ended.
-    pub async fn answers(&self, world: &World, subscriptions: &[Subscription]) -> Result<Vec<Digest>> {
+    pub async fn answers(&self, world: &World, queries: &[Query]) -> Result<Vec<Digest>> {
         let client = self.server.connect().await?;
         // The large teams skew the statistics, and the planner would scan all the tasks for each user.
         client
@@ -225,15 +225,7 @@ impl Database {
             .await?;
         client.batch_execute("SET jit = off").await?;
         let (mut answers, columns) = (Vec::new(), original_columns(world.has_details));
-        for subscription in subscriptions {
-            let (clause, parameters) = subscription.query();
-            let bind = |clause: String, (number, value): (u32, &String)| {
-                clause.replace(&format!("${number}"), &format!("'{value}'"))
-            };
-            let mut clause = (1..).zip(&parameters).fold(clause, bind);
-            clause.extend(
-                subscription.window().map(|(order, limit)| format!(" ORDER BY {order}, id LIMIT {limit}")),
-            );
+        for clause in queries.iter().map(Query::sql) {
             let mut rows = Digest::default();
             for message in client.simple_query(&format!("SELECT {columns} FROM tasks WHERE {clause}")).await?
             {

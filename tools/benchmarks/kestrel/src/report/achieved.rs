@@ -9,6 +9,7 @@ use crate::model::screens;
 use crate::model::state::Change;
 use crate::model::subscribers::Subscription;
 use crate::model::traffic::{ROUGH_LINK_SHARE, Storm};
+use crate::people::crowd::{NAVIGATES_EVERY, QUERIES, UNREAD_ONE_IN};
 
 /// A name, what was achieved, and what was asked for.
 pub type Achieved = (&'static str, f64, f64);
@@ -69,6 +70,21 @@ pub fn achieved(results: &Results, storms: &[StormReport]) -> Vec<Achieved> {
         let viewers = clients.filter(|client| matches!(client.0, Subscription::Visible(_))).count();
         let screens = samples[0].progress.get(Count::Screens);
         load.push(("channels", screens as f64, viewers as f64 / f64::from(screens::ONE_IN)));
+    }
+    if profile.mix.screens {
+        let (clients, rate) = (f64::from(profile.clients), |count| end.get(count) as f64 / seconds);
+        load.retain(|(name, ..)| !["subscriptions", "stalled_clients"].contains(name));
+        load.extend([
+            ("queries", results.queries as f64, clients * QUERIES as f64),
+            ("distinct_queries", results.subscriptions as f64, clients * QUERIES as f64 * 0.6),
+            ("queries_opened_per_second", rate(Count::Opened), clients / NAVIGATES_EVERY),
+            (
+                "of_those_on_unread_data",
+                rate(Count::ArrivedOnUnread),
+                clients / NAVIGATES_EVERY / UNREAD_ONE_IN as f64,
+            ),
+            ("silent_departures_per_second", rate(Count::FellSilent), profile.churn_per_second() / 2.0),
+        ]);
     }
     load
 }

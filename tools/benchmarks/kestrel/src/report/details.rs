@@ -10,6 +10,8 @@ use crate::client::records::{Cause, Count};
 use crate::client::timings::Times;
 use crate::meter::OUTSIDE_ENGINE;
 use crate::model::profile::SECOND;
+use crate::model::subscribers::Kind;
+use crate::people::LEFT_OUT;
 use crate::run::faults::{Fault, Injected};
 
 const MIB: f64 = (1 << 20) as f64;
@@ -30,6 +32,8 @@ pub fn details(results: &Results, storms: &[StormReport]) -> Value {
             (json!(kind), json!(syncs.count()), json!(syncs.quantile(0.99)));
         row
     };
+    let has_screens = results.load.profile.mix.screens;
+    let first_rows = |kind: Kind| timed(&format!("{kind:?}"), &waits(results, |wait| wait.kind == kind));
     json!({
         "setting": {
             "source": if results.source_connections.is_some() { "postgres" } else { "log producer" },
@@ -40,7 +44,7 @@ pub fn details(results: &Results, storms: &[StormReport]) -> Value {
             "edges": results.edges,
             "serve_nodes": results.serve_nodes,
             "store_nodes": results.store_nodes,
-            "balancer_prefers_a_node": !options.no_affinity,
+            "balancer_prefers_a_node": !options.no_affinity && !has_screens,
             "clients_accept_gzip": !options.no_gzip,
             "clients_beside_nodes": options.hosts.clients_beside_nodes,
             "clock_error_ms": results.clock_error as f64 / 1e3,
@@ -57,6 +61,7 @@ pub fn details(results: &Results, storms: &[StormReport]) -> Value {
             "states": results.states_checked,
             "states_of_real_clients": results.real.claims.len(),
             "checkpoints": last.get(Count::Checkpoints),
+            "queries_left_to_http": last.get(Count::Fetched),
             "rows": last.get(Count::Rows),
             "bytes_per_row": last.get(Count::Bytes) / last.get(Count::Rows).max(1),
             "wire_bytes_per_row": last.get(Count::WireBytes) / last.get(Count::Rows).max(1),
@@ -71,11 +76,15 @@ pub fn details(results: &Results, storms: &[StormReport]) -> Value {
             named("write due to confirmed", results.history.lateness.summary()),
             timed("first sync", &first_syncs(results, |_| true)),
             timed("larger first sync", &waits(results, |wait| matches!(wait.cause, Cause::FirstSync { rows: 2_001.. }))),
+            timed("new query", &waits(results, |wait| wait.cause == Cause::Open { is_unread: false })),
+            timed("new query on unread data", &waits(results, |wait| wait.cause == Cause::Open { is_unread: true })),
             timed("resume", &waits(results, |wait| wait.cause == Cause::Resume)),
             timed("failover", &failovers(results)),
             timed("other lost connection", &waits(results, |it| it.lost_node().is_some() && !results.is_failover(it))),
         ],
         "kinds": timings.kinds.0.iter().map(kind).collect::<Vec<_>>(),
+        "first_rows": has_screens.then(|| [Kind::List, Kind::Related, Kind::Count, Kind::Plain].map(first_rows)),
+        "left_out": has_screens.then_some(LEFT_OUT),
         "counted_with_their_whole_wait": {
             "deliveries_never_made": results.verdict.never_delivered.len(),
             "clients_never_current": results.waits.iter().filter(|wait| !wait.was_served).count(),

@@ -25,6 +25,8 @@ pub fn gates(results: &Results, storms: &[StormReport], load: &[Achieved], targe
         }
         checks.extend(cores(results, target));
         gates.push(("overload", checks));
+    } else if profile.mix.screens {
+        gates.extend(screens(results, storms, &mut timed));
     } else {
         gates.extend([
             ("latency", timed.latency()),
@@ -53,16 +55,37 @@ pub fn gates(results: &Results, storms: &[StormReport], load: &[Achieved], targe
     gates.into_iter().map(|(name, checks)| Gate::new(name, checks)).collect()
 }
 
+fn screens(results: &Results, storms: &[StormReport], timed: &mut Timed) -> Vec<(&'static str, Vec<Check>)> {
+    vec![
+        ("latency", timed.latency()),
+        ("broadcast", timed.broadcast()),
+        ("storm", timed.storm(storms)),
+        ("revocation", timed.revocation()),
+        ("first_rows", timed.first_rows()),
+        ("waking", timed.waking()),
+        ("failover", timed.failover()),
+        ("edge_failover", timed.edge_failover()),
+        ("patience", timed.patience()),
+        ("gathering", vec![at_most("until everybody is current, s", Some(results.gathered_seconds), 300.0)]),
+        ("memory", vec![peak_memory(results)]),
+        ("cores", cores(results, Target::Raised)),
+    ]
+}
+
 /// A figure from the serve role's own benchmark.
 fn inside(results: &Results, name: &str) -> Option<f64> {
     let text = std::fs::read_to_string(results.options.inside.as_ref()?).ok()?;
     serde_json::from_str::<serde_json::Value>(text.lines().last()?).ok()?[name].as_f64()
 }
 
-fn memory(results: &Results) -> Vec<Check> {
+fn peak_memory(results: &Results) -> Check {
     let peak = worst(results.samples.iter().map(engine_bytes)).map(|bytes| bytes / GIB);
+    at_most("engine's peak, GiB", peak, results.load.profile.engine_gib)
+}
+
+fn memory(results: &Results) -> Vec<Check> {
     vec![
-        at_most("engine's peak, GiB", peak, results.load.profile.engine_gib),
+        peak_memory(results),
         at_most("a further subscription, bytes", inside(results, "subscription_bytes"), 2048.0),
         at_most("an idle connection, bytes", results.idle_connection_bytes, 20_480.0),
     ]
@@ -99,7 +122,7 @@ fn exact(results: &Results) -> Vec<Check> {
         none("duplicates", flaws(&[Flaw::Duplicate])),
         none("missing deliveries", flaws(&[Flaw::MissingDelivery])),
         none("broken rules of the protocol", last.get(Count::Violations)),
-        none("clients not current at the end", last.behind + real.lost),
+        none("clients not current at the end", last.behind + last.opening() + real.lost),
         none("refetches", last.get(Count::Refetches) + last.get(Count::FailoverRefetches) + real.refetches),
         none("engine processes that died", results.deaths.len() as u64),
     ]

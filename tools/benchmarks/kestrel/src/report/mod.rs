@@ -81,6 +81,8 @@ pub struct Results {
     pub clock_drift: i64,
     /// How many subscriptions had a reading client at the end.
     pub subscriptions: usize,
+    /// How many queries the people of `screens` held then, distinct or not.
+    pub queries: usize,
     pub clients_checked: usize,
     pub states_checked: usize,
     pub edges: usize,

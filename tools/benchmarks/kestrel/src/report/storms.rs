@@ -67,7 +67,9 @@ pub fn storms(results: &Results) -> Vec<StormReport> {
         let mut handover = results.failovers.handover.iter();
         storm.clients == 0 && handover.any(|handover| (handover.start - SECOND..handover.end).contains(&at))
     };
-    storms.map(report).filter(|storm| !is_handed_over(storm)).collect()
+    // A few old rows may be on nobody's screen. A delivery that was due and never came counts as a client.
+    let is_unseen = |storm: &StormReport| storm.clients == 0 && results.load.profile.mix.screens;
+    storms.map(report).filter(|storm| !is_handed_over(storm) && !is_unseen(storm)).collect()
 }
 
 /// New clients and ordinary moves read the source all the time. A read is put down to a storm if it is a

@@ -119,6 +119,25 @@ impl<'a> Timed<'a> {
         vec![self.check("first syncs' p99, to 2,000 rows, ms", &syncs, 0.99, self.limits.first_sync)]
     }
 
+    pub fn revocation(&mut self) -> Vec<Check> {
+        let times = std::slice::from_ref(&self.results.timings.revocations);
+        vec![self.check("slowest loss of access, ms", times, 1.0, 1e3)]
+    }
+
+    pub fn first_rows(&mut self) -> Vec<Check> {
+        let [warm, unread] =
+            [false, true].map(|is_unread| [waits(self.results, |it| it.cause == Cause::Open { is_unread })]);
+        vec![
+            self.check("new queries' p99, ms", &warm, 0.99, 200.0),
+            self.check("the same on unread data, ms", &unread, 0.99, 1e3),
+        ]
+    }
+
+    pub fn waking(&mut self) -> Vec<Check> {
+        let times = [waits(self.results, |wait| wait.cause == Cause::Resume)];
+        vec![self.check("waking screens' p99, ms", &times, 0.99, 500.0)]
+    }
+
     pub fn failover(&mut self) -> Vec<Check> {
         let results = self.results;
         if results.edges == 0 {

@@ -191,7 +191,7 @@ impl Stage {
         loop {
             sleep_until(now() + SECOND / 10).await;
             let progress = self.tell_workers(&Request::Progress).await?;
-            if progress.behind > 0 || progress.get(Count::Rows) != changed.0 {
+            if progress.behind + progress.opening() > 0 || progress.get(Count::Rows) != changed.0 {
                 changed = (progress.get(Count::Rows), now());
             }
             if now() - changed.1 > quiet || now() - began > LONGEST_DRAIN {

@@ -7,12 +7,13 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use sv_testbed::{Engine, Nats, engine_binary, eventually, free_port};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use super::options::Options;
-use crate::client::http::escape;
+use crate::client::http::{Connection, escape};
+use crate::client::tls::trusting;
 use crate::client::worker::MOST_SOCKETS;
+use crate::people::credentials::Credentials;
 use crate::report::Counters;
 
 /// The gates allow no refetch, and in nine minutes a client of the busiest project misses up to 70 MB of changes. By
@@ -23,6 +24,8 @@ const RESUME_BYTES: &str = "256MiB";
 pub struct Deployment {
     /// Where clients connect. These are the edges if there are any, and otherwise the serve nodes, in the same order.
     pub nodes: Vec<SocketAddr>,
+    /// What those show, in PEM, if they take only TLS.
+    pub certificate: Option<String>,
     /// This and the fields below are empty if somebody else started the engine.
     pub edge: Vec<Engine>,
     pub serve: Vec<Engine>,
@@ -47,8 +50,15 @@ pub fn processes_for(sockets: usize) -> usize {
 impl Deployment {
     /// Starts the processes, without waiting for them to be healthy. If there is no database, the caller must
     /// start a log producer on [`Deployment::nats`].
-    pub async fn start(options: &Options, sockets: usize, database_urls: &[String]) -> Result<Deployment> {
-        let mut deployment = Deployment { secret: options.hosts.secret.clone(), ..Deployment::default() };
+    pub async fn start(
+        options: &Options,
+        sockets: usize,
+        database_urls: &[String],
+        credentials: Option<Credentials>,
+    ) -> Result<Deployment> {
+        let (certificate, for_people) = credentials.map(|it| (it.certificate, it.arguments)).unzip();
+        let mut deployment =
+            Deployment { certificate, secret: options.hosts.secret.clone(), ..Deployment::default() };
         if !options.hosts.nodes.is_empty() {
             return Ok(Deployment { nodes: options.hosts.nodes.clone(), ..deployment });
         }
@@ -68,6 +78,8 @@ impl Deployment {
             base = base.flag("--retention", &retention).flag("--replay-age", &retention);
             base = base.flag("--resume-bytes", RESUME_BYTES);
         }
+        let mut front = base.clone();
+        front.arguments.extend(for_people.into_iter().flatten());
         // One more than the clients need, since one is killed.
         let for_clients = processes_for(sockets) + 1;
         let needs_edges = sockets > MOST_SOCKETS && wanted.serve_nodes.is_none();
@@ -84,7 +96,10 @@ impl Deployment {
                         .flag("--roles", role),
                 )
             };
-            let nodes = |role, count| (0..count).map(|_| node(role, base.clone())).collect::<Result<_>>();
+            let settings =
+                |role| if role == if edges > 0 { "edge" } else { "serve" } { &front } else { &base };
+            let nodes =
+                |role, count| (0..count).map(|_| node(role, settings(role).clone())).collect::<Result<_>>();
             let ingester = |url| node("ingest", base.clone().flag("--database-url", url));
             deployment.ingest = database_urls.iter().map(ingester).collect::<Result<_>>()?;
             deployment.store = nodes("store", wanted.store_nodes)?;
@@ -93,7 +108,7 @@ impl Deployment {
             deployment.edge = nodes("edge", edges)?;
             deployment.nats = Some(nats);
         } else {
-            deployment.serve = vec![Engine::spawn(base.flag("--database-url", &database_urls[0]))?];
+            deployment.serve = vec![Engine::spawn(front.flag("--database-url", &database_urls[0]))?];
         }
         deployment.nodes =
             deployment.with_clients().iter().map(|node| ([127, 0, 0, 1], node.port()).into()).collect();
@@ -106,7 +121,12 @@ impl Deployment {
     }
 
     pub async fn wait_until_healthy(&mut self) -> Result<()> {
-        for engine in self.serve.iter_mut().chain(&mut self.store).chain(&mut self.edge) {
+        let has_tls = |it: &Engine| {
+            self.certificate.is_some() && self.nodes.iter().any(|node| node.port() == it.port())
+        };
+        for engine in
+            self.serve.iter_mut().chain(&mut self.store).chain(&mut self.edge).filter(|it| !has_tls(it))
+        {
             engine.wait_until_healthy().await?;
         }
         for node in &self.nodes {
@@ -190,14 +210,16 @@ impl Deployment {
     async fn get(&self, node: SocketAddr, path: &str) -> Result<String> {
         let query =
             self.secret.as_ref().map(|secret| format!("?secret={}", escape(secret))).unwrap_or_default();
-        let mut response = String::new();
         let exchange = async {
-            let mut stream = TcpStream::connect(node).await?;
-            stream.write_all(format!("GET {path}{query} HTTP/1.0\r\n\r\n").as_bytes()).await?;
-            stream.read_to_string(&mut response).await
+            let mut connection = Connection::open(node, 1, None).await?;
+            if let Some(certificate) = self.certificate.as_ref().filter(|_| self.nodes.contains(&node)) {
+                connection = connection.secure(&trusting(certificate)?).await?;
+            }
+            connection.exchange(&format!("{path}{query}"), "").await
         };
-        tokio::time::timeout(Duration::from_secs(3), exchange).await??;
-        ensure!(response.split(' ').nth(1) == Some("200"), "{response}");
-        Ok(response)
+        let (head, body) = tokio::time::timeout(Duration::from_secs(3), exchange).await??;
+        let body = String::from_utf8(body)?;
+        ensure!(head.status == 200, "status {}: {body}", head.status);
+        Ok(body)
     }
 }

@@ -13,8 +13,10 @@ use crate::client::timings::{Class, Committed, Failovers, Receipt, Timetable, Ti
 use crate::control::{Drift, Peer, ask_all};
 use crate::model::oracle::{Claim, Owed, judge};
 use crate::model::screens;
-use crate::model::state::Commit;
+use crate::model::state::{Change, Commit, Link};
 use crate::model::traffic::Storm;
+use crate::people::oracle::{self as people, Account};
+use crate::people::query::Query;
 use crate::report::{Backfill, Late, Results, failover_limit};
 use crate::source::{History, ProducerRequest};
 
@@ -36,7 +38,7 @@ impl Stage {
         let handover =
             kills(Fault::KillServe).find(|_| is_handed_over).map(|kill| kill.at..kill.at + allowed);
         let failovers = Failovers { killed_nodes, handover };
-        let outcomes: Vec<Outcome> = ask_all(&mut self.workers, &Request::Finish).await?;
+        let mut outcomes: Vec<Outcome> = ask_all(&mut self.workers, &Request::Finish).await?;
         let mut drifts = Vec::new();
         for worker in &mut self.workers {
             worker.send(&Request::Clock).await?;
@@ -50,14 +52,27 @@ impl Stage {
 
         self.say("reading the source's log".into());
         let mut states: Vec<_> = outcomes.iter().flat_map(|outcome| outcome.samples.clone()).collect();
+        let mut accounts =
+            Vec::from_iter(outcomes.iter_mut().flat_map(|it| std::mem::take(&mut it.accounts)));
+        let held = accounts.iter().filter(|it| it.claim.complete).map(|it| it.claim.subscription);
+        let (held, has_screens) = (Vec::from_iter(held), self.load.profile.mix.screens);
         if let Some(database) = &self.database {
-            let asked = self.some_subscriptions(ASKED_OF_POSTGRES);
+            let asked: Vec<_> = if has_screens {
+                held.iter().copied().step_by((held.len() / ASKED_OF_POSTGRES) | 1).collect()
+            } else {
+                self.some_subscriptions(ASKED_OF_POSTGRES).into_iter().map(Query::whole).collect()
+            };
             let ask = |some| database.answers(&self.load.world, some);
             let answers = try_join_all(asked.chunks(ASKED_ON_A_CONNECTION).map(ask));
             let ((), answers) = tokio::try_join!(database.complete(&mut history), answers)?;
             let end = history.commits.last().map_or(0, |commit| commit.position);
-            states
-                .extend(asked.iter().zip(answers.concat()).map(|(one, rows)| Claim::state(*one, end, rows)));
+            for (query, rows) in asked.into_iter().zip(answers.concat()) {
+                if has_screens {
+                    accounts.push(Account { claim: Claim::state(query, end, rows), owed: None });
+                } else {
+                    states.push(Claim::state(query.shape, end, rows));
+                }
+            }
         }
         let clock_error = self.workers.iter().chain(&self.producer).map(|peer| peer.clock_error).max();
         // The producer ends with its connection, which leaves its memory to the oracle.
@@ -67,15 +82,19 @@ impl Stage {
 
         let mut claims: Vec<_> = outcomes.iter().flat_map(|outcome| outcome.claims.clone()).collect();
         let connected = claims.iter().filter(|claim| claim.complete).map(|claim| claim.subscription);
-        let subscriptions = connected.collect::<HashSet<_>>().len();
-        let (clients_checked, states_checked) = (claims.len(), states.len());
+        let subscriptions = HashSet::from_iter(connected).len() + HashSet::from_iter(&held).len();
+        let (clients_checked, states_checked) = (claims.len() + accounts.len(), states.len());
         self.say(format!("checking {clients_checked} clients and {states_checked} states"));
         claims.extend(states.into_iter().chain(real.claims.clone()));
         let corrected = |(outcome, drift): (&Outcome, &Drift)| {
             Vec::from_iter(outcome.owed.iter().map(|owed| Owed { until: drift.correct(owed.until), ..*owed }))
         };
         let owed: Vec<_> = outcomes.iter().zip(&drifts).flat_map(corrected).collect();
-        let mut verdict = judge(&self.load.world, &history.commits, &claims, &owed);
+        let mut verdict = if has_screens {
+            people::judge(&self.load.world, &history.commits, &accounts, &owed)
+        } else {
+            judge(&self.load.world, &history.commits, &claims, &owed)
+        };
         let companions: Vec<_> = outcomes.iter().flat_map(|outcome| outcome.companions.clone()).collect();
         verdict.flaws.extend(screens::judge(&self.load.world, &history.commits, &companions));
         let in_vain =
@@ -106,6 +125,7 @@ impl Stage {
             counters,
             source_connections,
             subscriptions,
+            queries: held.len(),
             clients_checked,
             states_checked,
             edges,
@@ -180,5 +200,7 @@ fn committed(
         None if is_broadcast => Class::Broadcast,
         None => Class::Ordinary,
     };
-    Committed { at: commit.at, sent_at, bare_read_at, class }
+    let revokes =
+        matches!(commit.changes[..], [Change::Set(Link::Member { .. } | Link::Shared { .. }, false), ..]);
+    Committed { at: commit.at, sent_at, bare_read_at, class, revokes }
 }

@@ -22,13 +22,15 @@ use self::cores::Cores;
 use self::deployment::{Deployment, peer_secret, processes_for};
 use self::faults::Fault;
 use self::options::Options;
-use crate::client::records::Assignment;
+use crate::client::records::{Assignment, Count};
 use crate::client::{idle_connection, shared_preference};
 use crate::control::{Part, Peer};
 use crate::meter::{Meter, RemoteMeter, usage_of};
 use crate::model::profile::Profile;
 use crate::model::subscribers::{Habit, Subscribers, Subscription};
 use crate::model::world::World;
+use crate::people::credentials::Credentials;
+use crate::people::crowd::Setting;
 use crate::postgres::{Database, ENGINE_ROLES};
 use crate::report::Results;
 use crate::source::ProducerRequest;
@@ -100,7 +102,15 @@ impl Stage {
                 && (has_producer || options.faults().contains(&Fault::Promote))),
             "`maintenance` needs one Postgres for the whole run, for its bare reader"
         );
-        let listener = listen(&options.hosts.listen).await?;
+        let (listener, scratch) = (listen(&options.hosts.listen).await?, Scratch::new("kestrel")?);
+        let mut credentials = None;
+        if options.profile().mix.screens {
+            ensure!(options.mix.len() == 1, "`screens` cannot be named with another mix");
+            let secret = options.hosts.secret.as_ref().context("`screens` needs the nodes' --secret")?;
+            let folder = options.hosts.credentials.clone().unwrap_or(scratch.join("credentials"));
+            // Electric's client has no channel.
+            (credentials, options.real_clients) = (Some(Credentials::in_folder(&folder, secret)?), 0);
+        }
         let mut stage = Stage {
             load: Arc::new(Load::new(options.profile(), seed)),
             options,
@@ -113,7 +123,7 @@ impl Stage {
             database: None,
             meter: Meter::default(),
             cores,
-            scratch: Scratch::new("kestrel")?,
+            scratch,
         };
         stage.say(format!("seed {seed}: loading {} rows", stage.load.world.row_count()));
         let mut urls = Vec::new();
@@ -124,7 +134,8 @@ impl Stage {
             stage.say(format!("Postgres is ready at {}", urls[0]));
         }
         stage.deployment =
-            Deployment::start(&stage.options, stage.load.subscribers.clients.len(), &urls).await?;
+            Deployment::start(&stage.options, stage.load.subscribers.clients.len(), &urls, credentials)
+                .await?;
         stage.admit_peers(&listener).await?;
         if let Some(producer) = &mut stage.producer {
             producer.ask::<()>(&ProducerRequest::Load { profile: stage.load.profile.clone(), seed }).await?;
@@ -188,6 +199,9 @@ impl Stage {
     /// Returns the bytes that a node needs for one idle connection. This is measured before the clients
     /// arrive, while the node has no freed memory to reuse.
     async fn weigh_idle_connections(&mut self) -> Result<Option<f64>> {
+        if self.load.profile.mix.screens {
+            return Ok(None);
+        }
         let nobody = Subscription::Visible(self.load.world.users.cold.end);
         let mut connect =
             idle_connection(self.deployment.nodes[0], self.options.hosts.secret.clone(), nobody).await?;
@@ -249,6 +263,11 @@ impl Stage {
                 secret: self.options.hosts.secret.clone(),
                 columns: self.load.profile.listed_columns(),
                 channels: self.load.profile.mix.channels,
+                screens: self
+                    .deployment
+                    .certificate
+                    .clone()
+                    .map(|certificate| Setting { profile: self.load.profile.clone(), certificate }),
                 clients,
                 unread: subscribers.unread.iter().copied().skip(index).step_by(workers).collect(),
                 churn_per_second: self.load.profile.churn_per_second() / workers as f64,
@@ -271,10 +290,12 @@ impl Stage {
                 break;
             }
             if poll % 25 == 0 {
-                self.say(format!("{} of {everybody} clients are current", progress.current));
+                let (current, asleep) = (progress.current, progress.get(Count::Slept));
+                self.say(format!("{current} of {everybody} clients are current, and {asleep} asleep"));
             }
-            if progress.current > best.0 {
-                best = (progress.current, crate::now());
+            let served = progress.current + progress.get(Count::Slept);
+            if served > best.0 {
+                best = (served, crate::now());
             }
             ensure!(self.deployment.deaths.is_empty(), "{}", self.deployment.deaths.join("\n"));
             if crate::now() - best.1 > 60 * crate::model::profile::SECOND {

@@ -60,6 +60,8 @@ pub struct Options {
 pub enum MixName {
     /// The profile's load with nothing added.
     Standard,
+    /// The rough mix less `maintenance`, used by people who each have a dozen queries on a channel, with TLS and a token.
+    Screens,
     /// All of the parts below.
     Rough,
     /// A tenth of the commits change a membership or a project, and the large team gains or loses 2,000 projects every 10 s.
@@ -114,6 +116,9 @@ pub struct Hosts {
     /// The secret of those nodes. Nodes that the run starts get a random one.
     #[arg(long, env = "KESTREL_SECRET", hide_env_values = true)]
     pub secret: Option<String>,
+    /// Where `--mix screens` keeps the shapes, the certificate and the key that those nodes need. The default is temporary.
+    #[arg(long, value_name = "FOLDER")]
+    pub credentials: Option<PathBuf>,
     /// How many `kestrel worker`s to start here. The default is one for each of the clients' cores, or more if their sockets need it.
     #[arg(long, conflicts_with = "remote_workers")]
     pub workers: Option<usize>,
@@ -178,17 +183,19 @@ impl Options {
     /// The profile and the mix that were named, before any experiment.
     fn named_profile(&self) -> Profile {
         let has = |part| self.mix.contains(&part) || self.mix.contains(&MixName::Rough);
+        let screens = self.mix.contains(&MixName::Screens);
         let mix = Mix {
-            dependencies: has(MixName::Dependencies),
-            batches: has(MixName::Batches),
-            filters: has(MixName::Filters),
-            windows: has(MixName::Windows),
+            dependencies: has(MixName::Dependencies) || screens,
+            batches: has(MixName::Batches) || screens,
+            filters: has(MixName::Filters) || screens,
+            windows: has(MixName::Windows) || screens,
             maintenance: has(MixName::Maintenance),
             channels: has(MixName::Channels),
+            screens,
         };
-        let standard = Profile::of(self.profile);
+        let standard = Profile::of(self.profile).with(mix);
         let seconds = self.overload.map_or(standard.seconds, Overload::run_seconds);
-        Profile { mix, overload: self.overload, seconds, ..standard }
+        Profile { overload: self.overload, seconds, ..standard }
     }
 
     pub fn profile(&self) -> Profile {

@@ -2,6 +2,7 @@
 
 mod checks;
 mod maintenance;
+mod people;
 mod screens;
 mod shape;
 mod waits;
@@ -28,6 +29,7 @@ fn rough(seed: u64) -> Load {
                 windows: true,
                 maintenance: true,
                 channels: true,
+                screens: false,
             },
             ..Profile::of(Size::Smoke)
         },

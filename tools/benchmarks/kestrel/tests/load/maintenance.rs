@@ -47,6 +47,7 @@ fn deliveries_are_timed_against_the_bare_reader_only_until_it_has_caught_up() {
     let backfill = Backfill::of(&world, &history).unwrap();
 
     let committed = |it: &Commit| Committed {
+        revokes: false,
         at: it.at,
         sent_at: None,
         bare_read_at: backfill.read_at(it),

@@ -37,8 +37,9 @@ fn a_client_is_owed_the_changes_between_its_position_and_its_leaving() {
 #[test]
 fn each_delivery_is_timed_in_its_class_and_by_its_kind() {
     let classes = [Class::Ordinary, Class::Broadcast, Class::Storm];
-    let commit =
-        |(position, class)| (position, Committed { at: START, sent_at: None, bare_read_at: None, class });
+    let commit = |(position, class)| {
+        (position, Committed { at: START, sent_at: None, bare_read_at: None, class, revokes: false })
+    };
     let commits = (0..).zip(classes).map(commit).collect();
     let failovers = Failovers { killed_nodes: vec![3], handover: None };
     let mut timetable = Timetable { start: START, drift: Default::default(), commits, failovers };

@@ -1,0 +1,19 @@
+//! `--mix screens`: people who each hold a dozen queries on one channel, move about, and come and go.
+//!
+//! The writes, the engine's deployment and the timing are those of the other mixes.
+
+pub mod credentials;
+pub mod crowd;
+mod fetch;
+pub mod oracle;
+mod person;
+pub mod query;
+pub mod screen;
+
+/// What every report of this mix says that it lacks.
+pub const LEFT_OUT: &[&str] = &[
+    "A plain shape of one project's tasks with one status stands in for each count.",
+    "A window with no related rows stands in for one that has them.",
+    "All clients are in one zone. No machine or zone goes silent, and there is no rolling deployment.",
+    "Postgres's cores include those of the writes, so the engine's reads are not judged.",
+];
