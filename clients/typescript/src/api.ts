@@ -13,6 +13,9 @@ export type Row = Readonly<Record<string, unknown>>
  */
 export type Status = "loading" | "live" | "behind" | "error"
 
+/** A client is `idle` while it has no query that could load, and `connecting` until one has. Then it is as its queries are. */
+export type ClientStatus = "idle" | "connecting" | "live" | "behind" | "closed"
+
 export type Transport = "websocket" | "sse"
 
 export type Value = string | number | bigint | boolean | Date | readonly (Value | null)[]
@@ -125,6 +128,8 @@ export interface Checkpoint {
 export interface Client {
   query<T = Row>(name: string, options?: NamedQuery): Query<T>
   query<T = Row>(definition: ProxiedQuery | TableQuery): Query<T>
+  readonly status: ClientStatus
+  onStatus(listener: (status: ClientStatus) => void): () => void
   /** Every query that is `live` or `behind` equals its result at this position. */
   readonly position: bigint | undefined
   onCheckpoint(listener: (checkpoint: Checkpoint) => void): () => void

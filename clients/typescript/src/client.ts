@@ -1,15 +1,27 @@
 // Joins the core to the network, the store and the app.
 
-import type { Checkpoint, Client, ClientOptions, NamedQuery, ProxiedQuery, Query, Row, TableQuery } from "./api.js"
+import type {
+  Checkpoint,
+  Client,
+  ClientOptions,
+  ClientStatus,
+  NamedQuery,
+  ProxiedQuery,
+  Query,
+  Row,
+  TableQuery,
+} from "./api.js"
+import { NewClaims } from "./claims.js"
 import { Core, type Event } from "./core.js"
 import type { Delta, QueryKey, RowKey, Store } from "./delta.js"
 import type { Attachment, ClientParts, Publication } from "./device/attachment.js"
 import { keyOf } from "./keys.js"
 import { Network } from "./network.js"
-import { type Host, LiveQuery, listen } from "./query.js"
+import { type Host, LiveQuery, listen, type Overlay } from "./query.js"
 import { Results } from "./results.js"
 import { Saver } from "./saver.js"
 import { sleep, type Timer } from "./timing.js"
+import { rightsOf } from "./token.js"
 
 /** In milliseconds. A timer that is set for longer fires at once. */
 const MAX_TIME = 2 ** 31 - 1
@@ -18,6 +30,9 @@ const PATIENCE = 2000
 const SAVED_QUERY_TIME = 30_000
 /** How long saved rows wait to learn whether they are the present user's. Offline, the token may never come. */
 const USER_PATIENCE = 2000
+
+/** An event for the core, or a change to the overlay. */
+type Step = Event | (() => void)
 
 export class LiveClient implements Client {
   readonly #options: ClientOptions
@@ -30,7 +45,8 @@ export class LiveClient implements Client {
   readonly #deltaListeners = new Set<(delta: Delta) => void>()
   readonly #checkpointListeners = new Set<(checkpoint: Checkpoint) => void>()
   readonly #closeListeners = new Set<(nothing: undefined) => void>()
-  readonly #events: Event[] = []
+  readonly #statusListeners = new Set<(status: ClientStatus) => void>()
+  readonly #events: Step[] = []
   readonly #closed = new AbortController()
   readonly #restored: Promise<void>
   readonly #device?: Attachment
@@ -43,11 +59,15 @@ export class LiveClient implements Client {
   #held: QueryKey[] = []
   #heldSince?: number
   #isStepping = false
+  #toldStatus: ClientStatus = "idle"
+  /** The last token's claims. A device's store watches them itself. */
+  #rights?: string
+  #newClaims?: NewClaims
 
   constructor(options: ClientOptions) {
     this.#options = options
     this.#network = new Network(options, this.#core, this.#dispatch, this.#report, (user) =>
-      this.#device?.identify(user),
+      this.#device ? this.#device.identify(user) : user !== undefined && this.#watchClaims(),
     )
     this.#host = {
       core: this.#core,
@@ -81,6 +101,26 @@ export class LiveClient implements Client {
     this.#setHold(this.#held)
     this.#dispatch({ type: "open", query: key })
     return query
+  }
+
+  /** For `createWrites`. */
+  lay<Made extends Overlay>(make: (parts: ClientParts) => Made): Made {
+    if (this.#host.overlay) throw new Error("a client can have only one createWrites: give it all the guesses")
+    const overlay = make(this.#parts())
+    this.#host.overlay = overlay
+    this.#dispatch(() => overlay.published(false))
+    return overlay
+  }
+
+  get status(): ClientStatus {
+    const [shown] = this.#core.state.results.keys()
+    if (this.#closed.signal.aborted) return "closed"
+    if (shown) return this.#core.status(shown) as ClientStatus
+    return [...this.#uses.keys()].some((key) => this.#core.status(key) === "loading") ? "connecting" : "idle"
+  }
+
+  onStatus(listener: (status: ClientStatus) => void): () => void {
+    return listen(this.#statusListeners, listener)
   }
 
   get position(): bigint | undefined {
@@ -128,6 +168,8 @@ export class LiveClient implements Client {
 
   async close({ erase = false } = {}): Promise<void> {
     const detached = this.#device?.close(erase)
+    const writesClosed = this.#host.overlay?.close(erase)
+    this.#newClaims?.cancel()
     this.#closed.abort()
     this.#network.close()
     clearTimeout(this.#hold)
@@ -144,16 +186,19 @@ export class LiveClient implements Client {
       const erasure = state.apply(new Map(Array.from(state.results.keys(), (key) => [key, null])), { version: 1 })
       if (erasure) this.#saver.add(erasure)
     }
-    await (detached ?? this.#saver?.close())
+    await Promise.all([detached ?? this.#saver?.close(), writesClosed])
   }
 
   #parts(): ClientParts {
     return {
       options: this.#options,
       core: this.#core,
+      results: this.#host.results,
       token: this.#network.token,
       links: this.#network.links,
       dispatch: this.#dispatch,
+      change: this.#dispatch,
+      call: this.#host.call,
       report: this.#report,
       open: () => this.#patiences(),
       use: (key, patience) => {
@@ -162,6 +207,14 @@ export class LiveClient implements Client {
       },
       refresh: () => this.#refresh(),
     }
+  }
+
+  #watchClaims() {
+    const former = this.#rights
+    this.#rights = rightsOf(this.#network.token.text)
+    if (!former || former === this.#rights || this.#closed.signal.aborted) return
+    this.#newClaims?.cancel()
+    this.#newClaims = new NewClaims(this.#parts(), (mayStay) => mayStay || this.#dispatch({ type: "unconfirmed" }))
   }
 
   async #restore(store: Store) {
@@ -198,7 +251,7 @@ export class LiveClient implements Client {
   }
 
   /** An event that a listener causes waits until all have been called, so that they all see one state. */
-  readonly #dispatch = (event: Event) => {
+  readonly #dispatch = (event: Step) => {
     this.#events.push(event)
     if (this.#isStepping) return
     this.#isStepping = true
@@ -212,7 +265,11 @@ export class LiveClient implements Client {
     }
   }
 
-  #step(event: Event) {
+  #step(event: Step) {
+    if (typeof event === "function") {
+      event()
+      return this.#notify()
+    }
     // A listener has closed the query and opened it again, and the new one may have been seen to be ready.
     if (event.type === "close" && this.#uses.has(event.query)) return
     const effects = this.#core.step(event)
@@ -257,11 +314,21 @@ export class LiveClient implements Client {
   /** The listeners of deltas have been given a restored state whole. */
   #publish(publication: Publication, isRestored: boolean) {
     const { delta, isCheckpoint } = publication
+    this.#host.overlay?.published(delta !== undefined && delta.rows.size + delta.queries.size + delta.members.size > 0)
     this.#device?.published(publication)
+    this.#newClaims?.published(publication)
     if (delta) this.#saver?.add(delta)
     if (delta && !isRestored) this.#call(this.#deltaListeners, delta)
-    for (const query of this.#queries) this.#guard(() => query.notify())
+    this.#notify()
     if (isCheckpoint) this.#call(this.#checkpointListeners, { position: this.position! })
+  }
+
+  #notify() {
+    for (const query of this.#queries) this.#guard(() => query.notify())
+    this.#host.overlay?.notify()
+    if (this.#toldStatus === this.status) return
+    this.#toldStatus = this.status
+    this.#call(this.#statusListeners, this.#toldStatus)
   }
 
   #call<Argument>(listeners: Set<(argument: Argument) => void>, argument: Argument) {

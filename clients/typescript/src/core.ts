@@ -55,6 +55,8 @@ export type Event =
   | ({ type: "copy" } & Copy)
   | { type: "open" | "close"; query: QueryKey }
   | { type: "user"; user: string }
+  /** The engine has not confirmed the rows for the token's new claims. */
+  | { type: "unconfirmed" }
   /** There is a new token, so queries that were denied access try again. */
   | { type: "retry" }
   /** The app says that its user may have changed. */
@@ -197,6 +199,7 @@ export class Core {
     else if (event.type === "close") this.#close(event.query)
     else if (event.type === "user") this.#changeUser(event.user)
     else if (event.type === "retry") this.#restart(({ life, error }) => !life && isDenial(error?.status))
+    else if (event.type === "unconfirmed") this.#restart(({ key }) => isPersonal(key) && this.state.results.has(key))
     else if (event.type === "refresh") this.#refresh()
     else if (event.type === "heartbeat") this.#isCurrent = false
     else if (event.type === "page" && life) this.#takePage(life, event.page)

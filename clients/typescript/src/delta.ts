@@ -79,6 +79,8 @@ export interface Delta {
 export interface Store {
   /** The default of the client's `patience`. It is `Infinity` if the store's readers cannot see that a query is loading. */
   readonly patience?: number
+  /** Only a device's store keeps pending writes. */
+  readonly device?: undefined
   /** Returns the sum of all that was written, as a delta whose `after` is 0, or nothing if the store is empty. */
   load(): Promise<Delta | undefined>
   /**

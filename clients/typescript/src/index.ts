@@ -11,6 +11,11 @@ import { LiveClient } from "./client.js"
 
 export * from "./api.js"
 export * from "./delta.js"
+export type * from "./shapes.js"
+
+/** The app's named shapes, by name. The file that `sharedview types` prints adds them. */
+// biome-ignore lint/suspicious/noEmptyInterface: only an interface can be added to.
+export interface Shapes {}
 
 /** Makes a client. It connects when it has a query, and disconnects when it has none. */
 export function createClient(options: ClientOptions): Client {

@@ -8,7 +8,22 @@ import type { Results, Rows } from "./results.js"
 
 const NO_ROWS: Rows = { rows: Object.freeze([]), keys: Object.freeze([]), sources: [] }
 
+/** Lays pending writes over the published state. It is only a type, so an app that has no writes bundles none of that. */
+export interface Overlay {
+  /** It changes whenever `rowsOf` might give something else for the same arguments. */
+  readonly revision: number
+  /** No rows may be shown for now. */
+  readonly isLoading: boolean
+  rowsOf(key: QueryKey, isRaw: boolean, confirmed: Rows): Rows
+  /** It is called before any listener is. */
+  published(haveRowsChanged: boolean): void
+  /** Calls its own listeners. */
+  notify(): void
+  close(erase: boolean): Promise<void>
+}
+
 export interface Host {
+  overlay?: Overlay
   core: Core
   results: Results
   /** Whether the client has a store. */
@@ -32,6 +47,7 @@ export class LiveQuery implements Query {
   #rows = NO_ROWS
   /** What the listeners last heard of. */
   #told: unknown[]
+  #toldSnapshot?: Snapshot
   #waiting?: { promise: Promise<void>; resolve(): void; reject(error: unknown): void; outcome?: string }
   #closed?: Snapshot
   /** Why an equal query had failed. Opening this one tries again, but in a listener only once that has returned. */
@@ -85,7 +101,7 @@ export class LiveQuery implements Query {
 
   get status() {
     const status = this.#closed?.status ?? this.#host.core.status(this.key)
-    return status === "error" && !this.error ? "loading" : status
+    return (status === "error" ? !this.error : this.#host.overlay?.isLoading) ? "loading" : status
   }
 
   get error() {
@@ -104,11 +120,12 @@ export class LiveQuery implements Query {
   get snapshot(): Snapshot {
     if (this.#closed) return this.#closed
     const { status, error } = this
-    const [known, result] = [this.#snapshot, this.#host.core.state.results.get(this.key)]
+    const known = this.#snapshot
+    const result = status === "loading" ? undefined : this.#host.core.state.results.get(this.key)
     if (this.#rows.revision !== result?.revision) {
       this.#rows = result ? this.#host.results.rowsOf(result, this.#isRaw, this.#rows) : NO_ROWS
     }
-    const { rows, keys } = this.#rows
+    const { rows, keys } = (result && this.#host.overlay?.rowsOf(this.key, this.#isRaw, this.#rows)) ?? this.#rows
     if (known?.rows === rows && known.status === status && known.error === error) return known
     this.#snapshot = { status, rows, keys, error }
     return this.#snapshot
@@ -148,7 +165,7 @@ export class LiveQuery implements Query {
       keys: NO_ROWS.keys,
       error: new Error("the query has been closed"),
     }
-    this.#snapshot = undefined
+    this.#snapshot = this.#toldSnapshot = undefined
     this.#listeners.clear()
     this.#settle()
     for (const other of [...this.#larger, this.#first]) other?.end(keep)
@@ -161,11 +178,15 @@ export class LiveQuery implements Query {
     if (summary.every((part, index) => part === this.#told[index])) return
     this.#told = summary
     if (this.#waiting) this.#settle()
-    if (this.#listeners.size > 0) this.#host.call(this.#listeners, this.snapshot)
+    // Most writes change few of the queries.
+    if (this.#listeners.size === 0 || this.snapshot === this.#toldSnapshot) return
+    this.#toldSnapshot = this.snapshot
+    this.#host.call(this.#listeners, this.#toldSnapshot)
   }
 
   #summary(): unknown[] {
-    return [this.status, this.error, this.#host.core.state.results.get(this.key)?.revision]
+    const { core, overlay } = this.#host
+    return [this.status, this.error, core.state.results.get(this.key)?.revision, overlay?.revision]
   }
 
   #settle() {

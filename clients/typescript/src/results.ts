@@ -36,7 +36,11 @@ export class Results {
 
   get(key: RowKey, isRaw: boolean): Row | undefined {
     const shared = this.#state.rows.get(key)
-    return shared && project(shared, this.#projection(columnsOf(shared), isRaw))
+    return shared && this.read(shared, columnsOf(shared), isRaw)
+  }
+
+  read(source: SharedRow, columns: readonly Column[], isRaw: boolean): Row {
+    return project(source, this.#projection(columns, isRaw))
   }
 
   /** `former` is what it last returned for the query, which spares it most of the work after a small change. */

@@ -171,7 +171,7 @@ function withoutOrphans(row: SharedRow): TextRow {
   return Object.fromEntries(columnsOf(row).map(({ name }) => [name, row.text[name] ?? null]))
 }
 
-function isSame(a: object, b: object): boolean {
+export function isSame(a: object, b: object): boolean {
   const entries = Object.entries(a)
   return entries.length === Object.keys(b).length && entries.every(([name, value]) => value === b[name as keyof object])
 }

@@ -22,6 +22,8 @@ export interface TokenEvents {
 
 export class Token {
   text?: string
+  /** Whom it names, once the app has answered. */
+  user?: string
   readonly #source: ClientOptions["token"]
   readonly #events: TokenEvents
   /** The channel is sent a token only when it needs one, since over POST each costs a new request. */
@@ -117,7 +119,8 @@ export class Token {
     const text = given || undefined
     const former = this.text
     this.text = text
-    this.#events.user(userOf(text))
+    this.user = userOf(text)
+    this.#events.user(this.user)
     const isWanted = text !== this.#sent && (this.#isDue || rightsOf(text) !== rightsOf(this.#sent))
     if (isWanted) [this.#sent, this.#isDue] = [text, false]
     if (isWanted && text) this.#events.changed(text)

@@ -234,6 +234,24 @@ story(
   { patience: Infinity },
 )
 
+for (const link of ["is cut", "is silent", "works"]) {
+  story(
+    `with no store, rows outlast their claims only if the engine confirms them, and the link ${link}`,
+    async (world) => {
+      let theme = "light"
+      const query = world.start({ token: () => tokenOf("ada", { theme }), store: undefined }).query("others")
+      await world.run()
+      if (link === "is cut") for (const it of world.engine.links) it.cut()
+      theme = "dark"
+      await world.client.refresh()
+      await (link === "works" ? world.run(9000) : world.clock.pass(9000))
+      assert.deepEqual([query.status, query.rows.length > 0], link === "works" ? ["live", true] : ["loading", false])
+      await world.run(9000)
+      assert.deepEqual([query.status, world.firstSyncs], ["live", link === "works" ? 1 : 2])
+    },
+  )
+}
+
 story("a slow answer with the former user's token does not replace the present one's", async (world) => {
   const answers: ((token: string) => void)[] = []
   world.start({ token: () => new Promise((answer) => answers.push(answer)) })

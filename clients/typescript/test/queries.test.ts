@@ -3,6 +3,7 @@
 import assert from "node:assert/strict"
 import { test } from "node:test"
 import { createClient, type Query } from "../src/index.js"
+import { keyOf } from "./model/database.js"
 import { ENGINE } from "./model/engine.js"
 import { story } from "./model/story.js"
 
@@ -80,11 +81,11 @@ story("a row is one object in queries with the same columns, until one of those 
   const [narrow, snapshot] = [first(numbers), numbers.snapshot]
   world.database.commit(({ a }) => a.rows.set("1", { ...row, note: "y" }))
   await world.run()
-  assert.deepEqual([first(mine)?.note, world.client.get("a/1")?.note], ["y", "y"])
+  assert.deepEqual([first(mine)?.note, world.client.get(keyOf("a", "1"))?.note], ["y", "y"])
   assert.equal(first(numbers), narrow)
   assert.equal(numbers.snapshot, snapshot)
   for (const query of [mine, least]) world.close(query)
-  assert.deepEqual(world.client.get("a/1"), { id: "1", n: "0" })
+  assert.deepEqual(world.client.get(keyOf("a", "1")), { id: "1", n: "0" })
 })
 
 story(

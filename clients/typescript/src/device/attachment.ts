@@ -4,22 +4,29 @@ import type { ClientOptions } from "../api.js"
 import type { Core, Effect, Event } from "../core.js"
 import type { QueryKey } from "../delta.js"
 import type { Network } from "../network.js"
+import type { Results } from "../results.js"
 import type { Token } from "../token.js"
+import type { Device } from "./session.js"
 
 export type Publication = Extract<Effect, { type: "publish" }>
 
 /** What `indexedDbStore`, `sqliteStore` and `deviceStore` return. An app only passes it to `createClient`. */
 export interface DeviceStore {
   readonly patience?: undefined
+  readonly device: Device
   attach(client: ClientParts): Attachment
 }
 
 export interface ClientParts {
   readonly options: ClientOptions
   readonly core: Core
+  readonly results: Results
   readonly token: Token
   readonly links: Readonly<Network["links"]>
   dispatch(event: Event): void
+  /** Does something that changes what queries show, as soon as no listener is running, and then tells the listeners. */
+  change(action: () => void): void
+  call<Argument>(listeners: Set<(argument: Argument) => void>, argument: Argument): void
   report(error: unknown): void
   /** The queries that are open, each with its patience. */
   open(): Map<QueryKey, number>

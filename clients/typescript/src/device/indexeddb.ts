@@ -1,18 +1,23 @@
-import { HEAD, type Records } from "./records.js"
+import { HEAD, type Records, WRITES } from "./records.js"
 
 const TABLE = "records"
 
 /** Keeps each record under the key `[owner, name]`. */
 export function indexedDbRecords(name: string): Records {
   /** A connection lasts for one transaction, so it never blocks another tab, nor outlives an eviction. */
-  async function transact<Result>(mode: IDBTransactionMode, work: (table: IDBObjectStore) => Promise<Result>) {
+  async function transact<Result>(
+    mode: IDBTransactionMode,
+    work: (table: IDBObjectStore) => Promise<Result>,
+    owner = "",
+  ) {
     const opening = indexedDB.open(name)
     opening.onupgradeneeded = () => opening.result.createObjectStore(TABLE)
     const database = await resultOf(opening)
     try {
       if (!database.objectStoreNames.contains(TABLE)) indexedDB.deleteDatabase(name)
-      // A power cut may undo the last writes, which leaves an older state.
-      const transaction = database.transaction(TABLE, mode, { durability: "relaxed" })
+      // A power cut may undo the last writes, which leaves an older state. A pending write would be lost.
+      const durability = owner.startsWith(WRITES) ? "strict" : "relaxed"
+      const transaction = database.transaction(TABLE, mode, { durability })
       const ended = new Promise((resolve, reject) => {
         transaction.oncomplete = resolve
         transaction.onabort = () => reject(transaction.error ?? new Error("IndexedDB has aborted a transaction"))
@@ -35,15 +40,19 @@ export function indexedDbRecords(name: string): Records {
       }),
 
     write: (owner, records, head) =>
-      transact("readwrite", async (table) => {
-        if (head === undefined) table.delete(rangeOf(owner))
-        else if ((await resultOf(table.get([owner, HEAD]))) !== head) return false
-        for (const [name, text] of records) {
-          if (text === null) table.delete([owner, name])
-          else table.put(text, [owner, name])
-        }
-        return true
-      }),
+      transact(
+        "readwrite",
+        async (table) => {
+          if (head === undefined) table.delete(rangeOf(owner))
+          else if ((await resultOf(table.get([owner, HEAD]))) !== head) return false
+          for (const [name, text] of records) {
+            if (text === null) table.delete([owner, name])
+            else table.put(text, [owner, name])
+          }
+          return true
+        },
+        owner,
+      ),
 
     owners: () =>
       transact("readonly", async (table) => {

@@ -1,6 +1,7 @@
 // Decides whose rows a client holds. Nothing is read from the store or from another tab until that is known, and the
 // session ends before the core hears of another user, so nothing of theirs can reach the former's store or tabs.
 
+import { NewClaims } from "../claims.js"
 import type { QueryKey } from "../delta.js"
 import { isProxied, urlOf } from "../keys.js"
 import { backOff, type Timer } from "../timing.js"
@@ -14,15 +15,11 @@ export interface DeviceStoreOptions {
   maxSize?: number
 }
 
-/** In milliseconds. How long new claims must last before rows are saved under them. Some tokens differ every time. */
-const SETTLING_TIME = 5000
-/** How long the engine then has to confirm the rows for those claims. */
-const CONFIRMING_TIME = 3000
-
 export function keep(records: Records, options: DeviceStoreOptions, tabs?: Device["tabs"]): DeviceStore {
   const { maxSize = 50_000_000 } = options
   if (!(maxSize >= 0)) throw new TypeError("`maxSize` must be a number of characters")
-  return { attach: (client) => new Keeper(client, { records: withTimeLimits(records), maxSize, tabs }) }
+  const device = { records: withTimeLimits(records), maxSize, tabs }
+  return { device, attach: (client) => new Keeper(client, device) }
 }
 
 class Keeper implements Attachment {
@@ -35,8 +32,7 @@ class Keeper implements Attachment {
   #ended: Promise<unknown> = Promise.resolve()
   /** The last session, if it ended only because the user's claims changed. Signing out must still erase it. */
   #former?: Session
-  /** While the claims are new: the first link to open with them, and whether all rows have been published from one. */
-  #change?: { link: number; isConfirmed?: boolean; isSettled?: boolean }
+  #change?: NewClaims
   #waiting: (() => void)[] = []
   #timer?: Timer
   #isClosed = false
@@ -85,10 +81,7 @@ class Keeper implements Attachment {
 
   published(publication: Publication) {
     this.#session?.published(publication)
-    const change = this.#change
-    if (!change || !publication.isCheckpoint || this.client.links.confirmed < change.link) return
-    change.isConfirmed = true
-    if (change.isSettled) this.#begin(this.#identity!)
+    this.#change?.published(publication)
   }
 
   refreshed() {
@@ -146,29 +139,16 @@ class Keeper implements Attachment {
     this.#begin(identity)
   }
 
-  /** The rows stay, since the engine says which queries the new claims change. Meanwhile the client is on its own. */
+  /** No row is saved or shared under the new claims until the engine has seen them. Meanwhile the client is on its own. */
   #changeClaims() {
     this.#end("leave")
-    this.#change = { link: this.client.links.opened + 1 }
-    this.#timer = setTimeout(() => this.#settle(), SETTLING_TIME)
-    if (!this.client.core.isLeading) this.client.dispatch({ type: "restore", saved: undefined })
-  }
-
-  /**
-   * No row may be saved or shared under claims that it was not fetched with, until the engine has seen them. It does not
-   * acknowledge a `token` frame, so only a checkpoint on a new link shows that. Without one, the rows go.
-   */
-  #settle() {
-    const [{ core, links, dispatch }, change] = [this.client, this.#change!]
-    if (change.isConfirmed) return this.#begin(this.#identity!)
-    change.isSettled = true
-    this.#timer = setTimeout(() => {
-      dispatch({ type: "follow", isNewUser: true })
+    const change = new NewClaims(this.client, (mayRowsStay) => {
+      if (!mayRowsStay) this.client.dispatch({ type: "follow", isNewUser: true })
       // A listener may have changed the user.
       if (change === this.#change) this.#begin(this.#identity!)
-    }, CONFIRMING_TIME)
-    links.reopen()
-    if (change === this.#change && core.state.results.size === 0) this.#begin(this.#identity!)
+    })
+    this.#change = change
+    if (!this.client.core.isLeading) this.client.dispatch({ type: "restore", saved: undefined })
   }
 
   #begin(identity: string) {
@@ -189,6 +169,7 @@ class Keeper implements Attachment {
   #end(rows: "save" | "leave" | "erase") {
     const [session, former] = [this.#session, this.#former]
     clearTimeout(this.#timer)
+    this.#change?.cancel()
     this.#session = this.#change = undefined
     this.#former = rows === "erase" ? undefined : (session ?? former)
     this.#ended = Promise.all([this.#ended, session?.end(rows), rows === "erase" && former?.erase()]).then(() => {})

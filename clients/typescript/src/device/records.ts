@@ -1,6 +1,9 @@
 /** The name of the record that lists all the others of its owner. */
 export const HEAD = "head"
 
+/** The owners that begin with this hold pending writes, of which there may be no other copy. */
+export const WRITES = "writes "
+
 /** All that saving needs of a device: texts, each under an owner and a name. Every call is one transaction. */
 export interface Records {
   /** Returns an owner's records, by name. */

@@ -13,6 +13,8 @@ export interface Device {
   readonly records: Records
   readonly maxSize: number
   readonly tabs?: {
+    /** The store's name. */
+    readonly name: string
     join(session: Session): Tabs
     /** The owners that have a tab open. */
     owners(): Promise<string[]>
@@ -67,8 +69,10 @@ export class Session {
 
   async flush() {
     await this.#leading
-    if (this.#isErased) throw new Error("nothing is saved, since the user has signed out in another tab")
-    await this.#writer?.flush()
+    if (!this.#isErased) return this.#writer?.flush()
+    // A tab that has led meanwhile may have left rows, which are older than those that the caller wants saved.
+    await this.erase()
+    throw new Error("nothing is saved, since the user has signed out in another tab")
   }
 
   /** Removes the owner's records, and saves no more. */

@@ -18,6 +18,7 @@ export function tabsOf(store: string): Device["tabs"] {
   // Every build must understand this lock, or it would erase the rows of another build's users.
   const presence = `sharedview ${JSON.stringify(store)} `
   return {
+    name: store,
     join: (session) => new Tabs(session, presence + session.owner),
     async owners() {
       const { held = [] } = await navigator.locks.query()

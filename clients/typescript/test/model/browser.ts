@@ -4,12 +4,13 @@
 import assert from "node:assert/strict"
 import type { ResumeToken } from "../../src/delta.js"
 import { Ledger } from "../../src/device/format.js"
+import { WRITES } from "../../src/device/records.js"
 import type { Client, ClientOptions, Query, Row } from "../../src/index.js"
 import { bundle, type Patch } from "./bundle.js"
 import { nameOf, queryOf } from "./database.js"
 import { ENGINE } from "./engine.js"
 import { MemoryRecords } from "./records.js"
-import type { start } from "./tab-script.js"
+import type * as Script from "./tab-script.js"
 import { tokenOf, type World } from "./world.js"
 
 export const scriptWith = (patches: Patch[] = []) =>
@@ -104,7 +105,7 @@ export class Browser {
 
   #judgeSaved(owner: string) {
     const [records, ledger] = [this.records.byOwner.get(owner), new Ledger(owner, Infinity)]
-    if (!records) return
+    if (!records || owner.startsWith(WRITES)) return
     const { changes, resume } = ledger.read(records)!
     assert(ledger.head, "a record is missing, or is left over")
     for (const [key, advance] of changes) {
@@ -121,6 +122,7 @@ export class Browser {
 }
 
 export class Tab {
+  readonly script: typeof Script
   readonly client: Client
   readonly queries = new Set<Query>()
   readonly document = { hidden: false }
@@ -143,14 +145,12 @@ export class Tab {
   ) {
     const { world, records, script } = browser
     const globals = this.#globals()
-    const run: typeof start = new Function(...Object.keys(globals), `${script}; return script.start`)(
-      ...Object.values(globals),
-    )
-    this.client = run(
+    this.script = new Function(...Object.keys(globals), `${script}; return script`)(...Object.values(globals))
+    this.client = this.script.start(
       {
         url: ENGINE,
         token: () => this.user && tokenOf(this.user),
-        fetch: (url, init) => this.#awaited(world.engine.fetch(url, init)),
+        fetch: (url, init) => this.awaited(world.engine.fetch(url, init)),
         WebSocket: this.#webSocket(),
         transport: "websocket",
         patience: Infinity,
@@ -158,9 +158,9 @@ export class Tab {
         ...options,
       },
       {
-        read: (owner) => this.#awaited(records.read(owner)),
-        write: (...given) => this.#awaited(records.write(...given)),
-        owners: () => this.#awaited(records.owners()),
+        read: (owner) => this.awaited(records.read(owner)),
+        write: (...given) => this.awaited(records.write(...given)),
+        owners: () => this.awaited(records.owners()),
       },
     )
   }
@@ -236,7 +236,8 @@ export class Tab {
     setTimeout(() => this.#run(next), time)
   }
 
-  #awaited<Result>(promise: Promise<Result>): Promise<Result> {
+  /** Settles only while the tab is awake. */
+  awaited<Result>(promise: Promise<Result>): Promise<Result> {
     return promise.finally(() => new Promise<void>((resolve) => this.#soon(resolve)))
   }
 

@@ -3,8 +3,9 @@
 import type { Narrowing, TextRow } from "../../src/index.js"
 import type { Message, Schema } from "../../src/protocol.js"
 
-export type TableName = "a" | "b"
-export type ModelRow = { id: string; owner: string; n: string; note: string | null }
+export type TableName = "a" | "b" | "writers"
+export type ModelRow = { id: string; owner: string; n: string; note: string | null } & Partial<WriterRow>
+type WriterRow = Record<"writer" | "number" | "refusals", string>
 
 interface Definition {
   table: TableName
@@ -23,6 +24,7 @@ const SHAPES: Record<string, Definition> = {
   others: { table: "b", columns: ALL, admits: ({ owner }, user) => owner !== user },
 }
 export const NAMES = Object.keys(SHAPES)
+SHAPES.writers = { ...SHAPES.mine!, table: "writers", columns: ["id", "writer", "number", "refusals"] }
 
 /** A shape's name may be followed by `:least:limit`. It is then narrowed to a window of the rows with `n >= least`. */
 function definitionOf(name: string): Definition {
@@ -45,6 +47,8 @@ export function nameOf(key: string): string {
   return given.has("limit") ? `${plain}:${given.get("params[1]")}:${given.get("limit")}` : plain
 }
 
+export const keyOf = (table: string, id: string): string => `"public"."${table}"/"${id}"`
+
 /** A shape as one user has it. */
 export interface Shape {
   name: string
@@ -52,11 +56,17 @@ export interface Shape {
 }
 
 /** A table's generation changes with a `TRUNCATE` or a migration. */
-type Tables = Record<TableName, { generation: number; rows: Map<string, ModelRow> }>
+export type Tables = Record<TableName, { generation: number; rows: Map<string, ModelRow> }>
 
 export class Database {
   /** By position. */
-  readonly #history: Tables[] = [{ a: { generation: 0, rows: new Map() }, b: { generation: 0, rows: new Map() } }]
+  readonly #history: Tables[] = [
+    {
+      a: { generation: 0, rows: new Map() },
+      b: { generation: 0, rows: new Map() },
+      writers: { generation: 0, rows: new Map() },
+    },
+  ]
 
   /** By position, how many restores came before its commit. */
   readonly #timelines = [0]
@@ -110,7 +120,7 @@ export class Database {
     const tables = this.#byWitness.get(witness) ?? this.#history[position]!
     const rows = [...tables[table].rows.values()].filter((row) => admits(row, user))
     rows.sort((a, b) => (limit ? Number(a.n) - Number(b.n) : 0) || Number(a.id) - Number(b.id))
-    return rows.slice(0, limit).map((row) => Object.fromEntries(columns.map((column) => [column, row[column]])))
+    return rows.slice(0, limit).map((row) => Object.fromEntries(columns.map((column) => [column, row[column]!])))
   }
 
   firstSync(shape: Shape, position: number): Message[] {
@@ -132,7 +142,7 @@ export class Database {
       const value = { id, ...Object.fromEntries(changed) }
       const operation = !row ? "delete" : old ? "update" : "insert"
       const sort_key = limit && "n" in value ? `order.${row!.n!.padStart(9, "0")}${id}` : undefined
-      return [{ key: `${table}/${id}`, value, headers: { operation, relation: ["public", table], sort_key } }]
+      return [{ key: keyOf(table, id), value, headers: { operation, relation: ["public", table], sort_key } }]
     })
   }
 }

@@ -5,5 +5,7 @@ import { tabsOf } from "../../src/device/tabs.js"
 import type { Records } from "../../src/device.js"
 import { type ClientOptions, createClient } from "../../src/index.js"
 
+export { createWrites } from "../../src/writes.js"
+
 export const start = (options: ClientOptions, records: Records) =>
   createClient({ ...options, store: keep(records, {}, tabsOf("app")) })

@@ -1,0 +1,83 @@
+// The API's side of optimistic writes, for node-postgres. docs/writes.md gives the same steps for other languages.
+
+import { Refusal, type SentWrite } from "./writes/api.js"
+
+export { Refusal, type SentWrite }
+
+export interface Connection {
+  query(sql: string, values?: unknown[]): Promise<{ rows: Record<string, unknown>[]; rowCount: number | null }>
+}
+
+export interface Pool {
+  connect(): Promise<Connection & { release(isBroken?: boolean): void }>
+}
+
+/** Does one write, in a transaction that it must not end. `args` is whatever the client has sent. */
+// biome-ignore lint/suspicious/noExplicitAny: each handler declares the type of its own arguments.
+export type Handler = (database: Connection, args: any, user: string) => unknown
+
+/** SQLSTATEs that the same write would get again: a bad value, a broken constraint, a policy, a limit or a `RAISE`. */
+const FINAL = /^(22...|23...|44000|42501|54000|P0001)$/
+const MAX_REASON = 300
+
+/**
+ * Applies a write unless it has been applied or refused before, and records that in the same transaction. Answer with any
+ * 2xx when it resolves, and with a 5xx when it rejects, after which the client tries again.
+ *
+ * A handler refuses a write by throwing a `Refusal`, or by breaking one of the database's constraints.
+ */
+export async function applyWrite(
+  pool: Pool,
+  user: string,
+  write: SentWrite,
+  handlers: Readonly<Record<string, Handler>>,
+  /** The table of writers, as it is written in SQL. */
+  table = "writers",
+): Promise<void> {
+  const { writer, number, after, name, args, refusal } = write ?? {}
+  if (!/^[\w-]{1,64}$/.test(writer ?? "") || !Number.isSafeInteger(number) || !Number.isSafeInteger(after)) {
+    throw new TypeError("this is not a write: pass the request's body, parsed as JSON")
+  }
+  const database = await pool.connect()
+  let isBroken = false
+
+  async function transact(reason: string | undefined) {
+    await database.query("BEGIN")
+    // The update locks the row, so a repeat of the write waits here for the first to end.
+    const { rows } = await database.query(
+      `INSERT INTO ${table} (user_id, writer) VALUES ($1, $2)
+       ON CONFLICT (user_id, writer) DO UPDATE SET written_at = now() RETURNING number`,
+      [user, writer],
+    )
+    const last = Number(rows[0]!.number)
+    if (last >= number) return void (await database.query("ROLLBACK"))
+    if (last < after) throw new Error(`write ${number} has come before write ${after}`)
+    if (reason === undefined) {
+      // While a new version is being deployed, another server may know it.
+      if (!Object.hasOwn(handlers, name)) throw new Error(`there is no handler for the write ${name}`)
+      await handlers[name]!(database, args, user)
+    }
+    const text = reason?.slice(0, MAX_REASON).replace(/[\0\p{Surrogate}]/gu, "\ufffd")
+    await database.query(
+      `UPDATE ${table} SET number = $3, refusals = refusals || $4::jsonb WHERE user_id = $1 AND writer = $2`,
+      [user, writer, number, JSON.stringify({ [number]: text })],
+    )
+    await database.query("COMMIT")
+  }
+
+  try {
+    await transact(refusal == null ? undefined : `${refusal}`).catch(async (error) => {
+      if (!(error instanceof Refusal) && !FINAL.test(error?.code)) throw error
+      await database.query("ROLLBACK")
+      await transact(error.message)
+    })
+  } catch (error) {
+    isBroken = await database.query("ROLLBACK").then(
+      () => false,
+      () => true,
+    )
+    throw error
+  } finally {
+    database.release(isBroken)
+  }
+}

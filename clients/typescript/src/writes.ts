@@ -1,0 +1,34 @@
+// Optimistic writes. docs/writes.md is the manual.
+//
+//   writes/pending.ts                        which writes are pending, and whose they are
+//   writes/outbox.ts, sender.ts              keeping them, and getting them to the API
+//   writes/draft.ts, placing.ts, sql.ts      what they would do to each query
+//   server.ts                                the API's side
+
+import type { Client } from "./api.js"
+import type { LiveClient } from "./client.js"
+import type { Guess, Writes, WritesOptions } from "./writes/api.js"
+import { PendingWrites } from "./writes/pending.js"
+
+export * from "./writes/api.js"
+
+/** Call it once for a client, straight after `createClient`, so that saved rows are never shown without saved writes. */
+export function createWrites<Guesses extends Record<string, Guess>>(
+  client: Client,
+  options: WritesOptions<Guesses>,
+): Writes<Guesses> {
+  const { url, send, guesses } = options
+  if (!url === !send) throw new TypeError("createWrites needs either a `url` or a `send` function")
+  if (!guesses || Object.values(guesses).some((guess) => typeof guess !== "function")) {
+    throw new TypeError("`guesses` must have a function for each write, which may do nothing")
+  }
+  return (client as LiveClient).lay((parts) => {
+    const { fetch = globalThis.fetch } = parts.options
+    return new PendingWrites(client, parts, options, (write, token, signal) => {
+      if (send) return send(write, { token, signal })
+      const headers = { "content-type": "application/json", ...(token && { authorization: `Bearer ${token}` }) }
+      // A redirect to a sign-in page would look like an answer.
+      return fetch(url!, { method: "POST", headers, body: JSON.stringify(write), redirect: "error", signal })
+    })
+  }) as Writes as Writes<Guesses>
+}

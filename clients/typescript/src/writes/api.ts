@@ -1,0 +1,89 @@
+// Optimistic writes as an app sees them. docs/writes.md is the manual.
+
+import type { ProxiedQuery, TableQuery } from "../api.js"
+import type { KeyOf, ParamsOf, RowOf, ShapeName } from "../shapes.js"
+
+/** The client's rows, with the earlier guesses. Each row is named by its shape, and found by its primary key. */
+export interface Tables {
+  /** Returns nothing unless some query holds the row. */
+  get<Name extends ShapeName>(shape: Name, key: KeyOf<Name>): RowOf<Name> | undefined
+  /** Says that the shape, with these `params` if it takes any, will have the row. */
+  insert<Name extends ShapeName>(shape: Name, row: RowOf<Name>, params?: ParamsOf<Name>): void
+  update<Name extends ShapeName>(shape: Name, row: KeyOf<Name> & Partial<RowOf<Name>>): void
+  delete<Name extends ShapeName>(shape: Name, key: KeyOf<Name>): void
+}
+
+/** Says what a write will do. It runs again whenever rows change, so it must depend only on its arguments. */
+// biome-ignore lint/suspicious/noExplicitAny: each guess declares the type of its own arguments.
+export type Guess = (tables: Tables, args: any) => void
+
+export type ArgsOf<It extends Guess> = Parameters<It> extends [unknown?, ...infer Args] ? Args : never
+
+/** The body of a request to the app's API. */
+export interface SentWrite {
+  readonly writer: string
+  /** It counts a writer's writes from 1. */
+  readonly number: number
+  /** The write must wait unless the writer's row has reached this number. */
+  readonly after: number
+  readonly name: string
+  readonly args?: unknown
+  /** The write must not be applied, and this must be recorded as the reason. */
+  readonly refusal?: string
+}
+
+export interface WritesOptions<Guesses> {
+  /** Each write is posted there as JSON, with the client's `token` and `fetch`. */
+  url?: string
+  /** Takes the place of `url`. */
+  send?: (write: SentWrite, request: { token?: string; signal: AbortSignal }) => Promise<Response>
+  /** The query that has the user's rows of the API's table of writers. It is the named shape `writers`. */
+  writers?: string | ProxiedQuery | TableQuery
+  guesses: Guesses
+}
+
+export interface PendingWrite {
+  /** It is the same in every tab, and after a reload. */
+  readonly id: string
+  readonly name: string
+  readonly args: unknown
+}
+
+export interface Write {
+  /** Resolves when the write would survive a reload. It rejects if it would not, and the write is still sent. */
+  readonly saved: Promise<void>
+  /** Resolves when the queries have its real result. It rejects with a `Refusal`, or if the client is closed first. */
+  readonly confirmed: Promise<void>
+}
+
+/** It is replaced whenever any of it changes. */
+export interface WritesSnapshot {
+  /** The user's writes that are neither confirmed nor refused, from all tabs and earlier visits, in order. */
+  readonly pending: readonly PendingWrite[]
+  /** Why they are not getting through. The client keeps trying. */
+  readonly error?: Error
+}
+
+export interface Writes<Guesses extends Record<string, Guess> = Record<string, Guess>> extends WritesSnapshot {
+  readonly snapshot: WritesSnapshot
+  /** Shows the write's guess in every query, saves it and sends it. `args` is JSON, with `bigint`s and `Date`s. */
+  run<Name extends keyof Guesses & string>(name: Name, ...args: ArgsOf<Guesses[Name]>): Write
+  /** Has a pending write refused, unless it gets applied first. */
+  cancel(id: string): void
+  subscribe(listener: (snapshot: WritesSnapshot) => void): () => void
+  /** It hears of all refusals, also of writes that were made in another tab or before a reload. */
+  onRefusal(listener: (refusal: Refusal) => void): () => void
+}
+
+/** The API throws one to refuse a write, and the client gives the app one with the same message. */
+export class Refusal extends Error {
+  override readonly name = "Refusal"
+
+  constructor(
+    message: string,
+    /** Only the client sets it. */
+    readonly write?: PendingWrite,
+  ) {
+    super(message)
+  }
+}
