@@ -2,6 +2,7 @@
 
 import type { Delta, QueryKey, RowKey, Store } from "./delta.js"
 import type { DeviceStore } from "./device/attachment.js"
+import type { KnownName, OptionsOf, OtherName, PlainName, ResultOf, RowOf } from "./shapes.js"
 
 export type Row = Readonly<Record<string, unknown>>
 
@@ -126,7 +127,12 @@ export interface Checkpoint {
  * come first, then those of queries, and then those of checkpoints. Each `on…` returns a function that removes one.
  */
 export interface Client {
-  query<T = Row>(name: string, options?: NamedQuery): Query<T>
+  query<Name extends PlainName>(name: Name): Query<RowOf<Name>>
+  query<Name extends KnownName, const Options extends OptionsOf<Name>>(
+    name: Name,
+    options: Options,
+  ): Query<ResultOf<Name, Options>>
+  query<T = Row>(name: OtherName<T>, options?: NamedQuery): Query<T>
   query<T = Row>(definition: ProxiedQuery | TableQuery): Query<T>
   readonly status: ClientStatus
   onStatus(listener: (status: ClientStatus) => void): () => void

@@ -64,7 +64,7 @@ export class LiveClient implements Client {
   #rights?: string
   #newClaims?: NewClaims
 
-  constructor(options: ClientOptions) {
+  constructor(options: ClientOptions, frozen?: Delta) {
     this.#options = options
     this.#network = new Network(options, this.#core, this.#dispatch, this.#report, (user) =>
       this.#device ? this.#device.identify(user) : user !== undefined && this.#watchClaims(),
@@ -80,7 +80,8 @@ export class LiveClient implements Client {
     const { store } = options
     this.#restored = store && "load" in store ? this.#restore(store) : Promise.resolve()
     if (store && !("load" in store)) this.#device = store.attach(this.#parts())
-    if (!store) this.#dispatch({ type: "restore", saved: undefined })
+    if (frozen) this.#core.state.restore(frozen)
+    else if (!store) this.#dispatch({ type: "restore", saved: undefined })
   }
 
   query<T>(definition: string | ProxiedQuery | TableQuery, options?: NamedQuery): Query<T> {
@@ -101,6 +102,18 @@ export class LiveClient implements Client {
     this.#setHold(this.#held)
     this.#dispatch({ type: "open", query: key })
     return query
+  }
+
+  /** For React: a client that shows this state, and fetches nothing. */
+  frozenAt(state: Delta): Client {
+    return new LiveClient({ ...this.#options, store: undefined }, state)
+  }
+
+  /** For React: goes on from a server's state, unless this client has one of its own, or a store. */
+  resumeFrom(saved: Delta) {
+    if (this.#options.store || this.#core.state.seq > 0) return
+    this.#dispatch({ type: "follow" })
+    this.#dispatch({ type: "restore", saved })
   }
 
   /** For `createWrites`. */

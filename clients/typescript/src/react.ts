@@ -1,21 +1,30 @@
-// Live queries in React components. docs/adapters.md is the manual.
+"use client"
 
-import { createContext, createElement, type ReactNode, useContext, useMemo, useSyncExternalStore } from "react"
-import type { Client, NamedQuery, ProxiedQuery, Query, Row, Snapshot, TableQuery } from "./api.js"
+// Live queries in React components. docs/react.md is the manual.
 
-const LOADING: Snapshot<never> = Object.freeze({ status: "loading", rows: Object.freeze([]), keys: Object.freeze([]) })
-
-interface Session {
-  readonly client: Client
-  /** The queries of mounted components. One that mounts later finds its rows here in its first render. */
-  readonly open: Map<string, { readonly query: Query; users: number }>
-}
+import type { ReactNode } from "react"
+import { createContext, createElement, useCallback, useContext, useMemo, useState, useSyncExternalStore } from "react"
+import type { Client, ClientStatus, NamedQuery, ProxiedQuery, Row, Snapshot, TableQuery } from "./api.js"
+import type { LiveClient } from "./client.js"
+import { limitOf } from "./keys.js"
+import { LOADING, type Opener, Session } from "./react/session.js"
+import type { KnownName, OptionsOf, OtherName, PlainName, ResultOf, RowOf } from "./shapes.js"
+import type { ArgsOf, Guess, Write, Writes, WritesSnapshot } from "./writes/api.js"
 
 const Context = createContext<Session | undefined>(undefined)
 
-/** Gives the components below it their client. It does not close that client. */
-export function ClientProvider({ client, children }: { client: Client; children?: ReactNode }): ReactNode {
-  const value = useMemo(() => ({ client, open: new Map() }), [client])
+export interface ClientProviderProps {
+  /** The provider does not close it. */
+  client: Client
+  /** How many milliseconds a query stays live after its last component has gone. It is 30,000. */
+  keep?: number
+  /** What `dehydrate` gave on the server. Both sides render it, and the browser's client then resumes from it. */
+  initial?: string
+  children?: ReactNode
+}
+
+export function ClientProvider({ client, keep = 30_000, initial, children }: ClientProviderProps): ReactNode {
+  const value = useMemo(() => new Session(client, keep, initial), [client, keep, initial])
   return createElement(Context.Provider, { value }, children)
 }
 
@@ -29,48 +38,140 @@ export function useClient(): Client {
   return useSession().client
 }
 
+type Definition = string | ProxiedQuery | TableQuery | null
+
 /**
  * Follows a query while the component is mounted. It takes the arguments of `client.query`, which are compared by
  * value. With `null` it follows nothing, and stays `loading`.
  */
-export function useQuery<T = Row>(name: string | null, options?: NamedQuery): Snapshot<T>
+export function useQuery<Name extends PlainName>(name: Name | null): Snapshot<RowOf<Name>>
+export function useQuery<Name extends KnownName, const Options extends OptionsOf<Name>>(
+  name: Name | null,
+  options: Options,
+): Snapshot<ResultOf<Name, Options>>
+export function useQuery<T = Row>(name: OtherName<T> | null, options?: NamedQuery): Snapshot<T>
 export function useQuery<T = Row>(definition: ProxiedQuery | TableQuery | null): Snapshot<T>
-export function useQuery(what: string | ProxiedQuery | TableQuery | null, options?: NamedQuery): Snapshot {
-  const session = useSession()
-  const key = JSON.stringify([what, options], keepNumbersApart)
-  // The key stands for the arguments, which are new objects in every render.
-  const subscribe = useMemo(() => {
-    if (what === null) return () => () => {}
-    const { client } = session
-    return subscriber(session, key, () => (typeof what === "string" ? client.query(what, options) : client.query(what)))
-  }, [session, key])
+export function useQuery(what: Definition, options?: NamedQuery): Snapshot<unknown> {
+  return useSnapshot("fixed", what, options).snapshot
+}
+
+export interface List<T = Row> extends Snapshot<T> {
+  /** The list is full, so there may be more rows. */
+  readonly hasMore: boolean
+  readonly isLoadingMore: boolean
+  /** Why `loadMore` was last refused, as beyond the engine's `--max-window-rows`. The rows stay live. */
+  readonly loadMoreError?: Error
+  /** Adds as many rows as the list began with. It does nothing while `isLoadingMore`, or unless `hasMore`. */
+  loadMore(): void
+}
+
+type Window = { orderBy: string; limit: number }
+
+/** Like `useQuery`, for a list that grows. It stays one query, so no row is ever missing or twice in it. */
+export function useInfiniteQuery<Name extends KnownName, const Options extends OptionsOf<Name> & Window>(
+  name: Name | null,
+  options: Options,
+): List<ResultOf<Name, Options>>
+export function useInfiniteQuery<T = Row>(name: OtherName<T> | null, options: NamedQuery & Window): List<T>
+export function useInfiniteQuery(name: string | null, options: NamedQuery & Window): List<unknown> {
+  const { session, key, snapshot } = useSnapshot("growing", name, options)
+  const [growth, setGrowth] = useState<{ key: string; limit: number; error?: Error }>()
+  const { limit: wanted = 0, error } = growth?.key === key ? growth : {}
+  const [step, limit] = [options.limit, limitOf(session.query(key)?.key ?? "") ?? options.limit]
+  const hasMore = snapshot.rows.length >= limit
+  const loadMore = useCallback(() => {
+    if (!hasMore) return
+    const asked = { key, limit: limit + step }
+    setGrowth((it) => (it?.key === key && it.limit === asked.limit && !it.error ? it : asked))
+    const growing = session.query(key)?.grow(asked.limit)
+    // A `RangeError` means that the list has grown since this render.
+    growing?.then(
+      () => setGrowth((it) => it && { ...it }),
+      (error) => error instanceof RangeError || setGrowth({ ...asked, error }),
+    )
+  }, [session, key, hasMore, limit, step])
+  const isLoadingMore = wanted > limit && hasMore && !error
+  return useMemo(
+    () => ({ ...snapshot, hasMore, isLoadingMore, loadMoreError: error, loadMore }),
+    [snapshot, hasMore, isLoadingMore, error, loadMore],
+  )
+}
+
+/** The client's `status`. On a server it is `connecting`. */
+export function useStatus(): ClientStatus {
+  const client = useClient()
+  const subscribe = useCallback(
+    (listener: () => void) => {
+      const removers = [client.onStatus(listener), client.onClose(listener)]
+      return () => {
+        for (const remove of removers) remove()
+      }
+    },
+    [client],
+  )
+  return useSyncExternalStore<ClientStatus>(
+    subscribe,
+    () => client.status,
+    () => "connecting",
+  )
+}
+
+const NO_WRITES: WritesSnapshot = Object.freeze({ pending: Object.freeze([]) })
+
+/** All of the user's pending writes, and why they are not getting through. */
+export function useWrites(writes: Pick<Writes, "subscribe" | "snapshot">): WritesSnapshot {
+  const subscribe = useCallback((listener: () => void) => writes.subscribe(listener), [writes])
   return useSyncExternalStore(
     subscribe,
-    () => session.open.get(key)?.query.snapshot ?? LOADING,
-    () => LOADING,
+    () => writes.snapshot,
+    () => NO_WRITES,
   )
+}
+
+export interface Mutation<Args extends unknown[]> {
+  run(...args: Args): Write
+  /** Whether any write that this component has made is pending. */
+  readonly isPending: boolean
+  /** The last refusal since `run` was last called. */
+  readonly error?: Error
+}
+
+/** One kind of write, with the state that a button or a form needs. Elsewhere, call `writes.run` itself. */
+export function useMutation<Guesses extends Record<string, Guess>, Name extends keyof Guesses & string>(
+  writes: Writes<Guesses>,
+  name: Name,
+): Mutation<ArgsOf<Guesses[Name]>> {
+  const [{ count, error }, setState] = useState<{ count: number; error?: Error }>({ count: 0 })
+  const run = useCallback(
+    (...args: ArgsOf<Guesses[Name]>) => {
+      const write = writes.run(name, ...args)
+      const settle = (error?: Error) => setState((it) => ({ count: it.count - 1, error: error ?? it.error }))
+      setState((it) => ({ count: it.count + 1 }))
+      write.confirmed.then(() => settle(), settle)
+      return write
+    },
+    [writes, name],
+  )
+  return { run, isPending: count > 0, error }
+}
+
+function useSnapshot(kind: string, what: Definition, options: NamedQuery | undefined) {
+  const session = useSession()
+  const key = JSON.stringify([kind, what, options], keepNumbersApart)
+  // The key stands for the arguments, which are new objects in every render.
+  const { subscribe, rendered } = useMemo(() => {
+    if (what === null) return { subscribe: () => () => {}, rendered: () => LOADING }
+    const open: Opener = (client) => (client as LiveClient).query(what, options)
+    return {
+      subscribe: (listener: () => void) => session.subscribe(key, open, listener),
+      rendered: () => session.rendered(key, open),
+    }
+  }, [session, key])
+  const snapshot = useSyncExternalStore(subscribe, () => session.query(key)?.snapshot ?? LOADING, rendered)
+  return { session, key, snapshot }
 }
 
 /** JSON has no `bigint`, and would write both infinities and NaN as `null`. */
 function keepNumbersApart(_: string, value: unknown): unknown {
   return typeof value === "bigint" || typeof value === "number" ? [typeof value, `${value}`] : value
-}
-
-/** The query is opened by subscribing, and never by rendering, since React may throw a render away. */
-function subscriber({ client, open }: Session, key: string, begin: () => Query) {
-  return (listener: () => void) => {
-    const entry = open.get(key) ?? { query: begin(), users: 0 }
-    open.set(key, entry)
-    entry.users++
-    const removers = [entry.query.subscribe(listener), client.onClose(listener)]
-    return () => {
-      for (const remove of removers) remove()
-      // StrictMode subscribes again at once, and so does a component that replaces this one. Neither should refetch.
-      queueMicrotask(() => {
-        if (--entry.users > 0) return
-        open.delete(key)
-        entry.query.close()
-      })
-    }
-  }
 }

@@ -71,11 +71,11 @@ Object.assign(globalThis, { window: { HTMLIFrameElement, location, encodeURIComp
 const { createRoot } = await import("react-dom/client")
 
 /** A React root in StrictMode. */
-export function mount(client: Client) {
+export function mount(client: Client, keep = 0) {
   const element = window.document.createElement("div") as unknown as HTMLElement
   const root = createRoot(element)
   const render = (...children: ReactNode[]) =>
-    root.render(createElement(StrictMode, null, createElement(ClientProvider, { client }, ...children)))
+    root.render(createElement(StrictMode, null, createElement(ClientProvider, { client, keep }, ...children)))
   return { element, render, unmount: () => root.unmount() }
 }
 

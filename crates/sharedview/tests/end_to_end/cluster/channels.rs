@@ -147,6 +147,11 @@ async fn react_tanstack_db_and_pglite_each_do_what_their_users_expect() -> Resul
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn react_has_lists_mutations_and_pages_from_a_server() -> Result<()> {
+    run("react", None).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn each_adapter_shows_only_what_postgres_had_under_faults() -> Result<()> {
     run("adapters-under-faults", None).await
 }

@@ -1,0 +1,144 @@
+// Lists, kept queries, mutations and rendering on a server. adapters.test.ts has `useQuery` itself.
+
+import assert from "node:assert/strict"
+import { before, type TestContext, test } from "node:test"
+import { createElement, memo } from "react"
+import { renderToString } from "react-dom/server"
+import { type Client, type ClientOptions, dehydrate, type Row } from "../../src/index.js"
+import type { List, Mutation } from "../../src/react.js"
+import { ClientProvider, useInfiniteQuery, useMutation, useQuery, useStatus, useWrites } from "../../src/react.js"
+import { createWrites } from "../../src/writes.js"
+import { Link, mount } from "./adapter-support.js"
+import { sendTo, WRITERS } from "./api.js"
+import { source, token, until } from "./support.js"
+
+const { hydrateRoot } = await import("react-dom/client")
+
+before(() =>
+  source.query(`${WRITERS};
+    CREATE TABLE boards (id int PRIMARY KEY, owner text);
+    CREATE TABLE cards (id int PRIMARY KEY, board int, title text CHECK (title <> 'bad'));
+    INSERT INTO boards VALUES (0, '1'), (1, '2');
+    INSERT INTO cards SELECT n, n / 5, '</script>' FROM generate_series(0, 5) n`),
+)
+
+function open(t: TestContext, keep?: number, options?: Partial<ClientOptions>) {
+  const link = new Link()
+  const client = link.connect(options)
+  const page = mount(client, keep)
+  t.after(() => client.close())
+  const shows = (text: string, element = page.element) =>
+    until(
+      () => `it shows ${text}, and not ${element.textContent}`,
+      () => element.textContent === text,
+    )
+  return { link, client, page, shows }
+}
+
+const ids = (rows: readonly Row[]) => rows.map(({ id }) => id).join("")
+
+test("a list grows, keeps its rows meanwhile, and renders only the rows that are new or changed", async (t) => {
+  const { page, shows } = open(t, 60_000)
+  const [drawn, statuses] = [new Set<unknown>(), new Set<string>()]
+  let list!: List
+  const Card = memo(({ card }: { card: Row }) => drawn.add(card.id) && `${card.id}${card.title === "!" ? "!" : ""}`)
+  function Cards() {
+    list = useInfiniteQuery("cards", { orderBy: "id", limit: 2 })
+    statuses.add(`${list.status} ${list.isLoadingMore}`)
+    return [...list.rows.map((card, at) => createElement(Card, { card, key: list.keys[at] })), list.hasMore && "…"]
+  }
+  page.render(createElement(Cards))
+  await shows("01…")
+  for (const set of [drawn, statuses]) set.clear()
+  for (const _ of [1, 2]) list.loadMore()
+  await shows("0123…")
+  assert.deepEqual([drawn, statuses], [new Set([2, 3]), new Set(["live true", "live false"])])
+  list.loadMore()
+  await shows("01234")
+  drawn.clear()
+  await source.query("UPDATE cards SET title = '!' WHERE id = 3")
+  await shows("0123!4")
+  assert.deepEqual(drawn, new Set([3]))
+
+  page.render("elsewhere")
+  await shows("elsewhere")
+  statuses.clear()
+  page.render(createElement(Cards))
+  await shows("0123!4")
+  assert.deepEqual(statuses, new Set(["live false"]))
+})
+
+test("only the last twenty closed queries are kept", async (t) => {
+  const { client, page, shows } = open(t, 60_000)
+  const Search = ({ id }: { id: number }) => `${id} ${useQuery("cards", { where: "id = $1", values: [id] }).status}`
+  for (let id = 0; id < 25; id++) {
+    page.render(createElement(Search, { id }))
+    await shows(`${id} live`)
+  }
+  assert.equal(client.state().queries.size, 21)
+})
+
+test("a mutation is pending until it is confirmed or refused, and the status follows the connection", async (t) => {
+  const { client, link, page, shows } = open(t)
+  type Title = { id: number; title: string }
+  const writes = createWrites(client, {
+    send: sendTo({
+      name: (database, { id, title }) => database.query("UPDATE cards SET title = $2 WHERE id = $1", [id, title]),
+    }),
+    guesses: { name: (tables, card: Title) => tables.update("cards", card) },
+  })
+  const texts: string[] = []
+  let rename!: Mutation<[Title]>
+  function Card() {
+    const [card] = useQuery("cards", { where: "id = 1" }).rows
+    rename = useMutation(writes, "name")
+    texts.push(
+      [useStatus(), card?.title, useWrites(writes).pending.length, rename.isPending, rename.error?.name].join(),
+    )
+    return texts.at(-1)
+  }
+  page.render(createElement(Card))
+  await shows("live,</script>,0,false,")
+  for (const [title, end] of [
+    ["good", ""],
+    ["bad", "Refusal"],
+  ] as const) {
+    await rename.run({ id: 1, title }).confirmed.catch(() => {})
+    await shows(`live,good,0,false,${end}`)
+    assert(texts.includes(`live,${title},1,true,`))
+  }
+  link.cut()
+  await until("it has been behind", () => texts.some((text) => text.startsWith("behind")))
+  await client.close()
+  await shows("closed,,0,false,Refusal")
+})
+
+test("a page that a server has rendered hydrates, and then fetches only what it missed", async (t) => {
+  const statuses = new Set<string>()
+  const options = { orderBy: "id DESC", limit: 3 }
+  function Cards() {
+    const { status, rows } = useQuery("cards", options)
+    statuses.add(status)
+    return ids(rows)
+  }
+  const server = open(t).client
+  await server.query("cards", options).ready
+  const initial = dehydrate(server)
+  await server.close()
+  const app = (client: Client) => createElement(ClientProvider, { client, initial }, createElement(Cards))
+  const html = renderToString(app(server))
+  assert.deepEqual([html, initial.includes("<")], ["432", false])
+
+  await source.query("DELETE FROM cards WHERE id = 4")
+  // The second browser has signed in as somebody else since the page was rendered.
+  for (const [user, text, firstSyncs] of [
+    ["1", "321", 0],
+    ["2", "5", 1],
+  ] as const) {
+    const { client, link, page, shows } = open(t, 0, { token: token(user) })
+    const element = Object.assign(page.element.cloneNode() as HTMLElement, { innerHTML: html })
+    hydrateRoot(element, app(client), { onRecoverableError: (error) => link.errors.push(error) })
+    await shows(text, element)
+    assert.deepEqual([link.firstSyncs, link.errors, statuses.has("loading")], [firstSyncs, [], firstSyncs > 0])
+  }
+})

@@ -1,0 +1,57 @@
+// It is only compiled. crates/sharedview/tests/protocol/types.rs checks that shapes.ts is what `sharedview types` prints.
+
+import type { Client, Row, RowOf } from "@sharedview/client"
+import { useInfiniteQuery, useMutation, useQuery } from "../../src/react.js"
+import { createWrites } from "../../src/writes.js"
+
+declare const client: Client
+type Same<A, B> = (<T>() => T extends A ? 1 : 2) extends <T>() => T extends B ? 1 : 2 ? true : false
+declare function rowsOf<Actual>(query: { rows: readonly Actual[] }): {
+  are<Expected>(proof: Same<Actual, Readonly<Expected>>): void
+}
+
+rowsOf(client.query("members")).are<{ person: string; team: bigint }>(true)
+rowsOf(useQuery("members", { where: "team = $1", values: [1n] })).are<{ person: string; team: bigint }>(true)
+rowsOf(useInfiniteQuery("issues", { orderBy: "id", limit: 5 })).are<RowOf<"issues">>(true)
+rowsOf(client.query("by mood", { params: { mood: "calm" }, raw: true })).are<{ id: string; mood: string | null }>(true)
+rowsOf(client.query<{ readonly own: 1 }>("any name")).are<{ own: 1 }>(true)
+rowsOf(client.query({ table: "any" })).are<Row>(true)
+
+const select = {
+  n: "count(*)",
+  small: "SUM(points)",
+  large: "sum(team)",
+  mean: "avg(points)",
+  last: "max(due)",
+} as const
+rowsOf(useQuery("issues", { groupBy: ["team"], select })).are<{
+  team: bigint
+  n: bigint
+  small: bigint | null
+  large: string | null
+  mean: string | null
+  last: Date | null
+}>(true)
+rowsOf(client.query("issues", { select: { n: "count(*)" } })).are<{ n: bigint }>(true)
+
+// @ts-expect-error: no shape has that name.
+client.query("isues")
+// @ts-expect-error: it needs `params`.
+useQuery("by mood")
+// @ts-expect-error: it takes none.
+useQuery("issues", { params: { mood: "calm" } })
+// @ts-expect-error: it has no such column.
+client.query("issues", { groupBy: ["teem"] })
+
+const writes = createWrites(client, {
+  url: "/api/write",
+  guesses: {
+    rename: (tables, issue: { id: number; title: string }) => tables.update("issues", issue),
+    // @ts-expect-error: a part of the key is missing.
+    leave: (tables) => tables.delete("members", { team: 1n }),
+  },
+})
+writes.run("rename", { id: 1, title: "" })
+useMutation(writes, "leave").run()
+// @ts-expect-error: it needs a title.
+writes.run("rename", { id: 1 })

@@ -1,0 +1,39 @@
+// Printed by `sharedview types`. Print it again after a migration, or a change to the shapes.
+
+import type * as sharedview from "@sharedview/client"
+
+declare module "@sharedview/client" {
+  interface Shapes {
+    "by mood": {
+      row: {
+        readonly id: number
+        readonly mood: "calm" | "very cross" | null
+      }
+      key: "id"
+      params: { mood: sharedview.Value }
+    }
+    issues: {
+      row: {
+        readonly id: number
+        readonly team: bigint
+        readonly title: string
+        readonly mood: "calm" | "very cross" | null
+        readonly due: Date | null
+        readonly points: number | null
+        readonly cost: string | null
+        readonly "is done": boolean | null
+        readonly grid: readonly (readonly (number | null)[])[] | null
+        readonly boxes: readonly (string | null)[] | null
+        readonly details: unknown
+      }
+      key: "id"
+    }
+    members: {
+      row: {
+        readonly person: string
+        readonly team: bigint
+      }
+      key: "person" | "team"
+    }
+  }
+}
