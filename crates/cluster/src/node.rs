@@ -38,6 +38,7 @@ pub struct ClusterNode {
     ingester: Option<LocalIngester>,
     store: Option<Arc<dyn StoreCopy>>,
     relay: Option<Arc<dyn Relay>>,
+    copies: Option<u8>,
     roster: Arc<Roster>,
     leaving: AtomicBool,
     /// Since when the store's disk has been full or broken.
@@ -60,6 +61,7 @@ impl ClusterNode {
             ingester,
             store,
             relay: None,
+            copies: None,
             roster,
             leaving: AtomicBool::new(false),
             failed_at: Mutex::default(),
@@ -69,6 +71,11 @@ impl ClusterNode {
 
     pub fn with_relay(self, relay: Option<Arc<dyn Relay>>) -> ClusterNode {
         ClusterNode { relay, ..self }
+    }
+
+    /// Asks for this many copies of each shard, if this is a store node. The greatest number that any asks for holds.
+    pub fn with_copies(self, copies: Option<u8>) -> ClusterNode {
+        ClusterNode { copies: copies.filter(|_| self.store.is_some()), ..self }
     }
 
     /// A store whose disk has failed is treated like a node that is down. It soon says that it is leaving, so that its
@@ -97,6 +104,8 @@ impl ClusterNode {
                 || has_failed_for(ABSENT)
                 || count >= REPEATED_FAILURES,
             relays: self.relay.is_some(),
+            zone: self.roster.zone.clone(),
+            copies: self.copies,
             unknown: Default::default(),
         }
     }

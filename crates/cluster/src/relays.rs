@@ -29,6 +29,10 @@ impl Relays for Cluster {
         self.roster.relays()
     }
 
+    fn is_near(&self, node: NodeId) -> bool {
+        self.roster.member(node).is_some_and(|(member, _)| self.roster.is_near(&member))
+    }
+
     fn follow(&self, node: NodeId) -> BoxStream<'static, Result<Bytes, Outage>> {
         self.call_relay(node, NodeRequest::FollowRelay)
     }

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::wire::{ANNOUNCE_EVERY, Announcement, ShardStatus};
 
-pub const COPIES: usize = 2;
+const DEFAULT_COPIES: u8 = 2;
 /// A node that has been silent this long is asked last.
 const QUIET: Duration = Duration::from_millis(1200);
 /// When a node has been silent this long, its shards are copied elsewhere.
@@ -30,6 +30,8 @@ pub type MemberInfo = Arc<Announcement>;
 pub struct Roster {
     /// How long a silent node is expected to come back with its history, before it is forgotten.
     pub(crate) patience: Duration,
+    /// This node's zone.
+    pub(crate) zone: Option<String>,
     state: Mutex<RosterState>,
     changed: Notify,
 }
@@ -89,7 +91,11 @@ enum Liveness {
 }
 
 /// The nodes that hold each shard.
-pub struct Placement(Vec<ShardHolders>);
+pub struct Placement {
+    shards: Vec<ShardHolders>,
+    /// How many owners each shard has, if there are that many store nodes.
+    pub copies: usize,
+}
 
 pub struct ShardHolders {
     /// The nodes to which the shard belongs.
@@ -104,7 +110,7 @@ pub struct ShardHolders {
 
 impl Placement {
     pub fn of(&self, shard: Shard) -> &ShardHolders {
-        &self.0[shard.index()]
+        &self.shards[shard.index()]
     }
 
     /// The shards that a store node should keep: those that it owns, and those that their owners have not finished
@@ -112,7 +118,7 @@ impl Placement {
     pub(crate) fn to_keep(&self, id: NodeId, kept: ShardSet) -> ShardSet {
         let keeps = |shard: &Shard| {
             let ShardHolders { owners, complete, .. } = self.of(*shard);
-            let handed_over = owners.len() == COPIES && owners.iter().all(|owner| complete.contains(owner));
+            let handed_over = owners.len() == self.copies && owners.iter().all(|owner| complete.contains(owner));
             owners.iter().any(|owner| owner.id == id) || kept.contains(*shard) && !handed_over
         };
         Shard::all().filter(keeps).collect()
@@ -129,7 +135,15 @@ impl Announcement {
 
 impl Roster {
     pub fn new(patience: Duration) -> Roster {
-        Roster { patience: patience.max(ABSENT), state: Mutex::default(), changed: Notify::new() }
+        Roster { patience: patience.max(ABSENT), zone: None, state: Mutex::default(), changed: Notify::new() }
+    }
+
+    pub fn in_zone(self, zone: Option<String>) -> Roster {
+        Roster { zone, ..self }
+    }
+
+    pub(crate) fn is_near(&self, member: &Announcement) -> bool {
+        self.zone.is_some() && member.zone == self.zone
     }
 
     pub fn hear(&self, announcement: Announcement) {
@@ -299,20 +313,35 @@ impl Roster {
 
     pub fn placement(&self) -> Arc<Placement> {
         let RosterState { nodes, placement, .. } = &mut *self.state.lock();
-        let place = |shard| places(nodes, shard);
-        placement.get_or_insert_with(|| Arc::new(Placement(Shard::all().map(place).collect()))).clone()
+        let place = || {
+            let stores = Vec::from_iter(nodes.values().filter(|node| node.member.shards.is_some()));
+            let wanted = stores.iter().map(|node| node.member.copies.unwrap_or(DEFAULT_COPIES));
+            let copies = wanted.max().unwrap_or(DEFAULT_COPIES).max(1).into();
+            let shards = Shard::all().map(|shard| self.holders(stores.clone(), copies, shard)).collect();
+            Arc::new(Placement { shards, copies })
+        };
+        placement.get_or_insert_with(place).clone()
     }
-}
 
-fn places(nodes: &BTreeMap<NodeId, RosterEntry>, shard: Shard) -> ShardHolders {
-    let mut ranked: Vec<_> = nodes.values().filter(|node| node.member.shards.is_some()).collect();
+fn holders(&self, mut ranked: Vec<&RosterEntry>, copies: usize, shard: Shard) -> ShardHolders {
     ranked.sort_by_cached_key(|node| std::cmp::Reverse(node.member.id.score(shard.0.into())));
     let staying = ranked.iter().filter(|node| node.liveness != Liveness::Absent && !node.member.leaving);
-    let owners: Vec<_> = staying.take(COPIES).map(|node| node.member.clone()).collect();
+    let owners = spread_over_zones(staying.map(|node| &node.member), copies);
     ranked.retain(|node| node.member.holds(shard).0 || owners.iter().any(|owner| owner.id == node.member.id));
-    ranked.sort_by_key(|node| (node.liveness, !node.member.holds(shard).1, node.member.leaving));
+    ranked.sort_by_key(|node| (node.liveness, !node.member.holds(shard).1, node.member.leaving, !self.is_near(&node.member)));
     let awake = ranked.partition_point(|node| node.liveness < Liveness::Quiet);
     let holders: Vec<_> = ranked.iter().map(|node| node.member.clone()).collect();
     let complete = holders[..awake].iter().filter(|member| member.holds(shard).1).cloned().collect();
     ShardHolders { owners, holders, awake, complete }
+}
+}
+
+/// Takes the best node of each zone, then the second best of each, and so on. A node that names no zone counts as one by
+/// itself. Otherwise the first node to be given a zone would own every shard.
+fn spread_over_zones<'a>(best_first: impl Iterator<Item = &'a MemberInfo>, count: usize) -> Vec<MemberInfo> {
+    let mut seen = BTreeMap::<&str, usize>::new();
+    let mut rank_in = |zone| *seen.entry(zone).and_modify(|rank| *rank += 1).or_default();
+    let mut ranked = Vec::from_iter(best_first.map(|node| (node.zone.as_deref().map_or(0, &mut rank_in), node)));
+    ranked.sort_by_key(|(rank, _)| *rank);
+    ranked.into_iter().take(count).map(|(_, node)| node.clone()).collect()
 }

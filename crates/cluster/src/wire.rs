@@ -149,6 +149,12 @@ pub struct Announcement {
     /// Whether it is a serve node that edges can follow.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub relays: bool,
+    /// The group of machines that it may fail together with.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
+    /// How many copies of each shard it asks for, if it is a store node that was given a number.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copies: Option<u8>,
     /// Nodes copy each other's announcements into the member list.
     #[serde(flatten)]
     pub unknown: UnknownFields,

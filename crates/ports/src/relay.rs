@@ -23,6 +23,11 @@ pub trait Relays: Send + Sync + 'static {
     /// Some of them may be down.
     fn nodes(&self) -> Vec<NodeId>;
 
+    /// Whether the node is in this edge's zone.
+    fn is_near(&self, _: NodeId) -> bool {
+        false
+    }
+
     /// It fails soon if the node is dead, paused or cut off.
     fn follow(&self, node: NodeId) -> BoxStream<'static, Result<Bytes, Outage>>;
 

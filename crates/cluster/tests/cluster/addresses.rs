@@ -19,6 +19,7 @@ fn node(id: u64, address: &str, is_store: bool) -> Announcement {
         shards,
         leading,
         leaving: false,
+ zone: None, copies: None,
         unknown: Default::default(),
     }
 }

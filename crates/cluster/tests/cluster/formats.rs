@@ -17,7 +17,7 @@ fn cursor() -> Cursor {
 fn announcement() -> Announcement {
     let shards = Some(ShardStatus { kept: ShardSet::ALL, complete: [Shard(70)].into_iter().collect() });
     let (id, address, unknown) = (NodeId(7), "host:1".into(), Default::default());
-    Announcement { id, address, leading: Some(true), shards, leaving: false, relays: false, unknown }
+    Announcement { id, address, leading: Some(true), shards, leaving: false, relays: false, zone: None, copies: None, unknown }
 }
 
 #[test]
@@ -108,6 +108,8 @@ fn other_builds_can_read_and_extend_a_call_about_a_collation() {
 #[test]
 fn other_builds_can_read_extend_and_pass_on_an_announcement() {
     golden::check("announcement", &announcement());
+    let zoned = Announcement { zone: Some("eu-west-1a".into()), copies: Some(3), ..announcement() };
+    golden::check("announcement-with-a-zone", &zoned);
     let secret = Secret::new("secret");
     assert_eq!(
         secret.open(&golden::bytes("announcement-sealed", &secret.seal(&announcement()))),

@@ -11,3 +11,4 @@ mod model;
 mod network;
 mod placement;
 mod silent_nodes;
+mod zones;

@@ -42,6 +42,9 @@ struct Network {
 pub struct World {
     network: Arc<Mutex<Network>>,
     pub history: Arc<Mutex<History>>,
+    /// What the nodes that it starts are given.
+    zone: Option<String>,
+    copies: Option<u8>,
 }
 
 impl PeerTransport for World {
@@ -86,13 +89,18 @@ impl World {
         (world, copies, cluster)
     }
 
-    fn roster(&self) -> Arc<Roster> {
-        let roster = Arc::new(Roster::new(PATIENCE));
+    /// The same world, for starting nodes with these settings.
+    pub fn with(&self, zone: Option<u64>, copies: Option<u8>) -> World {
+        World { zone: zone.map(|zone| zone.to_string()), copies, ..self.clone() }
+    }
+
+    pub fn roster(&self) -> Arc<Roster> {
+        let roster = Arc::new(Roster::new(PATIENCE).in_zone(self.zone.clone()));
         self.network.lock().rosters.push(roster.clone());
         roster
     }
 
-    fn serve(&self) -> Cluster {
+    pub fn serve(&self) -> Cluster {
         let roster = self.roster();
         self.take_member_list(Arc::new(ClusterNode::new(
             NodeId(999),
@@ -122,7 +130,7 @@ impl World {
         *network = Network { member_list: network.member_list.clone(), ..Network::default() };
     }
 
-    fn store(&self, id: u64) -> Arc<ModelCopy> {
+    pub fn store(&self, id: u64) -> Arc<ModelCopy> {
         let copy = ModelCopy::new(&self.history);
         self.start(id, None, Some(copy.clone()));
         copy
@@ -131,7 +139,7 @@ impl World {
     /// Nodes 1 and 101 have the same address.
     fn start(&self, id: u64, ingester: Option<LocalIngester>, store: Option<Arc<dyn StoreCopy>>) {
         let node =
-            Arc::new(ClusterNode::new(NodeId(id), (id % 100).to_string(), ingester, store, self.roster()));
+            Arc::new(ClusterNode::new(NodeId(id), (id % 100).to_string(), ingester, store, self.roster()).with_copies(self.copies));
         self.take_member_list(node.clone());
         self.network.lock().nodes.insert(id, node.clone());
         let network = self.network.clone();
