@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sv_ports::{NodeId, Shard, ShardSet};
+use sv_ports::{Majority, NodeId, Shard, ShardSet};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -118,7 +118,8 @@ impl Placement {
     pub(crate) fn to_keep(&self, id: NodeId, kept: ShardSet) -> ShardSet {
         let keeps = |shard: &Shard| {
             let ShardHolders { owners, complete, .. } = self.of(*shard);
-            let handed_over = owners.len() == self.copies && owners.iter().all(|owner| complete.contains(owner));
+            let handed_over =
+                owners.len() == self.copies && owners.iter().all(|owner| complete.contains(owner));
             owners.iter().any(|owner| owner.id == id) || kept.contains(*shard) && !handed_over
         };
         Shard::all().filter(keeps).collect()
@@ -323,17 +324,35 @@ impl Roster {
         placement.get_or_insert_with(place).clone()
     }
 
-fn holders(&self, mut ranked: Vec<&RosterEntry>, copies: usize, shard: Shard) -> ShardHolders {
-    ranked.sort_by_cached_key(|node| std::cmp::Reverse(node.member.id.score(shard.0.into())));
-    let staying = ranked.iter().filter(|node| node.liveness != Liveness::Absent && !node.member.leaving);
-    let owners = spread_over_zones(staying.map(|node| &node.member), copies);
-    ranked.retain(|node| node.member.holds(shard).0 || owners.iter().any(|owner| owner.id == node.member.id));
-    ranked.sort_by_key(|node| (node.liveness, !node.member.holds(shard).1, node.member.leaving, !self.is_near(&node.member)));
-    let awake = ranked.partition_point(|node| node.liveness < Liveness::Quiet);
-    let holders: Vec<_> = ranked.iter().map(|node| node.member.clone()).collect();
-    let complete = holders[..awake].iter().filter(|member| member.holds(shard).1).cloned().collect();
-    ShardHolders { owners, holders, awake, complete }
+    fn holders(&self, mut ranked: Vec<&RosterEntry>, copies: usize, shard: Shard) -> ShardHolders {
+        ranked.sort_by_cached_key(|node| std::cmp::Reverse(node.member.id.score(shard.0.into())));
+        let staying = ranked.iter().filter(|node| node.liveness != Liveness::Absent && !node.member.leaving);
+        let owners = spread_over_zones(staying.map(|node| &node.member), copies);
+        ranked.retain(|node| {
+            node.member.holds(shard).0 || owners.iter().any(|owner| owner.id == node.member.id)
+        });
+        ranked.sort_by_key(|node| {
+            (node.liveness, !node.member.holds(shard).1, node.member.leaving, !self.is_near(&node.member))
+        });
+        let awake = ranked.partition_point(|node| node.liveness < Liveness::Quiet);
+        let holders: Vec<_> = ranked.iter().map(|node| node.member.clone()).collect();
+        let complete = holders[..awake].iter().filter(|member| member.holds(shard).1).cloned().collect();
+        ShardHolders { owners, holders, awake, complete }
+    }
 }
+
+impl std::fmt::Debug for Roster {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_set().entries(self.state.lock().nodes.keys()).finish()
+    }
+}
+
+impl Majority for Roster {
+    fn is_heard(&self, since: Instant) -> bool {
+        let (is_quiet, state) = (self.is_quiet(), self.state.lock());
+        let heard_within = |time| state.nodes.values().filter(|node| state.clock - node.heard < time).count();
+        !is_quiet && 2 * heard_within(QUIET) >= heard_within(QUIET + since.elapsed())
+    }
 }
 
 /// Takes the best node of each zone, then the second best of each, and so on. A node that names no zone counts as one by
@@ -341,7 +360,8 @@ fn holders(&self, mut ranked: Vec<&RosterEntry>, copies: usize, shard: Shard) ->
 fn spread_over_zones<'a>(best_first: impl Iterator<Item = &'a MemberInfo>, count: usize) -> Vec<MemberInfo> {
     let mut seen = BTreeMap::<&str, usize>::new();
     let mut rank_in = |zone| *seen.entry(zone).and_modify(|rank| *rank += 1).or_default();
-    let mut ranked = Vec::from_iter(best_first.map(|node| (node.zone.as_deref().map_or(0, &mut rank_in), node)));
+    let mut ranked =
+        Vec::from_iter(best_first.map(|node| (node.zone.as_deref().map_or(0, &mut rank_in), node)));
     ranked.sort_by_key(|(rank, _)| *rank);
     ranked.into_iter().take(count).map(|(_, node)| node.clone()).collect()
 }

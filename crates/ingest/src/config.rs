@@ -1,5 +1,8 @@
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
+
+use sv_ports::Majority;
 
 use crate::Policy;
 
@@ -19,6 +22,8 @@ pub struct Config {
     pub evict_after: Duration,
     /// Whether no other ingester can write this log, as in a single process. No keepalives are then heard.
     pub has_private_log: bool,
+    /// Without it, a standby takes over only while it can read the saved log.
+    pub majority: Option<Arc<dyn Majority>>,
     /// Where the ingester notes what it must know after a restart to tell whether the log is its database's.
     pub data_directory: Option<PathBuf>,
     /// How often an idle leader commits an anchor, which is what lets the slot move on.
@@ -40,6 +45,7 @@ impl Default for Config {
             backlog_bytes: 128 << 20,
             evict_after: Duration::from_millis(2500),
             has_private_log: false,
+            majority: None,
             data_directory: None,
             anchor_interval: Duration::from_secs(10),
             statistics_interval: Duration::from_secs(60),

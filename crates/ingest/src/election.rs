@@ -5,9 +5,15 @@
 //!
 //! After a promotion there are two slots, and the old primary may still have a leader. So the saved log names one
 //! server, and a leader on another has it changed before doing anything else. That stops the old leader.
+//!
+//! The leader's machine often has a NATS server too, and the saved log then gives no answer until JetStream has held an
+//! election. A leader may broadcast meanwhile, by a lease that belongs to its epoch and its server. So a standby on the
+//! same server goes on under that lease, from the end of the saved log as it last read it. Whatever would change the
+//! epoch, the incarnation or the server still waits for the saved log.
 
 use std::convert::Infallible;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,14 +24,15 @@ use rand::{Rng, SeedableRng};
 use sv_model::Position;
 use sv_ports::{
     Conflict, IncarnationStart, IngestError, LogEnd, LogError, LogWriter, OpenedSource, Outage, SavedLog,
-    Source, SourceEvent, SourceServer, database_of, watch,
+    Source, SourceEvent, SourceServer, TAIL_REFRESH_INTERVAL, database_of, watch,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::claim::{Claim, old_primary};
 use crate::continuity::{Discontinuity, Proof};
 use crate::ingester::{Failures, Phase};
 use crate::leader::Leader;
+use crate::slow_leader::SlowLeaderWatch;
 use crate::{Config, incarnations};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -35,6 +42,8 @@ pub const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
 /// A leader that has sent this many keepalives has had time to name its server in the saved log.
 const SETTLED_KEEPALIVES: u64 = 4;
 const LONGEST_RETRY: Duration = Duration::from_secs(1);
+/// The saved log gets this long to answer, before a standby goes by what it remembers.
+const HEAD_START: Duration = Duration::from_millis(150);
 
 pub const NAME_TAKEN: &str = "the engine of another database is using this log. Give each database a --name \
     of its own, after `sharedview uninstall` has removed the slot that this one made. If this database \
@@ -83,6 +92,13 @@ pub async fn next_events(opened: &mut OpenedSource) -> Result<Vec<SourceEvent>, 
         .ok_or_else(|| StepDown::Failed(Outage::Source("the source ended its stream".into())))??)
 }
 
+/// How an ingester knows where the saved log ends.
+#[derive(Clone, Copy, PartialEq)]
+enum Knowledge {
+    Read,
+    Remembered,
+}
+
 /// An ingester's main loop: it stands by, leads, and after any failure stands by again.
 pub struct Election {
     config: Arc<Config>,
@@ -92,6 +108,7 @@ pub struct Election {
     failures: watch::Sender<Failures>,
     claim: Claim,
     random: StdRng,
+    slow_leader: SlowLeaderWatch,
     /// How often this ingester has evicted the slot's holder since it last heard a keepalive. Each eviction doubles
     /// the wait for the next: a holder that keeps taking the slot back is alive, and is writing some other log.
     evictions: u32,
@@ -118,6 +135,7 @@ impl Election {
             failures,
             claim,
             random,
+            slow_leader: SlowLeaderWatch::default(),
             evictions: 0,
             keepalives_at_eviction: 0,
         }
@@ -150,8 +168,24 @@ impl Election {
     async fn attempt(&mut self) -> Result<Infallible, StepDown> {
         // An ingester that cannot reach the log must leave the slot to one that can.
         self.log.tail().await?;
-        let mut opened = self.stand_by().await?;
-        let tail = self.log.tail().await?;
+        let (log, is_shared) = (self.log.clone(), !self.config.has_private_log);
+        let keep_fresh = async {
+            loop {
+                _ = tokio::join!(log.refresh_tail(), sleep(TAIL_REFRESH_INTERVAL));
+            }
+        };
+        let mut opened = tokio::select! {
+            biased;
+            opened = self.stand_by() => opened?,
+            never = keep_fresh, if is_shared => never,
+        };
+        let can_continue = |saved: &SavedLog| {
+            saved.server == opened.server
+                && saved.source == opened.identity
+                && opened.start <= saved.checkpoint.position
+        };
+        let remembered = self.remembered_tail().filter(|tail| tail.saved.as_ref().is_some_and(can_continue));
+        let (tail, knowledge) = self.tail_or(remembered).await?;
         if !self.config.has_private_log {
             self.claim.check(&tail, &mut opened, &*self.source, &*self.log).await?;
         }
@@ -161,11 +195,32 @@ impl Election {
                 sleep(KEEPALIVE_INTERVAL).await;
             }
         };
-        tokio::select! {
+        let stop = tokio::select! {
             biased;
             never = keepalives => never,
-            stop = self.lead(opened, &tail) => stop,
-        }
+            stop = self.lead(opened, &tail, knowledge) => stop,
+        };
+        self.slow_leader.note_end_of_leading();
+        stop
+    }
+
+    /// A standby that is cut off with a few others would take the slot from those who can use it.
+    fn remembered_tail(&self) -> Option<LogEnd> {
+        let (tail, read_at) = self.log.remembered_tail()?;
+        self.config.majority.as_ref()?.is_heard(read_at).then_some(tail)
+    }
+
+    /// Reads the end of the saved log. If that fails or is slow, the remembered one will do while it still holds.
+    async fn tail_or(&self, remembered: Option<LogEnd>) -> Result<(LogEnd, Knowledge), LogError> {
+        let mut read = pin!(self.log.tail());
+        let early = timeout(HEAD_START, &mut read).await;
+        let is_same = |now: &LogEnd| remembered.is_some_and(|then| then.revision == now.revision);
+        let tail = match (early, self.remembered_tail().filter(is_same)) {
+            (Ok(Err(_)) | Err(_), Some(tail)) => return Ok((tail, Knowledge::Remembered)),
+            (Ok(tail), _) => tail,
+            (Err(_), None) => read.await,
+        };
+        Ok((tail?, Knowledge::Read))
     }
 
     /// Returns once this ingester has the slot.
@@ -190,7 +245,17 @@ impl Election {
             }
             let is_due = silence >= patience * (1 << self.evictions.min(5));
             let evict = is_due && self.may_evict().await?;
-            if self.log.keepalives_heard() != keepalives {
+            if self.is_leader_slow(patience) {
+                tracing::warn!(
+                    "the leader keeps falling behind, though Postgres could send more: evicting it"
+                );
+                counter!("sharedview_ingest_slow_leaders_total").increment(1);
+                self.slow_leader.note_eviction();
+                match self.source.open(true).await {
+                    Err(IngestError::NotLeader) => {}
+                    opened => return Ok(opened?),
+                }
+            } else if self.log.keepalives_heard() != keepalives {
                 keepalives = self.log.keepalives_heard();
                 (silence, patience) = (Duration::ZERO, self.draw_patience());
                 if note_at.is_some_and(|at| keepalives >= at) {
@@ -215,12 +280,29 @@ impl Election {
         }
     }
 
+    /// It goes by the saved log as well as by the broadcasts, so a standby whose own link is slow blames nobody.
+    fn is_leader_slow(&mut self, period: Duration) -> bool {
+        let (Some(stream), Some((LogEnd { saved: Some(saved), .. }, read_at))) =
+            (self.source.held_stream(), self.log.remembered_tail())
+        else {
+            return false;
+        };
+        !self.config.has_private_log
+            && self.is_holders_database(&saved)
+            && self.slow_leader.condemns(stream, (saved.broadcast, read_at), period)
+            && read_at.elapsed() < 2 * TAIL_REFRESH_INTERVAL
+    }
+
+    fn is_holders_database(&self, saved: &SavedLog) -> bool {
+        self.source.held_slot_database().is_none_or(|held| held == database_of(&saved.source))
+    }
+
     /// Whether the slot's holder may be an earlier writer of this log. Any other holder sends its keepalives
     /// elsewhere, so its silence means nothing, and evicting it would make all its clients refetch.
     async fn may_evict(&self) -> Result<bool, StepDown> {
         // An empty log has never had a leader.
-        let Some(saved) = self.log.tail().await?.saved else { return Ok(false) };
-        if self.source.held_slot_database().is_some_and(|held| held != database_of(&saved.source)) {
+        let Some(saved) = self.tail_or(self.remembered_tail()).await?.0.saved else { return Ok(false) };
+        if !self.is_holders_database(&saved) {
             return Ok(false);
         }
         // A log's own writer keeps the slot behind the anchor.
@@ -260,8 +342,20 @@ impl Election {
         self.config.evict_after.mul_f64(self.random.random_range(1.0..1.2))
     }
 
-    async fn lead(&self, mut opened: OpenedSource, claimed: &LogEnd) -> Result<Infallible, StepDown> {
+    async fn lead(
+        &self,
+        mut opened: OpenedSource,
+        claimed: &LogEnd,
+        knowledge: Knowledge,
+    ) -> Result<Infallible, StepDown> {
         self.phase.send_replace(Phase::Starting);
+        if let Some(saved) = claimed.saved.as_ref().filter(|_| knowledge == Knowledge::Remembered)
+            && incarnations::goes_on(&*opened.session, saved).await?
+        {
+            tracing::info!("the saved log does not answer: going on from where it last ended");
+            counter!("sharedview_ingest_takeovers_from_memory_total").increment(1);
+            return self.resume(&mut opened, saved).await;
+        }
         let tail = self.take_log(&mut opened, claimed).await?;
         let reason = match &tail.saved {
             None => Discontinuity::NoSavedLog,

@@ -117,6 +117,13 @@ pub async fn begin(
     Ok(IncarnationStart { after, incarnation })
 }
 
+/// Whether [`ahead`] would find none, and begin none.
+pub async fn goes_on(session: &dyn SourceSession, saved: &SavedLog) -> Result<bool, IngestError> {
+    let RestartRecord { starts, is_same_run, .. } = session.restart_record(saved).await?;
+    let current = saved.checkpoint.catalog.lineage.current();
+    Ok(saved.was_heard && is_same_run && starts.last().is_none_or(|start| start.incarnation == current))
+}
+
 /// Returns the incarnations that begin after the end of the saved log, in order. It begins a new one if it must.
 pub async fn ahead(
     session: &dyn SourceSession,

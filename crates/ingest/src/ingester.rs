@@ -9,8 +9,8 @@ use sv_model::{
     Arrangement, ColumnId, Epoch, KeyScan, Position, ScannedKeys, SourceHistory, TableId, TableName,
 };
 use sv_ports::{
-    Fill, FillRequest, Health, Ingest, IngestError, LogWriter, Outage, Source, SourceHealth, SourceSnapshot,
-    watch,
+    Fill, FillRequest, Health, Ingest, IngestError, LeaderProgress, LogWriter, Outage, Source, SourceHealth,
+    SourceSnapshot, watch,
 };
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -173,11 +173,14 @@ impl Ingest for Ingester {
     }
 
     async fn health(&self) -> Health {
-        let SourceHealth { delay, held_back_for, reads, .. } = self.source.health();
+        let SourceHealth { delay, held_back_for, head, reads, .. } = self.source.health();
         let advanced_at = match &*self.phase.borrow() {
             Phase::Standby => return Outage::NoLeader.into(),
             Phase::Failing(outage) => return outage.clone().into(),
-            Phase::Leading(leadership) if leadership.is_delivering(delay.is_none()) => return reads,
+            Phase::Leading(leadership) if leadership.is_delivering(delay.is_none()) => {
+                let progress = head.map(|head| LeaderProgress { head, broadcast: leadership.frontier() });
+                return Health { progress, ..reads };
+            }
             Phase::Leading(leadership) => leadership.advanced_at(),
             Phase::Starting => None,
         };

@@ -87,7 +87,7 @@ impl Leader {
             ),
             unproven: proof.map(|proof| Unproven { proof, batches: Sorter::default() }),
             batcher: Batcher::new(epoch, position, config.batch_bytes),
-            acknowledgements: Acknowledgements::new(needless),
+            acknowledgements: Acknowledgements::new(needless, config.majority.is_some()),
             timekeeper: Timekeeper::new(saved, config.anchor_interval),
             open: None,
             last_batch: Instant::now(),

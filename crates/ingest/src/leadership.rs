@@ -135,6 +135,10 @@ impl Leadership {
         published.frontier < published.took_over_at
     }
 
+    pub fn frontier(&self) -> Position {
+        self.published.borrow().frontier
+    }
+
     /// When this leader last got further, unless it has yet to pass the leaders before it.
     pub fn advanced_at(&self) -> Option<Instant> {
         self.published.borrow().advanced_at

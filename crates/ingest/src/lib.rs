@@ -2,7 +2,8 @@
 //!
 //! Only the ingester that holds the replication slot leads. In the order that a leader's work happens:
 //!
-//! 1. `election` waits for the slot, and starts again after any failure.
+//! 1. `election` waits for the slot, and starts again after any failure. `slow_leader` tells it when to take the slot
+//!    from a leader that cannot keep up.
 //! 2. `continuity` verifies that the source still has the history that was broadcast. If it does not, a new epoch
 //!    begins. `incarnations` decides whether the source may have been restored without that showing.
 //! 3. `leader` reads the stream. `netting` reduces each transaction to one change for each primary key,
@@ -29,6 +30,7 @@ mod netting;
 mod omissions;
 mod policy;
 mod published;
+mod slow_leader;
 
 pub use config::Config;
 pub use ingester::{Ingester, Status};

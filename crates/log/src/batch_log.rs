@@ -26,6 +26,7 @@ use crate::disk::DiskRecords;
 use crate::follower::Follower;
 use crate::format::{Assembler, Broadcast, Envelope, Summary, Tip, seal, unseal};
 use crate::heard::{Arrival, RecentBroadcasts};
+use crate::last_end::{self, LastEnd, ReadCatalog};
 use crate::publisher::BatchPublisher;
 use crate::vetting::SavedHistory;
 use crate::{Freshness, Network, Records, replay};
@@ -72,6 +73,7 @@ pub struct LogContext {
     pub followed: Mutex<Option<(Epoch, SourceServer)>>,
     /// What the saved log last showed of its history to a follower in this process.
     pub saved_history: Mutex<Option<SavedHistory>>,
+    pub last_end: Mutex<Option<LastEnd>>,
     /// When the network last delivered anything. It also delivers what this process sends.
     pub last_message: Arc<Mutex<Instant>>,
     /// The latest failure to read or save the log. It is renewed for as long as the attempts go on failing.
@@ -107,6 +109,7 @@ impl LogContext {
             addresses: Mutex::default(),
             followed: Mutex::default(),
             saved_history: Mutex::default(),
+            last_end: Mutex::default(),
             last_message,
             outage: Mutex::default(),
             keepalives,
@@ -249,24 +252,18 @@ impl Log for BatchLog {
 #[async_trait]
 impl LogWriter for BatchLog {
     async fn tail(&self) -> Result<LogEnd, LogError> {
-        let (revision, summary) = replay::end(&*self.0.records, Freshness::Latest).await?;
-        let followed = summary.as_ref().map(|summary| (summary.source.clone(), summary.server));
-        let addresses = summary.as_ref().map(|summary| summary.addresses.clone()).unwrap_or_default();
-        let summary = summary.filter(|summary| self.0.heard.borrow().forked != Some(summary.tip.epoch));
-        let Some(summary) = summary else { return Ok(LogEnd { revision, saved: None, followed, addresses }) };
-        let checkpoint = replay::checkpoint(&*self.0.records, &summary).await?;
-        let (Summary { tip, source, server, .. }, heard) = (summary, self.0.heard.borrow());
-        let Tip { epoch, anchor, to } = heard.tip(tip.epoch).map_or(tip, |heard| heard.merge(tip));
-        let (broadcast, was_heard) = (to.frontier(), heard.has_heard(epoch));
-        let saved = checkpoint.map(|checkpoint| SavedLog {
-            checkpoint,
-            source,
-            server,
-            anchor,
-            broadcast,
-            was_heard,
-        });
-        Ok(LogEnd { revision, saved, followed, addresses })
+        let end = LastEnd::read(&self.0, ReadCatalog::Always).await?;
+        Ok(end.with_broadcasts(&self.0.heard.borrow()))
+    }
+
+    fn remembered_tail(&self) -> Option<(LogEnd, Instant)> {
+        let end = self.0.last_end.lock().clone().filter(|end| end.at.elapsed() < last_end::MAX_AGE)?;
+        let at = end.at;
+        Some((end.with_broadcasts(&self.0.heard.borrow()), at))
+    }
+
+    async fn refresh_tail(&self) -> Result<(), LogError> {
+        LastEnd::read(&self.0, ReadCatalog::IfChanged).await.map(drop)
     }
 
     async fn current_writer(&self) -> Result<Option<(Epoch, SourceServer)>, LogError> {
@@ -312,7 +309,14 @@ impl LogWriter for BatchLog {
     }
 
     fn resume(&self, saved: &SavedLog, source_head: Position) -> Box<dyn Publisher> {
-        Box::new(BatchPublisher::start(self.0.clone(), saved, source_head))
+        // An epoch that this process has not read is one that it has just begun.
+        let read_at = self.0.last_end.lock().as_ref().and_then(|end| end.time_of(saved.checkpoint.epoch));
+        Box::new(BatchPublisher::start(
+            self.0.clone(),
+            saved,
+            source_head,
+            read_at.unwrap_or_else(Instant::now),
+        ))
     }
 
     fn send_keepalive(&self) {

@@ -21,7 +21,7 @@ use crate::repairer::Repairer;
 
 /// A leader may broadcast for this long after the saved log last showed that it still leads. That outlasts an election
 /// in JetStream, during which nobody else can take the log either.
-const LEASE: Duration = Duration::from_secs(20);
+pub const LEASE: Duration = Duration::from_secs(20);
 /// The lease of a leader that hears nothing from the network either, and so is probably the one that is cut off.
 const LEASE_WHEN_CUT_OFF: Duration = Duration::from_secs(3);
 
@@ -46,11 +46,16 @@ pub struct BatchPublisher {
 }
 
 impl BatchPublisher {
-    pub fn start(shared: Arc<LogContext>, saved: &SavedLog, source_head: Position) -> BatchPublisher {
+    pub fn start(
+        shared: Arc<LogContext>,
+        saved: &SavedLog,
+        source_head: Position,
+        confirmed: Instant,
+    ) -> BatchPublisher {
         let (backlog, published) = (Arc::<Mutex<Backlog>>::default(), Arc::new(Notify::new()));
         let (release, released) = watch::channel(Ok(Position::default()));
         let epoch = saved.checkpoint.epoch;
-        let confirmed = Arc::new(Mutex::new(Instant::now()));
+        let confirmed = Arc::new(Mutex::new(confirmed));
         let mut tasks = JoinSet::new();
         tasks.spawn({
             let appender = Appender::new(shared.clone(), saved, confirmed.clone());

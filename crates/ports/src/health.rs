@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use sv_model::Position;
 
 use crate::Outage;
 
@@ -16,6 +17,16 @@ pub struct Health {
     /// How long the outage has already lasted, if the role knows that.
     #[serde(default, skip_serializing_if = "Duration::is_zero")]
     pub lasted: Duration,
+    /// Only the leading ingester reports it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub progress: Option<LeaderProgress>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LeaderProgress {
+    /// See [`SourceHealth::head`].
+    pub head: Position,
+    pub broadcast: Position,
 }
 
 impl From<Outage> for Health {
@@ -31,6 +42,8 @@ pub struct SourceHealth {
     pub delay: Option<Outage>,
     /// If the source is keeping its stream back for a standby, the longest that it can have been doing so.
     pub held_back_for: Duration,
+    /// Where the source's log was last seen to end.
+    pub head: Option<Position>,
     /// Whether rows can be read.
     pub reads: Health,
     /// Why clients might have to refetch if a standby were promoted now. It is empty if none would, and `None`

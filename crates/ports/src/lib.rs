@@ -7,6 +7,7 @@
 //!              └────── Ingest ──────────────┴─Store─┘
 //! ```
 
+mod ages;
 mod backlog;
 mod health;
 mod ingest;
@@ -23,11 +24,13 @@ mod tab;
 mod turns;
 pub mod watch;
 
+pub use ages::HeadAges;
 pub use backlog::with_backlog;
-pub use health::{Health, SourceHealth};
+pub use health::{Health, LeaderProgress, SourceHealth};
 pub use ingest::{Fill, FillPart, FillRequest, Ingest, IngestError, SourceSnapshot};
 pub use log::{
-    Anchor, Conflict, Log, LogEnd, LogError, LogEvent, LogWriter, Publisher, Register, ResumePoint, SavedLog,
+    Anchor, Conflict, Log, LogEnd, LogError, LogEvent, LogWriter, Majority, Publisher, Register, ResumePoint,
+    SavedLog, TAIL_REFRESH_INTERVAL,
 };
 pub use outage::Outage;
 pub use pace::Pace;
@@ -36,7 +39,7 @@ pub use room::{Reserved, Reserving, Room};
 pub use shard::{CopyStatus, NoPeers, NodeId, Peers, SHARDS, Shard, ShardSet, StoreCopy, group_hash};
 pub use single_flight::{SharedReading, SingleFlight};
 pub use source::{
-    CatalogEvent, IncarnationStart, KeysToRead, Kinship, OpenedSource, RestartRecord, Rewritten,
+    CatalogEvent, HeldStream, IncarnationStart, KeysToRead, Kinship, OpenedSource, RestartRecord, Rewritten,
     SortedChanges, Source, SourceEvent, SourceServer, SourceSession, database_of,
 };
 pub use store::{CommitsRead, Read, Store, StoreError};

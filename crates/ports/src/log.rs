@@ -1,12 +1,14 @@
 //! The log, as its readers and its one writer see it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use serde::{Deserialize, Serialize};
 use sv_model::{Batch, Catalog, Checkpoint, DecodeError, Epoch, Mark, Position, Transaction, Xid};
+use tokio::time::Instant;
 
 use crate::{Outage, SourceServer};
 
@@ -160,9 +162,25 @@ pub struct LogEnd {
     pub addresses: Vec<u64>,
 }
 
+/// How often a standby calls [`LogWriter::refresh_tail`].
+pub const TAIL_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Tells an ingester that cannot read the saved log whether it is the one that is cut off.
+pub trait Majority: std::fmt::Debug + Send + Sync + 'static {
+    /// Whether this node still hears at least half of the nodes that it heard at that time.
+    fn is_heard(&self, since: Instant) -> bool;
+}
+
 #[async_trait]
 pub trait LogWriter: Send + Sync + 'static {
     async fn tail(&self) -> Result<LogEnd, LogError>;
+
+    /// The saved log as this process last read it, with all that has been broadcast since, and when that reading began.
+    /// It is `None` if that was too long ago to lead from. A publisher that resumes from it counts its lease from then.
+    fn remembered_tail(&self) -> Option<(LogEnd, Instant)>;
+
+    /// Brings [`LogWriter::remembered_tail`] up to date, for less than [`LogWriter::tail`] costs.
+    async fn refresh_tail(&self) -> Result<(), LogError>;
 
     /// The epoch and the server that the saved log names now. Any other leader has been replaced.
     async fn current_writer(&self) -> Result<Option<(Epoch, SourceServer)>, LogError>;

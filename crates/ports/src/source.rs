@@ -116,6 +116,17 @@ pub enum Kinship {
     Unknown,
 }
 
+/// What a standby sees of the stream that another ingester is reading.
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct HeldStream {
+    /// It differs for each stream.
+    pub walsender: u64,
+    /// The end of the source's log.
+    pub head: Position,
+    /// Whether the source was waiting, either for its reader or for more to send.
+    pub is_idle: bool,
+}
+
 pub struct OpenedSource {
     /// Differs whenever the source knows that it is another history, as with another system id. The part
     /// before any comma names the database, and stays the same through a failover.
@@ -149,6 +160,11 @@ pub trait Source: Send + Sync + 'static {
 
     /// What [`OpenedSource::start`] would have been, when `open` last found that another ingester had the slot.
     fn held_slot_start(&self) -> Option<Position> {
+        None
+    }
+
+    /// The stream from that slot, if the source can see it.
+    fn held_stream(&self) -> Option<HeldStream> {
         None
     }
 

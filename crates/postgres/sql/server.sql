@@ -63,6 +63,9 @@ SELECT json_build_object(
       -- from a busy one. The session that polls survey.sql can.
       'is_abandoned', (SELECT bool_and(state_change < now() - interval '15 s') IS TRUE FROM pg_locks JOIN pg_stat_activity USING (pid)
         WHERE locktype = 'advisory' AND (classid, objid) = (db.oid, active_pid::oid) AND usesysid = me.oid),
+      'stream', (SELECT json_build_object('walsender', pid, 'head', pg_current_wal_flush_lsn() - '0/1',
+          'is_idle', coalesce(lower(wait_event) IN ('walsenderwaitforwal', 'walsenderwritedata', 'clientwrite'), false))
+        FROM pg_stat_get_activity(active_pid) WHERE pid = active_pid AND NOT pg_is_in_recovery()),
       'confirmed', confirmed_flush_lsn - '0/0',
       'is_lost', two_phase OR coalesce(wal_status = 'lost' OR to_jsonb(s) ->> 'invalidation_reason' IS NOT NULL, false),
       'is_failover', coalesce((to_jsonb(s) -> 'failover')::bool, false),

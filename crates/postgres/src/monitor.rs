@@ -220,6 +220,7 @@ impl Monitor<'_> {
         }
         self.session.pending_commits.lock().remove_visible(&survey.snapshot);
         let unsent_bytes = survey.head.0.saturating_sub(self.session.decoded.borrow().0);
+        self.session.symptoms.lock().head = Some(survey.head);
         if let Some(walsender) = &survey.walsender {
             self.session.symptoms.lock().note_walsender(walsender.state(unsent_bytes));
             // A walsender that is decoding a huge transaction can be silent for a long time, and is not lost.

@@ -219,6 +219,7 @@ impl SessionState {
         SourceHealth {
             delay: symptoms.delay(),
             held_back_for: symptoms.held_back_for(),
+            head: symptoms.head,
             reads,
             promotion_obstacles: symptoms.promotion_obstacles(),
         }

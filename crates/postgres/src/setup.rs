@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use sv_model::{Position, one_line};
-use sv_ports::{IngestError, Outage};
+use sv_ports::{HeldStream, IngestError, Outage};
 
 use crate::client::Connection;
 use crate::config::{Config, Target};
@@ -82,6 +82,7 @@ pub struct Slot {
     pub is_temporary: bool,
     /// Whether the holder's ingester has been paused or cut off for 15 seconds.
     pub is_abandoned: bool,
+    pub stream: Option<HeldStream>,
     /// The confirmed position, or `None` while the slot is being made.
     pub confirmed: Option<u64>,
     /// Whether it was invalidated, or has `two_phase` and so sends transactions before they commit.

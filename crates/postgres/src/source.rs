@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use sv_model::{Position, one_line};
-use sv_ports::{IngestError, Kinship, OpenedSource, Outage, Source, SourceHealth, SourceServer};
+use sv_ports::{HeldStream, IngestError, Kinship, OpenedSource, Outage, Source, SourceHealth, SourceServer};
 use tokio::time::timeout;
 
 use crate::catalog_check::Detection;
@@ -64,6 +64,7 @@ pub struct PostgresSource {
     /// An ingester that stands by keeps one connection to the primary, to ask whether the slot is free.
     waiting: Mutex<Option<(Arc<Address>, Connection)>>,
     held_slot_start: Mutex<Option<Position>>,
+    held_stream: Mutex<Option<HeldStream>>,
     held_slot_database: Mutex<Option<String>>,
     /// The walsender of the last session, and whether the slot was last found to be held by it.
     own_walsender: Mutex<Option<String>>,
@@ -95,6 +96,7 @@ impl PostgresSource {
             target,
             waiting: Mutex::default(),
             held_slot_start: Mutex::default(),
+            held_stream: Mutex::default(),
             held_slot_database: Mutex::default(),
             own_walsender: Mutex::default(),
             is_held_slot_own: AtomicBool::default(),
@@ -135,6 +137,7 @@ impl PostgresSource {
             && let Some(holder) = slot.holder
         {
             *self.held_slot_start.lock() = Some(slot.start());
+            *self.held_stream.lock() = slot.stream;
             let is_own = *self.own_walsender.lock() == Some(holder.to_string());
             self.is_held_slot_own.store(is_own, Ordering::Relaxed);
             if !was_waiting {
@@ -344,6 +347,10 @@ impl Source for PostgresSource {
 
     fn held_slot_start(&self) -> Option<Position> {
         *self.held_slot_start.lock()
+    }
+
+    fn held_stream(&self) -> Option<HeldStream> {
+        *self.held_stream.lock()
     }
 
     fn held_slot_database(&self) -> Option<String> {

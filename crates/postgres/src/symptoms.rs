@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sv_model::TableName;
+use sv_model::{Position, TableName};
 use sv_ports::{IngestError, Outage};
 use tokio::time::Instant;
 
@@ -27,6 +27,8 @@ pub enum Walsender {
 #[derive(Default)]
 pub struct Symptoms {
     walsender: Option<(Instant, Walsender)>,
+    /// The end of the flushed WAL.
+    pub head: Option<Position>,
     /// Why a check of the catalog is holding the stream up.
     pub catalog_check: Option<&'static str>,
     failed_tables: BTreeMap<TableName, (Instant, Outage)>,

@@ -4,6 +4,8 @@
 //! log's heartbeats flowing, such as a replication stream that dies at the same transaction every time. So it
 //! also asks the leading ingester and the store, wherever they run.
 
+mod delay;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -16,6 +18,7 @@ use sv_log::BatchLog;
 use sv_ports::{Health, Ingest, Log, Outage, Store, StoreCopy};
 use tokio::time::{Instant, sleep, timeout};
 
+use self::delay::Delay;
 use crate::roles::Roles;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -33,6 +36,7 @@ pub struct HealthCheck {
     ingest: Mutex<Report>,
     store: Mutex<Report>,
     own_store: Mutex<Report>,
+    delay: Mutex<Delay>,
     /// Whether the store role has had all that was committed before this process started.
     has_store_caught_up: AtomicBool,
 }
@@ -80,6 +84,7 @@ impl HealthCheck {
             ingest: ingest_report,
             store: store_report,
             own_store,
+            delay: Mutex::default(),
             has_store_caught_up: AtomicBool::new(false),
         });
         let this = check.clone();
@@ -104,6 +109,7 @@ impl HealthCheck {
                 poll(&this.store, ask_store),
                 poll(&this.own_store, ask_own_store),
                 this.watch_store_catch_up(&*ingest),
+                this.watch_delay(),
                 this.log_changes(),
             )
         });
@@ -128,7 +134,8 @@ impl HealthCheck {
             let minor = lasting.into_iter().chain([own_failure, self.log.outage()]).flatten();
             let warnings = minor.chain(ingest.health.warnings).map(|outage| outage.to_string());
             let stall = self.roles.serve.as_ref().and_then(|(serve, _)| serve.stall());
-            return Ok(distinct(warnings.chain(stall.map(|stall| stall.to_string()))));
+            let lateness = [self.delay.lock().warning(), stall.map(|stall| stall.to_string())];
+            return Ok(distinct(warnings.chain(lateness.into_iter().flatten())));
         }
         // From the source downstream, since the first is the likeliest cause of the rest.
         let causes = [own_failure, ingest.health.outage, self.log.outage(), store.health.outage];
@@ -153,9 +160,10 @@ impl HealthCheck {
             _ if self.roles.store.as_ref().is_some_and(|store| store.status().frontier.is_none()) => {
                 Some("the store is not open".into())
             }
-            _ => {
-                self.nats_failure().or(self.is_catching_up().then(|| "catching up with the database".into()))
-            }
+            _ => self
+                .nats_failure()
+                .or(self.is_catching_up().then(|| "catching up with the database".into()))
+                .or(self.delay.lock().of_leader().filter(|_| self.is_ingest_only())),
         }
     }
 
@@ -178,6 +186,16 @@ impl HealthCheck {
                 return self.has_store_caught_up.store(true, Ordering::Relaxed);
             }
             sleep(CATCH_UP_INTERVAL).await;
+        }
+    }
+
+    async fn watch_delay(&self) {
+        loop {
+            let served = self.roles.serve.as_ref().map(|(serve, _)| serve.status().frontier);
+            let stored = || Some(self.roles.store.as_ref()?.status().frontier?.1);
+            let progress = self.ingest.lock().health.progress;
+            self.delay.lock().note(progress, served.or_else(stored));
+            sleep(POLL_INTERVAL).await;
         }
     }
 

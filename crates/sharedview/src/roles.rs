@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use sv_ingest::{Ingester, Status};
 use sv_log::BatchLog;
-use sv_ports::{Ingest, Log, LogWriter, NoPeers, Peers, ShardSet};
+use sv_ports::{Ingest, Log, LogWriter, Majority, NoPeers, Peers, ShardSet};
 use sv_postgres::PostgresSource;
 use sv_serve::Serve;
 use sv_store::{DirectoryDisk, StoreNode};
@@ -28,7 +28,7 @@ impl Roles {
     pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck>)> {
         let log = BatchLog::on_disk(arguments.data_dir.join("log"), log_config(arguments));
         let log = log.context("cannot open the log in --data-dir")?;
-        let ingester = start_ingest(arguments, log.clone())?;
+        let ingester = start_ingest(arguments, log.clone(), None)?;
         let shards = Some(ShardSet::ALL);
         let store = start_store(arguments, shards, log.clone(), ingester.clone(), Arc::new(NoPeers)).await?;
         let serve = Serve::start(serve_config(arguments)?, log.clone(), store.clone(), ingester.clone());
@@ -56,7 +56,11 @@ pub fn log_config(ServeArguments { limits, .. }: &ServeArguments) -> sv_log::Con
     sv_log::Config { max_age: limits.replay_age, max_bytes: limits.replay_bytes as u64, ..Default::default() }
 }
 
-pub fn start_ingest(arguments: &ServeArguments, log: Arc<dyn LogWriter>) -> Result<Arc<Ingester>> {
+pub fn start_ingest(
+    arguments: &ServeArguments,
+    log: Arc<dyn LogWriter>,
+    majority: Option<Arc<dyn Majority>>,
+) -> Result<Arc<Ingester>> {
     let spill_directory = arguments.data_dir.join("spill");
     std::fs::create_dir_all(&spill_directory).context("cannot write to --data-dir")?;
     let source = sv_postgres::Config {
@@ -71,6 +75,7 @@ pub fn start_ingest(arguments: &ServeArguments, log: Arc<dyn LogWriter>) -> Resu
         },
         retention: arguments.limits.retention,
         has_private_log: arguments.is_single_process(),
+        majority,
         data_directory: (!arguments.is_single_process()).then(|| arguments.data_dir.clone()),
         statistics_interval: arguments.limits.statistics_interval,
         spill_directory,

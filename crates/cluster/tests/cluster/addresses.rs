@@ -19,7 +19,8 @@ fn node(id: u64, address: &str, is_store: bool) -> Announcement {
         shards,
         leading,
         leaving: false,
- zone: None, copies: None,
+        zone: None,
+        copies: None,
         unknown: Default::default(),
     }
 }

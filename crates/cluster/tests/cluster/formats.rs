@@ -17,7 +17,17 @@ fn cursor() -> Cursor {
 fn announcement() -> Announcement {
     let shards = Some(ShardStatus { kept: ShardSet::ALL, complete: [Shard(70)].into_iter().collect() });
     let (id, address, unknown) = (NodeId(7), "host:1".into(), Default::default());
-    Announcement { id, address, leading: Some(true), shards, leaving: false, relays: false, zone: None, copies: None, unknown }
+    Announcement {
+        id,
+        address,
+        leading: Some(true),
+        shards,
+        leaving: false,
+        relays: false,
+        zone: None,
+        copies: None,
+        unknown,
+    }
 }
 
 #[test]

@@ -138,8 +138,10 @@ impl World {
 
     /// Nodes 1 and 101 have the same address.
     fn start(&self, id: u64, ingester: Option<LocalIngester>, store: Option<Arc<dyn StoreCopy>>) {
-        let node =
-            Arc::new(ClusterNode::new(NodeId(id), (id % 100).to_string(), ingester, store, self.roster()).with_copies(self.copies));
+        let node = Arc::new(
+            ClusterNode::new(NodeId(id), (id % 100).to_string(), ingester, store, self.roster())
+                .with_copies(self.copies),
+        );
         self.take_member_list(node.clone());
         self.network.lock().nodes.insert(id, node.clone());
         let network = self.network.clone();

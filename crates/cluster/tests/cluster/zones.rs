@@ -29,7 +29,10 @@ async fn each_shard_is_in_as_many_zones_as_it_can_be() {
             let (_world, stores) = start(zones, copies).await;
             assert_eq!(copies_of_each_shard(&stores), [usize::from(copies)]);
             let most = BTreeSet::from_iter(zones).len().min(copies.into());
-            assert!(Shard::all().all(|shard| zones_of(shard, zones, &stores) == most), "{copies} in {zones:?}");
+            assert!(
+                Shard::all().all(|shard| zones_of(shard, zones, &stores) == most),
+                "{copies} in {zones:?}"
+            );
         }
     }
 }

@@ -113,6 +113,8 @@ pub struct State {
     /// How long a stream takes to start, and then each time that it has events.
     pub start_delay: Duration,
     pub stream_delay: Duration,
+    /// The same for the streams of some processes, through no fault of the database.
+    pub slow_links: std::collections::BTreeMap<u64, Duration>,
     pub read_delay: Duration,
     /// What every read returns, less the rows of other groups.
     pub rows: Vec<Row>,
@@ -225,6 +227,15 @@ impl Source for Connection {
         self.database.state().holder.is_some_and(|(process, _)| process == self.process)
     }
 
+    fn held_stream(&self) -> Option<HeldStream> {
+        let state = self.database.state();
+        Some(HeldStream {
+            walsender: state.holder?.1 as u64,
+            head: state.head,
+            is_idle: state.stream_delay.is_zero(),
+        })
+    }
+
     fn kinship(&self, _: SourceServer) -> Kinship {
         self.database.state().kinship.unwrap_or(Kinship::SameAddress)
     }
@@ -263,6 +274,7 @@ impl Sender {
         let events = state.log[self.next..].iter().take(EVENTS_AT_ONCE);
         let events: Vec<_> = events.map(|(_, event)| event.clone()).collect();
         (self.next, self.delay) = (self.next + events.len(), state.stream_delay);
+        self.delay += state.slow_links.get(&self.connection.process).copied().unwrap_or_default();
         let events = if events.is_empty() { vec![SourceEvent::Progress(state.head)] } else { events };
         let is_between = matches!(events[0], SourceEvent::Begin(_) | SourceEvent::Progress(_));
         Ok(is_between.then(|| SourceEvent::Clock(state.time())).into_iter().chain(events).collect())

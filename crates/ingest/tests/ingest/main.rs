@@ -9,6 +9,7 @@ mod continuity;
 mod database;
 mod election;
 mod fills;
+mod handovers;
 mod health;
 mod isolation;
 mod netting;

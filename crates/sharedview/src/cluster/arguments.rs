@@ -25,6 +25,13 @@ pub struct ClusterArguments {
     /// What this node does [default: ingest,store,serve].
     #[arg(long, env = "SHAREDVIEW_ROLES", value_name = "ROLE,...", value_delimiter = ',', requires = "nats")]
     pub roles: Vec<Role>,
+    /// The availability zone, rack or host that this node may fail together with. Copies of a shard go to different ones.
+    #[arg(long, env = "SHAREDVIEW_ZONE", value_name = "NAME", requires = "nats", value_parser = zone)]
+    pub zone: Option<String>,
+    /// How many store nodes keep each shard. The greatest number that any store node is given holds [default: 2].
+    #[arg(long, env = "SHAREDVIEW_COPIES", value_name = "COUNT", requires = "nats")]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=9))]
+    pub copies: Option<u8>,
     /// Where to answer other nodes. An edge needs none, and a serve node needs it only to take edges.
     #[arg(long, env = "SHAREDVIEW_PEER_LISTEN", value_name = "HOST:PORT", requires = "nats")]
     pub peer_listen: Option<String>,
@@ -52,6 +59,13 @@ pub struct ClusterArguments {
     #[arg(long, env = "SHAREDVIEW_HANDOVER_TIMEOUT", value_name = "TIME", default_value = "10m")]
     #[arg(value_parser = duration)]
     pub handover_timeout: Duration,
+}
+
+/// A name that is read from a file has a line end, which must not make it another zone.
+fn zone(name: &str) -> Result<String, &'static str> {
+    let name = name.trim();
+    let is_valid = (1..=64).contains(&name.len()) && !name.contains(char::is_control);
+    is_valid.then(|| name.to_owned()).ok_or("give a name of up to 64 bytes, such as eu-west-1a")
 }
 
 impl ClusterArguments {

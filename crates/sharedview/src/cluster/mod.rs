@@ -76,14 +76,14 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck
     let (listener, address) = listener(arguments).await?;
     let nats = flags.nats.connect(&arguments.source.name, true).await?;
     let log = nats.log(log_config(arguments));
-    let roster = Arc::new(Roster::new(flags.peer_patience));
+    let roster = Arc::new(Roster::new(flags.peer_patience).in_zone(flags.zone.clone()));
     let cluster =
         Arc::new(Cluster::new(credentials.id, roster.clone(), Arc::new(Dialer::new(credentials.clone()))));
 
     let mut roles = Roles::default();
     if flags.has(Role::Ingest) {
         log.keep_bookmark(&arguments.data_dir).context("cannot write to --data-dir")?;
-        let ingester = roles.ingester.insert(start_ingest(arguments, log.clone())?);
+        let ingester = roles.ingester.insert(start_ingest(arguments, log.clone(), Some(roster.clone()))?);
         tokio::select! {
             biased;
             fix = ingester.misplaced() => bail!(fix),
@@ -109,7 +109,8 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck
     let ingester =
         ingester.map(|it| LocalIngester { ingest: it.clone(), leads: Box::new(move || it.is_leader()) });
     let store = roles.store.clone().map(|store| store as _);
-    let node = ClusterNode::new(credentials.id, address, ingester, store, roster.clone());
+    let node =
+        ClusterNode::new(credentials.id, address, ingester, store, roster.clone()).with_copies(flags.copies);
     let node = Arc::new(node.with_relay(relay.clone().map(|relay| relay as _)));
     let channel = AnnouncementChannel::new(nats.client(), nats.prefix(), credentials.secret.clone());
     let mut tasks = JoinSet::new();

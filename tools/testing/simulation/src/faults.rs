@@ -11,6 +11,7 @@ use sv_ports::NodeId;
 
 use crate::database::Database;
 use crate::incarnations::Backup;
+use crate::process::Running;
 use crate::run::Run;
 use crate::short_log::Salvage;
 use crate::world::Place;
@@ -47,9 +48,11 @@ enum Fault {
     RestoreMemory,
     Migration,
     UnheardMigration,
+    LoseZone,
+    NarrowStream,
 }
 
-const WEIGHTS: [(Fault, u32); 30] = [
+const WEIGHTS: [(Fault, u32); 32] = [
     (Fault::Kill, 12),
     (Fault::KillEverything, 2),
     (Fault::Pause, 10),
@@ -80,7 +83,12 @@ const WEIGHTS: [(Fault, u32); 30] = [
     (Fault::RestoreMemory, 3),
     (Fault::Migration, 5),
     (Fault::UnheardMigration, 5),
+    (Fault::LoseZone, 10),
+    (Fault::NarrowStream, 3),
 ];
+
+/// Other faults are over before a standby would call a leader slow.
+const NARROW_FOR: Duration = Duration::from_secs(12);
 
 /// A snapshot of the database, the saved log and every node's disk, all taken at one moment.
 pub struct Snapshot {
@@ -141,13 +149,12 @@ impl Run {
                 database.promote(is_synchronized, matches!(fault, Fault::SplitBrain).then_some(left_behind));
                 heal(|run| run.world.database.lock().stop_old_primary())
             }
-            Fault::Pause => {
-                self.suffering.insert(node);
-                self.running.get_mut(&node)?.pause();
-                heal(move |run| {
-                    run.suffering.remove(&node);
-                    run.running.get_mut(&node).expect("it was spared").resume(run.random.random());
-                })
+            Fault::Pause => self.pause(node),
+            Fault::LoseZone => self.lose_zone(node),
+            Fault::NarrowStream => {
+                let leader = Place::Node(self.leader()?);
+                self.world.links.lock().narrow.push((leader, self.world.now() + NARROW_FOR));
+                None
             }
             Fault::SlowCore => {
                 self.suffering.insert(node);
@@ -176,17 +183,8 @@ impl Run {
                 heal(move |run| remove_one(&mut run.world.links.lock().cuts, cut))
             }
             Fault::Election => {
-                let mut medium = self.world.records.medium();
-                (medium.electing, medium.replica_lag) =
-                    (self.random.random(), self.random.random_range(0..6));
-                medium.loss = 0.3;
-                let mut member_list = self.world.member_list.medium();
-                (member_list.electing, member_list.loss) = (medium.electing, medium.loss);
-                heal(|run| {
-                    for mut medium in [run.world.records.medium(), run.world.member_list.medium()] {
-                        (medium.electing, medium.replica_lag, medium.loss) = Default::default();
-                    }
-                })
+                let is_leaderless = self.random.random();
+                self.trouble_jetstream(is_leaderless)
             }
             Fault::LoseLog => {
                 self.world.records.medium().records.clear();
@@ -198,6 +196,51 @@ impl Run {
             }
             _ => self.harm_source(fault),
         }
+    }
+
+    fn pause(&mut self, node: usize) -> Option<Heal> {
+        self.suffering.insert(node);
+        self.running.get_mut(&node)?.pause();
+        heal(move |run| {
+            run.suffering.remove(&node);
+            run.running.get_mut(&node).expect("it was spared").resume(run.random.random());
+        })
+    }
+
+    fn trouble_jetstream(&mut self, is_leaderless: bool) -> Option<Heal> {
+        let mut medium = self.world.records.medium();
+        (medium.electing, medium.replica_lag) = (is_leaderless, self.random.random_range(0..6));
+        medium.loss = 0.3;
+        let mut member_list = self.world.member_list.medium();
+        (member_list.electing, member_list.loss) = (medium.electing, medium.loss);
+        heal(|run| {
+            for mut medium in [run.world.records.medium(), run.world.member_list.medium()] {
+                (medium.electing, medium.replica_lag, medium.loss) = Default::default();
+            }
+        })
+    }
+
+    fn leader(&self) -> Option<usize> {
+        let leads = |running: &Running| {
+            let (roles, _clock) = (running.process.roles()?, running.enter());
+            roles.node.announcement().leading
+        };
+        self.running.iter().find(|(_, running)| leads(running) == Some(true)).map(|(node, _)| *node)
+    }
+
+    /// A zone, or one machine if there are no zones, is killed or goes silent. It had JetStream's leader, and usually the
+    /// leading ingester.
+    fn lose_zone(&mut self, any: usize) -> Option<Heal> {
+        let node = self.leader().filter(|_| self.random.random_ratio(3, 4)).unwrap_or(any);
+        let zone_of = |node: usize| self.world.zone_of(node).unwrap_or(node);
+        let is_lost = |it: &usize| zone_of(*it) == zone_of(node) && !self.suffering.contains(it);
+        let (lost, is_silent) =
+            (Vec::from_iter(self.running.keys().copied().filter(is_lost)), self.random.random());
+        let mut heals = Vec::from_iter(self.trouble_jetstream(true));
+        for node in lost {
+            heals.extend(if is_silent { self.pause(node) } else { self.kill([node]) });
+        }
+        heal(|run| heals.into_iter().for_each(|heal| heal(run)))
     }
 
     /// Kills the nodes. Half of them lose power, and with it some of what they had not synced.

@@ -63,16 +63,18 @@ impl Machine {
         let (random, retention) = (&mut random, self.retention.unwrap_or(FOR_EVER));
         let config = sv_log::Config { max_age: retention, seed: random.random(), ..Default::default() };
         let log = BatchLog::new(port.clone(), Some(port.clone()), config);
-        let roster = Arc::new(Roster::new(PEER_PATIENCE));
+        let roster = Arc::new(
+            Roster::new(PEER_PATIENCE).in_zone(port.world.zone_of(self.number).map(|it| it.to_string())),
+        );
         let cluster = Arc::new(Cluster::new(self.id, roster.clone(), port.clone()));
         let (is_drawn, is_edge) = (self.serve_config.is_none(), self.is_edge());
         let ingester = self.ingests.then(|| {
+            let config = match is_drawn {
+                true => ingest_config(random, retention),
+                false => sv_ingest::Config { seed: random.random(), ..Default::default() },
+            };
             let ingest = Ingester::start(
-                if is_drawn {
-                    ingest_config(random, retention)
-                } else {
-                    sv_ingest::Config { seed: random.random(), ..Default::default() }
-                },
+                sv_ingest::Config { majority: Some(roster.clone()), ..config },
                 port.clone(),
                 log.clone(),
             );

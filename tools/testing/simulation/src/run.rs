@@ -244,7 +244,9 @@ impl Run {
         let end = self.world.now().max(FIRST_FAULT) + self.random.random_range(4..14) * SECOND;
         let (writes, faults) = (self.random.random_range(0.03..0.15), self.random.random_range(0.002..0.015));
         let mut heals = Vec::<(Duration, Heal)>::new();
-        while self.world.now() < end || !heals.is_empty() {
+        let is_narrow =
+            |world: &World| world.links.lock().narrow.iter().any(|(_, until)| world.now() < *until);
+        while self.world.now() < end || !heals.is_empty() || is_narrow(&self.world) {
             let now = self.world.now();
             if *self.world.salvage.lock() == Salvage::UntilCopied && self.shard_with_fewer_copies(2).is_none()
             {

@@ -80,6 +80,13 @@ impl Source for Port {
         self.query(open).await?
     }
 
+    fn held_stream(&self) -> Option<sv_ports::HeldStream> {
+        let mut database = self.world.database.lock();
+        let database = database.primary_for(self.place);
+        let (head, is_idle) = (database.timeline().head, database.stream_delay.is_zero());
+        Some(sv_ports::HeldStream { walsender: database.holder?.into(), head, is_idle })
+    }
+
     fn has_several_servers(&self) -> bool {
         self.world.database.lock().lists_servers
     }
@@ -108,7 +115,11 @@ impl Walsender {
         }
         // What is already on its way arrives even if the stream has been ended since.
         timeout(PATIENCE, world.travel(Place::Source, place)).await.map_err(lost)?;
-        let most = if world.random().random_bool(0.5) { 40 } else { 400 };
+        let mut most = if world.random().random_bool(0.5) { 40 } else { 400 };
+        if world.links.lock().narrow.iter().any(|(narrow, until)| *narrow == place && world.now() < *until) {
+            sleep(KEEPALIVE).await;
+            most = 5;
+        }
         let count = world.random().random_range(1..most).min(self.unsent.len());
         if count == self.unsent.len() {
             *self.session.decoded.lock() = Some(self.sent);

@@ -38,6 +38,8 @@ pub struct Links {
     pub lossy: Vec<Place>,
     /// Places whose traffic is delayed by up to so long, which also reorders it.
     pub slow: Vec<(Place, Duration)>,
+    /// Places that get only a few of the source's events in a second, and until when.
+    pub narrow: Vec<(Place, Duration)>,
 }
 
 pub struct World {
@@ -57,6 +59,7 @@ pub struct World {
     pub revisions_left: Mutex<usize>,
     /// In half of the seeds they do not, so that a restore must be noticed in some other way.
     pub clients_keep_witnesses: bool,
+    has_zones: bool,
     /// Every tuning that an engine has been given, and the dice for the next. No other draw depends on those.
     tunings: Mutex<(Vec<Tuning>, StdRng)>,
 }
@@ -79,8 +82,14 @@ impl World {
             salvage: Mutex::default(),
             revisions_left: Mutex::new(if seed % 2 == 1 { 14 } else { 0 }),
             clients_keep_witnesses: seed % 4 >= 2,
+            has_zones: seed % 16 >= 8,
             tunings: Mutex::new((Vec::new(), StdRng::seed_from_u64(!seed))),
         })
+    }
+
+    /// In half of the seeds the machines are dealt to three zones in turn.
+    pub fn zone_of(&self, machine: usize) -> Option<usize> {
+        self.has_zones.then_some(machine % 3)
     }
 
     /// The true time, whatever a process's own clock says.

@@ -1,0 +1,99 @@
+//! A standby's judgement of whether the leader is too slow to keep its place.
+//!
+//! Taking the slot over makes Postgres decode its recent WAL again. So a standby does that only if another ingester could
+//! do better, which takes all of these:
+//!
+//! - The log is late, and the backlog is not shrinking. A leader that is catching up is left to do so.
+//! - The log still advances. A standstill is a large transaction or a lock, which the next leader would start on afresh.
+//! - The walsender has time to spare, so Postgres is not what limits the stream.
+
+use std::time::Duration;
+
+use sv_model::Position;
+use sv_ports::{HeadAges, HeldStream};
+use tokio::time::Instant;
+
+/// Changes are promised within this long.
+const LATE: Duration = Duration::from_secs(2);
+const STANDSTILL: Duration = Duration::from_secs(3);
+/// The leader must lose ground in this many periods in a row, so that one large transaction cannot account for it.
+const STRIKES: u32 = 2;
+/// An ingester that has led judges no successor for this long, doubled for each slow leader that it has lately evicted. If
+/// all are equally slow, the slot therefore changes hands ever more rarely.
+const RESTRAINT: Duration = Duration::from_secs(30);
+const MOST_DOUBLINGS: u32 = 5;
+const EVICTION_MEMORY: Duration = Duration::from_secs(3600);
+
+#[derive(Default)]
+pub struct SlowLeaderWatch {
+    leader: Option<Watched>,
+    /// How many slow leaders this ingester has lately evicted, and when it last did.
+    evictions: Option<(u32, Instant)>,
+    not_before: Option<Instant>,
+}
+
+struct Watched {
+    walsender: u64,
+    heads: HeadAges,
+    frontier: Position,
+    advanced_at: Instant,
+    period: Option<Period>,
+}
+
+/// A stretch of time throughout which the log has been late.
+struct Period {
+    began: Instant,
+    backlog_bytes: u64,
+    polls: u32,
+    idle_polls: u32,
+    /// In how many periods before this one the leader lost ground.
+    strikes: u32,
+}
+
+impl SlowLeaderWatch {
+    /// Takes one poll's findings, and returns whether to evict the leader now. The log was at `frontier` or before it at
+    /// the time `known_at`, and the leader is judged over periods of `period`.
+    pub fn condemns(
+        &mut self,
+        stream: HeldStream,
+        (frontier, known_at): (Position, Instant),
+        period: Duration,
+    ) -> bool {
+        let (now, HeldStream { walsender, head, is_idle }) = (Instant::now(), stream);
+        self.leader.take_if(|leader| leader.walsender != walsender);
+        let new =
+            || Watched { walsender, heads: HeadAges::default(), frontier, advanced_at: now, period: None };
+        let leader = self.leader.get_or_insert_with(new);
+        leader.heads.note(head);
+        if std::mem::replace(&mut leader.frontier, frontier) != frontier {
+            leader.advanced_at = now;
+        }
+        if leader.heads.lag(frontier, known_at) < LATE || now - leader.advanced_at > STANDSTILL {
+            leader.period = None;
+            return false;
+        }
+        let backlog_bytes = head.0.saturating_sub(frontier.0);
+        let next = |strikes| Period { began: now, backlog_bytes, polls: 0, idle_polls: 0, strikes };
+        let current = leader.period.get_or_insert(next(0));
+        (current.polls, current.idle_polls) = (current.polls + 1, current.idle_polls + u32::from(is_idle));
+        if now - current.began < period {
+            return false;
+        }
+        let is_to_blame = backlog_bytes >= current.backlog_bytes && 3 * current.idle_polls >= current.polls;
+        *current = next(if is_to_blame { current.strikes + 1 } else { 0 });
+        current.strikes >= STRIKES && self.not_before.is_none_or(|time| now >= time)
+    }
+
+    pub fn note_eviction(&mut self) {
+        (self.evictions, self.leader) = (Some((self.recent_evictions() + 1, Instant::now())), None);
+    }
+
+    pub fn note_end_of_leading(&mut self) {
+        self.not_before =
+            Some(Instant::now() + RESTRAINT * (1 << self.recent_evictions().min(MOST_DOUBLINGS)));
+    }
+
+    fn recent_evictions(&self) -> u32 {
+        self.evictions.filter(|(_, last)| last.elapsed() < EVICTION_MEMORY).map_or(0, |(count, _)| count)
+    }
+}

@@ -1,0 +1,132 @@
+//! Taking over while JetStream holds an election, and from a leader that is slow.
+
+use std::sync::Arc;
+
+use sv_ingest::{Config, Ingester};
+use sv_ports::{LogWriter, Majority};
+use tokio::time::{Instant, sleep};
+
+use crate::database::*;
+use crate::world::*;
+
+#[derive(Debug)]
+struct Hears(bool);
+
+impl Majority for Hears {
+    fn is_heard(&self, _: Instant) -> bool {
+        self.0
+    }
+}
+
+/// A leader, and a standby as process 3, under 50 commits a second.
+async fn under_load(hears_most: bool) -> (World, [Arc<Ingester>; 2], Reader) {
+    let (world, leader, reader) =
+        World::running(Config { majority: Some(Arc::new(Hears(hears_most))), ..config() }).await;
+    let (standby, database) = (world.ingester(), world.database.clone());
+    tokio::spawn(async move {
+        for key in 0..u32::MAX {
+            database.commit([write("", &format!("{key} a"))]);
+            sleep(millis(20)).await;
+        }
+    });
+    sleep(seconds(3)).await;
+    (world, [leader, standby], reader)
+}
+
+async fn delay_of_a_commit(world: &World, reader: &Reader) -> std::time::Duration {
+    let started = Instant::now();
+    reader.transaction(world.database.commit([])).await;
+    started.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_takes_over_during_an_election_and_saves_everything_after_it() {
+    for round in 0..12 {
+        let (world, [leader, standby], reader) = under_load(true).await;
+        sleep(millis(47 * round)).await;
+        world.memory.medium().electing = true;
+        let is_silent = round % 2 == 1;
+        let _leader = is_silent.then_some(leader).inspect(|_| world.pause(1));
+        let limit = if is_silent { millis(3400) + EVICTION_TIME } else { millis(300) };
+        assert!(delay_of_a_commit(&world, &reader).await < limit);
+        sleep(seconds(6)).await;
+        assert!(delay_of_a_commit(&world, &reader).await < millis(100));
+
+        world.memory.medium().electing = false;
+        let (head, opened) = (world.database.state().head, world.database.calls("open"));
+        sleep(seconds(1)).await;
+        assert!(world.chain().tail().await.unwrap().saved.unwrap().checkpoint.position >= head);
+        assert!(standby.is_leader() && world.database.calls("open") == opened);
+        assert_eq!(reader.epochs(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_that_hears_few_nodes_evicts_nobody_without_the_saved_log() {
+    let (world, _ingesters, _reader) = under_load(false).await;
+    world.memory.medium().cut_off.push(3);
+    sleep(seconds(30)).await;
+    assert_eq!(world.database.calls("evict"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_that_took_over_from_memory_has_only_the_rest_of_the_lease() {
+    let (world, [leader, _standby], reader) = under_load(true).await;
+    world.memory.medium().electing = true;
+    let began = Instant::now();
+    sleep(seconds(8)).await;
+    drop(leader);
+    sleep(seconds(30)).await;
+    let lasted = reader.seen().batches.last().unwrap().0 - began;
+    assert!((seconds(19)..=seconds(20)).contains(&lasted), "{lasted:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_on_another_server_waits_for_the_saved_log() {
+    let (world, [leader, standby], _reader) = under_load(true).await;
+    world.memory.medium().electing = true;
+    world.database.set(|state| state.server.timeline += 1);
+    drop(leader);
+    sleep(seconds(5)).await;
+    assert!(!standby.is_leader());
+    world.memory.medium().electing = false;
+    until_leading(&standby).await;
+}
+
+/// At this delay a stream carries half of the load.
+const HALF: u64 = 670;
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_with_a_slow_link_is_replaced_once() {
+    for delay in [HALF * 2 / 3, HALF, 4 * HALF] {
+        let (world, [_leader, standby], reader) = under_load(true).await;
+        world.database.set(|state| _ = state.slow_links.insert(1, millis(delay)));
+        sleep(seconds(20)).await;
+        assert!(delay_of_a_commit(&world, &reader).await < millis(100), "{delay}");
+        sleep(seconds(60)).await;
+        assert!(standby.is_leader());
+        assert_eq!((reader.epochs(), world.database.calls("evict")), (1, 1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_stays_if_postgres_is_slow_or_it_stands_still_or_it_is_catching_up() {
+    let (world, _ingesters, reader) = under_load(true).await;
+    for (of_postgres, of_link) in [(HALF, 0), (0, 30_000), (0, HALF / 3)] {
+        world.database.set(|state| {
+            (state.stream_delay, state.slow_links) = (millis(of_postgres), [(1, millis(of_link))].into())
+        });
+        sleep(seconds(30)).await;
+    }
+    assert!(delay_of_a_commit(&world, &reader).await > seconds(10));
+    assert_eq!(world.database.calls("evict"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn ingesters_that_are_all_slow_change_places_ever_more_rarely() {
+    let (world, _ingesters, _reader) = under_load(true).await;
+    world.database.set(|state| state.slow_links = [1, 3].map(|process| (process, millis(HALF))).into());
+    sleep(seconds(300)).await;
+    let evictions = world.database.calls("evict");
+    assert!((2..=5).contains(&evictions), "{evictions}");
+}

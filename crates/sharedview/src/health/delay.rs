@@ -1,0 +1,46 @@
+//! How old the changes are that reach this node, counted from when Postgres had them.
+//!
+//! A node cannot see a delay upstream of itself, since the log arrives as steadily as ever. So the leader says with each
+//! report of its health where Postgres's WAL ends, and the node times by its own clock how long it takes to get there.
+
+use std::time::Duration;
+
+use sv_model::Position;
+use sv_ports::{HeadAges, LeaderProgress};
+use tokio::time::Instant;
+
+const LIMIT: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Delay {
+    until_broadcast: HeadAges,
+    until_here: HeadAges,
+    of_leader: Duration,
+    of_node: Duration,
+}
+
+impl Delay {
+    /// `frontier` is how far this node has applied the log, if it follows it.
+    pub fn note(&mut self, progress: Option<LeaderProgress>, frontier: Option<Position>) {
+        self.of_leader = Duration::ZERO;
+        if let Some(LeaderProgress { head, broadcast }) = progress {
+            self.until_broadcast.note(head);
+            self.until_here.note(head);
+            self.of_leader = self.until_broadcast.lag(broadcast, Instant::now());
+        }
+        self.of_node =
+            frontier.map_or(self.of_leader, |frontier| self.until_here.lag(frontier, Instant::now()));
+        metrics::gauge!("sharedview_delay_seconds").set(self.of_node);
+    }
+
+    pub fn of_leader(&self) -> Option<String> {
+        let seconds = self.of_leader.as_secs();
+        (self.of_leader > LIMIT).then(|| format!("the ingest leader is {seconds} s behind Postgres"))
+    }
+
+    pub fn warning(&self) -> Option<String> {
+        let seconds = self.of_node.as_secs();
+        let own = || (self.of_node > LIMIT).then(|| format!("this node is {seconds} s behind Postgres"));
+        self.of_leader().or_else(own)
+    }
+}
