@@ -1,11 +1,15 @@
 //! The state machine: it takes each input to the writer, to a worker, or to one and then the other.
 
+mod relations;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use sv_model::{Batch, Catalog, Epoch, Group, Mark, Position, Priority};
 use sv_query::{Params, Plan};
 
+use self::relations::Relations;
 use crate::budget::Budget;
 use crate::first_sync::FirstSync;
 use crate::ids::{LoadId, PlanId, ReadId, RequestId, SubscriptionId, WorkerId};
@@ -37,6 +41,7 @@ pub struct Engine {
     workers: Workers,
     /// Each worker's first syncs and catch-ups.
     tasks: Vec<Tasks>,
+    relations: Relations,
     /// The time of the last tick, and the time by which leases were then measured.
     last_tick: (Duration, Duration),
 }
@@ -55,6 +60,7 @@ impl Engine {
             pipelines: Pipelines::default(),
             workers: Workers::new(&tuning, threads),
             tasks: (0..tuning.workers).map(|_| Tasks::new(tuning.clone())).collect(),
+            relations: Relations::default(),
             last_tick: Default::default(),
         }
     }
@@ -62,8 +68,15 @@ impl Engine {
     /// Takes one input, and returns what the driver must do about it, in order. `now` counts from any fixed
     /// moment and never goes back. It affects when the engine gives up on something, and never an answer.
     pub fn step(&mut self, now: Duration, input: Input) -> Vec<Effect> {
+        self.workers.set_time(now);
+        if let Some(input) = self.divert(input) {
+            self.take(input);
+        }
+        self.finish_step()
+    }
+
+    fn take(&mut self, input: Input) {
         let (shared, workers) = (self.writer.shared(), &mut self.workers);
-        workers.set_time(now);
         match input {
             Input::Start(checkpoint) => {
                 self.clear(checkpoint.position, Ending::Restarted);
@@ -120,8 +133,6 @@ impl Engine {
                 workers.subscription_mut(id).into_iter().for_each(|it| it.user = user)
             }
         }
-        self.settle();
-        std::mem::take(&mut self.workers.writer.effects)
     }
 
     /// A step in which all the workers that have work run at once. `drive` is called for each of them, on one of the
@@ -132,8 +143,7 @@ impl Engine {
         let all = self.workers.split().1.zip(&mut self.tasks);
         let all = all.map(|((worker, live), tasks)| Turns { shared, worker, live, tasks });
         threads.run(all.filter(Turns::has_work).map(|it| Box::new(move || drive(it)) as Share<'_>).collect());
-        self.settle();
-        std::mem::take(&mut self.workers.writer.effects)
+        self.finish_step()
     }
 
     /// Has the writer do all that the workers have asked of it. That must come before it makes any change of its own.
@@ -217,7 +227,8 @@ impl Engine {
 
     /// The position up to which a subscription has been given every event, or `None` if it is not live.
     pub fn position_of(&self, id: SubscriptionId) -> Option<Position> {
-        self.workers.position_of(self.shared(), id)
+        let own = self.workers.position_of(self.shared(), id)?;
+        Some(self.held_by_relations(id).map_or(own, |held| held.min(own)))
     }
 
     pub fn plan_of(&self, id: SubscriptionId) -> Option<PlanId> {
@@ -227,7 +238,13 @@ impl Engine {
     /// The plans that have work in hand, each with a position that all its live subscriptions have reached. All other
     /// live subscriptions are at the frontier.
     pub fn held_back(&self) -> impl Iterator<Item = (PlanId, Position)> {
-        self.workers.busy_plans().into_iter().filter_map(|plan| Some((plan, self.workers.held_back(plan)?)))
+        let own = self.workers.busy_plans().into_iter();
+        let mut held =
+            BTreeMap::from_iter(own.filter_map(|plan| Some((plan, self.workers.held_back(plan)?))));
+        for (plan, position) in self.plans_held_by_relations() {
+            held.entry(plan).and_modify(|own| *own = position.min(*own)).or_insert(position);
+        }
+        held.into_iter()
     }
 
     /// Whether the subscription has this very plan, and these constants.
@@ -305,8 +322,9 @@ impl Engine {
             let ended = self.workers.iter().flat_map(|it| it.ended_by_migration(self.shared(), &before));
             Vec::from_iter(ended).into_iter().for_each(|(id, ending)| self.end(id, ending));
         }
-        let changed = self.writer.apply(batch);
+        let (changed, views) = self.writer.apply(batch);
         self.pipelines.follow(self.writer.shared(), &mut self.workers, batch, changed);
+        self.follow_related(batch, views);
     }
 
     fn subscribe(&mut self, query: u64, plan: Plan, params: Params) {
@@ -324,6 +342,9 @@ impl Engine {
         let params = &workers.subscription(id).expect("it was just added").params;
         let is_new_plan = writer.add_subscriber(plan, id, params);
         let plan = writer.shared().plans.get(plan).plan.clone();
+        if !plan.relations.is_empty() {
+            self.relations.add(id, workers.owner_of(id).expect("it was just added"));
+        }
         workers.writer.effects.push(Effect::Subscribed { subscription: id, identity, plan, is_new_plan });
     }
 
@@ -388,11 +409,12 @@ impl Engine {
         self.writer.advance_horizon(self.last_tick.1);
         self.pipelines.tick(self.writer.shared(), &mut self.workers);
         let (writer, workers) = self.workers.split();
-        for ((worker, _), tasks) in workers.zip(&mut self.tasks) {
+        for ((worker, mut live), tasks) in workers.zip(&mut self.tasks) {
             tasks.tick(self.writer.shared(), worker, writer);
+            tasks.related.tick(self.writer.shared(), worker, &mut live);
         }
         self.settle();
-        self.writer.trim(&mut self.workers.writer);
+        self.writer.trim(&mut self.workers.writer, |view| self.tasks.iter().any(|it| it.related.uses(view)));
     }
 
     fn read_failed(&mut self, read: ReadId, failure: ReadFailure) {

@@ -26,7 +26,7 @@ pub enum Operation {
 pub struct Relation(pub u16);
 
 impl Relation {
-    /// The rows of the table that the query names. So far no plan has any others.
+    /// The rows of the table that the query names. The others are its [relations](sv_query::Plan::relations).
     pub const OUTER: Relation = Relation(0);
 }
 

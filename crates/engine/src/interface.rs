@@ -201,6 +201,7 @@ pub enum Reason {
     /// The engine was about to read a view at a position that it cannot answer for. That is a bug in the engine.
     NotHydrated,
     WindowTooLarge,
+    TooManyRelatedRows,
     /// A window's cached rows disagreed with the log or the store. That is a bug in the engine.
     InconsistentWindow,
     /// An earlier [`Effect::Ended`] said why.
@@ -218,7 +219,7 @@ impl Reason {
         match self {
             Reason::NotHydrated => "not_hydrated",
             Reason::InconsistentWindow => "inconsistent_window",
-            Reason::FilterFailed(_) | Reason::WindowTooLarge => "filter_failed",
+            Reason::FilterFailed(_) | Reason::WindowTooLarge | Reason::TooManyRelatedRows => "filter_failed",
             _ => "read_failed",
         }
     }

@@ -34,6 +34,10 @@ impl<V> KeyMap<V> {
         self.0[self.part(key)].get(key)
     }
 
+    pub fn get_key_value(&self, key: &[u8]) -> Option<(&Key, &V)> {
+        self.0[self.part(key)].get_key_value(key)
+    }
+
     pub fn get_mut(&mut self, key: &Key) -> Option<&mut V> {
         let part = self.part(key.encoded());
         self.0[part].get_mut(key)

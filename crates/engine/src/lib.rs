@@ -34,6 +34,7 @@
 //! | `live`, `pipelines` | The first schedule for those steps, which follows the log. |
 //! | `page_size`, `cohort`, `catch_up` | The second, which reads the store's history for clients that are behind. |
 //! | `first_sync` | The third, which gives a subscription's result at one position. |
+//! | `related` | A last stage, which adds related rows to what any of the three gives. |
 //! | `patience`, `tasks`, `engine` | Dispatch, failures and the passing of time. |
 //!
 //! `tests/stories` shows the behaviour as scripts, with the effects that each input has.
@@ -77,6 +78,7 @@ mod probe;
 mod progress;
 mod reach;
 mod reads;
+mod related;
 mod requests;
 mod routing;
 mod scan;
@@ -108,6 +110,7 @@ pub use interface::{
     Statistics,
 };
 pub use progress::Progress;
+pub use related::cursor_after_rows;
 pub use subset::SubsetRead;
 pub use threads::{OneThread, Share, Threads};
 pub use tuning::{Limits, Pace, TICK, Threshold, Tuning};

@@ -6,13 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use slotmap::SlotMap;
-use sv_model::{Cursor, Group, Item, Position, Priority, Want};
+use sv_model::{Cursor, Group, Item, Key, Position, Priority, Want};
 
-use crate::ids::{LoadId, Map, Set, SubscriptionId, ViewId, WorkerId};
+use crate::ids::{FamilyId, LoadId, Map, Set, SubscriptionId, ViewId, WorkerId};
 use crate::interface::{ReadRequest, Reason};
-use crate::plan::SharedPlan;
 use crate::progress::Span;
-use crate::reach::ViewKey;
 use crate::reads::Answer;
 use crate::scan::grown;
 use crate::scheduler::{Job, Task};
@@ -25,6 +23,13 @@ pub struct Asker {
     pub task: Task,
     pub priority: Priority,
     pub subscription: Option<SubscriptionId>,
+}
+
+impl Asker {
+    /// Whether live subscriptions wait for its views.
+    fn is_live(&self) -> bool {
+        matches!(self.task.job, Job::Locate | Job::Related(_, Priority::Move))
+    }
 }
 
 /// What a view lacks.
@@ -64,7 +69,7 @@ impl Load {
         let (waiters, has_page, has_met_lock, history, history_bytes) = Default::default();
         Load {
             asker,
-            is_for_move: asker.task.job == Job::Locate,
+            is_for_move: asker.is_live(),
             waiters,
             lack,
             groups,
@@ -184,13 +189,11 @@ impl Loads {
     pub fn start(
         &mut self,
         views: &mut Views,
-        plan: &SharedPlan,
-        missing: Vec<ViewKey>,
+        missing: Vec<(FamilyId, Key)>,
         (asker, from): (Asker, Position),
         limits: &Limits,
     ) -> (Vec<(Task, ReadRequest)>, Vec<Task>) {
-        let missing: Vec<_> =
-            missing.into_iter().map(|(path, key)| views.begin(plan.family(path), key)).collect();
+        let missing: Vec<_> = missing.into_iter().map(|(family, key)| views.begin(family, key)).collect();
         let missing = missing.into_iter().map(|id| (id, views.get(id).expect("the view has begun")));
         // One read extends all the views, since each ignores the changes that it already has.
         let history =
@@ -213,7 +216,7 @@ impl Loads {
                     Some(id) => {
                         self.wait_for(id, asker.task);
                         let load = &mut self.loads[id];
-                        if is_of_rows && asker.task.job == Job::Locate && !load.is_for_move {
+                        if is_of_rows && asker.is_live() && !load.is_for_move {
                             load.is_for_move = true;
                             hastened.push(load.task(id));
                         }

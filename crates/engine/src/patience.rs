@@ -17,8 +17,10 @@ pub fn is_hopeless(task: Task, asker: Task, failure: ReadFailure) -> bool {
         ReadFailure::TooOld | ReadFailure::Invalid => true,
         // Live delivery has no client to send the refusal to, and needs only recent history.
         ReadFailure::HistoryAway => {
-            !matches!(asker.job, Job::Locate | Job::Move(_) | Job::Deliver { .. })
-                && !matches!(task.job, Job::FirstSync { .. })
+            !matches!(
+                asker.job,
+                Job::Locate | Job::Move(_) | Job::Deliver { .. } | Job::Related(_, Priority::Move)
+            ) && !matches!(task.job, Job::FirstSync { .. })
         }
         ReadFailure::Unavailable | ReadFailure::Unreachable | ReadFailure::Locked => false,
     }
@@ -37,7 +39,9 @@ pub fn is_patient(
     let (tuning, lease) = (&shared.tuning, shared.tuning.limits.lease);
     let is_short = || !tuning.short_outage.is_reached_by(waited);
     match task.job {
-        Job::Locate | Job::Move(_) | Job::Deliver { .. } => is_live_patient(shared, failure, waited),
+        Job::Locate | Job::Move(_) | Job::Deliver { .. } | Job::Related(_, Priority::Move) => {
+            is_live_patient(shared, failure, waited)
+        }
         _ if failure == ReadFailure::Unreachable => is_short(),
         Job::FirstSync { .. } if failure == ReadFailure::HistoryAway => {
             !tuning.history_outage.is_reached_by(waited)

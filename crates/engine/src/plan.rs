@@ -20,6 +20,8 @@ pub struct SharedPlan {
     /// By select, the numbers of its access paths.
     ranges: Vec<Range<usize>>,
     routes: Vec<Vec<PathId>>,
+    /// By relation, by select and by access path.
+    pub related_families: Vec<Vec<Vec<FamilyId>>>,
     /// The work of deciding one narrow row.
     row_cost: usize,
     /// The greatest limit that any of its subscriptions has had.
@@ -76,6 +78,7 @@ impl SharedPlan {
             paths,
             ranges,
             routes,
+            related_families: Vec::new(),
             row_cost,
             greatest_limit: 0,
             unwanted_rows: 0.into(),

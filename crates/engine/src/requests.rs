@@ -6,9 +6,9 @@
 
 use std::sync::Arc;
 
-use sv_model::{Group, Position};
+use sv_model::{Group, Key, Position};
 
-use crate::ids::{LoadId, PlanId, ViewId};
+use crate::ids::{FamilyId, LoadId, PlanId, ViewId};
 use crate::interface::ReadRequest;
 use crate::loads::Asker;
 use crate::reach::ViewKey;
@@ -21,6 +21,8 @@ pub enum Request {
     Hold(Vec<ViewId>, Hold),
     /// Hydrate these views from a position, and then wake the asker's task.
     Load { asker: Asker, views: Vec<ViewKey>, from: Position },
+    /// The same for the views of related rows, which no access path of the plan names.
+    LoadRelated { asker: Asker, views: Vec<(FamilyId, Key)>, from: Position },
     /// The task waits for no load any more.
     Leave(Task, Leaving),
     /// Divide a slow load, since the store may have the rows of some of its views.

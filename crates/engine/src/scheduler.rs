@@ -13,6 +13,8 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::hash::Hash;
 
+use sv_model::Priority;
+
 use crate::ids::{CohortId, LoadId, Map, MoveId, PageId, PlanId, RequestId, SubscriptionId, WorkerId};
 
 /// Small deliveries get this many times the share of any other class.
@@ -51,6 +53,8 @@ pub enum Job {
     /// Start the cohorts that are due.
     FormCohorts,
     CatchUp(CohortId),
+    /// Add related rows to a stream. That of live delivery is as urgent as a move.
+    Related(RequestId, Priority),
     FirstSync {
         request: RequestId,
         user: u32,
@@ -91,7 +95,8 @@ impl Task {
     fn lane(self) -> Lane {
         let class = match self.job {
             Job::Deliver { scale, .. } => Class::Deliveries(scale),
-            Job::FormCohorts | Job::CatchUp(_) => Class::CatchUps,
+            Job::Related(_, Priority::Move) => Class::Deliveries(Scale::Small),
+            Job::FormCohorts | Job::CatchUp(_) | Job::Related(..) => Class::CatchUps,
             Job::FirstSync { .. } => return Lane(Class::FirstSyncs, PlanId::default()),
             _ => Class::Moves,
         };

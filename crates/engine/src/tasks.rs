@@ -12,6 +12,7 @@ use crate::interface::{ReadFailure, Reason};
 use crate::live::Live;
 use crate::patience::{gives_way, is_hopeless, is_patient, live_patience};
 use crate::reads::{Answer, Read};
+use crate::related::Followers;
 use crate::scheduler::{Job, Task};
 use crate::shared::Shared;
 use crate::tuning::Tuning;
@@ -21,11 +22,16 @@ use crate::worker::Worker;
 pub struct Tasks {
     pub catch_ups: CatchUps,
     first_syncs: BTreeMap<RequestId, FirstSync>,
+    pub related: Followers,
 }
 
 impl Tasks {
     pub fn new(tuning: Arc<Tuning>) -> Tasks {
-        Tasks { catch_ups: CatchUps::new(tuning), first_syncs: BTreeMap::new() }
+        Tasks {
+            catch_ups: CatchUps::new(tuning),
+            first_syncs: BTreeMap::new(),
+            related: Followers::default(),
+        }
     }
 
     pub fn add_first_sync(&mut self, worker: &mut Worker, request: RequestId, first_sync: FirstSync) {
@@ -53,6 +59,7 @@ impl Tasks {
                 None => list_page(shared, worker, task, budget)
                     .unwrap_or_else(|reason| self.fail(worker, live, task, reason, false)),
             },
+            Job::Related(id, _) => self.related.run(shared, (worker, live), id, budget),
             Job::FormCohorts => self.catch_ups.form_cohorts(shared, worker),
             Job::CatchUp(id) => self.catch_ups.run(shared, worker, live, id, budget),
             Job::FirstSync { request, .. } => {
@@ -161,6 +168,7 @@ impl Tasks {
     ) {
         match task.job {
             Job::Deliver { subscription, .. } => live.fall_behind(worker, subscription, "read_failed"),
+            Job::Related(id, _) => self.related.fail(worker, live, id, reason),
             Job::FormCohorts => {}
             Job::Page(_) => {
                 for waiter in worker.end_page(task, None) {

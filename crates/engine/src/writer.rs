@@ -6,14 +6,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use sv_model::{Batch, Catalog, Checkpoint, Group, Mark, Position, Priority, Want};
+use sv_model::{Batch, Catalog, Checkpoint, Group, Key, Mark, Position, Priority, Want};
 use sv_query::{Params, Plan};
 
 use crate::budget::Budget;
 use crate::caches::Directories;
 use crate::empty_groups::EmptyGroups;
 use crate::event::Candidate;
-use crate::ids::{LoadId, PlanId, SubscriptionId};
+use crate::ids::{FamilyId, LoadId, PlanId, SubscriptionId, ViewId};
 use crate::interface::{Fetch, FetchId, Fetched, ReadRequest, Reason};
 use crate::loads::Asker;
 use crate::reach::{ViewKey, constants};
@@ -78,10 +78,12 @@ impl Writer {
         std::mem::replace(catalog, after)
     }
 
-    /// Applies a batch to the views first, so that a row is routed through a value that enters with it.
-    pub fn apply(&mut self, batch: &Batch) -> BTreeMap<PlanId, Changed> {
+    /// Applies a batch to the views first, so that a row is routed through a value that enters with it. It also
+    /// returns all the views that it changed.
+    pub fn apply(&mut self, batch: &Batch) -> (BTreeMap<PlanId, Changed>, Vec<ViewId>) {
         let (shared, mut changed) = (&mut self.shared, BTreeMap::<PlanId, Changed>::new());
-        for id in shared.views.apply(batch) {
+        let changed_views = shared.views.apply(batch);
+        for &id in &changed_views {
             let view = shared.views.get(id).expect("it has just changed");
             for (plan, path) in shared.plans.paths_into(view.family) {
                 changed.entry(*plan).or_default().views.push((*path, view.key.clone()));
@@ -109,7 +111,7 @@ impl Writer {
                 empty,
             );
         }
-        changed
+        (changed, changed_views)
     }
 
     /// Finds the plan, or adds it. It is kept until its last subscription is removed.
@@ -175,7 +177,7 @@ impl Writer {
     }
 
     /// Frees some of what is behind the horizon, or is no longer used. It is called at each tick.
-    pub fn trim(&mut self, worker: &mut Worker) {
+    pub fn trim(&mut self, worker: &mut Worker, is_related: impl Fn(ViewId) -> bool) {
         let Shared { tuning, tick, horizon, mark, views, plans, empty, own_rows, summaries, loads, .. } =
             &mut self.shared;
         let mut budget = Budget::new(tuning.compaction.get());
@@ -183,7 +185,9 @@ impl Writer {
         tuning.compaction.count(budget.is_spent());
         tuning.sweep.count(*tick >= tuning.sweep.ticks());
         let share = views.count().div_ceil(tuning.sweep.ticks() as usize);
-        views.drop_unused(share, |views, view| plans.is_used(views, view));
+        views.drop_unused(share, |views, view| {
+            plans.is_used(views, view) || views.id_of(view.family, &view.key).is_some_and(&is_related)
+        });
         summaries.tick(plans, views, (horizon.position, *mark));
         empty.shrink_to(tuning.limits.empty_group_bytes());
         empty.directories.tick();
@@ -206,7 +210,12 @@ impl Writer {
         let shared = &mut self.shared;
         match request {
             Request::Hold(views, hold) => views.into_iter().for_each(|id| shared.views.hold(id, hold)),
-            Request::Load { asker, views, from } => self.start_loads(worker, asker, views, from),
+            Request::Load { asker, views, from } => {
+                let plan = shared.plans.get(asker.task.plan);
+                let views = views.into_iter().map(|(path, key)| (plan.family(path), key)).collect();
+                self.start_loads(worker, asker, views, from)
+            }
+            Request::LoadRelated { asker, views, from } => self.start_loads(worker, asker, views, from),
             Request::Leave(task, Leaving::ToAskAgain) => _ = shared.loads.leave(task),
             Request::Leave(task, leaving) => {
                 shared.loads.leave(task).into_iter().for_each(|id| self.end_load(worker, id, false));
@@ -241,11 +250,16 @@ impl Writer {
         }
     }
 
-    fn start_loads(&mut self, worker: &mut Worker, asker: Asker, missing: Vec<ViewKey>, from: Position) {
-        let Shared { tuning, mark, views, plans, loads, .. } = &mut self.shared;
+    fn start_loads(
+        &mut self,
+        worker: &mut Worker,
+        asker: Asker,
+        missing: Vec<(FamilyId, Key)>,
+        from: Position,
+    ) {
+        let Shared { tuning, mark, views, loads, .. } = &mut self.shared;
         assert!(mark.is_whole(), "views begin between transactions");
-        let (begun, hastened) =
-            loads.start(views, plans.get(asker.task.plan), missing, (asker, from), &tuning.limits);
+        let (begun, hastened) = loads.start(views, missing, (asker, from), &tuning.limits);
         begun.into_iter().for_each(|(task, request)| worker.read(task, request));
         for task in hastened {
             if let Some(request) = worker.reads.of(task).map(|read| read.request.clone()) {

@@ -10,6 +10,8 @@ pub struct Params {
     /// Each constant is a sorted list of distinct keys, in which a NULL comes first. A scalar is a list of
     /// one.
     constants: Box<[Box<[Key]>]>,
+    /// Those of each relation that the query includes.
+    relations: Box<[Params]>,
 }
 
 impl Params {
@@ -19,7 +21,15 @@ impl Params {
             keys.dedup();
             keys.into_boxed_slice()
         };
-        Params { constants: constants.into_iter().map(sorted).collect() }
+        Params { constants: constants.into_iter().map(sorted).collect(), relations: Box::default() }
+    }
+
+    pub fn with_relations(self, relations: Vec<Params>) -> Params {
+        Params { relations: relations.into(), ..self }
+    }
+
+    pub fn of_relation(&self, index: usize) -> &Params {
+        &self.relations[index]
     }
 
     /// Returns the keys of a constant in ascending order, without any NULL.
@@ -34,13 +44,15 @@ impl Params {
     pub fn bytes(&self) -> usize {
         let spilled = |key: &Key| Some(key.encoded().len()).filter(|length| *length > 16).unwrap_or(0);
         let keys = self.constants.iter().flatten().map(|key| size_of::<Key>() + spilled(key));
-        size_of::<Params>() + size_of_val(&*self.constants) + keys.sum::<usize>()
+        size_of::<Params>()
+            + size_of_val(&*self.constants)
+            + keys.chain(self.relations.iter().map(Params::bytes)).sum::<usize>()
     }
 
     /// A copy in which all the other constants are empty.
     pub fn only(&self, wanted: &[usize]) -> Params {
         let copy = |number| if wanted.contains(&number) { self.list(number).into() } else { Box::default() };
-        Params { constants: (0..self.constants.len()).map(copy).collect() }
+        Params { constants: (0..self.constants.len()).map(copy).collect(), relations: Box::default() }
     }
 
     pub fn list(&self, constant: usize) -> &[Key] {

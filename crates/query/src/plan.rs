@@ -12,7 +12,7 @@ use sv_model::{
 
 use crate::dependencies::Dependencies;
 use crate::value::Allowance;
-use crate::{Charge, Digest, EvalError, Params, ReplicaMode, SelectId, Subqueries};
+use crate::{Charge, Digest, EvalError, Params, RelationPlan, ReplicaMode, SelectId, Subqueries};
 
 /// A query with every constant lifted out into [`Params`], so that all users of one query share it
 /// whether they write `$1` or a literal, and however long their `IN` lists are.
@@ -48,6 +48,8 @@ pub struct Plan {
     pub uses_collation_report: bool,
     /// What reading its rows costs the user of a named shape.
     pub charge: Charge,
+    /// The related rows that it includes. The digests, `since` and all that is said of the catalog cover them too.
+    pub relations: Vec<RelationPlan>,
     pub(crate) dependencies: Dependencies,
 }
 
@@ -67,6 +69,7 @@ impl Plan {
             selects,
             uses_collation_report,
             charge,
+            relations,
             unlabelled_digest: _,
             format: _,
             table: _,
@@ -85,6 +88,8 @@ impl Plan {
                 &other.uses_collation_report,
                 &other.charge,
             )
+            && relations.len() == other.relations.len()
+            && relations.iter().zip(&other.relations).all(|(ours, theirs)| ours.is_same_as(theirs))
     }
 
     /// A window's limit. It is the subscription's last constant, so that windows of all sizes share the plan.
@@ -114,31 +119,31 @@ impl Plan {
 
     /// The columns whose values it reads or returns. One may come twice.
     pub fn used_columns(&self) -> impl Iterator<Item = ColumnId> {
-        self.dependencies.used_columns()
+        self.with_relations().flat_map(|plan| plan.dependencies.used_columns())
     }
 
     /// Whether planning the query against `catalog` would give this plan again, and the log has all the columns that
     /// it uses. It does not plan, so it is cheap.
     pub fn holds_in(&self, catalog: &Catalog) -> bool {
-        self.dependencies.hold_in(catalog)
+        self.with_relations().all(|plan| plan.dependencies.hold_in(catalog))
     }
 
     /// Whether the plan holds, or lacks only new labels of an enum that it orders. Planning again then gives the same
     /// [`Plan::version`].
     pub fn holds_but_for_labels(&self, catalog: &Catalog) -> bool {
-        self.dependencies.hold_but_for_labels(catalog)
+        self.with_relations().all(|plan| plan.dependencies.hold_but_for_labels(catalog))
     }
 
     /// Whether a migration may have changed the meaning of only some of the queries that share this plan, which
     /// [`Plan::holds_in`] cannot tell. Either a subquery's table has gained a name that the plan reads elsewhere,
     /// which matters if the name was unqualified, or an enum was renamed, which matters if a cast named it.
     pub fn may_lose_a_name(&self, before: &Catalog, after: &Catalog) -> bool {
-        self.dependencies.may_lose_a_name(&self.tables[1..], before, after)
+        self.with_relations().any(|plan| plan.dependencies.may_lose_a_name(&plan.tables[1..], before, after))
     }
 
     /// The positions at which statistics that may have chosen the access paths were revised, in no order.
     pub fn revisions<'a>(&'a self, catalog: &'a Catalog) -> impl Iterator<Item = Position> {
-        self.dependencies.revisions(catalog)
+        self.with_relations().flat_map(|plan| plan.dependencies.revisions(catalog))
     }
 
     /// The latest of [`Plan::revisions`], or zero.
@@ -167,8 +172,9 @@ impl Plan {
         let terms = self.selects.iter().filter_map(|select| select.term.as_ref());
         let terms = terms.filter(|term| term.parent == Plan::OUTER).filter_map(|term| term.index.as_ref());
         let indexes = paths.chain(terms.map(|index| (self.table.id, index)));
-        let distinct: BTreeSet<_> =
-            indexes.map(|(table, index)| Arrangement { table, by: index.by.clone() }).collect();
+        let own = indexes.map(|(table, index)| Arrangement { table, by: index.by.clone() });
+        let distinct =
+            BTreeSet::from_iter(own.chain(self.relations.iter().flat_map(RelationPlan::arrangements)));
         distinct.into_iter().collect()
     }
 }

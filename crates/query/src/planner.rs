@@ -132,6 +132,7 @@ pub fn plan(
             tables,
             uses_collation_report,
             charge,
+            relations: Vec::new(),
             dependencies,
         },
         params,

@@ -13,6 +13,7 @@ use crate::dependencies::Dependencies;
 use crate::parse::{self, Node};
 use crate::value::Allowance;
 use crate::{Collations, Narrowing, OrderBy, Origin, Params, Permission, Plan, bind, narrowing, planner};
+use crate::{Link, Related, relations};
 
 /// Working out a filter's constants and keys may take this many steps, and so many more for each byte of its text and
 /// parameters.
@@ -38,6 +39,8 @@ pub struct Shape {
     pub narrowing: Option<Box<Narrowing>>,
     /// The columns by which a client's values may look rows up, even other users'. They affect only cost.
     pub lookup_columns: Option<Box<str>>,
+    /// The related rows that it includes.
+    pub relations: Vec<Related>,
 }
 
 fn filter_bytes(filter: Option<&str>, params: &BTreeMap<u32, String>) -> usize {
@@ -49,7 +52,8 @@ impl Shape {
     pub fn filter_bytes(&self) -> usize {
         let of_client =
             self.narrowing.as_ref().map_or(0, |it| filter_bytes(it.filter.as_deref(), &it.params));
-        filter_bytes(self.filter.as_deref(), &self.params) + of_client
+        let related = self.relations.iter().map(|it| it.shape.filter_bytes());
+        filter_bytes(self.filter.as_deref(), &self.params) + of_client + related.sum::<usize>()
     }
 
     /// Whether one of its values is a claim of a token.
@@ -146,6 +150,7 @@ struct Parsed {
     permission: Permission,
     narrowing: Option<ParsedNarrowing>,
     lookup_columns: BTreeSet<String>,
+    relations: Vec<(Link, Query)>,
 }
 
 #[derive(Debug)]
@@ -172,6 +177,8 @@ impl Query {
         let lookup_columns = shape.lookup_columns.as_deref().map(parse::columns).transpose();
         let window =
             shape.window.as_ref().map(|it| Ok((OrderBy::parse(&it.order_by)?, it.limit))).transpose()?;
+        let relations = relations::parse(&shape.relations)?;
+        let digest = relations.iter().fold(digest, |all, (link, it)| crate::digest(&(all, link, it.hash())));
         let hash = u64::from_le_bytes(*digest.first_chunk().expect("16 bytes"));
         let mut tables = vec![table];
         let filter = parse::filter(text.unwrap_or("true"), shape, &mut tables)?;
@@ -191,6 +198,7 @@ impl Query {
                 queryable_columns: it.queryable_columns.clone(),
             }),
             lookup_columns: lookup_columns.map_err(QueryError::about("lookup_columns"))?.unwrap_or_default(),
+            relations,
         })))
     }
 
@@ -213,13 +221,18 @@ impl Query {
             permission: Permission::None,
             narrowing: None,
             lookup_columns: BTreeSet::new(),
+            relations: Vec::new(),
         })))
     }
 
     /// Every table that the query names, the outer one first. The engine must follow them all before it can
     /// plan.
     pub fn tables(&self) -> Vec<TableName> {
-        self.0.tables.clone()
+        let mut tables = self.0.tables.clone();
+        for table in self.0.relations.iter().flat_map(|(_, query)| &query.0.tables) {
+            tables.extend((!tables.contains(table)).then(|| table.clone()));
+        }
+        tables
     }
 
     /// A hash of the shape's text and parameters, which does not depend on the catalog. Handles carry it, so
@@ -255,6 +268,14 @@ impl Query {
     /// Binds and plans the query. The result depends only on the query, the catalog's tables and the orders of
     /// text, so every node that has those makes the same plan.
     pub fn plan(&self, catalog: &Catalog, collations: &Collations) -> Result<(Plan, Params), QueryError> {
+        relations::plan(self.plan_own_rows(catalog, collations)?, &self.0.relations, catalog, collations)
+    }
+
+    fn plan_own_rows(
+        &self,
+        catalog: &Catalog,
+        collations: &Collations,
+    ) -> Result<(Plan, Params), QueryError> {
         let find = |(place, name): (usize, &TableName)| {
             let missing = QueryError::about(if place == 0 { "table" } else { "where" });
             catalog.table_named(name).cloned().ok_or_else(|| missing(format!("table {name} does not exist")))
@@ -332,7 +353,7 @@ impl Query {
                 avoided.extend(parts.map(|(slot, _)| (select.table, *slot)));
             }
         }
-        let tables = self.0.tables.iter().filter_map(|name| catalog.table_named(name));
+        let tables = self.tables().into_iter().filter_map(|name| catalog.table_named(&name));
         let tables = tables.map(|table| {
             let mut table = Revision::undo_from(position.unwrap_or(Position(u64::MAX)), table);
             for column in table.columns.iter_mut().filter(|_| keys == KeyChoice::OneColumn) {

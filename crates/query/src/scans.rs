@@ -12,6 +12,12 @@ impl Plan {
 
     /// The tables that are scanned for these constants. Constants that make a filter false scan nothing.
     pub fn tables_scanned_for<'p>(&'p self, params: &'p Params) -> impl Iterator<Item = &'p TableName> {
+        let related = self.relations.iter().enumerate();
+        let related = related.flat_map(|(index, it)| it.plan.own_scans_for(params.of_relation(index)));
+        self.own_scans_for(params).chain(related)
+    }
+
+    fn own_scans_for<'p>(&'p self, params: &'p Params) -> impl Iterator<Item = &'p TableName> {
         let has_key =
             |path: &AccessPath| matches!(path.keys, Keys::Constant(list) if !params.keys(list).is_empty());
         self.scans().filter(move |(_, path)| has_key(path)).map(|(table, _)| table)

@@ -87,6 +87,10 @@ impl From<Reason> for Refusal {
             Reason::WindowTooLarge => {
                 Refusal::invalid("limit", "the window's rows are too large to hold at once: lower the limit")
             }
+            Reason::TooManyRelatedRows => Refusal::invalid(
+                "include",
+                "a query and its relations can have 100,000 rows in all: give it or them a `limit`",
+            ),
             Reason::InconsistentWindow => {
                 tracing::error!("a window's cached rows disagree with the log or the store, which is a bug");
                 Refusal::Unavailable("the window must be read again")

@@ -331,6 +331,15 @@ tuning! {
         summary_fetches: fixed(4) >= 1,
         /// A page of catch-up uses no summary if a user has changed teams in more of its transactions than this.
         reopenings: fixed(8) >= 0,
+
+        // Related rows
+
+        /// A group with more rows than this is kept in the order of each relation that takes only its first rows.
+        sorted_group_rows: fixed(16) >= 0,
+        /// A subscription that must wait for views also asks for those of this many later transactions.
+        related_lookahead: work(128) >= 0 or to gain 16,
+        /// Once it watches this many more things than twice what it needed, it finds out which it still needs.
+        spare_watches: fixed(64) >= 0,
     }
     milliseconds {
         /// Every view is checked for being in use once in this time.

@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use slotmap::SlotMap;
 use sv_model::{Batch, Group, Key, KeySpec, Position, Row, TableId, Xid, planted};
-use sv_query::Plan;
+use sv_query::{Plan, SelectId};
 
 use self::family::{Family, FamilyName};
 pub use self::long_rows::LongRows;
@@ -114,22 +114,36 @@ impl Views {
         self.families[view.family].group(&view.key)
     }
 
-    /// Finds or makes the families that the plan's subqueries need.
+    /// Finds or makes the families that the plan's subqueries and relations need.
     pub fn attach(&mut self, plan: Arc<Plan>) -> SharedPlan {
-        SharedPlan::new(plan.clone(), self.tuning.clone(), |select, place| {
-            let id = *self.by_name.entry(FamilyName::of(&plan, select, place)).or_insert_with(|| {
-                let id = self.families.insert(Family::new(plan.clone(), select, place));
-                self.by_table.entry(plan.selects[select].table).or_default().push(id);
-                id
-            });
-            self.families[id].users += 1;
+        let tuning = self.tuning.clone();
+        let mut shared =
+            SharedPlan::new(plan.clone(), tuning, |select, place| self.use_family(&plan, select, place));
+        for plan in plan.relations.iter().map(|relation| &relation.plan) {
+            let mut of_select = |select: SelectId| {
+                (0..plan.selects[select].paths.len())
+                    .map(|place| self.use_family(plan, select, place))
+                    .collect()
+            };
+            shared.related_families.push((0..plan.selects.len()).map(&mut of_select).collect());
+        }
+        shared
+    }
+
+    fn use_family(&mut self, plan: &Arc<Plan>, select: SelectId, place: usize) -> FamilyId {
+        let id = *self.by_name.entry(FamilyName::of(plan, select, place)).or_insert_with(|| {
+            let id = self.families.insert(Family::new(plan.clone(), select, place));
+            self.by_table.entry(plan.selects[select].table).or_default().push(id);
             id
-        })
+        });
+        self.families[id].users += 1;
+        id
     }
 
     /// A family that no plan uses stops following the log at once, and is freed with its last view.
     pub fn detach(&mut self, plan: &SharedPlan) {
-        for id in plan.subquery_paths().map(|path| plan.family(path)) {
+        let related = plan.related_families.iter().flatten().flatten().copied();
+        for id in plan.subquery_paths().map(|path| plan.family(path)).chain(related) {
             let family = &mut self.families[id];
             family.users -= 1;
             if family.users == 0 {

@@ -16,6 +16,8 @@ mod node;
 #[path = "../../../../tools/testing/simulation/src/predicate.rs"]
 mod predicate;
 mod random;
+#[path = "../../../../tools/testing/simulation/src/relations.rs"]
+mod relations;
 mod resumed_windows;
 mod screens;
 mod shares;

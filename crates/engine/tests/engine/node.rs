@@ -10,7 +10,7 @@ use sv_engine::{
     Tuning,
 };
 use sv_model::{Batch, Item, Position, Want};
-use sv_query::Query;
+use sv_query::{Query, Shape};
 
 use crate::database::{Database, append, shape};
 
@@ -141,8 +141,12 @@ impl Node {
     }
 
     /// Begins the query's arrangements if that has not been done, which takes the engine to the end of the log.
+    #[allow(dead_code, reason = "the benchmark does not use it")]
     pub fn arrange(&mut self, table: &str, filter: &str) {
-        let query = Query::parse(&shape(table, filter)).unwrap();
+        self.arrange_for(&Query::parse(&shape(table, filter)).unwrap());
+    }
+
+    fn arrange_for(&mut self, query: &Query) {
         let arrangements = query.plan(&self.database.catalog, &Default::default()).unwrap().0.arrangements();
         if arrangements.iter().any(|it| !self.database.catalog.arrangements.contains_key(&it.id())) {
             self.log.extend(self.database.arrange(arrangements));
@@ -151,8 +155,12 @@ impl Node {
     }
 
     pub fn subscribe(&mut self, table: &str, filter: &str) -> SubscriptionId {
-        self.arrange(table, filter);
-        let query = Query::parse(&shape(table, filter)).unwrap();
+        self.subscribe_to(&shape(table, filter))
+    }
+
+    pub fn subscribe_to(&mut self, shape: &Shape) -> SubscriptionId {
+        let query = Query::parse(shape).unwrap();
+        self.arrange_for(&query);
         let (plan, params) = query.plan(self.engine.catalog(), &Default::default()).unwrap();
         self.step(Input::Subscribe { query: query.hash(), plan: plan.into(), params });
         let Some(Effect::Subscribed { subscription, .. }) = self.effects.pop() else {

@@ -9,13 +9,15 @@ use std::time::Duration;
 use rand::prelude::*;
 use sv_engine::{
     Effect, Event, Fetch, FetchId, Fetched, Input, Limits, Operation, Pace, Progress, ReadFailure, Reason,
-    Relation, RequestId, SubscriptionId, TICK, Threshold, Tuning,
+    RequestId, SubscriptionId, TICK, Threshold, Tuning,
 };
-use sv_model::{Cursor, Position, Want};
+use sv_model::{Cursor, Position, Row, Want};
+use sv_query::{Plan, Shape};
 
-use crate::database::{Database, Values, Write, values};
+use crate::database::{Database, Values, Write, shape, values};
 use crate::node::{LIMITS, Node};
 use crate::predicate::{self, COLUMNS, Inner, Predicate, TABLES, Window};
+use crate::relations::{self, Relation};
 use crate::threads::restart_on_threads;
 
 type Rows = BTreeMap<i64, Values>;
@@ -55,6 +57,8 @@ struct Run {
     predicates: Vec<(usize, Predicate)>,
     /// The order of each predicate, if the run is of windows.
     orders: Vec<Window>,
+    /// The relations of each predicate, if the run has any.
+    relations: Vec<Vec<Relation>>,
     states: BTreeMap<Position, predicate::Database>,
     subscriptions: Vec<Subscription>,
     /// Each with its subscription, and whether it is waiting for an answer.
@@ -140,6 +144,17 @@ impl Run {
         for number in 0..run.predicates.len() {
             run.node.arrange(TABLES[run.predicates[number].0], &run.filter(number, &[0, 1, 2], None));
         }
+        run
+    }
+
+    /// Every query includes related rows.
+    fn of_relations(seed: u64) -> Run {
+        let mut run = match seed % 8 {
+            0 => Run::of_storms(seed),
+            1 => Run::of_outages(seed / 8),
+            _ => Run::new(seed, seed % 2 == 1),
+        };
+        run.relations = run.predicates.iter().map(|_| relations::random(&mut run.rng, 4)).collect();
         run
     }
 
@@ -237,6 +252,7 @@ impl Run {
             domain,
             predicates,
             orders,
+            relations: Vec::new(),
             states,
             subscriptions,
             clients,
@@ -273,15 +289,25 @@ impl Run {
 
     fn expected(&self, subscription: usize, at: Position) -> Rows {
         let Subscription { table, predicate, params, window, .. } = &self.subscriptions[subscription];
-        let mut rows = self.predicates[*predicate].1.select(
-            *table,
-            self.states.range(..=at).next_back().unwrap().1,
-            params,
-        );
+        let state = self.states.range(..=at).next_back().unwrap().1;
+        let mut rows = self.predicates[*predicate].1.select(*table, state, params);
         if let Some(window) = window {
             rows = window.select(rows);
         }
-        rows.into_iter().map(|row| (row[0].unwrap(), row.clone())).collect()
+        let all = relations::select(self.relations_of(*predicate), rows, state, params);
+        all.into_iter().map(|(relation, row)| self.seen(subscription, relation, row.clone())).collect()
+    }
+
+    fn relations_of(&self, predicate: usize) -> &[Relation] {
+        self.relations.get(predicate).map_or(&[], Vec::as_slice)
+    }
+
+    /// A row's name among those of all the query's relations, and the columns that are sent.
+    fn seen(&self, subscription: usize, relation: usize, mut row: Values) -> (i64, Values) {
+        if let Some(index) = relation.checked_sub(1) {
+            row.resize(self.relations[self.subscriptions[subscription].predicate][index].listed, None);
+        }
+        (relations::name(relation, row[0].unwrap()), row)
     }
 
     fn sql(&self, subscription: usize) -> String {
@@ -309,7 +335,9 @@ impl Run {
                 [0, 1, 2].map(|n| self.rng.random_range(0..=n * self.domain / 3)),
             );
             let window = self.orders.get(predicate).map(|order| order.variant(&mut self.rng, self.domain));
-            let id = self.node.subscribe(TABLES[table], &self.filter(predicate, &params, window.as_ref()));
+            let own = shape(TABLES[table], &self.filter(predicate, &params, window.as_ref()));
+            let relations = relations::included(self.relations_of(predicate), &params);
+            let id = self.node.subscribe_to(&Shape { relations, ..own });
             self.subscriptions.push(Subscription {
                 id,
                 table,
@@ -382,13 +410,14 @@ impl Run {
             while let Some(Event { operation, relation, weight, candidate }) =
                 events.next_if(|event| event.candidate.position == at)
             {
-                let before = candidate.before.as_ref().filter(|_| operation != Operation::Insert).map(values);
-                let after = candidate.after.as_ref().filter(|_| operation != Operation::Delete).map(values);
-                let id = after.as_ref().or(before.as_ref()).unwrap()[0].unwrap();
-                assert_eq!(
-                    (relation, weight),
-                    (Relation::OUTER, i32::from(after.is_some()) - i32::from(before.is_some()))
+                let seen = |row| self.seen(subscription, relation.0.into(), values(row)).1;
+                let before = candidate.before.as_ref().filter(|_| operation != Operation::Insert).map(seen);
+                let after = candidate.after.as_ref().filter(|_| operation != Operation::Delete).map(seen);
+                let id = relations::name(
+                    relation.0.into(),
+                    after.as_ref().or(before.as_ref()).unwrap()[0].unwrap(),
                 );
+                assert_eq!(weight, i32::from(after.is_some()) - i32::from(before.is_some()));
                 assert!(before != after && u64::from(candidate.xid) == at.0);
                 assert_eq!(rows.remove(&id), before, "{operation:?} at {at} in {}", self.sql(subscription));
                 rows.extend(after.map(|row| (id, row)));
@@ -452,8 +481,11 @@ impl Run {
                     else {
                         unreachable!()
                     };
-                    for row in page.iter().map(values) {
-                        assert!(rows.insert(row[0].unwrap(), row).is_none(), "a row came twice");
+                    let unwrapped =
+                        |row: Row| if self.relations.is_empty() { (0, row) } else { Plan::unwrap_row(&row) };
+                    for (relation, row) in page.into_iter().map(unwrapped) {
+                        let name = relations::name(relation, values(&row)[0].unwrap());
+                        assert!(rows.insert(name, values(&row)).is_none(), "a row came twice");
                     }
                     *after = more;
                     if after.is_none() {
@@ -665,6 +697,16 @@ const OF_OWN_ROWS: [&str; 6] = [
 ];
 
 #[test]
+fn every_state_of_a_query_with_related_rows_is_right() {
+    let reached = run_seeds(Run::of_relations);
+    let is_reached = |name| reached[name] > 0 || !cfg!(debug_assertions) || std::env::var("SEEDS").is_ok();
+    assert!(OF_RELATIONS.into_iter().all(is_reached), "{reached:?}");
+}
+
+/// The thresholds that only the test above must reach.
+const OF_RELATIONS: [&str; 3] = ["sorted_group_rows", "related_lookahead", "spare_watches"];
+
+#[test]
 #[cfg_attr(not(debug_assertions), ignore = "a release does not count")]
 fn every_state_is_right_on_both_sides_of_every_threshold() {
     let reached = run_seeds(|seed| match seed % 8 {
@@ -682,7 +724,7 @@ fn every_state_is_right_on_both_sides_of_every_threshold() {
     println!("seeds that reached each threshold: {reached:?}");
     // The first needs a cohort of three parts with the same groups. The rest need subsets, arrays or a collation.
     let others = ["spare_groups", "first_subset_rows", "long_row_bytes", "many_candidates", "sorting_work"];
-    let others = [&others[..], &OF_OWN_ROWS].concat();
+    let others = [&others[..], &OF_OWN_ROWS, &OF_RELATIONS].concat();
     let unreached = reached.into_iter().filter(|(name, seeds)| *seeds == 0 && !others.contains(name));
     assert_eq!(Vec::from_iter(unreached), []);
 }

@@ -188,6 +188,7 @@ impl NamedShape {
             permission: self.permission(),
             narrowing: None,
             lookup_columns: self.definition.lookup_columns.as_deref().map(Box::from),
+            relations: Vec::new(),
         }
     }
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use sv_model::{Arrangement, ColumnId, DecodeError, Order, Position, Slot, Table, format};
 
 use crate::dependencies::Dependencies;
-use crate::{Charge, Digest, Plan, ReplicaMode};
+use crate::{Charge, Digest, Link, Plan, RelationPlan, ReplicaMode};
 
 /// The fields are those of [`Plan`].
 #[derive(Serialize, Deserialize)]
@@ -21,11 +21,17 @@ struct PlanOutline {
     uses_collation_report: bool,
     read_columns: Vec<ColumnId>,
     arrangements: Vec<Arrangement>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    relations: Vec<(Link, PlanOutline)>,
 }
 
 impl Plan {
     pub fn outline(&self) -> Vec<u8> {
-        format::encode(&PlanOutline {
+        format::encode(&self.to_outline())
+    }
+
+    fn to_outline(&self) -> PlanOutline {
+        PlanOutline {
             digests: [self.digest, self.unlabelled_digest, self.version, self.format],
             since: self.since,
             tables: self.tables.clone(),
@@ -36,13 +42,21 @@ impl Plan {
             uses_collation_report: self.uses_collation_report,
             read_columns: self.dependencies.read_columns().collect(),
             arrangements: self.arrangements(),
-        })
+            relations: self.relations.iter().map(|it| (it.link.clone(), it.plan.to_outline())).collect(),
+        }
     }
 
     /// A plan that has no selects, and so cannot be run, and the [arrangements](Plan::arrangements) that those read. Of
     /// what depends on a catalog it can tell only its [revisions](Plan::revisions).
     pub fn from_outline(encoded: &[u8]) -> Result<(Plan, Vec<Arrangement>), DecodeError> {
-        let outline: PlanOutline = format::decode(encoded)?;
+        Ok(Plan::of_outline(format::decode(encoded)?))
+    }
+
+    fn of_outline(outline: PlanOutline) -> (Plan, Vec<Arrangement>) {
+        let relation = |(link, outline)| {
+            let (parent_key, looked_up) = Default::default();
+            RelationPlan { link, parent_key, plan: Plan::of_outline(outline).0.into(), looked_up }
+        };
         let PlanOutline { since, tables, columns, window, replica, charge, uses_collation_report, .. } =
             outline;
         let [digest, unlabelled_digest, version, format] = outline.digests;
@@ -63,10 +77,11 @@ impl Plan {
             replica,
             charge,
             selects: Vec::new(),
+            relations: outline.relations.into_iter().map(relation).collect(),
             tables,
             uses_collation_report,
             dependencies,
         };
-        Ok((plan, outline.arrangements))
+        (plan, outline.arrangements)
     }
 }

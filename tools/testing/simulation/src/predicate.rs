@@ -155,6 +155,12 @@ impl Window {
         Window { order: vec![(column, false, false)], limit: 1, after: None }
     }
 
+    /// A first page of a few rows.
+    #[allow(dead_code, reason = "the serve role's tests do not use it")]
+    pub fn first_few(rng: &mut impl Rng, columns: usize) -> Window {
+        Window { limit: rng.random_range(1..3), after: None, ..Window::random(rng, columns, 1) }
+    }
+
     /// Another limit and page of the same order.
     pub fn variant(&self, rng: &mut impl Rng, domain: i64) -> Window {
         let after = rng.random_ratio(1, 4).then(|| [1, 2].map(|scale| rng.random_range(0..scale * domain)));

@@ -1,0 +1,239 @@
+//! One relation's rows for a key, as one subscription sees them at one position.
+//!
+//! Unlike a [probe](crate::probe), a lookup needs no view to be hydrated beforehand. It notes those that are missing, and
+//! its caller tries again when they are loaded. It also notes what its answers depend on.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use sv_model::value::TOO_MUCH_WORK;
+use sv_model::{Key, Position, Row, Xid};
+use sv_query::{EvalError, Keys, Params, Plan, RelationPlan, SelectId, Subqueries};
+
+use super::watches::Watch;
+use crate::budget::filter_units;
+use crate::ids::{FamilyId, Map, ViewId};
+use crate::progress::Span;
+use crate::views::{Supports, View, Views};
+
+/// One transaction's lookups cannot be interrupted. They give up once costly filters have taken this much work, which is
+/// about a quarter of a second. Ordinary filters do not count.
+const MOST_FILTER_WORK: usize = 1 << 23;
+
+/// A select, and the place of one of its access paths.
+type Path = (SelectId, usize);
+
+/// What some lookups have read, and what they could not.
+#[derive(Default)]
+pub struct Trace {
+    /// If there are any, the answers mean nothing.
+    pub missing: Vec<(FamilyId, Key)>,
+    /// The earliest position at which one of those was needed.
+    pub missing_from: Option<Position>,
+    pub views: Vec<ViewId>,
+    /// What the filters' subqueries have read.
+    pub watches: Vec<Watch>,
+    /// The first later transaction that the views already have, and that may change a subquery's answer.
+    pub next_flip: Option<(Position, Xid)>,
+    pub work: usize,
+    filter_work: usize,
+}
+
+pub struct Lookup<'a> {
+    pub views: &'a Views,
+    pub relation: &'a RelationPlan,
+    /// By select, and by the place of its access path.
+    families: &'a [Vec<FamilyId>],
+    pub params: &'a Params,
+    pub position: Position,
+    trace: &'a RefCell<Trace>,
+    /// Whether its answers will be relied on after the position.
+    is_watched: bool,
+    answers: RefCell<Map<(SelectId, Key), bool>>,
+    /// The views that each path of a subquery reads, in order.
+    reached: RefCell<Map<Path, Rc<[ViewId]>>>,
+}
+
+/// The row that a view has for a primary key at a position.
+pub fn row_at(supports: &Supports, position: Position) -> Option<&Arc<Row>> {
+    supports.iter().find(|(_, versions)| versions.present_at(position))?.0.as_ref()
+}
+
+impl<'a> Lookup<'a> {
+    pub fn new(
+        (views, trace): (&'a Views, &'a RefCell<Trace>),
+        (relation, families, params): (&'a RelationPlan, &'a [Vec<FamilyId>], &'a Params),
+        position: Position,
+        is_watched: bool,
+    ) -> Lookup<'a> {
+        let (answers, reached) = Default::default();
+        Lookup { views, relation, families, params, position, trace, is_watched, answers, reached }
+    }
+
+    /// The view that has the relation's rows for a key, whether or not it is hydrated.
+    pub fn id_of(&self, key: &Key) -> Option<ViewId> {
+        self.views.id_of(self.families[Plan::OUTER][0], key)
+    }
+
+    /// That view, unless it is missing.
+    pub fn group(&self, key: &Key) -> Option<(ViewId, &'a View)> {
+        self.view(self.families[Plan::OUTER][0], key)
+    }
+
+    fn view(&self, family: FamilyId, key: &Key) -> Option<(ViewId, &'a View)> {
+        let mut trace = self.trace.borrow_mut();
+        trace.work += 2;
+        let found = self.views.id_of(family, key).and_then(|id| Some((id, self.views.get(id)?)));
+        let found = found.filter(|(_, view)| view.is_hydrated_at(self.position));
+        match found {
+            Some((id, _)) => trace.views.push(id),
+            None => {
+                trace.missing.push((family, key.clone()));
+                trace.missing_from = trace.missing_from.into_iter().chain([self.position]).min();
+            }
+        }
+        found
+    }
+
+    /// Whether the relation's shape admits the row, and then its client's filter too.
+    pub fn includes(&self, row: &Row) -> Result<bool, EvalError> {
+        self.matches(Plan::OUTER, row)
+    }
+
+    fn matches(&self, select: SelectId, row: &Row) -> Result<bool, EvalError> {
+        let select = &self.relation.plan.selects[select];
+        self.spend(2);
+        if self.trace.borrow().filter_work > MOST_FILTER_WORK {
+            return Err(TOO_MUCH_WORK);
+        }
+        select.matches_reached(row, self.params, self)
+    }
+
+    pub fn spend(&self, work: usize) {
+        self.trace.borrow_mut().work += work;
+    }
+
+    fn watch(&self, watch: Watch) {
+        if self.is_watched {
+            self.trace.borrow_mut().watches.push(watch);
+        }
+    }
+
+    fn later(&self) -> Span {
+        Span { after: self.position, through: self.views.frontier() }
+    }
+
+    fn note_flip(&self, view: &View, position: Option<Position>) {
+        let delta = position.filter(|_| self.is_watched).and_then(|at| view.deltas_in(Span::of(at)).next());
+        if let Some(delta) = delta {
+            let next = &mut self.trace.borrow_mut().next_flip;
+            *next = next.iter().copied().chain([(delta.position, delta.xid)]).min();
+        }
+    }
+
+    fn reached(&self, select: SelectId, place: usize) -> Result<Rc<[ViewId]>, EvalError> {
+        if let Some(known) = self.reached.borrow().get(&(select, place)) {
+            return Ok(known.clone());
+        }
+        let mut ids = Vec::new();
+        let mut add = |key: &Key| {
+            ids.extend(self.view(self.families[select][place], key).map(|(id, _)| id));
+            false
+        };
+        match self.relation.plan.selects[select].paths[place].keys {
+            Keys::Constant(constant) => self.params.keys(constant).iter().any(add),
+            Keys::Values(inner) => self.any(inner, &mut |key| !key.has_null() && add(key))?,
+        };
+        ids.sort_unstable();
+        ids.dedup();
+        ids.iter().for_each(|id| self.watch(Watch::Use(*id)));
+        Ok(self.reached.borrow_mut().entry((select, place)).or_insert(ids.into()).clone())
+    }
+
+    /// The subquery's views that may have the value at some retained position.
+    fn holders(&self, select: SelectId, value: &Key) -> Result<Vec<ViewId>, EvalError> {
+        if self.relation.looked_up.contains(&select) {
+            let id = self.view(self.families[select][0], value).map(|(id, _)| id);
+            return Ok(Vec::from_iter(id.inspect(|id| self.watch(Watch::Values(*id)))));
+        }
+        let mut found = Vec::new();
+        for (place, family) in self.families[select].iter().enumerate() {
+            let (reached, all) = (self.reached(select, place)?, self.views.holders(*family));
+            self.watch(Watch::of_value(*family, value));
+            match self.views.tuning.few_steps.is_exceeded_by(reached.len())
+                && all.count(value.encoded()) < reached.len()
+            {
+                true => found.extend(all.get(value.encoded()).filter(|id| reached.binary_search(id).is_ok())),
+                false => found.extend(&*reached),
+            }
+        }
+        Ok(found)
+    }
+
+    /// Whether one of the rows behind a value is present, passes the subquery's filter and then passes the test.
+    fn is_supported(
+        &self,
+        select: SelectId,
+        supports: &'a Supports,
+        mut test: impl FnMut(Option<&'a Row>) -> bool,
+    ) -> Result<bool, EvalError> {
+        self.spend(supports.count());
+        for (rest, _) in supports.iter().filter(|(_, versions)| versions.present_at(self.position)) {
+            if rest.as_deref().map_or(Ok(true), |row| self.matches(select, row))? && test(rest.as_deref()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+impl Subqueries for Lookup<'_> {
+    fn charge(&self, steps: usize) {
+        let mut trace = self.trace.borrow_mut();
+        trace.work += 2 * filter_units(steps);
+        trace.filter_work += filter_units(steps);
+    }
+
+    fn contains(&self, select: SelectId, value: &Key) -> Result<bool, EvalError> {
+        let question = (select, value.clone());
+        if let Some(known) = self.answers.borrow().get(&question) {
+            return Ok(*known);
+        } else if value.has_null() && self.relation.looked_up.contains(&select) {
+            return Ok(false);
+        }
+        let (needs_two, mut first) = (self.relation.plan.selects[select].needs_two_rows, None);
+        let mut is_found = false;
+        for view in self.holders(select, value)?.into_iter().filter_map(|id| self.views.get(id)) {
+            self.spend(1);
+            let Some(supports) = view.values.get(value.encoded()) else { continue };
+            self.note_flip(view, supports.iter().filter_map(|(_, it)| it.flips(self.later()).next()).min());
+            if self.is_supported(select, supports, |row| !needs_two || *first.get_or_insert(row) != row)? {
+                is_found = true;
+                break;
+            }
+        }
+        self.answers.borrow_mut().insert(question, is_found);
+        Ok(is_found)
+    }
+
+    fn any(&self, select: SelectId, test: &mut dyn FnMut(&Key) -> bool) -> Result<bool, EvalError> {
+        // Only the rules for NULL ask this of such a subquery, and where it stands unknown has the effect of false.
+        if self.relation.looked_up.contains(&select) {
+            return Ok(false);
+        }
+        for place in 0..self.families[select].len() {
+            for &id in &*self.reached(select, place)? {
+                let view = self.views.get(id).expect("it was just reached");
+                self.watch(Watch::Values(id));
+                self.note_flip(view, view.deltas_in(self.later()).next().map(|delta| delta.position));
+                for (value, supports) in view.values.iter() {
+                    if self.is_supported(select, supports, |_| true)? && test(value) {
+                        return Ok(true);
+                    }
+                }
+            }
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,277 @@
+//! Related rows, as a stage after all the rest of the engine.
+//!
+//! The engine works out a query's own rows as if it had no relations, whatever its operator. A [follower](follower) takes
+//! that stream and adds the related rows to it, in the same way for a first sync, a catch-up and live delivery:
+//!
+//! ```text
+//! the query's own events ─► count each key's parents ─► look the rows up, before and after ─► events
+//!                                                          ▲
+//!                            changed views ─► watchers ────┘
+//! ```
+//!
+//! The rows of a related group are kept in a [view](crate::views), once for the node and with their versions. A follower
+//! keeps only which views it refers to. That is a cache, which it can work out again at any position.
+
+mod events;
+mod follower;
+mod groups;
+mod lookup;
+mod references;
+mod watches;
+
+use std::collections::BTreeMap;
+
+use sv_model::Position;
+
+use self::follower::{Common, Follower};
+pub use self::follower::{Goal, cursor_after_rows};
+use self::watches::Watch;
+use crate::budget::{Budget, Turn};
+use crate::ids::{Map, PlanId, RequestId, Set, SubscriptionId, ViewId};
+use crate::interface::{Effect, Input, Reason};
+use crate::live::Live;
+use crate::loads::Asker;
+use crate::progress::Span;
+use crate::requests::{Leaving, Request};
+use crate::scheduler::{Job, Task};
+use crate::shared::Shared;
+use crate::views::Hold;
+use crate::worker::Worker;
+
+struct Entry {
+    follower: Follower,
+    task: Task,
+    is_woken: bool,
+    /// Where it counts in [`Followers::held`].
+    held_at: Option<Position>,
+}
+
+/// The followers of one worker's subscriptions. One that answers a request has that request's id.
+#[derive(Default)]
+pub struct Followers {
+    entries: Map<RequestId, Box<Entry>>,
+    live: Map<SubscriptionId, RequestId>,
+    /// Those that have work in hand.
+    busy: Set<RequestId>,
+    /// How many of each plan's live followers have come only as far as each position.
+    held: BTreeMap<(PlanId, Position), usize>,
+    /// The views that the busy ones needed at the last tick.
+    pinned: Set<ViewId>,
+    common: Common,
+}
+
+impl Followers {
+    pub fn add(
+        &mut self,
+        worker: &mut Worker,
+        (id, of): (RequestId, SubscriptionId),
+        goal: Goal,
+        at: Position,
+    ) {
+        let Some(subscription) = worker.subscriptions.get(of) else { return };
+        let follower = Follower::new(id, of, goal, at);
+        let task = worker.task(subscription.plan, Job::Related(id, follower.priority()));
+        if follower.is_live() {
+            self.stop_delivering(worker, of);
+            self.live.insert(of, id);
+            self.common.effects.push(Effect::Live { subscription: of, since: at });
+        }
+        self.entries.insert(id, Entry { follower, task, is_woken: false, held_at: None }.into());
+        self.wake(worker, id);
+    }
+
+    fn remove(&mut self, worker: &mut Worker, id: RequestId) -> Option<Follower> {
+        self.hold(id, None);
+        let Entry { follower, task, .. } = *self.entries.remove(&id)?;
+        self.busy.remove(&id);
+        worker.leave_loads(task, Leaving::ForGood);
+        if follower.is_live() {
+            self.live.remove(&follower.subscription);
+            follower.stop_watching(&mut self.common.watchers);
+        }
+        Some(follower)
+    }
+
+    pub fn stop_delivering(&mut self, worker: &mut Worker, subscription: SubscriptionId) {
+        if let Some(id) = self.live.get(&subscription) {
+            self.remove(worker, *id);
+        }
+    }
+
+    fn wake(&mut self, worker: &mut Worker, id: RequestId) {
+        let Entry { follower, task, is_woken, .. } = &mut **self.entries.get_mut(&id).expect("it exists");
+        if !std::mem::replace(is_woken, true) {
+            worker.scheduler.wake(*task);
+            self.busy.insert(id);
+        }
+        let held_at = follower.held_at().filter(|_| follower.is_live());
+        self.hold(id, held_at);
+    }
+
+    fn hold(&mut self, id: RequestId, at: Option<Position>) {
+        let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.held_at != at) else { return };
+        if let Some(former) = std::mem::replace(&mut entry.held_at, at) {
+            let count = self.held.get_mut(&(entry.task.plan, former)).expect("it was counted");
+            *count -= 1;
+            if *count == 0 {
+                self.held.remove(&(entry.task.plan, former));
+            }
+        }
+        at.into_iter().for_each(|at| *self.held.entry((entry.task.plan, at)).or_default() += 1);
+    }
+
+    /// Takes one of the engine's effects about a query's own rows.
+    pub fn take(&mut self, worker: &mut Worker, live: &mut Live<'_>, effect: Effect) {
+        let id = match effect {
+            Effect::FellBehind { subscription, .. } => {
+                self.stop_delivering(worker, subscription);
+                return self.common.effects.push(effect);
+            }
+            Effect::Refused { request, reason } => return self.fail(worker, live, request, reason),
+            Effect::Deliver { subscription, .. } => self.live.get(&subscription).copied(),
+            Effect::Synced { request, .. } | Effect::CaughtUp { request, .. } => Some(request),
+            _ => unreachable!("it is not about a stream"),
+        };
+        let Some(Entry { follower, .. }) = id.and_then(|id| self.entries.get_mut(&id)).map(Box::as_mut)
+        else {
+            return;
+        };
+        match effect {
+            Effect::Deliver { through, events, .. } => follower.take_delivery(&events, through),
+            Effect::Synced { rows, more, .. } => follower.take_rows(rows, more),
+            Effect::CaughtUp { request, .. } if follower.is_swamped() => {
+                return self.fail(worker, live, request, Reason::TooManyRelatedRows);
+            }
+            Effect::CaughtUp { events, reached, .. } => {
+                follower.take_page(&events, reached, &mut self.common)
+            }
+            _ => unreachable!("it has been dealt with"),
+        }
+        let id = follower.id;
+        self.wake(worker, id);
+    }
+
+    /// Tells the live followers what a span of the log has done to the views that they watch. They must have been given
+    /// all the engine's effects so far.
+    pub fn follow(
+        &mut self,
+        shared: &Shared,
+        (worker, live): (&mut Worker, &Live<'_>),
+        span: Span,
+        changed: &[ViewId],
+    ) {
+        let (watchers, mut concerned) = (&self.common.watchers, Vec::new());
+        if watchers.is_empty() {
+            return;
+        }
+        for (id, view) in changed.iter().filter_map(|id| Some((*id, shared.views.get(*id)?))) {
+            let mut last = None;
+            for delta in view.deltas_in(span).take_while(|_| watchers.uses(id)) {
+                let mut tell = |watch, group| {
+                    for follower in watchers.of(watch) {
+                        let entry = self.entries.get_mut(&follower).expect("it is watching");
+                        entry.follower.note_change((delta.position, delta.xid), group);
+                        concerned.push(follower);
+                    }
+                };
+                if last.replace(delta.position) != Some(delta.position) {
+                    tell(Watch::Rows(id), Some(id));
+                    tell(Watch::Values(id), None);
+                }
+                tell(Watch::of_value(view.family, &delta.value), None);
+            }
+        }
+        concerned.sort_unstable();
+        concerned.dedup();
+        for id in concerned {
+            let follower = &mut self.entries.get_mut(&id).expect("it was just told").follower;
+            follower.pass(live.position_of(shared, worker, follower.subscription).unwrap_or_default());
+            self.wake(worker, id);
+        }
+    }
+
+    pub fn run(
+        &mut self,
+        shared: &Shared,
+        (worker, live): (&mut Worker, &mut Live<'_>),
+        id: RequestId,
+        budget: &mut Budget,
+    ) {
+        let Some(Entry { follower, task, is_woken, .. }) = self.entries.get_mut(&id).map(Box::as_mut) else {
+            return;
+        };
+        let reader = worker.reader(shared, follower.subscription).ok_or(Reason::Ended);
+        let (turn, missing) = match reader.and_then(|reader| follower.run(reader, &mut self.common, budget)) {
+            Ok(outcome) => outcome,
+            Err(reason) => return self.fail(worker, live, id, reason),
+        };
+        *is_woken = turn == Turn::Paused;
+        if let Some((views, from)) = missing
+            && !worker.park_until_commit(shared, *task)
+        {
+            // Nobody is charged, since a group may have rows that the subscription must know nothing of.
+            let asker = Asker { task: *task, priority: follower.priority(), subscription: None };
+            worker.requests.push(Request::LoadRelated { asker, views, from });
+        }
+        let held_at = follower.held_at().filter(|_| follower.is_live());
+        match turn {
+            Turn::Paused => worker.scheduler.wake(*task),
+            Turn::Waiting => {}
+            Turn::Finished if follower.is_live() => _ = self.busy.remove(&id),
+            Turn::Finished => _ = self.remove(worker, id),
+        }
+        self.hold(id, held_at);
+    }
+
+    pub fn fail(&mut self, worker: &mut Worker, live: &mut Live<'_>, id: RequestId, reason: Reason) {
+        match self.remove(worker, id) {
+            Some(follower) if follower.is_live() => {
+                live.fall_behind(worker, follower.subscription, reason.cause())
+            }
+            Some(_) => self.common.effects.push(Effect::Refused { request: id, reason }),
+            None => {}
+        }
+    }
+
+    /// Gives up on the live followers that have waited for a lease, and keeps the views that the others need.
+    pub fn tick(&mut self, shared: &Shared, worker: &mut Worker, live: &mut Live<'_>) {
+        (self.pinned, self.common.candidates, self.common.last_events) = Default::default();
+        self.common.sorted.forget_dropped(&shared.views);
+        for id in Vec::from_iter(self.busy.iter().copied()) {
+            let follower = &self.entries[&id].follower;
+            let position = follower.held_at().unwrap_or(shared.frontier());
+            if follower.is_live() && position < shared.horizon.position {
+                self.fail(worker, live, id, Reason::TooSlow);
+            } else if worker.subscriptions.get(follower.subscription).is_some() {
+                let views = Vec::from_iter(follower.pinned(&shared.views));
+                self.pinned.extend(&views);
+                if !views.is_empty() && !shared.is_history_full() {
+                    worker.requests.push(Request::Hold(views, Hold { position, tick: shared.tick }));
+                }
+            }
+        }
+    }
+
+    /// It is right only just after a [tick](Followers::tick).
+    pub fn uses(&self, view: ViewId) -> bool {
+        self.pinned.contains(&view) || self.common.watchers.uses(view)
+    }
+
+    /// How far a live subscription has come, if that is less far than its own rows.
+    pub fn held_at(&self, subscription: SubscriptionId) -> Option<Position> {
+        self.entries[self.live.get(&subscription)?].held_at
+    }
+
+    /// The same for all of a plan's. A plan may come several times.
+    pub fn held_back(&self) -> impl Iterator<Item = (PlanId, Position)> {
+        self.held.keys().copied()
+    }
+
+    pub fn take_inputs(&mut self) -> Vec<Input> {
+        std::mem::take(&mut self.common.inputs)
+    }
+
+    pub fn effects(&mut self) -> &mut Vec<Effect> {
+        &mut self.common.effects
+    }
+}

@@ -1,0 +1,63 @@
+//! The index from a changed view to the live subscriptions whose related rows may depend on it.
+
+use std::hash::BuildHasher;
+
+use slotmap::Key as _;
+use sv_model::Key;
+
+use crate::ids::{FamilyId, RequestId, ViewId};
+use crate::index::Index;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Watch {
+    /// The view has a group of related rows.
+    Rows(ViewId),
+    /// A subquery's answer may depend on any of the view's values.
+    Values(ViewId),
+    /// It depends on a value with this hash, in some views of the family.
+    Value(FamilyId, u32),
+    /// The view is one of those, and so must be kept.
+    Use(ViewId),
+}
+
+impl Watch {
+    pub fn of_value(family: FamilyId, value: &Key) -> Watch {
+        Watch::Value(family, foldhash::fast::FixedState::default().hash_one(value) as u32)
+    }
+
+    fn encoded(self) -> [u8; 16] {
+        let (kind, id, hash) = match self {
+            Watch::Rows(view) => (0, view.data(), 0),
+            Watch::Values(view) => (1, view.data(), 0),
+            Watch::Value(family, hash) => (2, family.data(), hash),
+            Watch::Use(view) => (3, view.data(), 0),
+        };
+        (u128::from(id.as_ffi()) | u128::from(hash) << 64 | kind << 96).to_le_bytes()
+    }
+}
+
+#[derive(Default)]
+pub struct Watchers(Index<RequestId>);
+
+impl Watchers {
+    /// The follower must not have the watch already.
+    pub fn add(&mut self, watch: Watch, follower: RequestId) {
+        self.0.insert(&Key::from_encoded(&watch.encoded()), follower);
+    }
+
+    pub fn remove(&mut self, watch: Watch, follower: RequestId) {
+        self.0.remove(&Key::from_encoded(&watch.encoded()), follower);
+    }
+
+    pub fn of(&self, watch: Watch) -> impl Iterator<Item = RequestId> {
+        self.0.get(&watch.encoded())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn uses(&self, view: ViewId) -> bool {
+        [Watch::Rows, Watch::Values, Watch::Use].iter().any(|watch| self.0.has(&watch(view).encoded()))
+    }
+}

@@ -1,0 +1,236 @@
+//! Related rows: further shapes whose rows are looked up by the columns of a query's own.
+//!
+//! A relation's shape is planned as if it were a query by itself, so its filter and its client's filter follow the usual
+//! rules. Its plan then gets one access path in place of its own: the columns that link it to its parent.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use sv_model::{Arrangement, Catalog, Column, KeyForm, KeySpec, Row, Slot, Table};
+
+use crate::value::Ty;
+use crate::{
+    AccessPath, Charge, Collations, Index, Keys, Params, Plan, Query, QueryError, Select, SelectId, Shape,
+    digest,
+};
+
+pub const MAX_RELATIONS: usize = 32;
+const MAX_DEPTH: usize = 8;
+
+/// One relation that a query includes. The relations of a query are numbered from 1, each after its parent.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Related {
+    pub link: Link,
+    /// The rows that may be related. Its window applies to the rows of each parent.
+    pub shape: Shape,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Link {
+    pub name: String,
+    /// The number of the parent's relation, or 0 for the query's own rows.
+    pub parent: usize,
+    /// The names of a parent's column and of the related row's column that must equal it.
+    pub on: Vec<(String, String)>,
+    /// Whether a parent has at most one such row.
+    pub is_one: bool,
+}
+
+#[derive(Debug)]
+pub struct RelationPlan {
+    pub link: Link,
+    /// The columns of a parent's row that name a group of the plan's one access path.
+    pub parent_key: KeySpec,
+    pub plan: Arc<Plan>,
+    /// The subqueries whose one access path is the primary key that they select. They are asked about one value at a
+    /// time, so `issue_id IN (SELECT id FROM issues …)` reads one issue and not all that the user sees.
+    pub looked_up: Vec<SelectId>,
+}
+
+impl RelationPlan {
+    pub(crate) fn is_same_as(&self, other: &RelationPlan) -> bool {
+        let RelationPlan { link, parent_key, plan, looked_up } = self;
+        (link, parent_key, looked_up) == (&other.link, &other.parent_key, &other.looked_up)
+            && plan.is_same_as(&other.plan)
+    }
+
+    /// No row is looked up by a subquery's values, so only the access paths need any.
+    pub(crate) fn arrangements(&self) -> impl Iterator<Item = Arrangement> {
+        self.plan.selects.iter().flat_map(|select| {
+            select.paths.iter().map(|path| Arrangement { table: select.table, by: path.index.by.clone() })
+        })
+    }
+}
+
+impl Plan {
+    /// The plan of a relation's rows. Relation 0 is the query's own.
+    pub fn of_relation(&self, number: usize) -> &Plan {
+        number.checked_sub(1).map_or(self, |index| &self.relations[index].plan)
+    }
+
+    /// This plan, and then that of each of its relations.
+    pub fn with_relations(&self) -> impl Iterator<Item = &Plan> {
+        (0..=self.relations.len()).map(|number| self.of_relation(number))
+    }
+
+    /// The first sync of a plan with relations has rows of several tables, so each is wrapped with its relation's number.
+    pub fn wrap_row(relation: usize, row: &Row) -> Row {
+        Row::new([Some(&[relation as u8][..]), Some(row.encoded())])
+    }
+
+    /// The inverse of [`Plan::wrap_row`].
+    pub fn unwrap_row(wrapped: &Row) -> (usize, Row) {
+        let (Some(&[relation]), Some(row)) = (wrapped.cell(0), wrapped.cell(1)) else {
+            panic!("the row is not from the first sync of a plan with relations")
+        };
+        (relation.into(), Row::from_encoded(row.to_vec().into()))
+    }
+}
+
+fn invalid(link: &Link, message: impl std::fmt::Display) -> QueryError {
+    QueryError::about("include")(format!("{}: {message}", link.name))
+}
+
+pub(crate) fn parse(relations: &[Related]) -> Result<Vec<(Link, Query)>, QueryError> {
+    let mut depths = vec![0];
+    let parse = |Related { link, shape }: &Related| {
+        let parent = depths.get(link.parent).filter(|_| !link.on.is_empty() && shape.relations.is_empty());
+        let depth = 1 + parent.ok_or_else(|| invalid(link, "it is not linked to an earlier relation"))?;
+        if depth > MAX_DEPTH || depths.len() > MAX_RELATIONS {
+            let most = format!("a query can include {MAX_RELATIONS} relations, nested {MAX_DEPTH} deep");
+            return Err(invalid(link, format!("{most}: use a second query for the rest")));
+        }
+        depths.push(depth);
+        Ok((link.clone(), Query::parse(shape).map_err(|error| invalid(link, error))?))
+    };
+    relations.iter().map(parse).collect()
+}
+
+/// Adds the relations to the plan and the constants of the query's own rows.
+pub(crate) fn plan(
+    (mut outer, params): (Plan, Params),
+    relations: &[(Link, Query)],
+    catalog: &Catalog,
+    collations: &Collations,
+) -> Result<(Plan, Params), QueryError> {
+    let mut constants = Vec::new();
+    for (link, query) in relations {
+        let (mut plan, params) = query.plan(catalog, collations).map_err(|error| invalid(link, error))?;
+        let [parent_key, by] =
+            bind(link, outer.of_relation(link.parent), &plan).map_err(|error| invalid(link, error))?;
+        if link.is_one && plan.limit(&params) != Some(1) && !is_unique(&plan.table, &by) {
+            let advice = "add a unique index, give it an `order_by`, or take out `one = true`";
+            return Err(invalid(link, format!("several rows of {} may match: {advice}", plan.table.name)));
+        }
+        // The new access paths get their keys from rows, so they name a list that is empty. A limit stays last.
+        let mut lists = Vec::from_iter(params.all().iter().map(|list| list.to_vec()));
+        let empty = lists.len() - usize::from(plan.window.is_some());
+        lists.insert(empty, Vec::new());
+        constants.push(Params::new(lists));
+        let no_keys = Keys::Constant(empty);
+        let looked_up = Vec::from_iter((1..plan.selects.len()).filter(|it| is_looked_up(&plan, *it, &outer)));
+        for &id in &looked_up {
+            let Select { output, reads, .. } = plan.selects[id].clone();
+            keep_rows(&mut plan, id, (output, no_keys), reads);
+        }
+        let own = &mut plan.selects[Plan::OUTER];
+        let mut kept = [&plan.columns[..], &own.reads].concat();
+        kept.sort_unstable();
+        kept.dedup();
+        own.output = KeySpec(plan.table.primary_key.iter().map(|slot| (*slot, KeyForm::Verbatim)).collect());
+        own.outlined.clear();
+        own.routes.clear();
+        keep_rows(&mut plan, Plan::OUTER, (by, no_keys), kept);
+
+        let paths = Vec::from_iter(plan.selects.iter().flat_map(|it| &it.paths).map(|path| &path.index));
+        let keys = (&parent_key, paths[0]);
+        outer.digest = digest(&(outer.digest, plan.digest, link, keys, &paths, &looked_up));
+        outer.unlabelled_digest = digest(&(outer.unlabelled_digest, plan.unlabelled_digest, keys, &paths));
+        outer.version = digest(&(outer.version, plan.version, keys));
+        outer.format = digest(&(outer.format, plan.format));
+        outer.since = outer.since.max(plan.since);
+        outer.uses_collation_report |= plan.uses_collation_report;
+        outer.relations.push(RelationPlan { link: link.clone(), parent_key, plan: plan.into(), looked_up });
+    }
+    Ok((outer, params.with_relations(constants)))
+}
+
+/// The key columns of the parent and of the related rows.
+fn bind(link: &Link, parent: &Plan, related: &Plan) -> Result<[KeySpec; 2], String> {
+    let mut parts = Vec::new();
+    for (ours, theirs) in &link.on {
+        let (ours, theirs) = (returned(parent, ours)?, returned(related, theirs)?);
+        let form = common_form(ours, theirs).ok_or_else(|| {
+            format!(
+                "\"{}\" ({}) and \"{}\" ({}) cannot be linked, since equal values may be printed differently: \
+                link integers, uuids, or texts with a deterministic collation",
+                ours.name, ours.ty.name, theirs.name, theirs.ty.name
+            )
+        })?;
+        parts.push(((theirs.slot, form.clone()), (ours.slot, form)));
+    }
+    parts.sort();
+    if parts.windows(2).any(|pair| pair[0].0.0 == pair[1].0.0) {
+        return Err("`on` names one of the related row's columns twice".into());
+    }
+    let (theirs, ours) = parts.into_iter().unzip();
+    Ok([KeySpec(ours), KeySpec(theirs)])
+}
+
+/// A client nests rows by these columns. A relation through a hidden one would also reveal its values.
+fn returned<'p>(plan: &'p Plan, name: &str) -> Result<&'p Column, String> {
+    let column = plan.table.column_named(name).filter(|column| plan.columns.contains(&column.slot));
+    column.ok_or_else(|| {
+        format!(
+            "the shape of {} returns no column \"{name}\": correct `on`, or add it to `columns`",
+            plan.table.name
+        )
+    })
+}
+
+/// The form of both columns' keys, if two values are equal exactly when their texts are.
+fn common_form(a: &Column, b: &Column) -> Option<KeyForm> {
+    let types = [a, b].map(|column| Ty::of(&column.ty));
+    let are_alike = match &types {
+        [Ty::Int2 | Ty::Int4 | Ty::Int8, Ty::Int2 | Ty::Int4 | Ty::Int8] => true,
+        [Ty::Text | Ty::Varchar, Ty::Text | Ty::Varchar] => true,
+        [Ty::Numeric, Ty::Numeric] | [Ty::Char, Ty::Char] => {
+            a.ty.modifier >= 0 && a.ty.modifier == b.ty.modifier
+        }
+        [ours, theirs] => ours == theirs && ours.key_form() == Some(KeyForm::Verbatim),
+    };
+    types[0].key_form().filter(|_| are_alike && a.collation.deterministic && b.collation.deterministic)
+}
+
+fn is_unique(table: &Table, by: &KeySpec) -> bool {
+    let others = table.columns.iter().flat_map(|column| &column.hints.unique_keys);
+    let is_linked = |slot: &Slot| by.0.iter().any(|(own, _)| own == slot);
+    [&table.primary_key].into_iter().chain(others).any(|slots| slots.iter().all(is_linked))
+}
+
+/// A subquery that the outer query has too keeps its access paths, since their views are in memory already.
+fn is_looked_up(plan: &Plan, id: SelectId, outer: &Plan) -> bool {
+    let Select { output, term: Some(term), needs_two_rows: false, paths, .. } = &plan.selects[id] else {
+        return false;
+    };
+    let is_shared = |path: &AccessPath| {
+        outer.selects[1..].iter().flat_map(|select| &select.paths).any(|other| other.view == path.view)
+    };
+    let lists_keys = || plan.selects[term.parent].paths.iter().any(|path| path.keys == Keys::Values(id));
+    matches!(output.0[..], [(slot, _)] if plan.tables[id].primary_key == [slot])
+        && output.is_plain()
+        && term.ignores_nulls()
+        && !(plan.charge == Charge::Nothing && paths.iter().all(is_shared))
+        && (term.parent == Plan::OUTER || !lists_keys() || is_looked_up(plan, term.parent, outer))
+}
+
+/// Gives a select one access path, whose views keep these columns of each row.
+fn keep_rows(plan: &mut Plan, id: SelectId, (by, keys): (KeySpec, Keys), kept: Vec<Slot>) {
+    let (select, table) = (&mut plan.selects[id], &plan.tables[id]);
+    let used = kept.iter().chain(&table.primary_key).filter_map(|slot| table.column(*slot));
+    let versions = Vec::from_iter(used.map(|it| (it.slot, it.schema_version, Ty::of(&it.ty))));
+    let source = (table.id, table.schema_version, versions);
+    let view = digest(&("rows", source, &by, &select.output, &select.fixed, &kept, &select.outlined));
+    select.paths = vec![AccessPath { index: Index::new(table.id, by), keys, only: None, view }];
+    (select.keyed, select.unproved, select.reads_when_reached) = (false, None, kept);
+}

@@ -1,0 +1,107 @@
+//! Random relations, and the slow, obvious way to find their rows. The engine's own tests include this file too.
+
+use std::collections::BTreeSet;
+
+use rand::Rng;
+use sv_query::{Link, Narrowing, Related, Shape};
+
+use crate::predicate::{COLUMNS, Database, Inner, Predicate, TABLES, Values, Window};
+
+pub struct Relation {
+    /// 0 is the query's own rows, and the relations count from 1.
+    pub parent: usize,
+    pub table: usize,
+    /// A column of the parent, and one of this table.
+    pub on: Vec<(usize, usize)>,
+    pub filter: Predicate,
+    pub of_client: Option<Predicate>,
+    window: Option<Window>,
+    /// How many of the first columns it returns.
+    pub listed: usize,
+}
+
+/// Tells the rows of a query's relations apart.
+pub fn name(relation: usize, id: i64) -> i64 {
+    1_000_000 * relation as i64 + id
+}
+
+/// Some relations of a query that returns so many of its first columns.
+pub fn random(rng: &mut impl Rng, listed: usize) -> Vec<Relation> {
+    let mut relations = Vec::<Relation>::new();
+    for _ in 0..rng.random_range(1..4) {
+        let parent = rng.random_range(0..=relations.len());
+        let of_parent = parent.checked_sub(1).map_or(listed, |index| relations[index].listed);
+        let listed = rng.random_range(3..=4);
+        let mut on = vec![(rng.random_range(0..of_parent), rng.random_range(0..listed - 1))];
+        on.extend(rng.random_ratio(1, 8).then(|| (rng.random_range(0..of_parent), listed - 1)));
+        let filter = match rng.random_range(0..6) {
+            0 => Predicate::Not(Predicate::Among(1, 0).into()),
+            1 | 2 => Predicate::Or(Predicate::random(rng, 3).into(), Predicate::random(rng, 2).into()),
+            depth => (2..depth).fold(Predicate::random(rng, 0), |filter, _| {
+                let inner = Inner::random(rng, 1, filter);
+                Predicate::In(if rng.random() { Inner { output: vec![0], ..inner } } else { inner })
+            }),
+        };
+        let of_client = rng.random_ratio(1, 4).then(|| Predicate::random(rng, 0));
+        let window = rng.random_ratio(1, 2).then(|| Window::first_few(rng, listed));
+        relations.push(Relation {
+            parent,
+            table: rng.random_range(0..3),
+            on,
+            filter,
+            of_client,
+            window,
+            listed,
+        });
+    }
+    relations
+}
+
+pub fn included(relations: &[Relation], params: &[i64]) -> Vec<Related> {
+    let related = |(index, it): (usize, &Relation)| {
+        let sql = |predicate: &Predicate| predicate.sql(TABLES[it.table], params);
+        let on =
+            it.on.iter().map(|(ours, theirs)| (COLUMNS[*ours].into(), COLUMNS[*theirs].into())).collect();
+        let window = it.window.as_ref().map(|window| sv_query::Window {
+            order_by: window.order_by(),
+            limit: (window.limit as u32).try_into().expect("it is not zero"),
+        });
+        let (filter, queryable_columns) = (it.of_client.as_ref().map(sql), Some(COLUMNS.join(",")));
+        let shape = Shape {
+            table: TABLES[it.table].into(),
+            filter: Some(sql(&it.filter)),
+            columns: Some(COLUMNS[..it.listed].join(",")),
+            window,
+            narrowing: Some(Narrowing { filter, queryable_columns, ..Narrowing::default() }.into()),
+            ..Shape::default()
+        };
+        Related { link: Link { name: format!("r{index}"), parent: it.parent, on, is_one: false }, shape }
+    };
+    relations.iter().enumerate().map(related).collect()
+}
+
+/// The query's own rows and all that are related to them, each with its relation.
+pub fn select<'a>(
+    relations: &[Relation],
+    own: Vec<&'a Values>,
+    database: &'a Database,
+    params: &[i64],
+) -> Vec<(usize, &'a Values)> {
+    let mut all = Vec::from_iter(own.into_iter().map(|row| (0, row)));
+    for (number, it) in (1..).zip(relations) {
+        let mut visible = it.filter.select(it.table, database, params);
+        if let Some(wanted) = it.of_client.as_ref().map(|filter| filter.select(it.table, database, params)) {
+            visible.retain(|row| wanted.contains(row));
+        }
+        let mut found = BTreeSet::new();
+        for (_, parent) in all.iter().filter(|(relation, _)| *relation == it.parent) {
+            let is_linked = |row: &&Values| {
+                it.on.iter().all(|(ours, theirs)| parent[*ours].is_some() && parent[*ours] == row[*theirs])
+            };
+            let rows = Vec::from_iter(visible.iter().copied().filter(is_linked));
+            found.extend(it.window.as_ref().map_or(rows.clone(), |window| window.select(rows)));
+        }
+        all.extend(found.into_iter().map(|row| (number, row)));
+    }
+    all
+}
