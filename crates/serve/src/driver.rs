@@ -111,6 +111,7 @@ impl Driver {
             finished = self.reads.next() => take_answer(&self.node, finished),
             fetched = self.fetches.next() => self.node.state.write().step(fetched),
             () = self.node.requests.has_work.notified() => {}
+            () = self.node.errands.has_work.notified() => {}
             () = std::future::ready(()), if self.has_work => {}
         }
         while let Some(finished) = self.reads.next().now_or_never() {
@@ -156,6 +157,7 @@ impl Driver {
         let (mut state, began) = (self.node.state.write(), Instant::now());
         state.woken = 0;
         self.fetches.next().now_or_never().into_iter().for_each(|fetched| state.step(fetched));
+        self.node.errands.take().into_iter().for_each(|errand| errand(&mut state));
         state.take_requests();
         state.work_for_a_slice();
         state.publish();

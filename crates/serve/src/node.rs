@@ -2,27 +2,36 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::{Mutex, RwLock};
 use sv_engine::TICK;
 use sv_model::{Catalog, ColumnId, Epoch};
 use sv_ports::Log;
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::column_leases::{ColumnLeases, LEASES_PER_RETENTION};
 use crate::front::Front;
 use crate::lag::Lag;
 use crate::refusal::Refusal;
+use crate::requests::Inbox;
 use crate::shared::Requests;
 use crate::state::State;
+
+/// Something that the driver is to do between two slices of work.
+type Errand = Box<dyn FnOnce(&mut State) + Send>;
 
 pub(crate) struct Node {
     pub front: Arc<Front>,
     pub log: Arc<dyn Log>,
-    /// It is never held across an await, and only for a few milliseconds at a time. No feed or channel takes it.
+    /// A busy driver holds it nearly all the time, so others go through [`Node::with_state`].
     pub state: RwLock<State>,
     /// What clients have asked for, which the driver has yet to give the engine.
     pub requests: Arc<Requests>,
+    pub errands: Inbox<Errand>,
+    /// Whether some shapes have lately been ended as [one scan too many](crate::scan_limit).
+    pub has_ended_scans: AtomicBool,
     /// The last measurement, and when it was made. It has a lock of its own, since it is needed while the engine's is held.
     pub lag: Mutex<(Instant, Lag)>,
     pub column_leases: ColumnLeases,
@@ -44,9 +53,22 @@ impl Node {
             front,
             log,
             requests,
+            errands: Inbox::default(),
+            has_ended_scans: AtomicBool::new(false),
             lag: Mutex::new((Instant::now(), Lag::default())),
             column_leases: ColumnLeases::default(),
         }
+    }
+
+    /// Has the driver run a short function. To wait for the lock would stop one of the runtime's few threads for a whole
+    /// slice, and with it the log, the store's answers and the sockets.
+    pub async fn with_state<T: Send + 'static>(
+        &self,
+        act: impl FnOnce(&mut State) -> Result<T, Refusal> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let (reply, outcome) = oneshot::channel();
+        self.errands.push(Box::new(|state| drop(reply.send(act(state)))));
+        outcome.await.unwrap_or(Err(Refusal::unavailable("this node is shutting down")))
     }
 
     pub fn lag(&self) -> Lag {

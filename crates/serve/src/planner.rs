@@ -21,6 +21,7 @@ use crate::front::PATIENCE;
 use crate::node::Node;
 use crate::refusal::Refusal;
 use crate::shared::Shared;
+use crate::state::State;
 use crate::subset::SubsetReader;
 use crate::subset_paths::{MOST_ARRANGEMENTS, SubsetPaths};
 
@@ -102,9 +103,7 @@ impl Planner {
             // A first sync must not start before the revision, or a node that lacks it could get the next page.
             let revised_at = plan.revised_at(&catalog);
             self.node.pass(epoch, revised_at).await?;
-            let mut state = self.node.state.write();
-            if Arc::ptr_eq(state.engine.catalog(), &catalog) {
-                let shared = state.subscribe(name, parsed.query.hash(), plan, params)?;
+            if let Some(shared) = self.enter((name, &parsed), (plan, params), catalog).await? {
                 shared.chosen_at.store(revised_at.0, Relaxed);
                 return Ok(shared);
             }
@@ -133,12 +132,26 @@ impl Planner {
                 Ok(None) | Err(Refusal::Invalid(_) | Refusal::UnprovenOrder(_)) => return Ok(None),
                 Err(refusal) => return Err(refusal),
             };
-            let mut state = self.node.state.write();
-            if Arc::ptr_eq(state.engine.catalog(), &catalog) {
-                return state.subscribe(name, parsed.query.hash(), plan, params).map(Some);
+            if let Some(shared) = self.enter((name, &parsed), (plan, params), catalog).await? {
+                return Ok(Some(shared));
             }
         }
         Err(Refusal::overtaken())
+    }
+
+    /// Gives the plan to the engine, unless that has gone on to another catalog.
+    async fn enter(
+        &self,
+        (name, parsed): (Digest, &Parsed),
+        (plan, params): (Plan, Params),
+        catalog: Arc<Catalog>,
+    ) -> Result<Option<Arc<Shared>>, Refusal> {
+        let query = parsed.query.hash();
+        let subscribe = move |state: &mut State| {
+            let is_current = Arc::ptr_eq(state.engine.catalog(), &catalog);
+            is_current.then(|| state.subscribe(name, query, plan, params)).transpose()
+        };
+        self.node.with_state(subscribe).await
     }
 
     /// Plans a subset of the client's shape, and chooses between the shape's access paths and the subset's own.
@@ -206,12 +219,12 @@ impl Planner {
         if is_omitted || !self.node.column_leases.cover(epoch, catalog, &columns) {
             self.node.lease_columns(epoch, catalog, columns).await?;
         }
-        Ok(!is_omitted && Arc::ptr_eq(self.node.state.read().engine.catalog(), catalog))
+        Ok(!is_omitted && Arc::ptr_eq(&self.node.catalog(), catalog))
     }
 
     fn epoch_and_catalog(&self) -> (Epoch, Arc<Catalog>) {
-        let engine = &self.node.state.read().engine;
-        (engine.epoch(), engine.catalog().clone())
+        let registry = self.node.registry.read();
+        (registry.epoch, registry.catalog.clone())
     }
 
     async fn parse(&self, shape: &Shape) -> Result<Parsed, Refusal> {
@@ -381,7 +394,7 @@ impl Planner {
         if let Ok(head) = self.node.ingest.head().await {
             let _ = self.node.wait(Duration::from_secs(1), |_, mark| mark.frontier() >= head.before()).await;
         }
-        !Arc::ptr_eq(self.node.state.read().engine.catalog(), catalog)
+        !Arc::ptr_eq(&self.node.catalog(), catalog)
     }
 }
 

@@ -120,6 +120,10 @@ impl ScanLimits {
         }
     }
 
+    pub fn has_ended_any(&self) -> bool {
+        !self.ended.is_empty()
+    }
+
     /// The table of a shape that was ended lately.
     pub fn table_of_ended(&self, name: Digest) -> Option<&TableName> {
         self.ended.get(&name)

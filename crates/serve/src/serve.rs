@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::FutureExt;
 use sv_model::{Catalog, Epoch, Incarnation, Position};
@@ -259,7 +260,9 @@ impl Serve {
         match (&self.source, paths) {
             (Source::Edge(edge), paths) => edge.subscribe(name, shape, paths).await,
             (Source::Engine(node, planner), Paths::Best) => {
-                node.state.read().check_room_for(name)?;
+                if node.has_ended_scans.load(Relaxed) {
+                    node.with_state(move |state| state.check_room_for(name)).await?;
+                }
                 planner.subscribe(name, shape, &[]).await.map(Some)
             }
             (Source::Engine(_, planner), Paths::Except(paths)) => {

@@ -233,6 +233,7 @@ impl State {
         }
         let (place, lineage) = ((subscription, self.inbox.clone()), self.engine.catalog().lineage.clone());
         let shared = Arc::new(Shared::new(place, identity, lineage, plan, paths));
+        shared.was_used.store(true, Relaxed);
         self.subscriptions.insert(subscription, Entry { has_fallen_behind: false, scanned_tables });
         self.tails.add(name, shared.clone());
         Ok(shared)

@@ -2,6 +2,7 @@
 //! in use, and reports metrics.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use sv_engine::{Counters, Input, Statistics};
@@ -42,6 +43,7 @@ impl Upkeep {
         let linger = if statistics.is_nearly_full { Duration::ZERO } else { node.config.linger };
         state.end_idle_subscriptions(linger);
         state.end_late_scans();
+        node.has_ended_scans.store(state.has_ended_scans(), Relaxed);
         state.step(Input::Tick);
         state.publish();
         self.renew(state, now);

@@ -16,6 +16,10 @@ impl State {
         !self.scan_limits.allows(table, self.scans.count(table) + 1)
     }
 
+    pub fn has_ended_scans(&self) -> bool {
+        self.scan_limits.has_ended_any()
+    }
+
     /// Fails if the shape was ended as one scan too many, and there is still no room for it.
     pub fn check_room_for(&self, name: Digest) -> Result<(), Refusal> {
         let is_full = self.scan_limits.table_of_ended(name).is_some_and(|table| self.has_enough_scans(table));
