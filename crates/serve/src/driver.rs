@@ -148,6 +148,9 @@ impl Driver {
             next = self.log.next().now_or_never().flatten();
             self.intake.note_poll(next.is_some());
         };
+        if !is_behind {
+            self.intake.rest_after(began.elapsed());
+        }
         (self.worked_for, self.has_heard) = (self.worked_for + began.elapsed(), true);
         is_behind
     }
@@ -159,7 +162,7 @@ impl Driver {
         self.fetches.next().now_or_never().into_iter().for_each(|fetched| state.step(fetched));
         self.node.errands.take().into_iter().for_each(|errand| errand(&mut state));
         state.take_requests();
-        state.work_for_a_slice();
+        state.work_for_a_slice(self.has_work);
         state.publish();
         for order in std::mem::take(&mut state.orders) {
             self.reads.carry_out(order, &state.engine, |id| state.shared(id).map(Arc::downgrade));
@@ -171,6 +174,9 @@ impl Driver {
         self.behind_clients.1 += state.woken;
         (self.has_work, self.worked_for) = (state.engine.has_work(), self.worked_for + began.elapsed());
         RwLockWriteGuard::unlock_fair(state);
+        if !self.has_work {
+            self.intake.note_idle();
+        }
     }
 
     async fn wait_for_clients(&mut self) {

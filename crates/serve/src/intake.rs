@@ -23,6 +23,10 @@ const GRACE: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(1);
 /// While the log is paced, it is left alone for this long after each time that it has run out.
 const PACE: Duration = Duration::from_millis(200);
+/// While the engine has other work, the log is left alone for this many times as long as it took to take in, up to a limit.
+/// Live delivery of each small batch would otherwise fill any amount of time, and leave none for resumes.
+const REST_FACTOR: u32 = 8;
+const LONGEST_REST: Duration = Duration::from_millis(30);
 /// A delivery counts only if each of its events took less than this much of the engine's work. Most take about ten.
 const MOST_WORK_PER_EVENT: u64 = 4096;
 /// If this many batches were ready one after another, the node is behind, though no tick has measured that yet.
@@ -62,11 +66,21 @@ pub(crate) struct Intake {
     batches_in_a_row: usize,
     /// It is set while the log is paced.
     next_due: Option<Instant>,
+    rests_until: Option<Instant>,
 }
 
 impl Intake {
     pub fn is_open(&self) -> bool {
-        !self.is_held() && self.next_due.is_none_or(|due| due <= Instant::now())
+        !self.is_held() && self.next_due.max(self.rests_until).is_none_or(|due| due <= Instant::now())
+    }
+
+    /// The driver has taken all that the log had, in so much time.
+    pub fn rest_after(&mut self, time: Duration) {
+        self.rests_until = Some(Instant::now() + LONGEST_REST.min(REST_FACTOR * time));
+    }
+
+    pub fn note_idle(&mut self) {
+        self.rests_until = None;
     }
 
     pub fn is_held(&self) -> bool {

@@ -27,6 +27,9 @@ use crate::subset_paths::{MOST_ARRANGEMENTS, SubsetPaths};
 
 const SHORT_FILTER_BYTES: usize = 1024;
 const CONCURRENT_LONG_FILTERS: usize = 2;
+/// With more shapes than this on their way to the engine, even short ones are planned on other threads. The runtime takes
+/// its tasks in order, so the log and the store's answers would wait behind a whole wave of them.
+const WAVE: usize = 32;
 /// Planning starts again when it has changed the catalog, or when a migration has.
 const ATTEMPTS: usize = 8;
 /// Bounds the planning that a forged handle can cause.
@@ -64,10 +67,13 @@ struct Parsed {
     query: Query,
     /// The size of the filter and its parameters.
     filter_bytes: usize,
+    _under_way: Arc<()>,
 }
 
 pub(crate) struct Planner {
     node: Arc<Node>,
+    /// Each shape that is being planned has a clone.
+    under_way: Arc<()>,
     long_filters: Arc<Semaphore>,
     subset_paths: SubsetPaths,
     collations: Arc<CollationCache>,
@@ -78,6 +84,7 @@ impl Planner {
         let collations = CollationCache::new(node.ingest.clone(), node.config.text_order);
         Planner {
             node,
+            under_way: Arc::default(),
             long_filters: Arc::new(Semaphore::new(CONCURRENT_LONG_FILTERS)),
             subset_paths: SubsetPaths::default(),
             collations,
@@ -234,8 +241,9 @@ impl Planner {
             return Err(Refusal::invalid("limit", message));
         }
         let filter_bytes = shape.filter_bytes() + shape.window.as_ref().map_or(0, |it| it.order_by.len());
-        let shape = shape.clone();
-        Ok(Parsed { query: self.compute(filter_bytes, move || Query::parse(&shape)).await??, filter_bytes })
+        let (shape, _under_way) = (shape.clone(), self.under_way.clone());
+        let query = self.compute(filter_bytes, move || Query::parse(&shape)).await??;
+        Ok(Parsed { query, filter_bytes, _under_way })
     }
 
     /// Plans the query, or else brings the catalog closer to what it needs and returns `None`.
@@ -302,7 +310,7 @@ impl Planner {
     /// gives no fit is passed over.
     async fn search(
         &self,
-        Parsed { query, filter_bytes }: &Parsed,
+        Parsed { query, filter_bytes, .. }: &Parsed,
         epoch: Epoch,
         catalog: &Arc<Catalog>,
         judge: impl Fn(&Plan, &Params, Way) -> Option<Fit>,
@@ -372,7 +380,10 @@ impl Planner {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Refusal> {
         if filter_bytes <= SHORT_FILTER_BYTES {
-            return Ok(work());
+            return Ok(match &self.node.config.pool {
+                Some(pool) if Arc::strong_count(&self.under_way) > WAVE => pool.plan(work).await,
+                _ => work(),
+            });
         }
         // A channel does not poll this future while its client is not reading. So a task waits for the turn, and is
         // aborted with this future. The work cannot be aborted, so it keeps the turn until it is done.

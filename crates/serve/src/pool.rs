@@ -17,6 +17,7 @@ use tokio::sync::oneshot;
 pub struct Pool {
     count: usize,
     threads: OnceLock<ThreadPool>,
+    planners: OnceLock<ThreadPool>,
 }
 
 /// Drops the future once its poll has ended, so that no timer is polled after the runtime has begun to shut down.
@@ -30,20 +31,28 @@ impl<T> Drop for Cancel<T> {
 
 impl Pool {
     pub(crate) fn new(count: usize) -> Pool {
-        Pool { count, threads: OnceLock::new() }
+        Pool { count, threads: OnceLock::new(), planners: OnceLock::new() }
+    }
+
+    fn start(&self, name: &'static str) -> ThreadPool {
+        let builder = ThreadPoolBuilder::new().thread_name(move |number| format!("{name}-{number}"));
+        builder.num_threads(self.count).build().expect("the process can start a few more threads")
+    }
+
+    /// Runs a step of planning on one of as many threads again, in the order of arrival.
+    pub(crate) async fn plan<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let (reply, outcome) = oneshot::channel();
+        self.planners.get_or_init(|| self.start("planner")).spawn_fifo(move || drop(reply.send(work())));
+        outcome.await.expect("a panic on one of the threads ends the process")
     }
 
     /// Runs a future on one of the threads, for as long as the caller waits for it. Each of its polls must be short.
     pub(crate) async fn host<T: Send + 'static>(&self, future: BoxFuture<'static, T>) -> T {
-        let start = || {
-            let builder = ThreadPoolBuilder::new().thread_name(|number| format!("engine-{number}"));
-            builder.num_threads(self.count).build().expect("the process can start a few more threads")
-        };
         let (future, runtime) = (Arc::new(Mutex::new(Some(future))), Handle::current());
         let (_cancel, (mut reply, outcome)) = (Cancel(future.clone()), oneshot::channel());
         let run =
             poll_fn(move |context| future.lock().as_mut().map_or(Poll::Pending, |it| it.poll_unpin(context)));
-        self.threads.get_or_init(start).spawn(move || {
+        self.threads.get_or_init(|| self.start("engine")).spawn(move || {
             runtime.block_on(async {
                 tokio::select! {
                     biased;

@@ -113,6 +113,7 @@ pub fn of_function(name: &str) -> Option<String> {
     Some(format!("{name}() is not supported, since {reason}"))
 }
 
-fn is_among(word: &str, words: &str) -> bool {
-    words.split(' ').any(|other| other == word)
+/// It runs several times for each word of a filter. `str::split` made that a fifth of the time of opening a query.
+pub fn is_among(word: &str, words: &str) -> bool {
+    words.contains(word) && words.as_bytes().split(|byte| *byte == b' ').any(|other| other == word.as_bytes())
 }

@@ -78,7 +78,7 @@ fn is_keyword(tokens: &[Token], place: usize, enclosing: Option<Keyword>) -> Che
         [.., Token::Word(word)] if word.quote_style.is_none() => word.value.to_ascii_uppercase(),
         _ => return Ok(false),
     };
-    let is_among = |words: &str| words.split(' ').any(|other| other == word);
+    let is_among = |words: &str| refusals::is_among(&word, words);
     let is_syntax = match enclosing {
         Some(Keyword::CASE) => is_among("WHEN THEN ELSE END"),
         Some(Keyword::SUBSTRING) => word == "FOR",

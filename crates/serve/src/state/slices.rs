@@ -2,6 +2,8 @@
 //! woken, and goes on with all the workers at once if there is more to do.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -34,9 +36,10 @@ fn rows_of(effect: &Effect) -> usize {
 }
 
 impl State {
-    pub fn work_for_a_slice(&mut self) {
-        let began = Instant::now();
-        let alone_until = self.engine.work_done() + TURNS_ALONE * self.front.config.tuning.turn.get() as u64;
+    /// `has_backlog` says whether the last slice left work undone.
+    pub fn work_for_a_slice(&mut self, has_backlog: bool) {
+        let (began, turns_alone) = (Instant::now(), if has_backlog { 0 } else { TURNS_ALONE });
+        let alone_until = self.engine.work_done() + turns_alone * self.front.config.tuning.turn.get() as u64;
         for _ in 0..SLICE_TURNS {
             if !self.engine.has_work() || self.woken >= SLICE_ROWS || began.elapsed() > SLICE_TIME {
                 return;
@@ -50,7 +53,7 @@ impl State {
         }
     }
 
-    /// The writer goes first, since deliveries wait for its moves. It and the workers each have half of a slice's time.
+    /// The writer goes first, since deliveries wait for its moves. It has half of a slice's time.
     fn work_together(&mut self) {
         let deadline = Instant::now() + SLICE_TIME / 2;
         for _ in 0..SLICE_TURNS {
@@ -60,19 +63,26 @@ impl State {
             self.step(Input::WorkOfWriter);
             self.count_work();
         }
-        let (now, most_turns, turns) = (Instant::now(), self.turns_together, Mutex::new(Vec::new()));
+        let most_turns = if self.front.config.pool.is_some() { SLICE_TURNS } else { self.turns_together };
+        // A turn can outlast the slice. The others go on meanwhile, until every worker has seen the time run out.
+        let (now, turns, unaware) = (Instant::now(), Mutex::new(Vec::new()), AtomicUsize::new(0));
         let effects = self.engine.work_together(now - self.started, |mut worker: Turns<'_>| {
-            let (mut own, mut rows) = (Vec::new(), 0);
+            let (mut own, mut rows, mut is_aware) = (Vec::new(), 0, false);
+            unaware.fetch_add(1, Relaxed);
             while worker.has_work()
                 && own.len() < most_turns
                 && rows < SLICE_ROWS
-                && (own.is_empty() || now.elapsed() < SLICE_TIME / 2)
+                && unaware.load(Relaxed) > 0
             {
                 let (scan, known) = (begin_scan(worker.next_plan()), worker.effects().len());
                 worker.take_one();
                 rows += worker.effects()[known..].iter().map(rows_of).sum::<usize>();
                 own.push(scan.map(|(plan, began)| (plan, began.elapsed())));
+                if now.elapsed() >= SLICE_TIME && !std::mem::replace(&mut is_aware, true) {
+                    unaware.fetch_sub(1, Relaxed);
+                }
             }
+            unaware.fetch_sub(usize::from(!is_aware), Relaxed);
             turns.lock().append(&mut own);
         });
         self.count_work();
