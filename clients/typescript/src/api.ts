@@ -72,7 +72,15 @@ export interface Narrowing {
   limit?: number
 }
 
-export interface NamedQuery extends QueryOptions, Narrowing {
+/** Makes a query an aggregate, whose rows are the groups, in the order of `groupBy`. It takes no `orderBy` or `limit`. */
+export interface Grouping {
+  /** Columns, or expressions with names, as in `date(created_at) AS day`. Without any there is always one row. */
+  groupBy?: readonly string[]
+  /** `count`, `sum`, `avg`, `min` or `max` for each further column, as in `{ n: "count(*)" }`. */
+  select?: Readonly<Record<string, string>>
+}
+
+export interface NamedQuery extends QueryOptions, Narrowing, Grouping {
   /** The named shape's `request` values. */
   params?: Readonly<Record<string, Value>>
 }
@@ -85,7 +93,7 @@ export interface ProxiedQuery extends QueryOptions {
 }
 
 /** It needs the `secret`, if the engine has one. */
-export interface TableQuery extends QueryOptions, Narrowing {
+export interface TableQuery extends QueryOptions, Narrowing, Grouping {
   table: string
   columns?: string | readonly string[]
 }

@@ -9,6 +9,7 @@
 //   4. Rows and cursor leave as one value, a delta.
 //   5. Only the core says what is ready.
 
+import { Groups, moreSpare } from "./aggregates.js"
 import { QueryError, type Status } from "./api.js"
 import type { Column, Delta, QueryKey, ResumeToken, RowKey, SavedQuery, Table } from "./delta.js"
 import { seedOf } from "./growth.js"
@@ -91,6 +92,7 @@ export type Effect =
       handle?: string
       offset: string
       growsFrom?: number
+      spare?: number
       failures: number
     }
   | ({ type: "add" } & Entry)
@@ -123,6 +125,8 @@ interface Life {
   order?: string
   /** Until its first page, its rows, handle and offset are those of the same window with this smaller limit. */
   growsFrom?: number
+  /** An aggregate's totals. Its messages go here, and become edits at a checkpoint. */
+  groups?: Groups
 }
 
 interface QueryRecord {
@@ -132,6 +136,8 @@ interface QueryRecord {
   /** Its requests that have failed since it was last a member. */
   failures: number
   wasUnauthorized?: boolean
+  /** How many values of each `min` and `max` to ask for, if the usual number has run out. */
+  spare?: number
   /** The tab that leads is trying again after `error`. */
   isLoadingElsewhere?: boolean
 }
@@ -231,7 +237,8 @@ export class Core {
         const query = this.#queries.get(key) ?? { key, failures: 0 }
         this.#queries.set(key, query)
         const order = orderOf(members.values().next().value)
-        Object.assign(this.#newLife(query), { stage: "member", isWhole: false, order, ...saved })
+        const groups = Groups.restored(key, this.state)
+        Object.assign(this.#newLife(query), { stage: "member", isWhole: false, order, groups, ...saved })
         this.#hasNewCheckpoint = true
       }
       // No listener may see what is about to be withdrawn, so the store alone is told of that.
@@ -336,16 +343,18 @@ export class Core {
 
   #fetch(life: Life) {
     const { id, query, handle, offset, growsFrom } = life
+    const { spare, failures } = query
     ;[life.stage, life.aside] = ["fetching", []]
-    this.#effects.push({ type: "fetch", id, query: query.key, handle, offset, growsFrom, failures: query.failures })
+    this.#effects.push({ type: "fetch", id, query: query.key, handle, offset, growsFrom, spare, failures })
   }
 
   #takePage(life: Life, { handle, offset, schema, messages, isUpToDate }: Page) {
     if (life.stage !== "fetching" || !this.#checkOrder(life, messages)) return
-    const columns = Object.entries(schema).map(([name, { type, dims, pk_index }]) => {
-      return { name, type, isArray: Boolean(dims), keyIndex: pk_index }
+    const columns = Object.entries(schema).map(([name, { type, dims, pk_index, aggregate }]) => {
+      return { name, type, isArray: Boolean(dims), keyIndex: pk_index, ...(aggregate && { aggregate }) }
     })
-    Object.assign(life, { handle, offset, columns, growsFrom: undefined })
+    life.groups ??= Groups.of(life.query.key, columns, life.query.spare)
+    Object.assign(life, { handle, offset, columns: life.groups?.columns ?? columns, growsFrom: undefined })
     applyMessages(life, messages)
     if (isUpToDate) {
       life.stage = "joining"
@@ -359,14 +368,14 @@ export class Core {
     if (this.#checkOrder(life, messages)) life.aside.push(messages)
   }
 
-  /** Refetches a window whose sort keys have changed their meaning, as when its enum has a new label. */
+  /** Refetches a query that is told to, or whose sort keys have changed their meaning, as when an enum has a new label. */
   #checkOrder(life: Life, messages: Message[]): boolean {
     for (const { headers } of messages) {
       if (headers.sort_key === null) {
         this.#fail(life.query, new QueryError(NO_SORT_KEYS, 400))
         return false
       }
-      const order = orderOf(headers.sort_key)
+      const order = headers.control === "must-refetch" ? UNKNOWN_ORDER : orderOf(headers.sort_key)
       life.order ??= order
       if (order === undefined || (order === life.order && order !== UNKNOWN_ORDER)) continue
       this.#refetch(life.query)
@@ -378,6 +387,18 @@ export class Core {
   #refetch(query: QueryRecord, handle?: string) {
     this.#begin(query, { handle })
     query.failures++
+  }
+
+  #settle({ query, edits, isWhole }: Life, groups: Groups) {
+    try {
+      if (groups.settle(edits)) return
+    } catch (error) {
+      return this.#fail(query, new QueryError((error as Error).message, 400))
+    }
+    // A `min` or a `max` has lost all its values. If those had only just come, they may be a cache's old ones.
+    query.spare = moreSpare(isWhole, query.spare)
+    query.failures += isWhole ? 2 : 0
+    this.#begin(query)
   }
 
   #accept({ position, check, behind, joined }: CheckpointFrame) {
@@ -392,6 +413,7 @@ export class Core {
     if (members.length === 0) return
     for (const life of this.#onChannel()) if (life.stage === "out") this.#refetch(life.query)
     for (const life of members) for (const messages of life.aside.splice(0)) applyMessages(life, messages)
+    for (const life of members) if (life.groups) this.#settle(life, life.groups)
     this.#cursor = { cursor: position, cursor_handle: members[0]!.handle, cursor_check: check }
     ;[this.#hasNewCheckpoint, this.#isCurrent, this.#resumes] = [true, !behind, 0]
   }
@@ -525,6 +547,7 @@ function entryOf(life: Life): Entry {
 }
 
 function applyMessages(life: Life, messages: Message[]) {
+  if (life.groups) return life.groups.add(messages)
   const { edits } = life
   for (const { key, value, headers } of messages) {
     if (key === undefined) continue

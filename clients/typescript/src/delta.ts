@@ -23,6 +23,8 @@ export interface Column {
   readonly isArray: boolean
   /** Its place in the primary key, if it has one. */
   readonly keyIndex?: number
+  /** What it is in an aggregate. Such a query's table has an empty name, and so has a column that only the client reads. */
+  readonly aggregate?: "group" | "count" | "sum" | "avg" | "min" | "max"
 }
 
 /**

@@ -1,12 +1,12 @@
 // A query's key says how to ask for it, so that a saved query can resume before the app has opened it again.
 
-import type { NamedQuery, Narrowing, ProxiedQuery, TableQuery, Value } from "./api.js"
+import type { Grouping, NamedQuery, Narrowing, ProxiedQuery, TableQuery, Value } from "./api.js"
 import type { QueryKey } from "./delta.js"
 import { print } from "./values.js"
 
 const PROXY = "proxy "
 const NAMED = "/v1/shapes/"
-const NARROWING = ["where", "values", "orderBy", "limit"]
+const NARROWING = ["where", "values", "orderBy", "limit", "groupBy", "select"]
 const RESERVED = ["offset", "handle", "expired_handle", "live", "live_sse", "cursor", "log", "cache-buster"]
 
 export const isProxied = (key: QueryKey): boolean => key.startsWith(PROXY)
@@ -41,19 +41,31 @@ export function keyOf(query: string | ProxiedQuery | TableQuery, options: NamedQ
   }
   if (typeof query === "object" && query && "table" in query && typeof query.table === "string") {
     allowOnly(query, "a query of a table", ["table", "columns", ...NARROWING])
-    const quoted = (name: string) => `"${name.replaceAll('"', '""')}"`
     const columns = typeof query.columns === "string" ? query.columns : query.columns?.map(quoted).join(",")
     return withParameters("/v1/shape", { table: query.table, ...chosen(query, columns) })
   }
   throw new TypeError("a query is a shape's name, or an object with a `url` or a `table`")
 }
 
+const quoted = (name: string) => `"${name.replaceAll('"', '""')}"`
+
+function grouped({ groupBy, select }: Grouping) {
+  if (groupBy === undefined && select === undefined) return {}
+  const isValid = Array.isArray(groupBy ?? []) && typeof (select ?? {}) === "object" && !Array.isArray(select)
+  const aggregates = Object.entries(select ?? {}).map(([name, sql]) => `${sql} AS ${quoted(name)}`)
+  if (!isValid || aggregates.length + (groupBy?.length ?? 0) === 0) {
+    throw new TypeError('an aggregate is written as in { groupBy: ["status"], select: { n: "count(*)" } }')
+  }
+  return { group_by: groupBy?.length ? groupBy.join() : undefined, select: aggregates.join() || undefined }
+}
+
 /** The parameters that choose rows and columns. Saved keys have them in this order. */
-function chosen({ where, values = [], orderBy, limit }: Narrowing, columns?: string) {
+function chosen({ where, values = [], orderBy, limit, ...grouping }: Narrowing & Grouping, columns?: string) {
   return {
     where,
     ...Object.fromEntries(Array.from(values, (value, index) => [`params[${index + 1}]`, print(value)])),
     columns,
+    ...grouped(grouping),
     order_by: orderBy,
     limit: limit?.toString(),
   }

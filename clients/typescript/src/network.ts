@@ -194,17 +194,23 @@ export class Network {
     await Promise.race([Promise.all(due.map((life) => this.#renew(life))), sleep(TICKET_PATIENCE, this.#closed.signal)])
   }
 
-  async #fetchPage({ failures, handle, offset, growsFrom, ...entry }: Extract<Effect, { type: "fetch" }>) {
+  async #fetchPage({ failures, handle, offset, growsFrom, spare, ...entry }: Extract<Effect, { type: "fetch" }>) {
     const life = this.#requestsOf(entry)
     if (failures > 0) await sleep((life.retryAfter ?? 0) + backOff(failures), life.ended.signal)
     // A cache may hold a stale first page, or one that was cut short.
     const buster = failures > 1 && offset === "-1" ? Math.random().toString(36).slice(2) : undefined
-    const place = { offset, handle, grows_from: growsFrom?.toString(), "cache-buster": buster }
+    const place = {
+      offset,
+      handle,
+      grows_from: growsFrom?.toString(),
+      spare_values: spare?.toString(),
+      "cache-buster": buster,
+    }
     const askHttp = async (divert?: () => boolean) => {
       const answer = await this.#ask(life, place, failures > 0, divert)
       if (answer) this.#dispatch(answer.event)
     }
-    await askHttp(() => failures === 0 && !handle && this.#openOnChannel(life, () => void askHttp()))
+    await askHttp(() => failures === 0 && !handle && !spare && this.#openOnChannel(life, () => void askHttp()))
   }
 
   /** Returns whether the channel has been asked for the first sync. */

@@ -1,16 +1,39 @@
 // What the engine sends and takes. docs/protocol.md describes the messages, and docs/channels.md the frames.
 
-import type { TextRow } from "./delta.js"
+import type { Column, TextRow } from "./delta.js"
 
 /** A control message has no `key`. The `value` of an update may have only the columns that changed. */
 export interface Message {
   key?: string
   value?: TextRow
-  headers: { operation?: "insert" | "update" | "delete"; relation?: [string, string]; sort_key?: string | null }
+  /** What a message of an aggregate adds to its group's number of rows, and to each total that changes. */
+  rows?: number
+  add?: Record<string, Total>
+  headers: {
+    control?: string
+    operation?: "insert" | "update" | "delete" | "add"
+    relation?: [string, string]
+    sort_key?: string | null
+  }
+}
+
+export type Total = number | Sum | Extremes
+
+/** The values are counted by their scale, or by their text if they are not finite. */
+export interface Sum {
+  sum: string
+  counts: Record<string, number>
+}
+
+/** `count` is of all the values, but only those whose keys are before `end` are listed. */
+export interface Extremes {
+  count: number
+  values: [sortKey: string, text: string, count: number][]
+  end?: string
 }
 
 /** The `electric-schema` header. */
-export type Schema = Record<string, { type: string; dims?: number; pk_index?: number }>
+export type Schema = Record<string, { type: string; dims?: number; pk_index?: number; aggregate?: Column["aggregate"] }>
 
 export interface ShapeEntry {
   id: number

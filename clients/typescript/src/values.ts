@@ -1,5 +1,6 @@
 // Converts between Postgres's text and JavaScript's values.
 
+import { NO_NAME } from "./aggregates.js"
 import type { Parsers, Row, Value } from "./api.js"
 import type { Column, TextRow } from "./delta.js"
 
@@ -26,7 +27,8 @@ const SEPARATORS = new Map([
 export type Reader = (text: TextRow) => Row
 
 /** Makes a function that takes the columns from a row, and parses them unless `parsers` is left out. */
-export function reader(columns: readonly Column[], parsers?: Parsers): Reader {
+export function reader(all: readonly Column[], parsers?: Parsers): Reader {
+  const columns = all.filter(({ name }) => name !== NO_NAME)
   const known = new Map(parsers && Object.entries({ ...PARSERS, ...parsers }))
   const fields = columns.map(({ name, type, isArray }) => {
     const separator = isArray ? "," : known.has(type) ? undefined : SEPARATORS.get(type)

@@ -231,7 +231,7 @@ impl PageReader {
         let ((mut page, memory), room) = self.memory.large_rows.fit(read, large_bytes, drop, wait).await?;
         // Otherwise the places at which a response is cut would give the length of a hidden column.
         let plan = self.subscription.plan();
-        if plan.columns.len() < plan.table.columns.len() {
+        if plan.columns.len() < plan.table.columns.len() && plan.aggregate.is_none() {
             page.rows.iter_mut().for_each(|row| *row = row.keep(&plan.columns));
         }
         // The engine's copy holds room that other reads are waiting for, and a slow client must not keep that.
@@ -283,6 +283,10 @@ impl PageReader {
     /// Reads the rows that follow the first `sent`. A page ends early when its reads are slow, so this time the
     /// same rows may be split among pages differently. Their order is always the same.
     async fn read_again(&self, mut sent: usize) -> Result<BufferedRows, Refusal> {
+        // An aggregate's page would then be another fold. The response is broken off, and its client asks again.
+        if self.subscription.plan().aggregate.is_some() {
+            return Err(CHANGED);
+        }
         let mut after = self.after.clone();
         loop {
             // The response has begun, and its own deadline bounds the wait.

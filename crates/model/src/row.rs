@@ -108,6 +108,12 @@ pub(crate) fn write_cell(cell: Cell<'_>, mut write: impl FnMut(&[u8])) {
 #[derive(Clone)]
 pub struct Cells<'a>(pub(crate) &'a [u8]);
 
+impl<'a> Cells<'a> {
+    pub fn of(encoded: &'a [u8]) -> Cells<'a> {
+        Cells(encoded)
+    }
+}
+
 impl<'a> Iterator for Cells<'a> {
     type Item = Cell<'a>;
 

@@ -5,6 +5,7 @@
 //! leaves a [`Plan`], which everyone with the same query shares. [`sv_expr`] runs a plan's filter on a row, and
 //! `dependencies` says whether a migration has invalidated it.
 
+mod aggregate;
 mod bind;
 mod bounds;
 mod collations;
@@ -30,6 +31,7 @@ mod seek;
 mod subset;
 mod targets;
 
+pub use aggregate::{Aggregate, AggregateFunction, Difference, Fold, Grouping, Part, ResultColumn};
 pub use collations::{CollationChoice, Collations, KnownCollation, KnownCollations};
 pub use common::CommonConditions;
 pub use narrowing::Narrowing;

@@ -12,7 +12,7 @@ use sv_model::{
 
 use crate::dependencies::Dependencies;
 use crate::value::Allowance;
-use crate::{Charge, Digest, EvalError, Params, RelationPlan, ReplicaMode, SelectId, Subqueries};
+use crate::{Aggregate, Charge, Digest, EvalError, Params, RelationPlan, ReplicaMode, SelectId, Subqueries};
 
 /// A query with every constant lifted out into [`Params`], so that all users of one query share it
 /// whether they write `$1` or a literal, and however long their `IN` lists are.
@@ -39,6 +39,8 @@ pub struct Plan {
     pub columns: Vec<Slot>,
     /// If only the first rows are sent, their order. How many is [`Plan::limit`].
     pub window: Option<Order>,
+    /// If it is set, clients are sent folds of the rows, and `columns` has those that it reads.
+    pub aggregate: Option<Box<Aggregate>>,
     pub replica: ReplicaMode,
     /// The outer query first, and then the subqueries, each after the select that contains it.
     pub selects: Vec<Select>,
@@ -70,24 +72,26 @@ impl Plan {
             uses_collation_report,
             charge,
             relations,
+            aggregate,
             unlabelled_digest: _,
             format: _,
             table: _,
             tables: _,
             dependencies: _,
         } = self;
-        (digest, version, since, columns, window, replica, selects, uses_collation_report, charge)
-            == (
-                &other.digest,
-                &other.version,
-                &other.since,
-                &other.columns,
-                &other.window,
-                &other.replica,
-                &other.selects,
-                &other.uses_collation_report,
-                &other.charge,
-            )
+        *aggregate == other.aggregate
+            && (digest, version, since, columns, window, replica, selects, uses_collation_report, charge)
+                == (
+                    &other.digest,
+                    &other.version,
+                    &other.since,
+                    &other.columns,
+                    &other.window,
+                    &other.replica,
+                    &other.selects,
+                    &other.uses_collation_report,
+                    &other.charge,
+                )
             && relations.len() == other.relations.len()
             && relations.iter().zip(&other.relations).all(|(ours, theirs)| ours.is_same_as(theirs))
     }

@@ -127,6 +127,7 @@ pub fn plan(
             table,
             columns,
             window,
+            aggregate: None,
             replica,
             selects,
             tables,

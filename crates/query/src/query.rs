@@ -10,9 +10,12 @@ use serde::{Deserialize, Serialize};
 use sv_model::{Catalog, Order, Position, Revision, Slot, Table, TableName};
 
 use crate::dependencies::Dependencies;
-use crate::parse::{self, Node};
+use crate::parse::{self, AggregateSyntax, Node};
 use crate::value::Allowance;
-use crate::{Collations, Narrowing, OrderBy, Origin, Params, Permission, Plan, bind, narrowing, planner};
+use crate::{
+    Aggregate, Collations, Grouping, Narrowing, OrderBy, Origin, Params, Permission, Plan, bind, narrowing,
+    planner,
+};
 use crate::{Link, Related, relations};
 
 /// Working out a filter's constants and keys may take this many steps, and so many more for each byte of its text and
@@ -33,6 +36,8 @@ pub struct Shape {
     pub columns: Option<String>,
     pub replica: ReplicaMode,
     pub window: Option<Window>,
+    /// If it is set, the result is an aggregate of the rows, which may name only `columns`.
+    pub grouping: Option<Box<Grouping>>,
     /// It can only get the shape refused, so it is no part of [`Query::hash`].
     pub permission: Permission,
     /// It is set if a client has given a named shape a filter or a window.
@@ -53,7 +58,10 @@ impl Shape {
         let of_client =
             self.narrowing.as_ref().map_or(0, |it| filter_bytes(it.filter.as_deref(), &it.params));
         let related = self.relations.iter().map(|it| it.shape.filter_bytes());
-        filter_bytes(self.filter.as_deref(), &self.params) + of_client + related.sum::<usize>()
+        filter_bytes(self.filter.as_deref(), &self.params)
+            + self.grouping.as_ref().map_or(0, |it| it.bytes())
+            + of_client
+            + related.sum::<usize>()
     }
 
     /// Whether one of its values is a claim of a token.
@@ -145,6 +153,7 @@ struct Parsed {
     columns: Option<BTreeSet<String>>,
     replica: ReplicaMode,
     window: Option<(OrderBy, NonZeroU32)>,
+    aggregate: Option<AggregateSyntax>,
     hash: u64,
     has_client_params: bool,
     permission: Permission,
@@ -179,6 +188,15 @@ impl Query {
             shape.window.as_ref().map(|it| Ok((OrderBy::parse(&it.order_by)?, it.limit))).transpose()?;
         let relations = relations::parse(&shape.relations)?;
         let digest = relations.iter().fold(digest, |all, (link, it)| crate::digest(&(all, link, it.hash())));
+        if shape.grouping.is_some() && window.is_some() {
+            let message = "an aggregate takes no `order_by` or `limit`: sort its groups in the client".into();
+            return Err(QueryError { parameter: "limit", message });
+        } else if shape.grouping.is_some() && !relations.is_empty() {
+            let message = "an aggregate has no related rows: ask for those in a query of their own".into();
+            return Err(QueryError { parameter: "include", message });
+        }
+        let digest = (shape.grouping.as_ref())
+            .map_or(digest, |it| crate::digest(&("grouped", digest, &it.group_by, &it.select)));
         let hash = u64::from_le_bytes(*digest.first_chunk().expect("16 bytes"));
         let mut tables = vec![table];
         let filter = parse::filter(text.unwrap_or("true"), shape, &mut tables)?;
@@ -190,6 +208,7 @@ impl Query {
             columns,
             replica: shape.replica,
             window,
+            aggregate: shape.grouping.as_deref().map(parse::aggregate).transpose()?,
             hash,
             has_client_params,
             permission: shape.permission,
@@ -216,6 +235,7 @@ impl Query {
             columns: Some(key.collect()),
             replica: ReplicaMode::Default,
             window: None,
+            aggregate: None,
             hash: 0,
             has_client_params: false,
             permission: Permission::None,
@@ -282,12 +302,13 @@ impl Query {
         };
         let tables = self.0.tables.iter().enumerate().map(find).collect::<Result<Vec<_>, _>>()?;
         self.0.permission.check(&self.0.filter, &tables)?;
-        let columns = self.returned(&tables[0]).map_err(QueryError::about("columns"))?;
+        let mut columns = self.returned(&tables[0]).map_err(QueryError::about("columns"))?;
 
         let mut dependencies = Dependencies::new(&tables);
+        let aggregate = self.bind_aggregate(&tables[0], &mut columns, collations, &mut dependencies)?;
         let outer = dependencies.on(tables[0].id);
         outer.returned.extend(&columns);
-        outer.returns_all = !self.lists_columns();
+        outer.returns_all = !self.lists_columns() && aggregate.is_none();
         self.0.columns.iter().flatten().for_each(|name| outer.note_column_name(name));
         let visible = match &self.0.narrowing {
             Some(it) => {
@@ -332,7 +353,24 @@ impl Query {
                     &allowance,
                 )
             })
+            .map(|(plan, params)| (plan.aggregated(aggregate), params))
             .map_err(QueryError::about("where"))
+    }
+
+    /// An aggregate may name only the shape's `columns`, and leaves of those the primary key and the ones that it reads.
+    fn bind_aggregate(
+        &self,
+        table: &Table,
+        columns: &mut Vec<Slot>,
+        collations: &Collations,
+        dependencies: &mut Dependencies,
+    ) -> Result<Option<Aggregate>, QueryError> {
+        let Some(syntax) = &self.0.aggregate else { return Ok(None) };
+        let visible = Arc::new(narrowing::visible_part(table, columns, None)?);
+        let allowance = Allowance::new(PLANNING_STEPS).into();
+        let aggregate = bind::aggregate(syntax, &visible, collations, dependencies, allowance)?;
+        columns.retain(|slot| aggregate.reads.contains(slot) || table.primary_key.contains(slot));
+        Ok(Some(aggregate))
     }
 
     /// Plans the query with the statistics that were in force just before a position, or with the present ones.
@@ -378,7 +416,7 @@ impl Query {
         for column in &table.columns {
             let name = &column.name;
             if self.0.columns.as_ref().is_none_or(|wanted| wanted.contains(name)) {
-                if let Some(reason) = column.refusal() {
+                if let Some(reason) = column.refusal().filter(|_| self.0.aggregate.is_none()) {
                     return Err(format!(
                         "column \"{name}\" cannot be synced ({reason}): list `columns` without it"
                     ));

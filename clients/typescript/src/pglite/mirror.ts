@@ -1,6 +1,7 @@
 // Writes changed rows into the app's own tables.
 
 import type { Transaction } from "@electric-sql/pglite"
+import { NO_NAME } from "../aggregates.js"
 import type { RowChange, Table, TextRow } from "../delta.js"
 import { columnBatches } from "./batches.js"
 
@@ -49,7 +50,8 @@ export class Mirror {
     known: Layouts,
     everything: () => Promise<Iterable<RowChange>>,
   ): Promise<Layouts> {
-    const changed = byTable(changes)
+    // An aggregate's groups belong to no table.
+    const changed = byTable([...changes].filter(({ table }) => table.name !== NO_NAME))
     const sources = new Map(Object.entries(known).map(([id, { table }]) => [id, table]))
     for (const [id, [first]] of changed) sources.set(id, first!.table)
     const locals = await this.#describe([...sources.values()].flatMap((table) => this.localName(table) ?? []))

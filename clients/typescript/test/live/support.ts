@@ -23,6 +23,7 @@ interface Setting {
   key: string
   serves: Node[]
   stores: Node[]
+  edges: Node[]
   /** Chromium's program, if the test has asked for it. */
   browser?: string
 }

@@ -1,14 +1,15 @@
 //! A page of all the rows that pass a subscription's filter, at one position.
 //!
-//! The order of the rows depends on the query alone, so any node can go on from a page that another gave.
+//! The order of the rows depends on the query alone, so any node can go on from a page that another gave. An
+//! aggregate's page is the fold of its rows, so it can cover any number of them.
 
 use std::time::Duration;
 
 use sv_model::{Cursor, Group, Item, Position, Row, Want};
-use sv_query::EvalError;
+use sv_query::{EvalError, Fold};
 
 use super::{Place, ResultPage};
-use crate::budget::Budget;
+use crate::budget::{Budget, filter_units};
 use crate::listing::Listing;
 use crate::probe::{Memo, Reader};
 use crate::reads::Answer;
@@ -36,6 +37,8 @@ struct Reading {
     sought: Option<Cursor>,
     rows: Vec<Row>,
     bytes: usize,
+    /// It takes the place of `rows` if the plan is an aggregate's.
+    fold: Option<Fold>,
 }
 
 enum Filtered {
@@ -75,6 +78,7 @@ impl RowsOpening {
                     sought: None,
                     rows: Vec::new(),
                     bytes: 0,
+                    fold: shared.plans.get(task.plan).plan.aggregate.as_ref().map(|it| Fold::new(it.spare)),
                 })
             }
         };
@@ -106,6 +110,9 @@ impl RowsOpening {
                 return Ok(None);
             }
         };
+        reading
+            .rows
+            .extend(reading.fold.take().into_iter().flat_map(Fold::differences).map(|it| it.to_row()));
         Ok(Some((std::mem::take(&mut reading.rows), more)))
     }
 
@@ -194,8 +201,14 @@ impl Reading {
             budget.charge(work);
             self.work += work;
             if is_sent? {
-                self.rows.push(row.clone());
-                self.bytes += row.encoded().len();
+                if let (Some(fold), Some(aggregate)) = (&mut self.fold, &reader.plan.plan.aggregate) {
+                    let work = 1 + filter_units(fold.add_row(aggregate, row, 1)?);
+                    budget.charge(work);
+                    (self.work, self.bytes) = (self.work + work, fold.bytes());
+                } else {
+                    self.rows.push(row.clone());
+                    self.bytes += row.encoded().len();
+                }
                 if self.bytes >= limit || subset.is_some_and(|subset| self.rows.len() as u64 >= subset.wanted)
                 {
                     return Ok(Filtered::Enough(cursor(item)));

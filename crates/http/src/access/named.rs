@@ -161,16 +161,20 @@ impl NamedShape {
     fn narrowed(
         &self,
         shape: Shape,
-        Shape { filter, params, window, .. }: Shape,
+        Shape { filter, params, window, grouping, .. }: Shape,
     ) -> Result<Shape, QueryError> {
-        if filter.is_none() && window.is_none() {
+        if filter.is_none() && window.is_none() && grouping.is_none() {
             return Ok(shape);
         }
         if shape.window.is_some() {
-            return Err(has_own_limit(if filter.is_some() { "where" } else { "limit" }));
+            return Err(has_own_limit(if filter.is_some() {
+                "where"
+            } else {
+                grouping.map_or("limit", |_| "select")
+            }));
         }
         let narrowing = Narrowing { filter, params, queryable_columns: self.queryable_columns() };
-        Ok(Shape { narrowing: Some(Box::new(narrowing)), window, ..shape })
+        Ok(Shape { narrowing: Some(Box::new(narrowing)), window, grouping, ..shape })
     }
 
     fn with(&self, values: Vec<(String, Origin)>, replica: ReplicaMode) -> Shape {
@@ -186,6 +190,7 @@ impl NamedShape {
             replica,
             window: self.window.clone(),
             permission: self.permission(),
+            grouping: None,
             narrowing: None,
             lookup_columns: self.definition.lookup_columns.as_deref().map(Box::from),
             relations: Vec::new(),

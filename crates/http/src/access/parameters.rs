@@ -4,7 +4,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use sv_query::{QueryError, ReplicaMode, Shape, Window};
+use sv_query::{Grouping, QueryError, ReplicaMode, Shape, Window};
 
 use super::misspellings;
 use crate::transport::problem::Problem;
@@ -12,7 +12,7 @@ use crate::transport::problem::Problem;
 pub type Text<'a> = Option<Cow<'a, str>>;
 
 /// The names that [`Parameters::parse`] reads, apart from two aliases.
-const NAMES: [&str; 24] = [
+const NAMES: [&str; 27] = [
     "table",
     "where",
     "params",
@@ -21,6 +21,9 @@ const NAMES: [&str; 24] = [
     "order_by",
     "limit",
     "grows_from",
+    "group_by",
+    "select",
+    "spare_values",
     "replica",
     "log",
     "offset",
@@ -59,6 +62,9 @@ pub struct Parameters<'a> {
     queryable_columns: Text<'a>,
     order_by: Text<'a>,
     limit: Text<'a>,
+    group_by: Text<'a>,
+    select: Text<'a>,
+    spare_values: Text<'a>,
     replica: Text<'a>,
     pub grows_from: Text<'a>,
     pub log: Text<'a>,
@@ -98,6 +104,9 @@ impl<'a> Parameters<'a> {
                 "queryable_columns" => ("queryable_columns", &mut this.queryable_columns),
                 "order_by" => ("order_by", &mut this.order_by),
                 "limit" => ("limit", &mut this.limit),
+                "group_by" => ("group_by", &mut this.group_by),
+                "select" => ("select", &mut this.select),
+                "spare_values" => ("spare_values", &mut this.spare_values),
                 "grows_from" => ("grows_from", &mut this.grows_from),
                 "replica" => ("replica", &mut this.replica),
                 "log" => ("log", &mut this.log),
@@ -171,14 +180,26 @@ impl<'a> Parameters<'a> {
         given.into_iter().find_map(|(name, given)| given.then_some(name))
     }
 
-    /// The filter, values and window by which the request narrows a named shape.
+    /// The filter, values, window and aggregate by which the request narrows a named shape.
     pub fn narrowing(&self) -> Result<Shape, QueryError> {
         let given = [("where", &self.filter), ("order_by", &self.order_by), ("limit", &self.limit)];
         given.iter().try_for_each(|(name, text)| refuse_blank(name, text.as_deref()))?;
         self.check_params_are_used()?;
         let window = Window::new(self.order_by.as_deref().map(String::from), self.limit.as_deref())?;
         let filter = self.filter.as_deref().map(String::from);
-        Ok(Shape { filter, params: self.params.clone(), window, ..Shape::default() })
+        Ok(Shape {
+            filter,
+            params: self.params.clone(),
+            window,
+            grouping: self.grouping()?,
+            ..Shape::default()
+        })
+    }
+
+    fn grouping(&self) -> Result<Option<Box<Grouping>>, QueryError> {
+        refuse_blank("group_by", self.group_by.as_deref())?;
+        refuse_blank("select", self.select.as_deref())?;
+        Grouping::new(self.group_by.as_deref(), self.select.as_deref(), self.spare_values.as_deref())
     }
 
     fn check_params_are_used(&self) -> Result<(), QueryError> {
@@ -226,7 +247,16 @@ impl<'a> Parameters<'a> {
         let params = std::mem::take(&mut self.params);
         let (filter, replica) = (given(&mut self.filter), self.replica()?);
         let window = Window::new(given(&mut self.order_by), given(&mut self.limit).as_deref())?;
-        Ok(Shape { table, filter, params, columns, replica, window, ..Shape::default() })
+        Ok(Shape {
+            table,
+            filter,
+            params,
+            columns,
+            replica,
+            window,
+            grouping: self.grouping()?,
+            ..Shape::default()
+        })
     }
 
     pub fn queryable_columns(&self) -> Option<String> {

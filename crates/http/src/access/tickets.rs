@@ -16,7 +16,7 @@ use crate::access::cipher::{Cipher, Purpose};
 use crate::transport::problem::Problem;
 
 /// What a request has besides its shape. Anything else is kept, and is parsed again when the ticket is used.
-const NOT_OF_THE_SHAPE: [&str; 9] = [
+const NOT_OF_THE_SHAPE: [&str; 10] = [
     "secret",
     "api_secret",
     "shared_cache_secret",
@@ -25,6 +25,7 @@ const NOT_OF_THE_SHAPE: [&str; 9] = [
     "handle",
     "expired_handle",
     "cursor",
+    "spare_values",
     "cache-buster",
 ];
 

@@ -271,6 +271,7 @@ impl Session {
         let events = changes.events();
         let Some(member) = self.channel.shape_mut(changes.id) else { return events.len() };
         let framer = member.framer.get_or_insert_with(|| Box::new(Framer::new(&changes.plan, Format::Array)));
+        framer.use_plan(&changes.plan);
         while let Some(event) = events.get(next) {
             framer.change(event);
             next += 1;

@@ -65,6 +65,9 @@ impl ShapeRequest {
             None => parameters.queryable_columns(),
         };
         let subset = parameters.into_subset(&body, queryable_columns)?;
+        if subset.is_some() && shape.grouping.is_some() {
+            return Err(Problem::invalid("subset", "an aggregate has no subsets: narrow it with `where`"));
+        }
         if subset.is_some() && !gate.config.electric_subsets {
             return Err(Problem::invalid("subset", SUBSETS_ARE_OFF));
         }

@@ -76,6 +76,8 @@ impl PageStart {
         let (identity, history, paths) =
             (subscription.identity(), subscription.history(), subscription.paths());
         let origin = Origin { identity, history, paths, at: reader.at, after };
+        // Its pages are folds, which depend on where they end, and so cannot be counted.
+        let is_aggregate = subscription.plan().aggregate.is_some();
         let mut passed;
         (passed, reader.after) = known.nearest(&origin, sent);
         let mut reads = 0;
@@ -87,7 +89,7 @@ impl PageStart {
                 // The offset was issued for other rows.
                 None if reached < sent && !may_be_short => return Err(Refusal::Refetch("unknown_handle")),
                 None => None,
-                Some(more) if reached >= sent && key_bytes(&more) <= SHORT_BYTES => {
+                Some(more) if reached >= sent && key_bytes(&more) <= SHORT_BYTES || is_aggregate => {
                     Some(PageStart::after(more))
                 }
                 Some(more) => {

@@ -7,6 +7,7 @@ use sv_model::{Position, Row};
 use sv_query::Plan;
 use sv_serve::{Event, Operation, Snapshot};
 
+use crate::stream::differences::{self, Differences};
 use crate::stream::lift::Lift;
 use crate::stream::message;
 pub use crate::stream::text::PIECE_BYTES;
@@ -50,6 +51,8 @@ pub struct Framer {
     /// The position of the latest change, and its index in its transaction. Its message stays open until
     /// it is known whether it is the transaction's `last`.
     open: Option<(Position, u64)>,
+    /// It takes the place of `open` if the plan is an aggregate's.
+    differences: Differences,
 }
 
 impl Framer {
@@ -65,6 +68,7 @@ impl Framer {
             latest_at,
             started,
             open,
+            differences: Differences::default(),
         }
     }
 
@@ -94,7 +98,10 @@ impl Framer {
 
     pub fn row(&mut self, row: &Row) {
         self.begin_message();
-        message::write_row(&mut self.piece, &self.plan, row);
+        match &self.plan.aggregate {
+            Some(aggregate) => differences::write_row(&mut self.piece, (&self.plan, aggregate), row),
+            None => message::write_row(&mut self.piece, &self.plan, row),
+        }
         if let Format::Subset(mark) = self.format {
             self.piece.extend_from_slice(br#","snapshot_mark":"#);
             message::write_number(&mut self.piece, mark.into());
@@ -112,7 +119,36 @@ impl Framer {
         self.started = true;
     }
 
+    /// Goes on with another plan of the same query, as when an enum has gained a label. Its clients share messages, so
+    /// none may be written by the earlier plan.
+    pub fn use_plan(&mut self, plan: &Arc<Plan>) {
+        if !Arc::ptr_eq(plan, &self.plan) {
+            self.write_fold(false);
+            self.plan = plan.clone();
+        }
+    }
+
+    fn write_fold(&mut self, is_last: bool) {
+        for difference in self.differences.take(is_last) {
+            self.begin_message();
+            let aggregate = self.plan.aggregate.as_ref().expect("only an aggregate has a fold");
+            differences::write(&mut self.piece, (&self.plan, aggregate), &difference);
+            self.end_message(b"}}");
+        }
+    }
+
     pub fn change(&mut self, event: &Event) {
+        if let Some(aggregate) = &self.plan.aggregate {
+            for message in self.differences.add((&self.plan, aggregate), event) {
+                self.begin_message();
+                self.piece.extend_from_slice(message);
+                self.end_message(b"}}");
+            }
+            if self.differences.is_full() {
+                self.write_fold(false);
+            }
+            return;
+        }
         let position = event.candidate.position;
         let index = match self.open {
             Some((open, index)) if open == position => {
@@ -165,7 +201,7 @@ impl Framer {
 
     /// Whether there are changes that no [`Framer::up_to_date`] has followed yet.
     pub fn is_open(&self) -> bool {
-        self.open.is_some()
+        self.open.is_some() || self.differences.has_changes()
     }
 
     /// Whether the piece should be sent now. A large transaction is cut at the same places for all its clients,
@@ -201,7 +237,7 @@ impl Framer {
 
     /// Takes the finished messages, if there are any, as a JSON array of their own. An open message stays behind.
     pub fn take_array(&mut self) -> Option<Text> {
-        let end = if self.is_open() { self.latest_at } else { self.piece.len() };
+        let end = if self.open.is_some() { self.latest_at } else { self.piece.len() };
         let open = self.piece.split_off(end);
         let mut array = std::mem::replace(&mut self.piece, open);
         let shared = self.shared.extract_if(.., |(place, _)| *place < end).collect();
@@ -217,6 +253,8 @@ impl Framer {
         if self.open.take().is_some() {
             self.end_message(TRANSACTION_END);
             self.earlier_bytes = self.piece.len();
+        } else if self.differences.has_changes() {
+            self.write_fold(true);
         }
     }
 

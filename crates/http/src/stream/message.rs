@@ -14,7 +14,7 @@ pub const ELECTRIC: Encoding = Encoding(0);
 const LSN: &[u8] = br#","lsn":""#;
 
 /// Its alphabet is in the order of ASCII, so texts compare as the bytes that they encode do.
-const ORDERED_BASE64: GeneralPurpose = GeneralPurpose::new(&alphabet::CRYPT, NO_PAD);
+pub const ORDERED_BASE64: GeneralPurpose = GeneralPurpose::new(&alphabet::CRYPT, NO_PAD);
 
 struct Cells<'a>(SmallVec<[Cell<'a>; 32]>);
 
@@ -151,21 +151,23 @@ fn write_sort_key(out: &mut Vec<u8>, plan: &Plan, row: Option<&Row>) {
     let (Some(order), Some(row)) = (&plan.window, row) else { return };
     out.extend_from_slice(br#","sort_key":"#);
     match order.key(row).map(|key| key.to_bytes()) {
-        Ok(Some(bytes)) => {
-            let name = u32::from_be_bytes(*plan.format.first_chunk().expect("a digest is longer"));
-            write_string(out, format!("{name:x}.{}", ORDERED_BASE64.encode(bytes)).as_bytes());
-        }
+        Ok(Some(bytes)) => write_string(out, sort_key_text(plan, &bytes).as_bytes()),
         Ok(None) => out.extend_from_slice(b"null"),
         // The plan is older than one of the row's labels. No order has this name, so the client refetches.
         Err(_) => out.extend_from_slice(br#"".""#),
     }
 }
 
+pub fn sort_key_text(plan: &Plan, bytes: &[u8]) -> String {
+    let name = u32::from_be_bytes(*plan.format.first_chunk().expect("a digest is longer"));
+    format!("{name:x}.{}", ORDERED_BASE64.encode(bytes))
+}
+
 pub fn write_number(out: &mut Vec<u8>, number: u64) {
     out.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
 }
 
-fn write_string(out: &mut Vec<u8>, text: &[u8]) {
+pub fn write_string(out: &mut Vec<u8>, text: &[u8]) {
     out.push(b'"');
     write_escaped(out, text);
     out.push(b'"');

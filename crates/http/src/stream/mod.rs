@@ -2,6 +2,7 @@
 //! name a place in it.
 
 pub mod cursor;
+mod differences;
 pub mod framer;
 pub mod handle;
 pub mod lift;

@@ -2,7 +2,7 @@
 
 use serde_json::{Map, Value, json};
 use sv_model::{Type, TypeKind};
-use sv_query::Plan;
+use sv_query::{Aggregate, AggregateFunction, Plan};
 
 use crate::stream::message::sent_columns;
 
@@ -10,9 +10,12 @@ use crate::stream::message::sent_columns;
 /// flag. A client that is not `at_head` may still be sent rows from before the constraint was added, so it gets
 /// the flag only on the primary key.
 pub fn schema(plan: &Plan, at_head: bool) -> String {
+    if let Some(aggregate) = &plan.aggregate {
+        return schema_of_aggregate(aggregate);
+    }
     let mut columns = Map::new();
     for column in sent_columns(plan) {
-        let mut attributes = json!({ "type": name_of(&column.ty) });
+        let mut attributes = json!({ "type": name_of(&column.ty.name, column.ty.kind == TypeKind::Builtin) });
         if column.ty.dimensions > 0 {
             attributes["dims"] = column.ty.dimensions.into();
         }
@@ -31,11 +34,23 @@ pub fn schema(plan: &Plan, at_head: bool) -> String {
     ascii(&Value::Object(columns).to_string())
 }
 
+fn schema_of_aggregate(aggregate: &Aggregate) -> String {
+    let columns = aggregate.columns.iter().enumerate().map(|(place, column)| {
+        let function = column.function.map_or("group", AggregateFunction::name);
+        let mut attributes = json!({ "type": name_of(&column.ty, !column.is_enum), "aggregate": function });
+        if column.function.is_none() {
+            attributes["pk_index"] = place.into();
+        }
+        (column.name.clone(), attributes)
+    });
+    ascii(&Value::Object(columns.collect()).to_string())
+}
+
 /// Clients choose a parser by this name, so an application's own type must not pass for one that they parse.
-fn name_of(ty: &Type) -> String {
+fn name_of(name: &str, is_builtin: bool) -> String {
     let parsed = ["bool", "int2", "int4", "int8", "oid", "float4", "float8", "json", "jsonb"];
-    let is_namesake = ty.kind != TypeKind::Builtin && parsed.contains(&&*ty.name);
-    format!("{}{}", if is_namesake { "user." } else { "" }, ty.name)
+    let is_namesake = !is_builtin && parsed.contains(&name);
+    format!("{}{name}", if is_namesake { "user." } else { "" })
 }
 
 fn describe_modifier(ty: &Type, attributes: &mut Value) {

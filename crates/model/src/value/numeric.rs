@@ -61,6 +61,11 @@ pub fn compare(a: &str, b: &str) -> Ordering {
     })
 }
 
+/// Prints `units` times ten to the power of minus `scale`.
+pub fn from_units(units: BigInt, scale: i32) -> String {
+    Decimal { units, scale }.print()
+}
+
 pub fn negate(text: &str) -> String {
     match text.strip_prefix('-') {
         Some(positive) => positive.into(),

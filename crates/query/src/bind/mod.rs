@@ -1,5 +1,6 @@
 //! Turns a syntax tree into a typed expression. Names are resolved, and operators chosen, as Postgres would.
 
+mod aggregate;
 mod calls;
 mod case;
 mod collation;
@@ -13,6 +14,7 @@ mod typed;
 use std::rc::Rc;
 use std::sync::Arc;
 
+pub use aggregate::aggregate;
 use sv_expr::{Comparison, Expr, Op};
 use sv_model::{Column, Order, Table, TypeKind};
 use typed::Typed;

@@ -29,7 +29,7 @@ impl<'a> Binder<'a> {
         Ok(Order { columns })
     }
 
-    fn sort_type(&self, typed: &Typed) -> Checked<SortType> {
+    pub fn sort_type(&self, typed: &Typed) -> Checked<SortType> {
         if typed.ty.is_text()
             && let order = self.text_order(&typed.collation)?
             && !order.is_bytewise()

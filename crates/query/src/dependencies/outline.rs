@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use sv_model::{Arrangement, ColumnId, DecodeError, Order, Position, Slot, Table, format};
 
 use crate::dependencies::Dependencies;
-use crate::{Charge, Digest, Link, Plan, RelationPlan, ReplicaMode};
+use crate::{Aggregate, Charge, Digest, Link, Plan, RelationPlan, ReplicaMode};
 
 /// The fields are those of [`Plan`].
 #[derive(Serialize, Deserialize)]
@@ -16,6 +16,7 @@ struct PlanOutline {
     tables: Vec<Arc<Table>>,
     columns: Vec<Slot>,
     window: Option<Order>,
+    aggregate: Option<Box<Aggregate>>,
     replica: ReplicaMode,
     charge: Charge,
     uses_collation_report: bool,
@@ -37,6 +38,7 @@ impl Plan {
             tables: self.tables.clone(),
             columns: self.columns.clone(),
             window: self.window.clone(),
+            aggregate: self.aggregate.clone(),
             replica: self.replica,
             charge: self.charge,
             uses_collation_report: self.uses_collation_report,
@@ -74,6 +76,7 @@ impl Plan {
             table: tables[0].clone(),
             columns,
             window,
+            aggregate: outline.aggregate,
             replica,
             charge,
             selects: Vec::new(),

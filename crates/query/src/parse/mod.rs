@@ -4,6 +4,7 @@
 //! `lexer` splits the text, `tokens` screens the result, and the `sqlparser` library builds its own tree.
 //! `expression`, `functions` and `subquery` then convert that into ours.
 
+mod aggregate;
 mod expression;
 mod functions;
 mod lexemes;
@@ -17,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::ops::Range;
 
+pub use aggregate::{AggregateSyntax, CallSyntax, aggregate};
 pub use lexemes::Lexeme;
 pub use order_by::{SortItem, order_by};
 use sqlparser::ast::{self, ArrayElemTypeDef, DataType, Ident};

@@ -64,6 +64,6 @@ fn take_suffix(tokens: &mut &[Token], words: &[&str]) -> bool {
     is_there
 }
 
-fn is_word(token: &Token, expected: &str) -> bool {
+pub fn is_word(token: &Token, expected: &str) -> bool {
     matches!(token, Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(expected))
 }

@@ -30,7 +30,9 @@ impl Plans {
         let (mut plan, arrangements) =
             Plan::from_outline(encoded).map_err(|error| sv_ports::Outage::Peer(error.to_string()))?;
         // A window's rows are sent with their sort keys, which the edge's own library makes.
-        for order in plan.window.iter_mut().flat_map(|order| order.unopened()).collect::<Vec<_>>() {
+        let mut orders = Vec::from_iter(plan.window.iter_mut().flat_map(|order| order.unopened()));
+        orders.extend(plan.aggregate.iter_mut().flat_map(|it| it.unopened()));
+        for order in orders {
             let identity = order.identity().unwrap_or_default().to_owned();
             let opened = tokio::task::spawn_blocking(move || sv_collation::open(&identity)).await;
             *order = opened.map_err(|_| NO_LIBRARY)?.map_err(|mismatch| {

@@ -1,0 +1,172 @@
+//! The messages of an aggregate, each of which is a difference for the client to add to one group.
+//!
+//! The first few changes that a client is sent at once have a message each, which all clients share. The rest are added up,
+//! so that a large transaction or a catch-up takes one message for each group. Only that adding is done for each client.
+//! Like those of [`message`](super::message), these are left open inside their `headers`.
+
+use std::io::Write;
+
+use base64::Engine;
+use sv_model::{Cells, Key, Row};
+use sv_query::{Aggregate, Difference, Fold, Grouping, Part, Plan};
+use sv_serve::{Encoding, Event, Operation};
+
+use super::message::{ELECTRIC, ORDERED_BASE64, sort_key_text, write_string};
+
+/// Where an event keeps the [inputs](Aggregate::inputs) of its old row and its new one. It is empty if they have none.
+const INPUTS: Encoding = Encoding(1);
+const UNFOLDED_CHANGES: usize = 2;
+/// A fold of this size is sent, and another is begun.
+const FOLD_BYTES: usize = 256 << 10;
+/// An expression has failed on a row. A first sync will say how, if that row is still there.
+const REFETCH: &[u8] = br#"{"headers":{"control":"must-refetch""#;
+
+/// One client's changes since it was last told a position.
+#[derive(Default)]
+pub struct Differences {
+    changes: usize,
+    fold: Option<Box<Fold>>,
+}
+
+impl Differences {
+    pub fn has_changes(&self) -> bool {
+        self.changes > 0
+    }
+
+    /// Returns the messages that are to be sent at once. A row that changes its group has two, and one that is folded none.
+    pub fn add<'e>(
+        &mut self,
+        plan: (&Plan, &Aggregate),
+        event: &'e Event,
+    ) -> impl Iterator<Item = &'e [u8]> + use<'e> {
+        Cells::of(self.messages(plan, event)).flatten()
+    }
+
+    /// Each is a cell.
+    fn messages<'e>(&mut self, (plan, aggregate): (&Plan, &Aggregate), event: &'e Event) -> &'e [u8] {
+        self.changes += 1;
+        let new_fold = || Fold::new(Grouping::MAX_SPARE);
+        if self.changes > UNFOLDED_CHANGES {
+            let fold = self.fold.get_or_insert_with(|| new_fold().into());
+            if add_change(fold, aggregate, event) {
+                return &[];
+            }
+        }
+        event.encoded(ELECTRIC).get_or_init(|| {
+            let mut fold = new_fold();
+            let mut messages =
+                Vec::from_iter((!add_change(&mut fold, aggregate, event)).then(|| REFETCH.into()));
+            for difference in fold.differences() {
+                write(messages.push_mut(Vec::with_capacity(256)), (plan, aggregate), &difference);
+            }
+            Row::new(messages.iter().map(|it| Some(&it[..]))).encoded().into()
+        })
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.fold.as_ref().is_some_and(|fold| fold.bytes() >= FOLD_BYTES)
+    }
+
+    /// What has been folded. `is_last` says that the client is about to be told a position.
+    pub fn take(&mut self, is_last: bool) -> impl Iterator<Item = Difference> + use<> {
+        if is_last {
+            self.changes = 0;
+        }
+        self.fold.take().into_iter().flat_map(|fold| fold.differences())
+    }
+}
+
+/// Returns false if an expression fails on one of its rows.
+fn add_change(fold: &mut Fold, aggregate: &Aggregate, event: &Event) -> bool {
+    let inputs = event.encoded(INPUTS).get_or_init(|| {
+        let old = event.candidate.before.as_ref().filter(|_| event.operation != Operation::Insert);
+        let new = event.candidate.after.as_ref().filter(|_| event.operation != Operation::Delete);
+        match [old, new].map(|row| row.map(|row| aggregate.inputs(row)).transpose()) {
+            [Ok(old), Ok(new)] => {
+                Key::new([&old, &new].map(|it| it.as_ref().map(|it| it.0.encoded()))).encoded().into()
+            }
+            _ => Box::default(),
+        }
+    });
+    for (inputs, weight) in Cells::of(inputs).zip([-1, 1]) {
+        inputs.into_iter().for_each(|inputs| fold.add(aggregate, inputs, weight));
+    }
+    !inputs.is_empty()
+}
+
+/// Writes a row of a first sync.
+pub fn write_row(out: &mut Vec<u8>, plan: (&Plan, &Aggregate), row: &Row) {
+    match Difference::from_row(row) {
+        Some(difference) => write(out, plan, &difference),
+        None => out.extend_from_slice(REFETCH),
+    }
+}
+
+pub fn write(out: &mut Vec<u8>, (plan, aggregate): (&Plan, &Aggregate), difference: &Difference) {
+    let Difference { group, rows, parts } = difference;
+    // The plan is older than one of the group's labels.
+    let Ok(sort_key) = aggregate.sort_key(group) else { return out.extend_from_slice(REFETCH) };
+    let (by, measures) = aggregate.columns.split_at(aggregate.columns.len() - parts.len());
+    let write_cell = |out: &mut Vec<u8>, cell| match cell {
+        Some(text) => write_string(out, text),
+        None => out.extend_from_slice(b"null"),
+    };
+    let mut key = Vec::new();
+    write_list(&mut key, b"[]", group.cells(), write_cell);
+    out.extend_from_slice(br#"{"key":"#);
+    write_string(out, &key);
+    out.extend_from_slice(br#","value":"#);
+    write_object(out, by.iter().map(|it| &it.name).zip(group.cells()), write_cell);
+    _ = write!(out, r#","rows":{rows},"add":"#);
+    let changed = measures.iter().zip(parts).filter_map(|(it, part)| Some((&it.name, part.as_ref()?)));
+    write_object(out, changed, write_part);
+    out.extend_from_slice(br#","headers":{"operation":"add","sort_key":"#);
+    write_string(out, sort_key_text(plan, &sort_key).as_bytes());
+}
+
+fn write_part(out: &mut Vec<u8>, part: &Part) {
+    match part {
+        Part::Count(count) => _ = write!(out, "{count}"),
+        Part::Sum { sum, counts } => {
+            _ = write!(out, r#"{{"sum":"{sum}","counts":"#);
+            write_object(out, counts.iter().map(|(name, it)| (name, it)), |out, it| _ = write!(out, "{it}"));
+            out.push(b'}');
+        }
+        Part::Extremes { count, values, end } => {
+            _ = write!(out, r#"{{"count":{count},"values":"#);
+            write_list(out, b"[]", values, |out, (key, text, count)| {
+                _ = write!(out, r#"["{}","#, ORDERED_BASE64.encode(key));
+                write_string(out, text);
+                _ = write!(out, ",{count}]");
+            });
+            end.iter().for_each(|end| _ = write!(out, r#","end":"{}""#, ORDERED_BASE64.encode(end)));
+            out.push(b'}');
+        }
+    }
+}
+
+fn write_object<'n, T>(
+    out: &mut Vec<u8>,
+    fields: impl Iterator<Item = (&'n String, T)>,
+    write_value: impl Fn(&mut Vec<u8>, T),
+) {
+    write_list(out, b"{}", fields, |out, (name, value)| {
+        write_string(out, name.as_bytes());
+        out.push(b':');
+        write_value(out, value);
+    });
+}
+
+fn write_list<T>(
+    out: &mut Vec<u8>,
+    [open, close]: &[u8; 2],
+    items: impl IntoIterator<Item = T>,
+    write_item: impl Fn(&mut Vec<u8>, T),
+) {
+    out.push(*open);
+    for (place, item) in items.into_iter().enumerate() {
+        out.extend((place > 0).then_some(b','));
+        write_item(out, item);
+    }
+    out.push(*close);
+}

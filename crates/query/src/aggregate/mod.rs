@@ -1,0 +1,202 @@
+//! `count`, `sum`, `avg`, `min` and `max`, with `GROUP BY`.
+//!
+//! No node keeps an aggregate's result. Its stream is that of the plain shape, which a [`Fold`] turns into a [`Difference`]
+//! for each group, and the client adds those up. A first sync is the difference from nothing. So any set of rows or
+//! changes can be folded by itself, wherever a page or a frame happens to end.
+
+mod fold;
+mod formula;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use sv_model::{EvalError, Key, Order, Row, Slot, SortKey, SortType};
+
+pub use self::fold::{Difference, Fold, Part};
+pub(crate) use self::formula::Formula;
+use crate::value::{Allowance, Evaluated, TextOrder};
+use crate::{Plan, QueryError, digest};
+
+/// All of an aggregate's expressions may take this many steps on a row, and more for each byte that they read.
+const STEPS_PER_ROW: usize = 1 << 16;
+const STEPS_PER_BYTE: usize = 64;
+const MAX_INPUT_BYTES: usize = 16 << 10;
+const TOO_LONG: EvalError =
+    EvalError("its grouped and aggregated values take over 16 KiB: shorten them, as with left(text, 100)");
+const NO_SORT_KEYS: EvalError =
+    EvalError("min and max need a collation with exact sort keys: add COLLATE \"C\" or sharedview.unicode");
+
+/// An aggregate as the client wrote it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Grouping {
+    /// The text that would follow `GROUP BY`, except that an item may have an `AS`.
+    pub group_by: Option<String>,
+    /// The aggregates, as they would follow `SELECT`.
+    pub select: Option<String>,
+    /// How many values a first sync gives for each `min` and `max`, so that the client has others when the first goes. It
+    /// changes no result, and so is no part of a handle.
+    pub spare: usize,
+}
+
+impl Grouping {
+    pub const USUAL_SPARE: usize = 8;
+    pub const MAX_SPARE: usize = 8192;
+
+    /// Makes the aggregate, if any, that a request's parameters describe.
+    pub fn new(
+        group_by: Option<&str>,
+        select: Option<&str>,
+        spare: Option<&str>,
+    ) -> Result<Option<Box<Grouping>>, QueryError> {
+        if group_by.is_none() && select.is_none() {
+            return Ok(None);
+        }
+        let spare = spare.map_or(Some(Grouping::USUAL_SPARE), |text| text.parse().ok());
+        let Some(spare @ 1..=Grouping::MAX_SPARE) = spare else {
+            let message = format!("it must be a whole number from 1 to {}", Grouping::MAX_SPARE);
+            return Err(QueryError { parameter: "spare_values", message });
+        };
+        let [group_by, select] = [group_by, select].map(|text| text.map(String::from));
+        Ok(Some(Box::new(Grouping { group_by, select, spare })))
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.group_by.iter().chain(&self.select).map(String::len).sum()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AggregateFunction {
+    Count,
+    Sum,
+    Avg,
+    Min,
+    Max,
+}
+
+impl AggregateFunction {
+    pub(crate) const ALL: [Self; 5] = [Self::Count, Self::Sum, Self::Avg, Self::Min, Self::Max];
+
+    pub fn name(self) -> &'static str {
+        ["count", "sum", "avg", "min", "max"][self as usize]
+    }
+}
+
+/// What a plan makes of its rows, if it does not send them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Aggregate {
+    /// Those that it groups by, and then one for each measure.
+    pub columns: Vec<ResultColumn>,
+    /// [`Grouping::spare`].
+    pub spare: usize,
+    pub(crate) by: Vec<Formula>,
+    /// The order of groups. Its slots are places in `by`.
+    pub(crate) order: Order,
+    pub(crate) measures: Vec<Measure>,
+    /// The table's columns that it reads, in ascending order.
+    pub(crate) reads: Vec<Slot>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ResultColumn {
+    pub name: String,
+    /// The `typname` of the type that Postgres gives it.
+    pub ty: String,
+    pub is_enum: bool,
+    /// It is `None` for a column that is grouped by.
+    pub function: Option<AggregateFunction>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Measure {
+    pub function: AggregateFunction,
+    /// It must be true of a row for that to count.
+    pub filter: Formula,
+    /// `count` has none.
+    pub argument: Option<Formula>,
+    /// For `min` and `max`, the order of a row of one value, in which the result comes first.
+    pub order: Option<Order>,
+}
+
+impl Aggregate {
+    /// All that a [`Fold`] needs of a row: its group, and then each measure's value, with the sort key of one that is ordered.
+    /// It also returns the steps that this took.
+    pub fn inputs(&self, row: &Row) -> Evaluated<(Key, usize)> {
+        // Only its own columns count, or running out of steps would tell how long a hidden one is.
+        let bytes: usize = self.reads.iter().filter_map(|slot| row.cell(*slot)).map(<[u8]>::len).sum();
+        let steps = STEPS_PER_ROW + STEPS_PER_BYTE * bytes;
+        let allowance = &Allowance::new(steps);
+        let mut cells = SmallVec::<[_; 8]>::new();
+        for formula in &self.by {
+            cells.push(formula.text(row, allowance)?);
+        }
+        let group = Key::new(cells.iter().map(Option::as_deref));
+        cells.clear();
+        for Measure { filter, argument, order, .. } in &self.measures {
+            let value = match argument {
+                _ if !filter.is_true(row, allowance)? => None,
+                Some(argument) => argument.text(row, allowance)?,
+                None => Some(Default::default()),
+            };
+            let sort_key = order.as_ref().zip(value.as_deref()).map(|(order, value)| {
+                let key = (value.len() <= MAX_INPUT_BYTES).then(|| order.key(&Row::new([Some(value)])));
+                key.ok_or(TOO_LONG)??.to_bytes().ok_or(NO_SORT_KEYS)
+            });
+            cells.push(value);
+            cells.extend(sort_key.transpose()?.map(|key| Some(key.into())));
+        }
+        let inputs = Key::new([Some(group.encoded())].into_iter().chain(cells.iter().map(Option::as_deref)));
+        if inputs.encoded().len() > MAX_INPUT_BYTES {
+            Err(TOO_LONG)
+        } else {
+            Ok((inputs, steps - allowance.left()))
+        }
+    }
+
+    /// Bytes by which a client can put the groups in order.
+    pub fn sort_key(&self, group: &Key) -> Evaluated<Vec<u8>> {
+        self.order.key(&Row::new(group.cells()))?.to_bytes().ok_or(NO_SORT_KEYS)
+    }
+
+    /// The orders of text that came from another node, and must be opened before they can be used.
+    pub fn unopened(&mut self) -> Vec<&mut TextOrder> {
+        let (formulas, orders) = self.parts();
+        let in_formulas = formulas.into_iter().flat_map(Formula::text_orders).filter(|it| !it.is_open());
+        in_formulas.chain(orders.into_iter().flat_map(Order::unopened)).collect()
+    }
+
+    pub(crate) fn parts(&mut self) -> (Vec<&mut Formula>, Vec<&mut Order>) {
+        let (mut formulas, mut orders) = (Vec::from_iter(&mut self.by), vec![&mut self.order]);
+        for Measure { filter, argument, order, .. } in &mut self.measures {
+            formulas.extend(argument.iter_mut().chain([filter]));
+            orders.extend(order);
+        }
+        (formulas, orders)
+    }
+
+    /// The aggregate as it goes into a handle, which must stay the same when an enum gains a label.
+    fn as_in_handle(&self) -> Aggregate {
+        let mut aggregate = Aggregate { spare: 0, ..self.clone() };
+        let (formulas, orders) = aggregate.parts();
+        formulas.into_iter().for_each(|formula| formula.expr = formula.expr.unlabelled());
+        for column in orders.into_iter().flat_map(|order| &mut order.columns) {
+            if let SortType::Enum(labels) = &mut column.ty {
+                labels.clear();
+            }
+        }
+        aggregate
+    }
+}
+
+impl Plan {
+    /// Its `columns` must include those that the aggregate reads, since an update that changes none of them has no event.
+    pub(crate) fn aggregated(mut self, aggregate: Option<Aggregate>) -> Plan {
+        let Some(aggregate) = aggregate else { return self };
+        let in_handle = aggregate.as_in_handle();
+        self.version = digest(&(self.version, &in_handle));
+        self.unlabelled_digest = digest(&(self.unlabelled_digest, &in_handle));
+        self.format = digest(&(self.format, Aggregate { spare: 0, ..aggregate.clone() }, SortKey::VERSION));
+        self.digest = digest(&(self.digest, &aggregate));
+        self.aggregate = Some(Box::new(aggregate));
+        self
+    }
+}
