@@ -215,6 +215,14 @@ impl ClusterNode {
             (NodeRequest::DeleteShape(table, query), _, Ok(ingest)) => {
                 position(ingest.delete_shape(table, query).await)
             }
+            (NodeRequest::ChangeShapes(version), _, Ok(ingest)) => {
+                position(ingest.change_shapes(version).await)
+            }
+            (NodeRequest::Describe(table), _, Ok(ingest)) => ingest
+                .describe(table)
+                .await
+                .map(Box::new)
+                .map_or_else(NodeReply::IngestFailed, NodeReply::Table),
             (NodeRequest::Collation(history, id), _, Ok(ingest)) => {
                 ingest.collation(history, id).await.map_or_else(NodeReply::IngestFailed, NodeReply::Collation)
             }

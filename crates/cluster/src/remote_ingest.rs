@@ -89,6 +89,17 @@ impl Ingest for Cluster {
         ask_position(self, NodeRequest::DeleteShape(table, query)).await
     }
 
+    async fn change_shapes(&self, version: sv_model::ShapesVersion) -> Result<Position, IngestError> {
+        ask_position(self, NodeRequest::ChangeShapes(version)).await
+    }
+
+    async fn describe(&self, table: TableName) -> Result<sv_model::Table, IngestError> {
+        match wait_and_ask(self, NodeRequest::Describe(table)).await? {
+            NodeReply::Table(table) => Ok(*table),
+            _ => Err(misfit().into()),
+        }
+    }
+
     async fn collation(
         &self,
         history: SourceHistory,

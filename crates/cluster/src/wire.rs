@@ -43,6 +43,8 @@ pub enum NodeRequest {
     Arrange(Vec<Arrangement>),
     UseColumns(Vec<ColumnId>),
     DeleteShape(TableId, Option<u64>),
+    ChangeShapes(sv_model::ShapesVersion),
+    Describe(TableName),
     Collation(SourceHistory, CollationId),
     Head,
     ConfirmedHead,
@@ -94,7 +96,9 @@ impl NodeRequest {
             NodeRequest::Fill(fill) => fill.priority,
             NodeRequest::Relay { priority, .. } => *priority,
             NodeRequest::FollowRelay => Priority::Move,
-            NodeRequest::CommitTimes(_) => Priority::Resume,
+            NodeRequest::CommitTimes(_) | NodeRequest::ChangeShapes(_) | NodeRequest::Describe(_) => {
+                Priority::Resume
+            }
             NodeRequest::Directory(_) | NodeRequest::ScanKeys(_) => Priority::Background,
             NodeRequest::Copy { priority: Priority::Background, .. } => Priority::Background,
             // Clients are waiting, and a peer that is slow to say what it has is passed over.
@@ -121,6 +125,7 @@ pub enum NodeReply {
     StoreFailed(StoreError),
     Copy(Bytes),
     Position(Position),
+    Table(Box<sv_model::Table>),
     Collation(CollationReport),
     Snapshot(SourceSnapshot),
     Fill(FillPart),

@@ -137,6 +137,21 @@ impl Ingest for Ingester {
         leadership.delete_shape(table, query).await
     }
 
+    async fn change_shapes(&self, version: sv_model::ShapesVersion) -> Result<Position, IngestError> {
+        let leadership = self.leadership().await?;
+        if leadership.catalog().lacks_shapes(&version) {
+            let event = sv_ports::CatalogEvent::ShapesChanged(version.clone());
+            leadership.while_leading(leadership.session.emit(Some(event))).await?;
+        }
+        leadership.until(|published| !published.catalog.lacks_shapes(&version)).await
+    }
+
+    async fn describe(&self, table: TableName) -> Result<sv_model::Table, IngestError> {
+        self.policy.check_name(&table)?;
+        let leadership = self.leadership().await?;
+        leadership.while_leading(leadership.session.describe(table)).await
+    }
+
     async fn collation(
         &self,
         history: SourceHistory,

@@ -8,7 +8,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Collation, Key, KeySpec, Lineage, NameChanges, Position, Revision, Row, Slot, UnknownFields};
+use crate::{
+    Collation, Key, KeySpec, Lineage, NameChanges, Position, Revision, Row, ShapesVersion, Slot,
+    UnknownFields,
+};
 
 /// The catalog as of one position.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -23,6 +26,9 @@ pub struct Catalog {
     /// this. It is `None` until the first table joins, or until that build's leader has been replaced.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub signed_from: Option<Position>,
+    /// The files of named shapes that have replaced others, the latest change first.
+    #[serde(rename = "!named_shapes", default, skip_serializing_if = "Vec::is_empty")]
+    pub named_shapes: Vec<Arc<ShapesVersion>>,
     #[serde(flatten)]
     pub unknown: UnknownFields,
 }

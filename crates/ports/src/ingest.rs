@@ -5,8 +5,8 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use sv_model::collation::{CollationId, CollationReport};
 use sv_model::{
-    Arrangement, ColumnId, Key, KeyScan, Position, Priority, Row, ScannedKeys, SourceHistory, TableId,
-    TableName, Xid,
+    Arrangement, ColumnId, Key, KeyScan, Position, Priority, Row, ScannedKeys, ShapesVersion, SourceHistory,
+    Table, TableId, TableName, Xid,
 };
 
 use crate::{Health, Outage};
@@ -26,6 +26,10 @@ pub enum IngestError {
 impl IngestError {
     pub(crate) fn no_snapshots() -> IngestError {
         IngestError::Invalid("this source has no snapshots".into())
+    }
+
+    pub(crate) fn no_descriptions() -> IngestError {
+        Outage::Source("it describes only the tables that have joined".into()).into()
     }
 
     pub(crate) fn no_collations() -> IngestError {
@@ -86,6 +90,16 @@ pub trait Ingest: Send + Sync + 'static {
 
     /// Makes one shape's clients refetch, or with `None` those of every shape on the table.
     async fn delete_shape(&self, table: TableId, query: Option<u64>) -> Result<Position, IngestError>;
+
+    /// Puts a version of the named shapes in the catalog, unless that has a later one.
+    async fn change_shapes(&self, _: ShapesVersion) -> Result<Position, IngestError> {
+        Err(IngestError::Invalid("this source keeps no named shapes".into()))
+    }
+
+    /// The table as it would be if it joined now. It gives `Invalid` if the table could not join.
+    async fn describe(&self, _: TableName) -> Result<Table, IngestError> {
+        Err(IngestError::no_descriptions())
+    }
 
     /// How the source sorts text in a collation. Only its present history can be asked about.
     async fn collation(

@@ -36,6 +36,7 @@ pub enum CatalogEvent {
     Restored(Vec<ColumnId>),
     /// Sets [`sv_model::Catalog::signed_from`] in a catalog that an earlier build began.
     SigningBegan,
+    ShapesChanged(sv_model::ShapesVersion),
 }
 
 /// What a migration changed without streaming it.
@@ -219,6 +220,11 @@ pub trait SourceSession: Send + Sync + 'static {
 
     /// Commits the catalog event to the source's log. With `None` it commits an empty transaction, as an anchor.
     async fn emit(&self, catalog_event: Option<CatalogEvent>) -> Result<(), IngestError>;
+
+    /// [`Ingest::describe`](crate::Ingest::describe).
+    async fn describe(&self, _: TableName) -> Result<Table, IngestError> {
+        Err(IngestError::no_descriptions())
+    }
 
     /// The table's columns with their present indexes and statistics. A source that keeps none returns no columns.
     async fn statistics(&self, _table: TableId) -> Result<Vec<Column>, IngestError> {

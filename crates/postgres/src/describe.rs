@@ -19,6 +19,15 @@ const DESCRIBE: &str = "SELECT coalesce((
     WHERE nspname = $1::text AND relname = $2::text
   ), json_build_object('Err', format('the table %I.%I does not exist', $1::text, $2::text)))";
 
+/// The table, or why it cannot be synced. The engine's functions are in the schema `functions`.
+pub async fn table(
+    connection: &mut Connection,
+    functions: &str,
+    TableName { schema, name }: &TableName,
+) -> Result<Result<Table, String>, Error> {
+    connection.json(&DESCRIBE.replace("pg_temp", functions), &[schema, name]).await
+}
+
 /// A session that leaves the database unchanged. It has temporary copies of the engine's functions, in a transaction
 /// that it never commits.
 pub struct Describer(Connection);
@@ -38,9 +47,8 @@ impl Describer {
         Ok(Describer(connection))
     }
 
-    pub async fn table(&mut self, TableName { schema, name }: &TableName) -> Result<Table, IngestError> {
-        let table: Result<Table, String> = self.0.json(DESCRIBE, &[schema, name]).await?;
-        table.map_err(IngestError::Invalid)
+    pub async fn table(&mut self, name: &TableName) -> Result<Table, IngestError> {
+        table(&mut self.0, "pg_temp", name).await?.map_err(IngestError::Invalid)
     }
 
     /// Runs a statement whose one value is JSON. If Postgres refuses it, the session can still be used.

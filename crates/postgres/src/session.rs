@@ -360,6 +360,15 @@ impl SourceSession for Session {
         Ok(self.0.call(Priority::Move, "SELECT NULL FROM @name@.emit($1)", &[&message]).await?)
     }
 
+    async fn describe(&self, table: TableName) -> Result<Table, IngestError> {
+        let functions = self.0.target.sql("@name@");
+        let read = async {
+            crate::describe::table(&mut *self.0.pool.lease(Priority::FirstSync).await?, &functions, &table)
+                .await
+        };
+        self.0.during(answered(read)).await?.map_err(IngestError::Invalid)
+    }
+
     async fn statistics(&self, table: TableId) -> Result<Vec<Column>, IngestError> {
         // The pool's short lock timeout stays in force, so a table that is locked is left for next time.
         let sql = self.0.target.sql("SELECT coalesce(@name@.describe($1) -> 'columns', '[]')");

@@ -1,0 +1,112 @@
+//! Changes to the operator's file of named shapes, which are in the catalog so that they apply at one position.
+//!
+//! The nodes of a cluster may have different files on purpose, as for customers and for staff. So the catalog does not
+//! say which shapes there are. It says which files have been replaced, and by what.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Catalog;
+
+/// How many earlier files a version remembers, besides those that its shapes are from.
+const MAX_EARLIER_FILES: usize = 1024;
+/// How many unrelated files can have changed. Beyond it, the one that changed longest ago is forgotten.
+const MAX_VERSIONS: usize = 16;
+
+/// A hash of a file's text.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileId(u64);
+
+impl FileId {
+    pub fn of(text: &str) -> FileId {
+        FileId(u64::from_le_bytes(*blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("32 bytes")))
+    }
+}
+
+/// A named shape as one file defines it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ShapeName {
+    pub name: String,
+    pub file: FileId,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShapesVersion {
+    /// Of two versions that have a file in common, the one with the greater number is in force. It is zero for a file
+    /// that has replaced none.
+    pub number: u64,
+    pub text: String,
+    /// This file, and then those that it replaces, the latest first.
+    pub files: Vec<FileId>,
+    /// For each shape, the file since which it has not changed.
+    pub defined_in: BTreeMap<String, FileId>,
+}
+
+impl ShapesVersion {
+    pub fn is_related_to(&self, other: &ShapesVersion) -> bool {
+        self.files.iter().any(|file| other.files.contains(file))
+    }
+
+    pub fn note_replaced(&mut self, earlier: &ShapesVersion) {
+        for file in &earlier.files {
+            let is_needed =
+                self.files.len() <= MAX_EARLIER_FILES || self.defined_in.values().any(|it| it == file);
+            if is_needed && !self.files.contains(file) {
+                self.files.push(*file);
+            }
+        }
+    }
+}
+
+impl Catalog {
+    /// The version that is in force for the nodes that have this file, if it is part of any change.
+    pub fn shapes_for(&self, file: FileId) -> Option<&Arc<ShapesVersion>> {
+        self.named_shapes.iter().find(|version| version.files.contains(&file))
+    }
+
+    /// Whether the shape has been changed or removed since that file.
+    pub fn has_withdrawn(&self, ShapeName { name, file }: &ShapeName) -> bool {
+        self.shapes_for(*file).is_some_and(|version| version.defined_in.get(name) != Some(file))
+    }
+
+    /// Whether the catalog has neither this version nor a later one.
+    pub fn lacks_shapes(&self, new: &ShapesVersion) -> bool {
+        self.named_shapes.iter().all(|old| old.number < new.number || !old.is_related_to(new))
+    }
+
+    pub fn change_shapes(&mut self, mut new: ShapesVersion) {
+        if self.lacks_shapes(&new) {
+            for old in Vec::from_iter(self.named_shapes.extract_if(.., |old| old.is_related_to(&new))) {
+                new.note_replaced(&old);
+            }
+            self.named_shapes.insert(0, Arc::new(new));
+            self.named_shapes.truncate(MAX_VERSIONS);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_change_reaches_the_files_that_it_replaces_and_a_late_one_undoes_nothing() {
+        let version = |number, files: &[&str]| ShapesVersion {
+            number,
+            text: files[0].into(),
+            files: files.iter().map(|it| FileId::of(it)).collect(),
+            defined_in: [("tasks".into(), FileId::of(files[0]))].into(),
+        };
+        let mut catalog = Catalog::default();
+        for (number, files) in
+            [(1, ["b", "a"]), (3, ["c", "a"]), (2, ["b", "a"]), (3, ["d", "c"]), (1, ["y", "x"])]
+        {
+            catalog.change_shapes(version(number, &files));
+        }
+        let is_withdrawn =
+            |file| catalog.has_withdrawn(&ShapeName { name: "tasks".into(), file: FileId::of(file) });
+        assert_eq!(["a", "b", "c", "x", "y", "z"].map(is_withdrawn), [true, true, false, true, false, false]);
+    }
+}
