@@ -302,7 +302,8 @@ impl Query {
         };
         let tables = self.0.tables.iter().enumerate().map(find).collect::<Result<Vec<_>, _>>()?;
         self.0.permission.check(&self.0.filter, &tables)?;
-        let mut columns = self.returned(&tables[0]).map_err(QueryError::about("columns"))?;
+        let allowed = self.returned(&tables[0]).map_err(QueryError::about("columns"))?;
+        let mut columns = allowed.clone();
 
         let mut dependencies = Dependencies::new(&tables);
         let aggregate = self.bind_aggregate(&tables[0], &mut columns, collations, &mut dependencies)?;
@@ -312,7 +313,7 @@ impl Query {
         self.0.columns.iter().flatten().for_each(|name| outer.note_column_name(name));
         let visible = match &self.0.narrowing {
             Some(it) => {
-                Arc::new(narrowing::visible_part(&tables[0], &columns, it.queryable_columns.as_deref())?)
+                Arc::new(narrowing::visible_part(&tables[0], &allowed, it.queryable_columns.as_deref())?)
             }
             None => tables[0].clone(),
         };
