@@ -2,13 +2,12 @@
 // are killed. Every state that a tab renders is judged, and so is the store, which another tab keeps reading.
 
 import assert from "node:assert/strict"
-import { once } from "node:events"
-import { type AddressInfo, connect, createServer, type Socket } from "node:net"
 import { after, test } from "node:test"
 import { setTimeout as sleep } from "node:timers/promises"
 import { chromium } from "playwright-core"
 import { seeded } from "../helpers.js"
 import { isPage } from "./frames.js"
+import { Network } from "./network.js"
 import { serve } from "./site.js"
 import { Oracle, setting, source, token, until } from "./support.js"
 import type { Seen, TabsPage } from "./tabs-page.js"
@@ -41,25 +40,8 @@ function write() {
   return oracle.commit(card() + card() + (random(4) ? `DELETE FROM cards WHERE id = ${random(70)}` : move))
 }
 
-/** The device's network. */
-const network = { isUp: true, sockets: new Set<Socket>() }
-const relay = createServer((near) => {
-  if (!network.isUp) return void near.destroy()
-  const far = connect(Number(new URL(setting.url).port), "127.0.0.1")
-  network.sockets.add(near.unref())
-  near.pipe(far.unref()).pipe(near)
-  near.on("error", () => {}).on("close", () => network.sockets.delete(near) && far.destroy())
-  far.on("error", () => {}).on("close", () => near.destroy())
-})
-await once(relay.listen(0, "127.0.0.1").unref(), "listening")
-const url = `http://127.0.0.1:${(relay.address() as AddressInfo).port}`
-
-async function offline(work: () => Promise<unknown>) {
-  network.isUp = false
-  for (const socket of network.sockets) socket.destroy()
-  await work().finally(() => Object.assign(network, { isUp: true }))
-}
-
+const network = new Network()
+const url = await network.to(setting.url)
 const site = await serve("tabs-page.ts")
 const browser = await chromium.launch({ executablePath: setting.browser })
 after(() => browser.close())
@@ -136,7 +118,7 @@ async function reopenOffline() {
     .page.evaluate(() => app.client.saved())
   await close(...tabs)
   await write()
-  await offline(async () => {
+  await network.offline(async () => {
     const { page } = await open("ada")
     await until("the saved rows are shown", async () => (await page.locator(".behind").count()) === NAMES.length)
   })
@@ -168,7 +150,7 @@ test("tabs go on through every fault, and download nothing twice", async () => {
     crash,
     freeze,
     (leader, writing) => freeze(tabsOf("ada").find((tab) => tab !== leader)!, writing),
-    (leader) => offline(() => replace(leader)),
+    (leader) => network.offline(() => replace(leader)),
     () => process.kill(victims.pop()!.pid, "SIGKILL"),
   ]
   let isReading = true

@@ -1,0 +1,160 @@
+// Postgres is the judge of guesses: what a query shows before a write is sent must be what it has once that is confirmed.
+
+import assert from "node:assert/strict"
+import { after, test } from "node:test"
+import WebSocket from "ws"
+import { createClient, type Row, type TableQuery } from "../../src/index.js"
+import { applyWrite, type Handler, Refusal, type SentWrite } from "../../src/server.js"
+import { createWrites } from "../../src/writes.js"
+import { seeded } from "../helpers.js"
+import { sendTo, WRITERS } from "./api.js"
+import { setting, source, token } from "./support.js"
+
+await source.query(`${WRITERS};
+  CREATE TYPE mood AS ENUM ('glad', 'cross');
+  CREATE TABLE things (
+    id text, part int8, n int, name text, "Is it" bool, at timestamptz, mood mood, tags text[], data jsonb, cost numeric,
+    PRIMARY KEY (part, id));
+  CREATE TABLE boards (id int PRIMARY KEY, owner text);
+  CREATE TABLE cards (id int PRIMARY KEY, board int REFERENCES boards DEFERRABLE INITIALLY DEFERRED, title text);
+  INSERT INTO boards VALUES (1, 'ada'), (2, 'ada')`)
+
+const handlers: Record<string, Handler> = {
+  async insert(database, { table, row }) {
+    await database.query(`INSERT INTO ${table} SELECT * FROM jsonb_populate_record(NULL::${table}, $1)`, [row])
+  },
+  async update(database, { table, row }) {
+    const { rows } = await database.query(`DELETE FROM ${table} t WHERE id = $1 RETURNING t`, [row.id])
+    await database.query(`INSERT INTO ${table} SELECT * FROM jsonb_populate_record($2::${table}, $1)`, [
+      row,
+      rows[0]!.t,
+    ])
+  },
+  delete: (database, { table, row }) => database.query(`DELETE FROM ${table} WHERE id = $1`, [row.id]),
+}
+
+type Change = { table: string; row: Row }
+const errors: unknown[] = []
+const { url, secret } = setting
+const client = createClient({ url, secret, token: token("ada"), WebSocket, onError: (error) => errors.push(error) })
+const writes = createWrites(client, {
+  send: sendTo(handlers),
+  guesses: {
+    insert(tables, { table, row }: Change) {
+      tables.insert(table, row)
+      if (table === "cards") tables.insert("board", row, { board: row.board as number })
+    },
+    update: (tables, { table, row }: Change) => tables.update(table, row),
+    delete: (tables, { table, row }: Change) => tables.delete(table, row),
+  },
+})
+after(() => client.close())
+
+const PART = 2n ** 60n + 1n
+const CHOICES = {
+  n: [-1, 2, 10, 33],
+  name: ["a", "B", "it's", "é", ""],
+  "Is it": [true, false],
+  at: [new Date(0), new Date(1_800_000_000_120), new Date(1_800_000_000_123)],
+  mood: ["glad", "cross"],
+  tags: [[], ["a"], ["b", "c d"], ["b", null]],
+  data: ["text", { a: [1] }],
+  cost: ["9.5", "10", "10.00"],
+}
+const NARROWINGS: Omit<TableQuery, "table">[] = [
+  {},
+  { columns: ["id", "part", "name"] },
+  { where: "n > $1", values: [2] },
+  { where: `NOT (n <= -1 OR "Is it") AND name <> 'it''s'` },
+  { where: `(N IS NULL) OR (mood = $1::mood AND at IS NOT NULL) OR "Is it" = false`, values: ["glad"] },
+  { where: "n NOT IN (2, $1) OR name IN ('a', NULL)", values: [10] },
+  { where: "name = ANY($1::text[]) OR NOT 'a' = ANY(tags)", values: [["é", ""]] },
+  { where: "at >= $1 AND 10 = cost", values: [new Date(1_800_000_000_120)] },
+  { orderBy: 'n DESC, id COLLATE "C"', limit: 100 },
+  { orderBy: '"Is it" NULLS FIRST, name COLLATE "C" DESC NULLS LAST, id COLLATE "C"', limit: 100 },
+  { where: "mood != 'cross'", orderBy: 'at, cost DESC, id COLLATE "C"', limit: 3 },
+]
+
+test("random writes are guessed as Postgres then has them, through filters and orders", async () => {
+  const random = seeded(Number(process.env.SEED ?? 1))
+  const queries = NARROWINGS.map((narrowing) => client.query({ table: "things", ...narrowing }))
+  await Promise.all(queries.map(({ ready }) => ready))
+  const look = () =>
+    queries.map(({ rows, keys }, index) => {
+      const pairs = rows.map((row, at) => ({ key: keys[at]!, row }))
+      return NARROWINGS[index]!.orderBy ? pairs : pairs.sort((a, b) => (a.key < b.key ? -1 : 1))
+    })
+  function write() {
+    const key = { id: `a/"${random(8)}`, part: PART }
+    const kind = !queries[0]!.rows.some(({ id }) => id === key.id) ? "insert" : random(5) ? "update" : "delete"
+    const cells = Object.entries(CHOICES).filter(() => kind === "insert" || random(3) === 0)
+    const values = cells.map(([name, choices]) => [name, choices[random(choices.length + 1)] ?? null])
+    return writes.run(kind, { table: "things", row: { ...key, ...Object.fromEntries(values) } }).confirmed
+  }
+  for (let round = 0; round < 80; round++) {
+    const confirmed = Array.from({ length: 1 + random(3) }, write)
+    const guessed = look()
+    await Promise.all(confirmed)
+    for (const [index, real] of look().entries()) {
+      // Only the engine knows which rows take the place of those that leave a full window.
+      const known = NARROWINGS[index]!.limit === 3 ? Math.max(guessed[index]!.length, 3 - confirmed.length) : Infinity
+      assert.deepEqual([NARROWINGS[index], guessed[index]], [NARROWINGS[index], real.slice(0, known)])
+    }
+  }
+  assert.deepEqual(errors, [])
+})
+
+test("a row enters only the queries that the client knows it to belong in", async () => {
+  const queries = [
+    client.query("cards"),
+    client.query("board", { params: { board: 1 }, raw: true }),
+    client.query("board", { params: { board: 2 } }),
+    client.query("cards", { where: "lower(title) = 'new'" }),
+    client.query("titles"),
+  ]
+  await Promise.all(queries.map(({ ready }) => ready))
+  const titles = () => queries.map(({ rows }) => rows.map(({ title }) => title).join())
+  const inserted = writes.run("insert", { table: "cards", row: { id: 1, board: 1, title: "New" } })
+  assert.deepEqual([titles(), queries[1]!.rows[0]!.id], [["New", "New", "", "", ""], "1"])
+  await inserted.confirmed
+  const updated = writes.run("update", { table: "cards", row: { id: 1, title: "Old" } })
+  assert.deepEqual(titles(), ["Old", "Old", "", "Old", "Old"])
+  await updated.confirmed
+  assert.deepEqual(titles(), ["Old", "Old", "", "", "Old"])
+})
+
+test("the API applies a write once, in order, and records a refusal in its place", async () => {
+  const card = (id: number, board = 2) => ({ table: "cards", row: { id, board } })
+  const all = {
+    ...handlers,
+    refuse: () => Promise.reject(new Refusal("no \0\ud800")),
+    fail: () => Promise.reject(new Error("down")),
+  }
+  const apply = (number: number, more: Partial<SentWrite>, user = "ben") =>
+    applyWrite(source, user, { writer: "w", number, after: number - 1, name: "insert", ...more }, all)
+  await assert.rejects(apply(2, { args: card(12) }), /before write 1/)
+  await Promise.all([11, 21, 31].map((id) => apply(1, { args: card(id) })))
+  await apply(1, { refusal: "too late" })
+  await apply(1, { refusal: "another user's" }, "cy")
+  await apply(2, { args: card(12, 404) })
+  await apply(2, { args: card(12) })
+  await apply(3, { name: "refuse" })
+  for (const name of ["fail", "toString"]) await assert.rejects(apply(4, { name }), /down|no handler/)
+  await assert.rejects(applyWrite(source, "ben", undefined as never, all), /not a write/)
+  const { rows } = await source.query(
+    "SELECT number, refusals, (SELECT count(*) FROM cards WHERE id > 10) FROM writers WHERE user_id = 'ben'",
+  )
+  assert.deepEqual([rows[0].number, rows[0].count], ["3", "1"])
+  assert.match(rows[0].refusals, /^{"2": ".*foreign key.*", "3": "no ��"}$/)
+})
+
+test("a missing query of the writers is reported, and loses no write", async (t) => {
+  const reported = new Promise((onError) => {
+    const other = createClient({ url, token: token("ada"), onError })
+    t.after(() => other.close())
+    const lost = createWrites(other, { send: assert.fail as never, writers: "writres", guesses: { it() {} } })
+    lost.run("it")
+    t.after(() => assert.deepEqual([lost.pending.length, lost.error?.name], [1, "QueryError"]))
+  })
+  assert.match(`${await reported}`, /^QueryError: 40/)
+})
