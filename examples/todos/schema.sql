@@ -9,6 +9,12 @@ CREATE TABLE todos (
 );
 CREATE INDEX ON todos (list_id);
 
+-- How many of each browser's writes have been applied.
+CREATE TABLE writers (
+  user_id text, writer text, PRIMARY KEY (user_id, writer),
+  number int NOT NULL DEFAULT 0, refusals jsonb NOT NULL DEFAULT '{}', written_at timestamptz NOT NULL DEFAULT now()
+);
+
 -- Ada has one list, with a hundred things to do.
 INSERT INTO lists VALUES (gen_random_uuid(), 'Home');
 INSERT INTO members SELECT 'ada', id FROM lists;

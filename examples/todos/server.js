@@ -1,4 +1,5 @@
 import { createServer } from "node:http"
+import { applyWrite, Refusal } from "@sharedview/client/server"
 import express from "express"
 import { SignJWT, jwtVerify } from "jose"
 import pg from "pg"
@@ -14,25 +15,29 @@ app.post("/api/sign-in", async (request, response) => {
   response.json({ user: request.body.user, token: await token.setExpirationTime("1d").sign(key) })
 })
 
-/** Adds a route that runs one statement. $1 is the user, and the named fields of the request follow. */
-function write(name, fields, sql) {
-  app.post(`/api/${name}`, async (request, response) => {
-    const token = request.headers.authorization?.replace("Bearer ", "")
-    const user = await jwtVerify(token, key).then(({ payload }) => payload.sub, () => null)
-    if (!user) return response.sendStatus(401)
-    const values = [user, ...fields.map((field) => request.body[field])]
-    const { rowCount } = await pool.query(sql, values)
-    response.status(rowCount === 0 ? 403 : 200).json({})
-  })
+/** A write that runs one statement. $1 is the user, and the named fields of its arguments follow. */
+const statement = (fields, sql) => async (database, args, user) => {
+  const { rowCount } = await database.query(sql, [user, ...fields.map((field) => args[field])])
+  if (rowCount === 0) throw new Refusal("That is not on one of your lists.")
 }
 
 const MY_LISTS = "SELECT list_id FROM members WHERE user_id = $1"
-write("add-list", ["id", "name"], "WITH list AS (INSERT INTO lists VALUES ($2, $3)) INSERT INTO members VALUES ($1, $2)")
-write("share-list", ["id", "user"], `INSERT INTO members SELECT $3, $2 WHERE $2 IN (${MY_LISTS}) ON CONFLICT (user_id, list_id) DO UPDATE SET user_id = $3`)
-write("leave-list", ["id"], "DELETE FROM members WHERE user_id = $1 AND list_id = $2")
-write("add-todo", ["id", "list_id", "title"], `INSERT INTO todos SELECT $2, $3, $4 WHERE $3 IN (${MY_LISTS})`)
-write("tick-todo", ["id", "done"], `UPDATE todos SET done = $3 WHERE id = $2 AND list_id IN (${MY_LISTS})`)
-write("delete-todo", ["id"], `DELETE FROM todos WHERE id = $2 AND list_id IN (${MY_LISTS})`)
+const handlers = {
+  addList: statement(["id", "name"], "WITH list AS (INSERT INTO lists VALUES ($2, $3)) INSERT INTO members VALUES ($1, $2)"),
+  shareList: statement(["id", "user"], `INSERT INTO members SELECT $3, $2 WHERE $2 IN (${MY_LISTS}) ON CONFLICT (user_id, list_id) DO UPDATE SET user_id = $3`),
+  leaveList: statement(["id"], "DELETE FROM members WHERE user_id = $1 AND list_id = $2"),
+  addTodo: statement(["id", "list_id", "title"], `INSERT INTO todos SELECT $2, $3, $4 WHERE $3 IN (${MY_LISTS})`),
+  tickTodo: statement(["id", "done"], `UPDATE todos SET done = $3 WHERE id = $2 AND list_id IN (${MY_LISTS})`),
+  deleteTodo: statement(["id"], `DELETE FROM todos WHERE id = $2 AND list_id IN (${MY_LISTS})`),
+}
+
+app.post("/api/write", async (request, response) => {
+  const token = request.headers.authorization?.replace("Bearer ", "")
+  const user = await jwtVerify(token, key).then(({ payload }) => payload.sub, () => null)
+  if (!user) return response.sendStatus(401)
+  await applyWrite(pool, user, request.body, handlers)
+  response.sendStatus(204)
+})
 
 // Vite serves the folder `web`, and compiles its JSX.
 const server = createServer(app)

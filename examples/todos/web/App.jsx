@@ -1,10 +1,7 @@
-import { ClientProvider, useQuery } from "@sharedview/client/react"
+import { ClientProvider, useInfiniteQuery, useQuery } from "@sharedview/client/react"
 import { StrictMode } from "react"
 import { createRoot } from "react-dom/client"
-import { client, post, session, setSession } from "./sync.js"
-
-const report = (error) => alert(error.message)
-const write = (name, body) => post(name, body).catch(report)
+import { client, session, setSession, signIn, writes } from "./sync.js"
 
 /** A text field that is submitted with Enter. */
 function Field({ label, onEnter }) {
@@ -16,12 +13,13 @@ function Field({ label, onEnter }) {
 }
 
 function List({ list: { id, name } }) {
+  const add = (title) => writes.run("addTodo", { id: crypto.randomUUID(), list_id: id, title, created_at: new Date() })
   return (
     <li>
       <b>{name}</b>
-      <Field label="Add a todo" onEnter={(title) => write("add-todo", { id: crypto.randomUUID(), list_id: id, title })} />
-      <Field label="Share with" onEnter={(user) => write("share-list", { id, user })} />
-      <button onClick={() => write("leave-list", { id })}>Leave</button>
+      <Field label="Add a todo" onEnter={add} />
+      <Field label="Share with" onEnter={(user) => writes.run("shareList", { id, user })} />
+      <button onClick={() => writes.run("leaveList", { id })}>Leave</button>
     </li>
   )
 }
@@ -29,17 +27,17 @@ function List({ list: { id, name } }) {
 function Todo({ todo: { id, title, done }, list }) {
   return (
     <li>
-      <input type="checkbox" checked={done} onChange={() => write("tick-todo", { id, done: !done })} />
+      <input type="checkbox" checked={done} onChange={() => writes.run("tickTodo", { id, done: !done })} />
       <b>{title}</b>
       <i>{list.name}</i>
-      <button onClick={() => write("delete-todo", { id })}>Delete</button>
+      <button onClick={() => writes.run("deleteTodo", { id })}>Delete</button>
     </li>
   )
 }
 
 function Lists() {
-  const lists = useQuery("my_lists")
-  const todos = useQuery("newest_todos")
+  const lists = useQuery("lists")
+  const todos = useInfiniteQuery("todos", { orderBy: "created_at DESC", limit: 5 })
   const error = lists.error ?? todos.error
   if (error) return <p>{error.message}</p>
   if (lists.status === "loading" || todos.status === "loading") return <p>Loading…</p>
@@ -49,15 +47,16 @@ function Lists() {
     <>
       <h2>Your lists</h2>
       <ul id="lists">{byName.map((list) => <List key={list.id} list={list} />)}</ul>
-      <Field label="Add a list" onEnter={(name) => write("add-list", { id: crypto.randomUUID(), name })} />
-      <h2>The newest five todos</h2>
+      <Field label="Add a list" onEnter={(name) => writes.run("addList", { id: crypto.randomUUID(), name })} />
+      <h2>The newest todos</h2>
       <ul id="todos">{todos.rows.map((todo) => <Todo key={todo.id} todo={todo} list={listOf(todo)} />)}</ul>
+      {todos.hasMore && <button onClick={todos.loadMore}>Show more</button>}
     </>
   )
 }
 
 function App() {
-  if (!session) return <Field label="Sign in as" onEnter={(user) => post("sign-in", { user }).then(setSession, report)} />
+  if (!session) return <Field label="Sign in as" onEnter={signIn} />
   return (
     <ClientProvider client={client}>
       <h1>Hello, {session.user}</h1>

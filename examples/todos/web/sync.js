@@ -1,8 +1,22 @@
 import { createClient } from "@sharedview/client"
 import { indexedDbStore } from "@sharedview/client/indexeddb"
+import { createWrites } from "@sharedview/client/writes"
 
 export const session = JSON.parse(sessionStorage.getItem("session"))
 export const client = createClient({ url: import.meta.env.VITE_SYNC_URL, token: session?.token, store: indexedDbStore() })
+
+export const writes = session && createWrites(client, {
+  url: "/api/write",
+  guesses: {
+    addList: (tables, list) => tables.insert("lists", list),
+    shareList() {},
+    leaveList() {},
+    addTodo: (tables, todo) => tables.get("lists", { id: todo.list_id }) && tables.insert("todos", { ...todo, done: false }),
+    tickTodo: (tables, todo) => tables.update("todos", todo),
+    deleteTodo: (tables, todo) => tables.delete("todos", todo),
+  },
+})
+writes?.onRefusal((refusal) => alert(refusal.message))
 
 export async function setSession(session) {
   await client.close({ erase: true })
@@ -10,13 +24,8 @@ export async function setSession(session) {
   location.reload()
 }
 
-/** Calls a route of server.js. */
-export async function post(name, body) {
-  const response = await fetch(`/api/${name}`, {
-    method: "POST",
-    headers: { Authorization: `Bearer ${session?.token}`, "Content-Type": "application/json" },
-    body: JSON.stringify(body),
-  })
-  if (!response.ok) throw new Error(`${name} failed: ${response.statusText}`)
-  return response.json()
+export async function signIn(user) {
+  const headers = { "Content-Type": "application/json" }
+  const response = await fetch("/api/sign-in", { method: "POST", headers, body: JSON.stringify({ user }) })
+  await setSession(await response.json())
 }

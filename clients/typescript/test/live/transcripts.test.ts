@@ -86,7 +86,7 @@ async function replay(lines: Line[]) {
       if (line.node) due.push(line.node)
       if (line.node || line.shows) continue
       await expectFrames()
-      if (line.cut) socket!.removeAllListeners("message").terminate()
+      if (line.cut || line.connect) socket?.removeAllListeners("message").terminate()
       if (line.sql) await source.query(line.sql)
       if (line.connect) {
         socket = new WebSocket(`${setting.url}/v1/channel`).on("message", (text) => came.push(JSON.parse(`${text}`)))

@@ -152,6 +152,21 @@ async fn react_has_lists_mutations_and_pages_from_a_server() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_guess_is_what_postgres_then_has() -> Result<()> {
+    run("guesses", None).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn writes_are_shown_and_applied_once_while_tabs_and_nodes_die() -> Result<()> {
+    run("writes", Some(install::chromium()?)).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_engine_answers_as_the_transcripts_have_it() -> Result<()> {
+    run("transcripts", None).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn each_adapter_shows_only_what_postgres_had_under_faults() -> Result<()> {
     run("adapters-under-faults", None).await
 }
