@@ -20,8 +20,12 @@ pub struct Config {
     pub cache_bytes: u64,
     /// The memory for the sort keys by which ordered reads choose their rows.
     pub sorted_key_bytes: usize,
-    /// The memory for the rows of groups that were read lately.
+    /// The memory for the compressed rows of small groups.
     pub cached_row_bytes: usize,
+    /// A larger group is only on disk.
+    pub cached_group_bytes: usize,
+    /// How many rows of cached groups are also written to the disk. A crash loses the groups that this does not cover.
+    pub row_writes_per_second: u32,
     /// The memory for directories, which take 4 bytes for each group that has rows.
     pub directory_bytes: usize,
     /// How much of a large transaction, fill or roll-back is worked on in memory at once.
@@ -52,7 +56,9 @@ impl Default for Config {
             max_group_bytes: 2 << 30,
             cache_bytes: 96 << 20,
             sorted_key_bytes: 512 << 20,
-            cached_row_bytes: 512 << 20,
+            cached_row_bytes: 3 << 29,
+            cached_group_bytes: 512 << 10,
+            row_writes_per_second: 4000,
             directory_bytes: 128 << 20,
             chunk_bytes: 1 << 20,
             save_interval: Duration::from_secs(1),

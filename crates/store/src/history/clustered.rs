@@ -95,7 +95,7 @@ impl ClusteredCopies {
                 continue;
             }
             let copy = self.groups.entry(hash).or_insert_with(|| GroupCopy {
-                uncopied_end: postings.newest_first(hash).next().map_or(0, |block| block + 1),
+                uncopied_end: postings.newest_first(hash, 0).next().map_or(0, |block| block + 1),
                 began_at,
                 records: 0,
                 bytes: 0,

@@ -1,10 +1,8 @@
 //! The index of a segment, which says in which blocks a group appears. It identifies a group by 32 bits of its hash,
 //! so an answer may include some blocks of other groups.
 
-use std::collections::HashMap;
 use std::ops::{Range, RangeInclusive};
 
-use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 
 use super::files::{FrameWriter, HEADER_BYTES, SegmentFiles};
@@ -13,15 +11,24 @@ use crate::disk::DiskError;
 const PAGE_WORDS: usize = 512;
 const PAGE_BYTES: u64 = (HEADER_BYTES + PAGE_WORDS * 8) as u64;
 const NONE: u32 = u32::MAX;
+const LINKS_PER_BUCKET: usize = 2;
+const LATELY: usize = 1024;
 
-/// The index of a segment that is still being written. For each hash it has a linked list of blocks, newest first.
+/// The index of a segment that is still being written. It is a hash table in which each bucket is a linked list, newest
+/// first. Adding to it never depends on what a bucket holds, so the processor need not wait for memory.
 #[derive(Default)]
 pub struct Postings {
-    newest: HashMap<u32, u32, FixedState>,
-    /// A block's number, and the index of the previous entry for the same hash.
-    links: Vec<(u32, u32)>,
-    /// The index of the last block's first link.
-    last_block_start: u32,
+    /// The newest link of each bucket. Their number is a power of two.
+    buckets: Vec<u32>,
+    links: Vec<Link>,
+    /// Some of the newest [entries](entry), by the low bits of their hashes. It keeps out nearly all repeats.
+    lately: Vec<u64>,
+}
+
+struct Link {
+    hash: u32,
+    block: u32,
+    before: u32,
 }
 
 impl Postings {
@@ -31,44 +38,53 @@ impl Postings {
 
     /// Blocks must be added in order.
     pub fn add(&mut self, hash: u32, block: u32) {
-        if self.links.last().is_some_and(|(last, _)| *last != block) {
-            self.last_block_start = self.links.len() as u32;
+        if self.links.len() >= LINKS_PER_BUCKET * self.buckets.len() {
+            self.grow();
         }
-        let newest = self.newest.entry(hash).or_insert(NONE);
-        if *newest == NONE || *newest < self.last_block_start {
-            self.links.push((block, *newest));
-            *newest = self.links.len() as u32 - 1;
+        if std::mem::replace(&mut self.lately[hash as usize % LATELY], entry(hash, block))
+            != entry(hash, block)
+        {
+            let bucket = self.bucket(hash);
+            let before = std::mem::replace(&mut self.buckets[bucket], self.links.len() as u32);
+            self.links.push(Link { hash, block, before });
         }
     }
 
-    pub fn newest_first(&self, hash: u32) -> impl Iterator<Item = u32> {
-        let link = |index: u32| self.links.get(index as usize);
-        let newest = self.newest.get(&hash).and_then(|index| link(*index));
-        std::iter::successors(newest, move |(_, before)| link(*before)).map(|(block, _)| *block)
+    fn bucket(&self, hash: u32) -> usize {
+        hash as usize & self.buckets.len().wrapping_sub(1)
     }
 
-    pub fn filter(&self) -> BloomFilter {
-        let mut filter = BloomFilter(vec![0; self.newest.len() / 4 + 1]);
-        for hash in self.newest.keys() {
-            let (word, bits) = filter.place(*hash);
+    #[cold]
+    fn grow(&mut self) {
+        self.lately.resize(LATELY, u64::MAX);
+        self.buckets = vec![NONE; (8 * self.buckets.len()).max(128)];
+        for index in 0..self.links.len() {
+            let bucket = self.bucket(self.links[index].hash);
+            self.links[index].before = std::mem::replace(&mut self.buckets[bucket], index as u32);
+        }
+    }
+
+    /// The blocks from `first` on that have the hash.
+    pub fn newest_first(&self, hash: u32, first: u32) -> impl Iterator<Item = u32> {
+        let (link, mut last) = (|index: u32| self.links.get(index as usize), None);
+        let newest = self.buckets.get(self.bucket(hash)).and_then(|index| link(*index));
+        let links = std::iter::successors(newest, move |it| link(it.before));
+        let own = links.take_while(move |it| it.block >= first).filter(move |it| it.hash == hash);
+        own.map(|it| it.block).filter(move |block| last.replace(*block) != Some(*block))
+    }
+
+    /// Writes an entry of a hash and a block for each posting, and makes a filter of the hashes.
+    pub fn write(&self, writer: &mut FrameWriter) -> Result<(IndexPages, BloomFilter), DiskError> {
+        let mut entries = Vec::from_iter(self.links.iter().map(|link| entry(link.hash, link.block)));
+        entries.sort_unstable();
+        entries.dedup();
+        let hashes = entries.chunk_by(|one, next| one >> 32 == next >> 32).map(|same| (same[0] >> 32) as u32);
+        let mut filter = BloomFilter(vec![0; hashes.clone().count() / 4 + 1]);
+        for hash in hashes {
+            let (word, bits) = filter.place(hash);
             filter.0[word] |= bits;
         }
-        filter
-    }
-
-    /// Writes an entry of a hash and a block for each posting.
-    pub fn write(&self, writer: &mut FrameWriter) -> Result<IndexPages, DiskError> {
-        // Following each list would wait for memory at every link. One pass hands each hash on to the link before.
-        let mut entries = vec![[0]; self.count()];
-        self.newest.iter().for_each(|(hash, link)| entries[*link as usize] = [entry(*hash, 0)]);
-        for (link, (block, before)) in self.links.iter().enumerate().rev() {
-            if *before != NONE {
-                entries[*before as usize] = entries[link];
-            }
-            entries[link][0] |= u64::from(*block);
-        }
-        entries.as_flattened_mut().sort_unstable();
-        IndexPages::write(writer, &entries)
+        Ok((IndexPages::write::<1>(writer, entries.as_chunks().0)?, filter))
     }
 }
 

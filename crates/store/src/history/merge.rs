@@ -386,7 +386,7 @@ mod tests {
         let volume = MemoryDisk::default().open().unwrap();
         let history =
             History::open(volume, &Config::default(), Manifest::default(), &catalog, Duration::ZERO).unwrap();
-        history.append(RecordOrigin::Log, ShardSet::ALL, records.collect()).unwrap();
+        history.append(RecordOrigin::Log, ShardSet::ALL, &Vec::from_iter(records)).unwrap();
 
         let groups = &Vec::from_iter(groups_of(&rows[1]));
         let (after, through) = (Position(0), Position(2));

@@ -148,23 +148,22 @@ impl History {
         Ok(History { files, config: config.clone(), segments, appending: Default::default(), sealing })
     }
 
-    /// Each record must name all of its groups that are in the shards.
+    /// The records must be in order, and each must name all of its groups that are in the shards.
     pub fn append(
         &self,
         origin: RecordOrigin,
         shards: ShardSet,
-        mut records: Vec<IndexedRecord>,
+        records: &[IndexedRecord],
     ) -> Result<(), DiskError> {
-        records.sort_by(|one, other| one.order.cmp(&other.order));
         let mut slot = self.appending[origin as usize].lock();
         for IndexedRecord { record, order, groups } in records {
             // A segment must be sorted, and the parts of a large transaction are each sorted only within themselves.
-            if slot.as_ref().is_some_and(|appending| order <= appending.last || shards != appending.shards) {
+            if slot.as_ref().is_some_and(|appending| *order <= appending.last || shards != appending.shards) {
                 self.close(&mut slot)?;
             }
-            let appending = slot.get_or_insert_with(|| self.begin_segment(&order, shards));
-            appending.last = order;
-            if appending.segment.push(&self.files, &record, &groups, self.config.max_history_bytes / 8)? {
+            let appending = slot.get_or_insert_with(|| self.begin_segment(order, shards));
+            appending.last = order.clone();
+            if appending.segment.push(&self.files, record, groups, self.config.max_history_bytes / 8)? {
                 self.close(&mut slot)?;
             }
         }

@@ -21,7 +21,7 @@ pub type RecordOrder = (Position, TableId, Key);
 pub struct IndexedRecord {
     pub record: ChangeRecord,
     pub order: RecordOrder,
-    pub groups: SmallVec<[IndexedGroup; 4]>,
+    pub groups: SmallVec<[IndexedGroup; 12]>,
 }
 
 #[derive(Clone, Copy)]

@@ -75,7 +75,7 @@ impl SegmentState {
         let first = first_block(&self.open.table, from);
         move |hash| match self.extent.seal {
             Some(_) => self.filter.as_ref().is_none_or(|filter| filter.may_have(*hash as u32)),
-            None => self.open.postings.newest_first(*hash as u32).next() >= Some(first),
+            None => self.open.postings.newest_first(*hash as u32, first).next().is_some(),
         }
     }
 }
@@ -192,15 +192,14 @@ impl Segment {
         let state = self.0.read();
         let mut writer = files.writer(state.extent.file, state.extent.blocks_end);
         let clustered = state.open.clustered.write(&mut writer)?;
-        let pages = state.open.postings.write(&mut writer)?;
+        let (pages, filter) = state.open.postings.write(&mut writer)?;
         let table = writer.words(state.open.table.as_flattened())?;
         writer.flush()?;
-        let filter = Some(state.open.postings.filter());
         let extent = Extent { seal: Some(SealedIndex { at: now, pages, clustered, table }), ..state.extent };
         drop(state);
         let _freed_after_the_lock = std::mem::replace(
             &mut *self.0.write(),
-            SegmentState { extent, open: OpenIndex::default(), filter },
+            SegmentState { extent, open: OpenIndex::default(), filter: Some(filter) },
         );
         Ok(())
     }
@@ -288,7 +287,7 @@ impl Segment {
         let Extent { file, seal: Some(seal), first, .. } = state.extent.clone() else {
             let OpenIndex { postings, table, .. } = &state.open;
             let first = first_block(table, from);
-            let listed = postings.newest_first(hash).skip_while(|b| *b >= end).take_while(|b| *b >= first);
+            let listed = postings.newest_first(hash, first).skip_while(|block| *block >= end);
             let mut blocks = Vec::from_iter(listed.map(|block| locate(table, block)));
             blocks.reverse();
             return Ok(blocks);

@@ -9,7 +9,7 @@ use futures::stream::{BoxStream, Peekable};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use sv_model::{Checkpoint, Mark};
-use sv_ports::{LogEvent, Priority, watch, with_backlog};
+use sv_ports::{LogEvent, Priority, Shard, watch, with_backlog};
 use tokio::time::{Instant, sleep};
 
 use super::session::StoreSession;
@@ -24,6 +24,8 @@ const UNREADABLE_PATIENCE: Duration = Duration::from_secs(10);
 const UNREADABLE_MEMORY: Duration = Duration::from_secs(600);
 /// The pause between two steps of the sweep, which keeps it to a small share of a core.
 const SWEEP_PAUSE: Duration = Duration::from_millis(10);
+/// A node that is stopping spends this long on the groups that only its memory has.
+const LAST_WRITES: Duration = Duration::from_secs(3);
 /// Batches are gathered for this long while nobody needs them, since each application has a fixed cost.
 const GATHERING: Duration = Duration::from_millis(8);
 
@@ -194,7 +196,12 @@ impl Supervisor {
         self.context.shards.send_modify(|shards| _ = shards.get_or_insert(kept));
         self.current.send_replace(None);
         if let SessionEnd::Stopped = ending {
-            let _ = session.work(|replica| replica.save(Duration::ZERO)).await;
+            let deadline = Instant::now() + LAST_WRITES;
+            let finish = move |replica: &Replica| {
+                Shard::all().try_for_each(|shard| replica.write_back(shard, || Instant::now() < deadline))?;
+                replica.save(Duration::ZERO)
+            };
+            let _ = session.work(finish).await;
         }
         closer.close(session).await;
         ending

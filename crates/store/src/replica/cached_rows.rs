@@ -1,83 +1,280 @@
-//! The rows of a small group that was read lately, in memory. The log keeps them current, and the last few changes can be
-//! undone, so a read at a recent position needs neither the disk nor the history.
+//! The rows of a small group, in memory. A read at a recent position then needs neither the disk nor the history.
+//!
+//! They are a compressed *base*, sorted by primary key, and a list of the changes since. The log only appends to that
+//! list, and now and then folds its older part into the base.
+//!
+//! Writing a row to the LSM tree costs many times as much, mostly in compaction. So the node has an *allowance* of such
+//! writes. Beyond it, a cached group's changes stay *unwritten*, and the group has no record on disk. It is written back
+//! when it leaves the cache or the node has writes to spare. After a crash it is filled again.
 
-use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
-use sv_model::{Key, Position, Row};
+use bytes::Bytes;
+use sv_model::{Key, Position, Row, planted};
 
-use super::resident::stored_bytes;
-use super::space::row_value;
+use crate::Config;
 
-/// A reader that is more changes behind than this reads the disk.
-const MOST_UNDONE: usize = 16;
+/// The changes are folded once they take one part in this many of the base's size, and of the largest group's.
+const FOLDED_FRACTIONS: [usize; 2] = [4, 512];
+/// The newest changes, up to one part in this many of them, stay in the list for readers that are a little behind.
+const KEPT_FRACTION: usize = 4;
+/// A group may take one part in this many of the cache.
+const GROUP_FRACTION: usize = 16;
+/// The allowance is saved up for this many seconds, so that a burst of writes or fills reaches the disk whole.
+const SAVED_SECONDS: i64 = 60;
+/// A row counts as one more write for each time that it has this size.
+const WRITE_BYTES: usize = 512;
 
 /// In the order of their primary keys.
 pub type KeyedRows = Vec<(Key, Row)>;
 
-pub struct CachedRows {
-    rows: KeyedRows,
-    /// The rows that the changes after `since` have replaced, the oldest first.
-    replaced: VecDeque<(Position, Key, Option<Row>)>,
+/// The bounds that all cached groups share.
+pub struct RowCache {
+    bytes: AtomicUsize,
+    max_bytes: usize,
+    max_group_bytes: usize,
+    allowance: AtomicI64,
+    writes_per_second: i64,
+}
+
+impl RowCache {
+    pub fn new(config: &Config) -> Arc<RowCache> {
+        let writes_per_second = i64::from(config.row_writes_per_second);
+        Arc::new(RowCache {
+            bytes: AtomicUsize::new(0),
+            max_bytes: config.cached_row_bytes,
+            max_group_bytes: (config.cached_row_bytes / GROUP_FRACTION).min(config.cached_group_bytes),
+            allowance: AtomicI64::new(SAVED_SECONDS * writes_per_second),
+            writes_per_second,
+        })
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.load(Relaxed)
+    }
+
+    /// Whether a group of this size may enter the cache. It leaves some room for those inside to grow.
+    pub fn admits(&self, group_bytes: u64) -> bool {
+        group_bytes < self.max_group_bytes as u64 / 4 * 3 && self.bytes() < self.max_bytes / 32 * 31
+    }
+
+    /// Whether some groups should leave.
+    pub fn is_nearly_full(&self) -> bool {
+        self.bytes() > self.max_bytes / 32 * 30
+    }
+
+    pub fn add_allowance(&self, elapsed: Duration) {
+        let earned = (elapsed.as_secs_f64() * self.writes_per_second as f64).ceil() as i64;
+        self.allowance.fetch_add(earned, Relaxed);
+        self.allowance.fetch_min(SAVED_SECONDS * self.writes_per_second, Relaxed);
+    }
+
+    pub fn has_writes_to_spare(&self) -> bool {
+        self.allowance.load(Relaxed) > SAVED_SECONDS * self.writes_per_second / 2
+    }
+
+    /// Takes the cost of writing a row out of the allowance, and returns whether there was any left.
+    pub fn spend(&self, row: Option<&Row>) -> bool {
+        let cost = 1 + row.map_or(0, |row| row.encoded().len() / WRITE_BYTES) as i64;
+        self.allowance.fetch_update(Relaxed, Relaxed, |left| (left > 0).then_some(left - cost)).is_ok()
+    }
+}
+
+/// A row as a transaction left it, or its absence.
+#[derive(Clone, Copy)]
+struct Entry<'a> {
+    position: Position,
+    key: &'a [u8],
+    row: Option<&'a [u8]>,
+    encoded: &'a [u8],
+}
+
+fn encode(list: &mut Vec<u8>, position: Position, key: &Key, row: Option<&Row>) {
+    let (key, row, header) = (key.encoded(), row.map(Row::encoded), &mut [0; 32]);
+    let header = postcard::to_slice(&(position, key.len(), row.map(<[u8]>::len)), header).expect("it fits");
+    let parts = [header, key, row.unwrap_or_default()];
+    let length = parts.iter().map(|part| part.len()).sum();
+    // Doubling would leave a quarter of all the lists' memory unused.
+    if list.capacity() - list.len() < length {
+        list.reserve_exact(length + list.len() / 2);
+    }
+    parts.iter().for_each(|part| list.extend_from_slice(part));
+}
+
+fn entries(mut list: &[u8]) -> impl Iterator<Item = Entry<'_>> {
+    std::iter::from_fn(move || {
+        let ((position, key, row), mut rest): ((_, usize, Option<usize>), _) =
+            postcard::take_from_bytes(list).ok()?;
+        let (key, row) = (rest.split_off(..key)?, row.and_then(|length| rest.split_off(..length)));
+        Some(Entry { position, key, row, encoded: list.split_off(..list.len() - rest.len())? })
+    })
+}
+
+/// The last entry for each primary key, in their order.
+fn merge<'a>(base: &'a [u8], changes: impl Iterator<Item = Entry<'a>>) -> impl Iterator<Item = Entry<'a>> {
+    let (mut base, mut changes) = (entries(base).peekable(), Vec::from_iter(changes));
+    changes.reverse();
+    changes.sort_by(|one, other| other.key.cmp(one.key));
+    changes.dedup_by_key(|change| change.key);
+    std::iter::from_fn(move || {
+        let Some(change) = changes.last() else { return base.next() };
+        base.next_if(|entry| entry.key < change.key).or_else(|| {
+            let change = changes.pop()?;
+            base.next_if(|entry| entry.key == change.key);
+            Some(change)
+        })
+    })
+}
+
+/// A group's rows at every position from `since` on. Cloning it copies only the list of changes.
+#[derive(Clone, Default)]
+pub struct Versions {
+    base: Bytes,
+    /// The size of the base before compression.
+    base_bytes: usize,
+    changes: Vec<u8>,
     since: Position,
-    pub bytes: usize,
 }
 
-fn bytes_of(key: &Key, row: Option<&Row>) -> usize {
-    2 * size_of::<(Key, Row)>() + key.encoded().len() + stored_bytes(row) as usize
-}
-
-fn put(rows: &mut KeyedRows, key: &Key, row: Option<Row>) -> Option<Row> {
-    match (rows.binary_search_by(|(other, _)| other.cmp(key)), row) {
-        (Ok(place), Some(row)) => return Some(std::mem::replace(&mut rows[place].1, row)),
-        (Ok(place), None) => return Some(rows.remove(place).1),
-        (Err(place), Some(row)) => rows.insert(place, (key.clone(), row)),
-        (Err(_), None) => {}
-    }
-    None
-}
-
-impl CachedRows {
-    /// The group must not have changed after `since`.
-    pub fn new(rows: KeyedRows, since: Position) -> CachedRows {
-        let bytes =
-            size_of::<CachedRows>() + rows.iter().map(|(key, row)| bytes_of(key, Some(row))).sum::<usize>();
-        CachedRows { rows, replaced: VecDeque::new(), since, bytes }
-    }
-
-    pub fn apply(&mut self, position: Position, key: &Key, new: Option<&Row>) {
-        let old = put(&mut self.rows, key, new.map(|row| Row::from_encoded(row_value(row))));
-        self.bytes +=
-            new.map_or(0, |_| bytes_of(key, new)) + if old.is_none() { bytes_of(key, None) } else { 0 };
-        if self.replaced.len() == MOST_UNDONE
-            && let Some((position, key, row)) = self.replaced.pop_front()
-        {
-            self.since = position;
-            self.bytes -= bytes_of(&key, row.as_ref());
-        }
-        self.replaced.push_back((position, key.clone(), old));
-    }
-
+impl Versions {
     pub fn reaches(&self, at: Position) -> bool {
         self.since <= at
     }
 
-    fn replaced_after(&self, at: Position) -> Option<impl DoubleEndedIterator<Item = (&Key, &Option<Row>)>> {
-        let later = self.replaced.iter().filter(move |(position, ..)| *position > at);
-        self.reaches(at).then_some(later.map(|(_, key, row)| (key, row)))
+    /// The base, followed by the changes.
+    fn unpack(&self) -> Vec<u8> {
+        let mut all = vec![0; self.base_bytes + self.changes.len()];
+        let (base, changes) = all.split_at_mut(self.base_bytes);
+        if !base.is_empty() {
+            lz4_flex::decompress_into(&self.base, base).expect("this process compressed it");
+        }
+        changes.copy_from_slice(&self.changes);
+        all
     }
 
-    /// It is `None` if the position is too early.
-    pub fn rows_at(&self, at: Position) -> Option<KeyedRows> {
-        let (later, mut rows) = (self.replaced_after(at)?, self.rows.clone());
-        later.rev().for_each(|(key, row)| _ = put(&mut rows, key, row.clone()));
-        Some(rows)
+    /// Visits the rows, and those that have been deleted lately, with the positions of their last changes. For a
+    /// position that it does not reach, it gives the earliest that it does.
+    fn visit(&self, at: Position, mut visit: impl FnMut(Position, Key, Option<Row>)) {
+        let all = Bytes::from(self.unpack());
+        let (base, changes) = all.split_at(self.base_bytes);
+        let changes = entries(changes).take_while(|change| change.position <= at.max(self.since));
+        for Entry { position, key, row, .. } in merge(base, changes) {
+            visit(position, Key::from_encoded(key), row.map(|row| Row::from_encoded(all.slice_ref(row))));
+        }
     }
 
-    /// It is also `None` if there was no such row.
-    pub fn row_at(&self, at: Position, key: &Key) -> Option<Row> {
-        match self.replaced_after(at)?.find(|(other, _)| *other == key) {
-            Some((_, row)) => row.clone(),
-            None => Some(self.rows[self.rows.binary_search_by(|(other, _)| other.cmp(key)).ok()?].1.clone()),
+    /// If it does not reach the position, the caller must undo the later changes. The rows share one allocation.
+    pub fn rows_at(&self, at: Position) -> KeyedRows {
+        let mut rows = Vec::with_capacity(self.base_bytes / 128);
+        self.visit(at, |_, key, row| rows.extend(row.map(|row| (key, row))));
+        rows
+    }
+
+    /// The rows that were written in `(after, through]`, if it reaches `after`.
+    pub fn written_in(&self, after: Position, through: Position) -> Option<Vec<Row>> {
+        let written = entries(&self.changes).filter(|it| after < it.position && it.position <= through);
+        let rows = written.filter_map(|it| Some(Row::from_encoded(Bytes::copy_from_slice(it.row?))));
+        self.reaches(after).then(|| rows.collect())
+    }
+
+    /// What the transactions from a position on have left of the rows that they changed.
+    pub fn changed_from(&self, from: Position) -> Vec<(Key, Option<Row>)> {
+        let mut changed = Vec::new();
+        self.visit(Position::MAX, |at, key, row| changed.extend((at >= from).then_some((key, row))));
+        changed
+    }
+}
+
+pub struct CachedRows {
+    pub versions: Versions,
+    /// The disk may lack the changes from this position on.
+    pub unwritten_from: Option<Position>,
+    cache: Arc<RowCache>,
+    counted_bytes: usize,
+}
+
+impl Drop for CachedRows {
+    fn drop(&mut self) {
+        self.cache.bytes.fetch_sub(self.counted_bytes, Relaxed);
+    }
+}
+
+impl CachedRows {
+    /// The group must not have changed after `since`.
+    pub fn new(cache: &Arc<RowCache>, rows: &[(Key, Row)], since: Position) -> Box<CachedRows> {
+        let (versions, cache) = (Versions { since, ..Versions::default() }, cache.clone());
+        let mut cached = Box::new(CachedRows { versions, unwritten_from: None, cache, counted_bytes: 0 });
+        rows.iter().for_each(|(key, row)| encode(&mut cached.versions.changes, Position(0), key, Some(row)));
+        cached.fold(0);
+        cached
+    }
+
+    /// Whether it may stay in the cache with one more row.
+    pub fn has_room_for(&self, row: Option<&Row>) -> bool {
+        let bytes = self.versions.base_bytes + row.map_or(0, |row| row.encoded().len());
+        bytes <= self.cache.max_group_bytes && self.cache.bytes() <= self.cache.max_bytes
+    }
+
+    /// Takes the next change, and returns whether the caller must write it to the disk. A fill's rows have position zero.
+    pub fn put(&mut self, position: Position, key: &Key, row: Option<&Row>) -> bool {
+        if self.unwritten_from.is_none() && !self.cache.spend(row) {
+            self.unwritten_from = Some(position);
+        }
+        encode(&mut self.versions.changes, position, key, row);
+        let Versions { base_bytes, ref changes, .. } = self.versions;
+        let least_bytes = self.cache.max_group_bytes / FOLDED_FRACTIONS[1];
+        if position == Position(0) && changes.len() > base_bytes.max(self.cache.max_group_bytes / 8) {
+            self.fold(0);
+        } else if position > Position(0) && changes.len() > least_bytes.max(base_bytes / FOLDED_FRACTIONS[0])
+        {
+            self.fold(changes.len() / KEPT_FRACTION);
+        }
+        self.count();
+        self.unwritten_from.is_none()
+    }
+
+    /// Ends a fill. The group must not have changed after `since`.
+    pub fn begin_at(&mut self, since: Position) {
+        self.versions.since = since;
+    }
+
+    /// Folds all but the newest changes into the base. Those that are kept take at least so many bytes.
+    pub fn fold(&mut self, kept_bytes: usize) {
+        let (Versions { base_bytes, changes, .. }, mut folded_bytes) = (&self.versions, 0);
+        let mut since = self.versions.since;
+        for change in entries(changes) {
+            if changes.len() - folded_bytes - change.encoded.len() < kept_bytes {
+                break;
+            }
+            (folded_bytes, since) = (folded_bytes + change.encoded.len(), since.max(change.position));
+        }
+        if folded_bytes > 0 {
+            let (all, mut base) = (self.versions.unpack(), Vec::with_capacity(base_bytes + folded_bytes));
+            // A deletion is kept until the disk has had it.
+            let is_unwritten = |entry: &Entry| {
+                self.unwritten_from.is_some_and(|from| from <= entry.position)
+                    && !planted!("unwritten-deletion-forgotten")
+            };
+            merge(&all[..*base_bytes], entries(&changes[..folded_bytes]))
+                .filter(|entry| entry.row.is_some() || is_unwritten(entry))
+                .for_each(|entry| base.extend_from_slice(entry.encoded));
+            self.versions = Versions {
+                base_bytes: base.len(),
+                base: Bytes::copy_from_slice(&lz4_flex::compress(&base)),
+                changes: changes[folded_bytes..].to_vec(),
+                since,
+            };
+        }
+        self.count();
+    }
+
+    fn count(&mut self) {
+        let bytes = size_of::<CachedRows>() + self.versions.base.len() + self.versions.changes.capacity();
+        if bytes != self.counted_bytes {
+            self.cache.bytes.fetch_add(bytes.wrapping_sub(self.counted_bytes), Relaxed);
+            self.counted_bytes = bytes;
         }
     }
 }
@@ -91,30 +288,41 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_gives_the_state_at_each_recent_position_and_counts_its_bytes() {
-        let (mut cached, mut random) = (CachedRows::new(Vec::new(), Position(0)), SmallRng::seed_from_u64(1));
+    fn it_gives_the_state_at_each_recent_position_and_all_that_the_disk_lacks() {
+        let config = Config { cached_group_bytes: 1 << 16, row_writes_per_second: 1, ..Config::default() };
+        let (cache, mut random) = (RowCache::new(&config), SmallRng::seed_from_u64(1));
+        let (mut cached, mut disk) = (CachedRows::new(&cache, &[], Position(0)), BTreeMap::new());
+        let put = |state: &mut BTreeMap<Key, Row>, key: Key, row: Option<Row>| match row {
+            Some(row) => state.insert(key, row),
+            None => state.remove(&key),
+        };
         let mut states = vec![BTreeMap::new()];
         for now in 1..200 {
             let mut state = states[now - 1].clone();
             for id in (0..8).filter(|_| random.random_bool(0.3)) {
                 let key = Key::from_encoded(&[id]);
                 let row = (now % 3 > 0).then(|| Row::new([Some(now.to_string().as_bytes())]));
-                cached.apply(Position(now as u64), &key, row.as_ref());
-                state.remove(&key);
-                state.extend(row.map(|row| (key, row)));
+                if cached.put(Position(now as u64), &key, row.as_ref()) {
+                    put(&mut disk, key.clone(), row.clone());
+                }
+                put(&mut state, key, row);
             }
             states.push(state);
             for (at, state) in (0..).map(Position).zip(&states) {
-                let Some(rows) = cached.rows_at(at) else {
-                    assert!(at.0 + 2 < now as u64);
-                    continue;
-                };
-                assert_eq!(rows, Vec::from_iter(state.clone()));
-                assert!(rows.iter().all(|(key, row)| cached.row_at(at, key).as_ref() == Some(row)));
+                match cached.versions.reaches(at) {
+                    true => assert_eq!(cached.versions.rows_at(at), Vec::from_iter(state.clone())),
+                    false => assert!(at.0 < now as u64),
+                }
             }
-            let replaced: usize =
-                cached.replaced.iter().map(|(_, key, row)| bytes_of(key, row.as_ref())).sum();
-            assert_eq!(cached.bytes, CachedRows::new(cached.rows.clone(), Position(0)).bytes + replaced);
+            let mut written = disk.clone();
+            for (key, row) in cached.unwritten_from.iter().flat_map(|it| cached.versions.changed_from(*it)) {
+                put(&mut written, key, row);
+            }
+            assert_eq!(written, states[now]);
+            assert!(cache.bytes() < 1000);
         }
+        assert!(cached.unwritten_from.is_some() && !cached.versions.reaches(Position(150)));
+        drop(cached);
+        assert_eq!(cache.bytes(), 0);
     }
 }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use sv_expr::Filter;
-use sv_model::OrderedRange;
+use sv_model::{OrderedRange, Row};
 use sv_ports::{Item, Page, Read, Want};
 
 use super::read::{MAX_PAGE_BYTES, PageBuilder, QUICK_CHUNKS, ReadOutcome};
@@ -54,7 +54,10 @@ impl Sieve<'_> {
                 };
                 if keys.contains(&key) {
                     bytes += stored_bytes(item.new.as_ref()) as usize;
-                    found.insert((key, item.group), item);
+                    found.insert(
+                        (key, item.group),
+                        Item { new: item.new.as_ref().map(Row::detached), ..item },
+                    );
                 }
                 if bytes > read.limit_bytes.min(MAX_PAGE_BYTES) {
                     return Ok(None);

@@ -1,6 +1,6 @@
 //! Makes groups resident from rows that were read from the source or from a peer.
 //!
-//! The rows go to disk as they arrive. They reflect every transaction up to some position, and any number of later
+//! The rows are stored as they arrive. They reflect every transaction up to some position, and any number of later
 //! ones. So the history since that position is then written over them. Each row that it touches ends with its
 //! latest value, and the other rows were right already.
 
@@ -13,13 +13,14 @@ use smallvec::SmallVec;
 use sv_model::{Arrangement, ArrangementId, Group, Item, Position, Row, Table, planted};
 use sv_ports::{Outage, StoreError};
 
+use super::cached_rows::CachedRows;
 use super::coverage::Footprint;
 use super::resident::{Location, stored_bytes};
 use super::shared::{Placer, References};
-use super::space::{Space, SpaceLease, row_key};
+use super::space::{Space, SpaceLease, check_length, row_key, row_value};
 use super::writer::RowsVersion;
 use super::{Replica, ReplicaError};
-use crate::disk::{ChunkedWrites, DiskError};
+use crate::disk::ChunkedWrites;
 use crate::history::HistoryQuery;
 
 /// The history is written over the rows this often while the log goes on, before the log is stopped for the rest.
@@ -38,6 +39,7 @@ pub struct Intake {
     /// What each group has added to the disk, which is less than its size if it shares rows.
     added_bytes: Vec<u64>,
     references: Vec<References>,
+    cached: Vec<Option<Box<CachedRows>>>,
     /// What the groups that have not been refused have added. The parts of one fill share it.
     pub accepted_bytes: Arc<AtomicU64>,
     /// The size of the rows that have come for each group, whether or not they are kept.
@@ -65,6 +67,7 @@ impl Intake {
             sizes: vec![0; groups.len()],
             added_bytes: vec![0; groups.len()],
             references: groups.iter().map(|_| References::default()).collect(),
+            cached: groups.iter().map(|_| None).collect(),
             accepted_bytes: Arc::default(),
             read_bytes: groups.iter().map(|_| AtomicU64::new(0)).collect(),
             refusals: vec![None; groups.len()],
@@ -92,7 +95,7 @@ impl Intake {
         self.refusals[group] = Some(why);
         self.refused_count += 1;
         self.accepted_bytes.fetch_sub(self.added_bytes[group], Relaxed);
-        self.references[group] = References::default();
+        (self.references[group], self.cached[group]) = Default::default();
     }
 
     fn groups_of(&self, row: &Row) -> SmallVec<[usize; 1]> {
@@ -100,27 +103,38 @@ impl Intake {
         keys.filter_map(|key| self.groups.binary_search_by(|group| group.key.cmp(&key)).ok()).collect()
     }
 
-    /// Writes the row to the group's space, or without a placer deletes it there. Returns what that adds to the disk.
+    /// Gives the group the row, or without a placer deletes it there. Returns what that adds to the resident bytes.
     fn put(
         &mut self,
-        group: usize,
-        row: &Row,
+        replica: &Replica,
+        (group, row): (usize, &Row),
         placer: Option<&mut Placer>,
         writes: &mut ChunkedWrites,
-    ) -> Result<u64, DiskError> {
+    ) -> Result<u64, ReplicaError> {
         if self.refusals[group].is_some() {
             return Ok(0);
         }
+        let (space, primary_key) = (self.first_space + group as u64, self.table.primary_key_of(row));
+        let Ok(()) = check_length(&primary_key).map_err(|why| self.refuse(group, why)) else { return Ok(0) };
+        let (new, cached) = (placer.is_some().then_some(row), &mut self.cached[group]);
+        if self.sizes[group] == 0 && replica.resident.cache.admits(0) {
+            *cached = Some(CachedRows::new(&replica.resident.cache, &[], Position(0)));
+        }
         self.sizes[group] = self.sizes[group].max(1);
-        let primary_key = self.table.primary_key_of(row);
-        let key = row_key(self.first_space + group as u64, &primary_key);
-        let Ok(key) = key.map_err(|why| self.refuse(group, why)) else { return Ok(0) };
-        let placed =
-            placer.map(|placer| placer.place(|| self.arrangement.by.is_multivalued())).transpose()?;
+        let shared =
+            placer.filter(|it| it.may_share(|| &self.arrangement.by)).map(Placer::place).transpose()?;
+        if let Some(left) = cached.take_if(|cached| shared.is_some() || !cached.has_room_for(new)) {
+            for (key, row) in left.unwritten_from.iter().flat_map(|from| left.versions.changed_from(*from)) {
+                writes.push(row_key(space, &key)?, row.as_ref().map(row_value))?;
+            }
+        }
         let (value, shared, added_bytes) =
-            placed.map_or((None, None, 0), |it| (Some(it.value), it.shared, it.added_bytes));
+            shared.map_or((None, None, stored_bytes(new)), |it| (Some(it.value), it.shared, it.added_bytes));
         self.references[group].replace(&primary_key, shared);
-        writes.push(key, value).map(|()| added_bytes)
+        if cached.as_mut().is_none_or(|cached| cached.put(Position(0), &primary_key, new)) {
+            writes.push(row_key(space, &primary_key)?, value.or_else(|| new.map(row_value)))?;
+        }
+        Ok(added_bytes)
     }
 
     /// Takes rows from the source, which sends each once, however many of the groups it is in.
@@ -157,8 +171,9 @@ impl Intake {
         let limit = replica.config.max_group_bytes.min(replica.config.max_resident_bytes);
         let mut placer = Placer::new(&replica.resident.shared, row);
         for &group in groups {
-            self.sizes[group] += stored_bytes(Some(row));
-            let added_bytes = self.put(group, row, Some(&mut placer), writes)?;
+            let size = self.sizes[group] + stored_bytes(Some(row));
+            let added_bytes = self.put(replica, (group, row), Some(&mut placer), writes)?;
+            self.sizes[group] = size.max(1);
             self.added_bytes[group] += added_bytes;
             self.accepted_bytes.fetch_add(added_bytes, Relaxed);
             if self.sizes[group] > limit && self.refusals[group].is_none() {
@@ -198,6 +213,7 @@ impl Intake {
         visible_through: Position,
     ) -> Result<(), ReplicaError> {
         let groups = self.groups[indexes.clone()].to_vec();
+        self.cached[indexes.clone()].iter_mut().flatten().for_each(|cached| cached.fold(0));
         let mut after = visible_through;
         if planted!("overlay-skipped") {
             after = after.max(replica.coverage().mark.frontier());
@@ -222,7 +238,9 @@ impl Intake {
             let location =
                 Location { space: self.first_space + index as u64, bytes: self.sizes[index], changed_at };
             if self.refusals[index].is_none() && !replica.resident.contains(&group) {
-                accepted.push((group, location, std::mem::take(&mut self.references[index])));
+                let mut cached = self.cached[index].take();
+                cached.iter_mut().for_each(|cached| cached.begin_at(changed_at));
+                accepted.push((group, location, std::mem::take(&mut self.references[index]), cached));
             } else if location.bytes > 0 {
                 replica.resident.spaces.discard(location.space..location.space + 1);
             }
@@ -249,7 +267,7 @@ impl Intake {
                 item.new.as_ref().filter(|row| self.arrangement.by.has_key(row, &self.groups[group].key));
             if let Some(row) = inside.or(item.old.as_ref()) {
                 let mut placer = inside.map(|row| Placer::new(&replica.resident.shared, row));
-                self.put(group, row, placer.as_mut(), &mut writes)?;
+                self.put(replica, (group, row), placer.as_mut(), &mut writes)?;
             }
         }
         writes.flush()?;

@@ -1,6 +1,6 @@
 //! One node's copy of some shards, in one epoch. It has no clock and no runtime.
 //!
-//! Each change to a resident group overwrites the row on disk, so those rows are always at the newest position.
+//! Each change to a resident group overwrites the row, in memory or on disk, so the rows are at the newest position.
 //! A read at an earlier position rolls them back through the history. A change reaches the history before the
 //! rows, and a read looks at the rows before the history. A reader therefore needs no snapshot and blocks no
 //! writer: if it saw the effect of a later change, it also finds that change, and undoes it.
@@ -15,7 +15,7 @@
 //! chosen_rows  fetches the rows that it has chosen
 //! later_changes  undoes a few large transactions without sorting them
 //! commit_times  when each transaction committed
-//! cached_rows  the rows of small groups that were read lately, in memory
+//! cached_rows  the rows of small groups, in memory
 //! filtering  applies a read's filter and columns
 //! directories  which groups have rows at all
 //! old_rows  keeps the result of a slow roll-back, if it is small
@@ -42,6 +42,7 @@ pub mod transfer;
 mod writer;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
 pub use commit_times::CommitRange;
@@ -70,6 +71,8 @@ use writer::{LogProgress, Writer};
 
 /// Each opening of the disk takes this many bits' worth of new numbers for its spaces and resident groups.
 const NUMBER_BITS: u32 = 36;
+/// Each save looks at the cached groups of this many shards.
+const TENDED_SHARDS: usize = 16;
 
 pub struct Replica {
     pub epoch: Epoch,
@@ -92,6 +95,7 @@ pub struct Replica {
     undos: Mutex<Undos>,
     old_rows: Mutex<OldRows>,
     sorted_keys: SortedKeys,
+    next_tended: AtomicU8,
     saved: Mutex<SavedState>,
 }
 
@@ -152,6 +156,7 @@ impl Replica {
             undos: Mutex::default(),
             old_rows: Mutex::default(),
             sorted_keys: SortedKeys::new(config.sorted_key_bytes),
+            next_tended: AtomicU8::new(0),
             saved: Mutex::new(saved),
         };
         // Replaying the log would not keep a group current if its shard or arrangement came after the save.
@@ -283,6 +288,8 @@ impl Replica {
         let mut saved = self.saved.lock();
         let uptime = saved.uptime + elapsed;
         self.resident.evict(|| self.writer())?;
+        self.resident.cache.add_allowance(elapsed);
+        self.tend_cache()?;
         self.undos.lock().age(elapsed);
         self.old_rows.lock().age(elapsed);
         self.sorted_keys.tick();
@@ -313,6 +320,24 @@ impl Replica {
         })?;
         *saved = next;
         self.history.remove_retired()
+    }
+
+    /// Makes room in the cache of rows if it is nearly full, and spends any spare writes on unwritten groups.
+    fn tend_cache(&self) -> Result<(), DiskError> {
+        let cache = &self.resident.cache;
+        for _ in 0..TENDED_SHARDS {
+            let shard = Shard(self.next_tended.fetch_add(1, Relaxed));
+            let leaving = cache.is_nearly_full().then(|| self.resident.least_read_cached(shard));
+            leaving.iter().flatten().try_for_each(|group| self.writer().write_back(group, true))?;
+            self.write_back(shard, || cache.has_writes_to_spare())?;
+        }
+        Ok(())
+    }
+
+    /// Brings a shard's rows on disk up to date, a group at a time, for as long as the caller wishes.
+    pub fn write_back(&self, shard: Shard, goes_on: impl Fn() -> bool) -> Result<(), DiskError> {
+        let groups = goes_on().then(|| self.resident.unwritten(shard)).into_iter().flatten();
+        groups.take_while(|_| goes_on()).try_for_each(|group| self.writer().write_back(&group, false))
     }
 
     /// Gives up the oldest history, to make room on a full disk.

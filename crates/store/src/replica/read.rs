@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use sv_model::{Catalog, Group, Key, Position};
 use sv_ports::{Cursor, Item, Page, Read, Want};
 
-use super::cached_rows::KeyedRows;
+use super::cached_rows::{KeyedRows, Versions};
 use super::coverage::Footprint;
 use super::old_rows::Origin;
 use super::resident::{Location, stored_bytes};
@@ -77,7 +77,7 @@ impl<'a> PageBuilder<'a> {
             resident.get(group).is_some_and(|location| {
                 bytes += location.bytes as usize;
                 location.bytes == 0 && location.changed_at <= self.after
-                    || resident.cached(group, |cached| Some(cached.reaches(self.after))) == Some(true)
+                    || resident.cached(group, |cached| cached.reaches(self.after)) == Some(true)
             })
         };
         matches!((&self.read.want, &self.read.filter), (Want::Rows { .. }, None))
@@ -195,14 +195,21 @@ impl<'a> PageBuilder<'a> {
         from: &Key,
     ) -> Result<ControlFlow<Interruption, (KeyedRows, Option<Key>)>, ReplicaError> {
         let (replica, group, limit) = (self.replica, &self.read.groups[index], self.limit_bytes - self.bytes);
-        if let Some(rows) = replica.resident.cached(group, |cached| cached.rows_at(at)) {
-            return Ok(ControlFlow::Continue((rows, None)));
+        let cached = replica.resident.cached(group, Versions::clone);
+        if let Some(cached) = cached.as_ref().filter(|cached| cached.reaches(at)) {
+            return Ok(ControlFlow::Continue((cached.rows_at(at), None)));
         }
         let origin = Origin { space: location.space, at, migrated_at: self.migrated_at };
         if let Some(range) = replica.old_rows.lock().get(origin, from) {
             return Ok(ControlFlow::Continue(present(range)));
         }
-        let mut range = RowRange::read(&*replica.volume, location.space, from, limit, &[])?;
+        let mut range = match &cached {
+            Some(cached) => {
+                let rows = cached.rows_at(at).into_iter().filter(|(key, _)| key > from);
+                RowRange { rows: rows.map(|(key, row)| (key, Some(row))).collect(), end: None }
+            }
+            None => RowRange::read(&*replica.volume, location.space, from, limit, &[])?,
+        };
         // If the group was released meanwhile, the sweep may have deleted some of its rows.
         if replica.resident.get(group).is_none_or(|now| now.space != location.space) {
             return Ok(ControlFlow::Break(Interruption::NotResident(index)));
@@ -219,8 +226,8 @@ impl<'a> PageBuilder<'a> {
             replica.old_rows.lock().keep(origin, &range, replica.config.chunk_bytes);
         }
         let (rows, end) = present(range);
-        if end.is_none() && *from == Key::default() {
-            replica.resident.cache(group, (location, at), &rows);
+        if cached.is_none() && end.is_none() && *from == Key::default() {
+            replica.resident.offer(group, (location, at), &rows);
         }
         Ok(ControlFlow::Continue((rows, end)))
     }

@@ -1,23 +1,24 @@
-//! The resident groups: those whose rows are on this disk, and are kept current from the log.
+//! The resident groups: those whose rows this node has, and are kept current from the log.
 //!
 //! Most of them may have no rows, since a subquery's values each name a group whether or not any row has that
 //! value. Such a group has one small record on disk, and reading it touches only memory.
 
 use std::cmp::Ordering;
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
+use bytes::Bytes;
 use foldhash::fast::FixedState;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
-use sv_model::{Group, Key, Position, Row, format};
-use sv_ports::Shard;
+use sv_model::{Group, Key, Position, Row, format, planted};
+use sv_ports::{Shard, group_hash};
 
-use super::cached_rows::{CachedRows, KeyedRows};
-use super::shared::{References, SharedRow, SharedRows};
-use super::space::{Space, Spaces};
+use super::cached_rows::{CachedRows, KeyedRows, RowCache, Versions};
+use super::shared::{Placed, References, SharedRow, SharedRows};
+use super::space::{Space, Spaces, row_key, row_value};
 use crate::Config;
 use crate::disk::{DiskError, Volume, WriteBatch};
 
@@ -26,45 +27,33 @@ const KEY_PREFIX: u8 = b'h';
 const FREED_FRACTION: u64 = 50;
 /// Keys are kept in memory. So a group counts once more among the groups for each time that its key has this size.
 const LONG_KEY_BYTES: u64 = 128;
+/// About the memory that a write takes besides its key and its value.
+const WRITE_OVERHEAD_BYTES: usize = 96;
+/// Each shard has this many words of [hints](ResidentGroups::may_contain).
+const HINT_WORDS: usize = 512;
+/// When the cache is nearly full, one in this many of a shard's cached groups leaves it at a time.
+const UNCACHED_FRACTION: usize = 16;
 
 pub struct ResidentGroups {
     pub spaces: Arc<Spaces>,
     pub shared: Arc<SharedRows>,
+    pub cache: Arc<RowCache>,
     volume: Arc<dyn Volume>,
     /// A table for each shard, so that neither growing one nor evicting from it stops the log for long.
     shards: Vec<Mutex<ShardTable>>,
+    hints: Vec<[AtomicU64; HINT_WORDS]>,
+    by_number: Mutex<BTreeMap<u64, Group>>,
     next_number: AtomicU64,
     /// The clock by which groups age. It ticks with each save.
     tick: AtomicU32,
     max_bytes: u64,
     max_groups: u64,
-    /// The bound on each shard's cached rows.
-    max_cached_bytes: usize,
 }
 
 #[derive(Default)]
 struct ShardTable {
     groups: HashMap<Group, ResidentEntry, FixedState>,
     totals: Totals,
-    /// The groups whose rows are cached, each with the tick at which it joined the queue.
-    cached: VecDeque<(Group, u32)>,
-    cached_bytes: usize,
-}
-
-impl ShardTable {
-    /// Drops cached rows, the oldest first. A group that has been read since it joined the queue joins it again.
-    fn trim_cache(&mut self, max_bytes: usize, now: u32) {
-        while self.cached_bytes > max_bytes
-            && let Some((group, queued_at)) = self.cached.pop_front()
-        {
-            let entry = self.groups.get_mut(&group).expect("a released group leaves the queue");
-            if entry.read_at.min(now) > queued_at {
-                self.cached.push_back((group, now));
-            } else {
-                self.cached_bytes -= entry.cached.take().map_or(0, |rows| rows.bytes);
-            }
-        }
-    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -80,7 +69,6 @@ struct ResidentEntry {
     /// The key of its record. Groups are numbered as they become resident, so that a peer can ask for the new ones.
     number: u64,
     location: Location,
-    /// The group has a record only while this is empty.
     references: References,
     cached: Option<Box<CachedRows>>,
     filled_at: u32,
@@ -96,6 +84,26 @@ pub struct Location {
     pub bytes: u64,
     /// No transaction after this position has changed the group. It moves before the rows on disk do.
     pub changed_at: Position,
+}
+
+/// A group whose fill has ended.
+pub type FilledGroup = (Group, Location, References, Option<Box<CachedRows>>);
+
+/// Writes to rows and to their groups' records, which must reach the disk together.
+#[derive(Default)]
+pub struct RowWrites {
+    pub batch: WriteBatch,
+    pub bytes: usize,
+    /// Shared rows that have been replaced. Dropping one takes other locks.
+    replaced: Vec<Arc<SharedRow>>,
+}
+
+impl RowWrites {
+    fn put(&mut self, space: Space, primary_key: &Key, value: Option<Bytes>) {
+        let key = row_key(space, primary_key).expect("a group is released before it gains such a key");
+        self.bytes += WRITE_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Bytes::len);
+        self.batch.insert(key, value);
+    }
 }
 
 /// A resident group's record on disk.
@@ -142,6 +150,11 @@ impl Totals {
 }
 
 impl ResidentEntry {
+    /// Only a group whose rows could be read after a restart has a record on disk.
+    fn has_record(&self) -> bool {
+        self.references.is_empty() && self.cached.as_ref().is_none_or(|it| it.unwritten_from.is_none())
+    }
+
     /// What the group counts for, without the shared rows.
     fn totals(&self, group: &Group) -> Totals {
         let (row_bytes, key_bytes) = (self.location.bytes, long_key_bytes(group));
@@ -177,38 +190,58 @@ impl ResidentGroups {
         let spaces = Spaces::new(first_number);
         let resident = ResidentGroups {
             shared: SharedRows::new(volume.clone(), spaces.clone(), config.chunk_bytes),
+            cache: RowCache::new(config),
             spaces,
             volume,
             shards: Shard::all().map(|_| Mutex::default()).collect(),
+            hints: Shard::all().map(|_| [const { AtomicU64::new(0) }; _]).collect(),
+            by_number: Mutex::default(),
             next_number: first_number.into(),
             tick: AtomicU32::new(0),
             max_bytes: config.max_resident_bytes,
             max_groups: config.max_resident_groups as u64,
-            max_cached_bytes: config.cached_row_bytes / Shard::all().count(),
         };
-        let mut used = Vec::new();
-        resident.scan(0, |number, GroupRecord { group, space, bytes }| {
-            resident.insert(number, group, Location { space, bytes, changed_at }, References::default());
+        let (mut used, mut failure) = (Vec::new(), None);
+        resident.volume.scan(&record_key(0)[..]..&[KEY_PREFIX + 1], &mut |key, value| {
+            let Ok(GroupRecord { group, space, bytes }) =
+                format::decode(value).map_err(|it| failure = Some(it))
+            else {
+                return ControlFlow::Break(());
+            };
+            let number = key.last_chunk().map_or(0, |number| u64::from_be_bytes(*number));
+            let location = Location { space, bytes, changed_at };
+            resident.insert(group, resident.new_entry(number, location, References::default(), None));
             used.push(space);
             ControlFlow::Continue(())
         })?;
+        failure.map_or(Ok(()), Err)?;
         resident.spaces.discard_all_but(used);
         Ok(resident)
     }
 
-    /// Visits the records on disk in the order of their numbers, starting at `from`.
-    pub fn scan(
-        &self,
-        from: u64,
-        mut visit: impl FnMut(u64, GroupRecord) -> ControlFlow<()>,
-    ) -> Result<(), DiskError> {
-        let mut failure = None;
-        self.volume.scan(&record_key(from)[..]..&[KEY_PREFIX + 1], &mut |key, value| {
-            let number = key.last_chunk().map_or(0, |number| u64::from_be_bytes(*number));
-            let record = format::decode(value).map_err(|error| failure = Some(error));
-            record.map_or(ControlFlow::Break(()), |record| visit(number, record))
-        })?;
-        failure.map_or(Ok(()), |error| Err(error.into()))
+    /// Up to `count` groups with their numbers, in the order of those, starting at `from`.
+    pub fn numbered(&self, from: u64, count: usize) -> Vec<(u64, Group)> {
+        self.by_number.lock().range(from..).take(count).map(|(number, it)| (*number, it.clone())).collect()
+    }
+
+    pub fn has_references(&self, group: &Group) -> bool {
+        self.table(group).groups.get(group).is_some_and(|entry| !entry.references.is_empty())
+    }
+
+    fn hint(&self, hash: u64) -> (&AtomicU64, u64) {
+        (&self.hints[Shard::of_hash(hash).index()][hash as usize / 64 % HINT_WORDS], 1 << (hash % 64))
+    }
+
+    /// False only if no group with this hash is resident. Most of a change's groups are not, and this takes no lock and
+    /// seldom misses the processor's cache. Only the holder of the writer's lock may ask.
+    pub(super) fn may_contain(&self, hash: u64) -> bool {
+        let (word, bit) = self.hint(hash);
+        word.load(Relaxed) & bit != 0
+    }
+
+    fn add_hint(&self, group: &Group) {
+        let (word, bit) = self.hint(group_hash(group));
+        word.fetch_or(bit, Relaxed);
     }
 
     fn table(&self, group: &Group) -> MutexGuard<'_, ShardTable> {
@@ -244,90 +277,145 @@ impl ResidentGroups {
         Some(entry.location)
     }
 
-    pub fn cached<T>(&self, group: &Group, read: impl FnOnce(&CachedRows) -> Option<T>) -> Option<T> {
-        read(self.table(group).groups.get(group)?.cached.as_ref()?)
+    /// If it is `None`, the group's rows on disk had every change that had been applied.
+    pub fn cached<T>(&self, group: &Group, read: impl FnOnce(&Versions) -> T) -> Option<T> {
+        Some(read(&self.table(group).groups.get(group)?.cached.as_ref()?.versions))
     }
 
     /// Offers all the rows that the group had at an applied position. They are cached if they are few, and still current.
-    pub(super) fn cache(&self, group: &Group, (read, at): (Location, Position), rows: &KeyedRows) {
-        if read.bytes > self.max_cached_bytes as u64 / 4 {
+    pub(super) fn offer(&self, group: &Group, (read, at): (Location, Position), rows: &KeyedRows) {
+        if !self.cache.admits(read.bytes) || read.changed_at > at {
             return;
         }
-        let (table, now) = (&mut *self.table(group), self.tick.load(Relaxed));
-        let Some(ResidentEntry { location, cached: cached @ None, .. }) = table.groups.get_mut(group) else {
-            return;
-        };
-        if location.space == read.space && location.changed_at <= at {
-            table.cached_bytes +=
-                cached.insert(CachedRows::new(rows.clone(), location.changed_at).into()).bytes;
-            table.cached.push_back((group.clone(), now));
-            table.trim_cache(self.max_cached_bytes, now);
+        let rows = CachedRows::new(&self.cache, rows, read.changed_at);
+        if let Some(ResidentEntry { location, cached: cached @ None, references, .. }) =
+            self.table(group).groups.get_mut(group)
+            && (location.space, location.changed_at) == (read.space, read.changed_at)
+            && references.is_empty()
+        {
+            *cached = Some(rows);
         }
     }
 
     /// Makes groups resident, once `write` has put their records on the disk.
     pub(super) fn add(
         &self,
-        groups: Vec<(Group, Location, References)>,
+        groups: Vec<FilledGroup>,
         write: impl FnOnce(WriteBatch) -> Result<(), DiskError>,
     ) -> Result<(), DiskError> {
-        let (first, mut writes) =
-            (self.next_number.fetch_add(groups.len() as u64, Relaxed), WriteBatch::new());
-        for (number, (group, location, references)) in (first..).zip(&groups) {
-            if references.is_empty() {
-                add_record(&mut writes, number, group, *location);
-            }
+        let first = self.next_number.fetch_add(groups.len() as u64, Relaxed);
+        let entry = |(number, (group, location, references, cached))| {
+            (group, self.new_entry(number, location, references, cached))
+        };
+        let (entries, mut writes) = (Vec::from_iter((first..).zip(groups).map(entry)), WriteBatch::new());
+        for (group, entry) in entries.iter().filter(|(_, entry)| entry.has_record()) {
+            add_record(&mut writes, entry.number, group, entry.location);
         }
         write(writes)?;
-        for (number, (group, location, references)) in (first..).zip(groups) {
-            self.insert(number, group, location, references);
-        }
+        entries.into_iter().for_each(|(group, entry)| self.insert(group, entry));
         Ok(())
     }
 
-    fn insert(&self, number: u64, group: Group, location: Location, references: References) {
-        let (mut table, now) = (self.table(&group), self.tick.load(Relaxed));
-        let entry =
-            ResidentEntry { number, location, references, cached: None, filled_at: now, read_at: now };
+    fn new_entry(
+        &self,
+        number: u64,
+        location: Location,
+        references: References,
+        cached: Option<Box<CachedRows>>,
+    ) -> ResidentEntry {
+        let now = self.tick.load(Relaxed);
+        ResidentEntry { number, location, references, cached, filled_at: now, read_at: now }
+    }
+
+    fn insert(&self, group: Group, entry: ResidentEntry) {
+        self.add_hint(&group);
+        let mut table = self.table(&group);
+        self.by_number.lock().insert(entry.number, group.clone());
         table.totals.add(entry.totals(&group));
         let earlier = table.groups.insert(group, entry);
         assert!(earlier.is_none(), "a group is resident only once");
     }
 
-    /// Accounts for one row taking the place of another in a resident group. The caller must write the row and `writes`
-    /// together. If the old row was shared, it is returned, and the caller must keep it until then.
+    /// Puts one row in the place of another, if the group is resident. The history must have the change already. `shared`
+    /// is set for a row that groups may share. It returns false, having done nothing, if the group must first leave the cache.
     pub(super) fn replace_row(
         &self,
         group: &Group,
-        [old, new]: [Option<&Row>; 2],
-        (position, primary_key): (Position, &Key),
-        shared: Option<Arc<SharedRow>>,
-        writes: &mut WriteBatch,
-    ) -> Option<Arc<SharedRow>> {
-        let mut table = self.table(group);
-        let ShardTable { groups, totals, cached_bytes, .. } = &mut *table;
-        let entry = groups.get_mut(group).expect("groups are released only under the writer's lock");
+        ([old, new], (position, primary_key)): ([Option<&Row>; 2], (Position, &Key)),
+        shared: Option<Placed>,
+        writes: &mut RowWrites,
+    ) -> bool {
+        let ShardTable { groups, totals } = &mut *self.table(group);
+        let Some(entry) = groups.get_mut(group) else { return true };
+        if entry.cached.as_ref().is_some_and(|cached| shared.is_some() || !cached.has_room_for(new)) {
+            return false;
+        }
         totals.remove(entry.totals(group));
-        let ResidentEntry { number, location, references, .. } = entry;
-        let (before, had_record) = (location.bytes, references.is_empty());
-        let replaced = references.replace(primary_key, shared);
+        let (before, had_record) = (entry.location.bytes, entry.has_record());
+        let ResidentEntry { location, references, cached, .. } = entry;
+        let (value, shared) = shared.map_or((None, None), |placed| (Some(placed.value), placed.shared));
+        writes.replaced.extend(references.replace(primary_key, shared));
         location.changed_at = location.changed_at.max(position);
         location.bytes = (before + stored_bytes(new)).saturating_sub(stored_bytes(old)).max(1);
+        if cached.as_mut().is_none_or(|cached| cached.put(position, primary_key, new)) {
+            writes.put(location.space, primary_key, value.or_else(|| new.map(row_value)));
+        }
         // The record is rewritten only when one of the size's four leading bits changes.
         let is_resized = (before ^ location.bytes) > before.max(location.bytes) >> 4;
-        match (had_record, references.is_empty()) {
-            (true, false) => _ = writes.insert(record_key(*number), None),
-            (_, true) if is_resized || !had_record => add_record(writes, *number, group, *location),
+        match (had_record, entry.has_record()) {
+            (true, false) if planted!("unwritten-group-recovered") => {}
+            (true, false) => _ = writes.batch.insert(record_key(entry.number), None),
+            (_, true) if is_resized || !had_record => {
+                add_record(&mut writes.batch, entry.number, group, entry.location)
+            }
             _ => {}
         }
         totals.add(entry.totals(group));
-        if let Some(cached) = &mut entry.cached {
-            *cached_bytes -= cached.bytes;
-            cached.apply(position, primary_key, new);
-            *cached_bytes += cached.bytes;
-            table.trim_cache(self.max_cached_bytes, self.tick.load(Relaxed));
+        true
+    }
+
+    /// Gives `write` all that the disk lacks of a cached group, and then takes the group out of the cache if it `leaves`.
+    /// The caller must hold the writer's lock.
+    pub(super) fn write_back(
+        &self,
+        group: &Group,
+        leaves: bool,
+        write: impl FnOnce(WriteBatch) -> Result<(), DiskError>,
+    ) -> Result<(), DiskError> {
+        let unwritten = |entry: &ResidentEntry| {
+            let cached = entry.cached.as_ref()?;
+            Some((cached.unwritten_from?, cached.versions.clone(), entry.number, entry.location))
+        };
+        let unwritten = self.table(group).groups.get(group).and_then(unwritten);
+        if let Some((from, versions, number, location)) = unwritten {
+            let mut writes = RowWrites::default();
+            for (key, row) in versions.changed_from(from) {
+                self.cache.spend(row.as_ref());
+                writes.put(location.space, &key, row.as_ref().map(row_value));
+            }
+            add_record(&mut writes.batch, number, group, location);
+            write(writes.batch)?;
         }
-        replaced
+        if let Some(ResidentEntry { cached, .. }) = self.table(group).groups.get_mut(group) {
+            cached.take_if(|_| leaves);
+            cached.iter_mut().for_each(|cached| cached.unwritten_from = None);
+        }
+        Ok(())
+    }
+
+    /// Those of a shard's cached groups that were read longest ago.
+    pub(super) fn least_read_cached(&self, shard: Shard) -> Vec<Group> {
+        let table = self.shards[shard.index()].lock();
+        let cached = table.groups.iter().filter(|(_, entry)| entry.cached.is_some());
+        let mut cached = Vec::from_iter(cached.map(|(group, entry)| (entry.read_at, group)));
+        cached.sort_unstable_by_key(|(read_at, _)| *read_at);
+        cached[..cached.len().div_ceil(UNCACHED_FRACTION)].iter().map(|(_, it)| (*it).clone()).collect()
+    }
+
+    pub(super) fn unwritten(&self, shard: Shard) -> Vec<Group> {
+        let is_unwritten = |entry: &ResidentEntry| entry.references.is_empty() && !entry.has_record();
+        let table = self.shards[shard.index()].lock();
+        table.groups.iter().filter(|(_, it)| is_unwritten(it)).map(|(group, _)| group.clone()).collect()
     }
 
     /// The groups stop being resident, and their rows are left for the sweep.
@@ -342,16 +430,19 @@ impl ResidentGroups {
         mut unwanted: impl FnMut(&Group, &ResidentEntry) -> bool,
     ) -> Result<usize, DiskError> {
         let mut released = Vec::new();
-        for table in &self.shards {
+        for (table, hints) in self.shards.iter().zip(&self.hints) {
             let (_guard, mut table, mut writes) = (lock(), table.lock(), WriteBatch::new());
-            let ShardTable { groups, totals, cached, cached_bytes } = &mut *table;
+            let ShardTable { groups, totals } = &mut *table;
             for (group, entry) in groups.extract_if(|group, entry| unwanted(group, entry)) {
                 totals.remove(entry.totals(&group));
                 writes.insert(record_key(entry.number), None);
                 released.push(entry.location);
-                *cached_bytes -= entry.cached.map_or(0, |rows| rows.bytes);
+                self.by_number.lock().remove(&entry.number);
             }
-            cached.retain(|(group, _)| groups.contains_key(group));
+            if !writes.is_empty() {
+                hints.iter().for_each(|word| word.store(0, Relaxed));
+                groups.keys().for_each(|group| self.add_hint(group));
+            }
             drop(table);
             if !writes.is_empty() {
                 self.volume.write(writes)?;

@@ -14,7 +14,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
-use sv_model::{Key, Row};
+use sv_model::{Key, KeySpec, Row};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::space::{SpaceLease, Spaces, only_key, reference_value, row_value};
@@ -98,6 +98,7 @@ impl SharedRows {
 }
 
 /// What one group gets for a row.
+#[derive(Clone)]
 pub struct Placed {
     /// The row or a reference to it, to be written to the group's space.
     pub value: Bytes,
@@ -119,13 +120,15 @@ impl<'a> Placer<'a> {
         Placer { rows, row, hash: None, shared: None }
     }
 
-    /// `is_multivalued` says whether a row can be in several groups of this group's arrangement.
-    pub fn place(&mut self, is_multivalued: impl FnOnce() -> bool) -> Result<Placed, DiskError> {
+    /// Whether the row is large, and can be in several groups with these keys. If not, each group gets a plain copy.
+    pub fn may_share<'k>(&self, by: impl FnOnce() -> &'k KeySpec) -> bool {
+        self.row.encoded().len() as u64 >= self.rows.large_bytes && by().is_multivalued()
+    }
+
+    /// The row must be one that groups [may share](Placer::may_share).
+    pub fn place(&mut self) -> Result<Placed, DiskError> {
         let (rows, row, bytes) = (self.rows, self.row, self.row.encoded().len() as u64);
         let copy = || Ok(Placed { value: row_value(row), shared: None, added_bytes: bytes });
-        if bytes < rows.large_bytes || !is_multivalued() {
-            return copy();
-        }
         let is_first = self.hash.is_none();
         let (hash, mut added_bytes) =
             (*self.hash.get_or_insert_with(|| xxh3_64(row.encoded())), rows.large_bytes);

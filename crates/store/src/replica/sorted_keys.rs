@@ -90,7 +90,7 @@ impl Runs {
 pub struct FirstKey {
     /// It is true for as long as this is the group's [`changed_at`](super::resident::Location::changed_at).
     pub changed_at: Position,
-    /// The group has no key in this range. Its end is the first key, or the end of the order.
+    /// The group has no key in this range. Its end is usually the first key, or the end of the order.
     pub gap: Range<SortKey>,
     pub read_at: u32,
 }

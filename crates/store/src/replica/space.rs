@@ -33,11 +33,14 @@ fn first_key(space: Space) -> Vec<u8> {
 }
 
 pub fn row_key(space: Space, primary_key: &Key) -> Result<Vec<u8>, StoreError> {
-    let key = [ROWS, &space.to_be_bytes(), primary_key.encoded()].concat();
-    if key.len() + size_of::<u64>() > MAX_KEY_BYTES {
+    check_length(primary_key).map(|()| [ROWS, &space.to_be_bytes(), primary_key.encoded()].concat())
+}
+
+pub fn check_length(primary_key: &Key) -> Result<(), StoreError> {
+    if PREFIX_BYTES + primary_key.encoded().len() + size_of::<u64>() > MAX_KEY_BYTES {
         return Err(StoreError::Invalid(format!("a row's primary key is over {MAX_KEY_BYTES} bytes")));
     }
-    Ok(key)
+    Ok(())
 }
 
 /// A copy, so that the disk's queue does not keep alive the batch that the row is a slice of.

@@ -97,7 +97,7 @@ pub fn import(replica: &Replica, shards: ShardSet, records: Vec<ChangeRecord>) -
         (!groups.is_empty()).then_some(IndexedRecord { record, order, groups })
     };
     let records = replica.history.unknown(catalog, records.into_iter().filter_map(index).collect())?;
-    replica.history.append(RecordOrigin::Peer, shards, records)
+    replica.history.append(RecordOrigin::Peer, shards, &records)
 }
 
 pub fn finish_import(replica: &Replica) -> Result<(), DiskError> {
@@ -116,15 +116,19 @@ pub struct ResidentList {
 }
 
 impl ResidentList {
-    /// Lists the groups in the shards, starting at the number `from`.
+    /// Lists the groups in the shards, starting at the number `from`. It leaves out those that share rows, which are dear to send.
     pub fn of(replica: &Replica, shards: ShardSet, from: u64) -> Result<ResidentList, DiskError> {
         let (mut list, mut scanned) = (ResidentList { groups: Vec::new(), next: from, more: false }, 0);
-        replica.resident.scan(from, |number, record| {
-            scanned += 1 + record.group.key.encoded().len() / 256;
-            list.groups.extend(Some(record.group).filter(|group| shards.contains(Shard::of(group))));
+        for (number, group) in replica.resident.numbered(from, MAX_SCANNED) {
+            scanned += 1 + group.key.encoded().len() / 256;
+            if shards.contains(Shard::of(&group)) && !replica.resident.has_references(&group) {
+                list.groups.push(group);
+            }
             (list.next, list.more) = (number + 1, scanned >= MAX_SCANNED);
-            if list.more { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        })?;
+            if list.more {
+                break;
+            }
+        }
         Ok(list)
     }
 }

@@ -3,20 +3,19 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use parking_lot::MutexGuard;
 use smallvec::SmallVec;
 use sv_model::{
-    ArrangementId, Batch, Catalog, Change, CommitTime, Group, Mark, Position, Row, Slot, Transaction, planted,
+    ArrangementId, Batch, Catalog, Change, CommitTime, Group, Mark, Position, Slot, Transaction, planted,
 };
 use sv_ports::{Anchor, Shard, group_hash};
 
 use super::Replica;
 use super::coverage::Coverage;
-use super::resident::Location;
+use super::resident::{FilledGroup, RowWrites};
 use super::saved::RowsMark;
-use super::shared::{Placer, References, SharedRow};
-use super::space::row_key;
+use super::shared::Placer;
+use super::space::check_length;
 use crate::disk::{DiskError, WriteBatch};
 use crate::history::{ChangeRecord, IndexedGroup, IndexedRecord, RecordOrder, RecordOrigin, each_group};
 
@@ -24,8 +23,6 @@ use crate::history::{ChangeRecord, IndexedGroup, IndexedRecord, RecordOrder, Rec
 /// transaction are gathered up to this many chunks before they are applied. Applying them takes about six times
 /// their size in memory.
 const GATHERED_CHUNKS: usize = 8;
-/// About the memory that a write takes besides its key and its value.
-const WRITE_OVERHEAD_BYTES: usize = 96;
 
 /// How far the log has been received. That is ahead of the replica's mark by the transaction that is being gathered.
 pub struct LogProgress {
@@ -60,13 +57,10 @@ impl RowsVersion {
 #[derive(Default)]
 struct PendingWrites {
     records: Vec<IndexedRecord>,
-    rows: WriteBatch,
-    /// The memory of the writes, and of the records' lists of groups.
+    /// A group that may be resident, the index of a record, and whether its old and new rows are in the group.
+    placements: Vec<(Group, usize, [bool; 2])>,
+    /// The memory of the lists of groups.
     bytes: usize,
-    /// Readers need these until the history has the changes that replace them.
-    replaced: Vec<Arc<SharedRow>>,
-    /// Groups that have gained a row whose primary key is too long to store.
-    unstorable: BTreeSet<Group>,
 }
 
 /// The exclusive right to change the replica's coverage and its resident groups. The log waits while one exists.
@@ -85,9 +79,15 @@ impl<'a> Writer<'a> {
     }
 
     /// The rows at the locations must be current at the replica's mark.
-    pub fn make_resident(&mut self, groups: Vec<(Group, Location, References)>) -> Result<(), DiskError> {
+    pub fn make_resident(&mut self, groups: Vec<FilledGroup>) -> Result<(), DiskError> {
         let (replica, mark) = (self.replica, self.replica.coverage().mark);
         replica.resident.add(groups, |records| self.write_rows(records, mark))
+    }
+
+    /// Brings a cached group's rows on disk up to date, and takes it out of the cache if it `leaves`.
+    pub fn write_back(&mut self, group: &Group, leaves: bool) -> Result<(), DiskError> {
+        let (replica, mark) = (self.replica, self.replica.coverage().mark);
+        replica.resident.write_back(group, leaves, |writes| self.write_rows(writes, mark))
     }
 
     pub fn release(&mut self, unwanted: impl Fn(&Group) -> bool) -> Result<(), DiskError> {
@@ -169,7 +169,7 @@ impl<'a> Writer<'a> {
         Ok(())
     }
 
-    /// A row is copied for each of its groups, so what a transaction adds can be far larger than the transaction. It is
+    /// A row can have thousands of groups, so what a transaction adds can be far larger than the transaction. It is
     /// therefore written in parts, which are in the history's order so that they continue one segment.
     fn take(
         &mut self,
@@ -184,7 +184,7 @@ impl<'a> Writer<'a> {
         let mut records = SmallVec::<[_; 4]>::from_iter(records.map(|it| (it.order(&coverage.catalog), it)));
         records.sort_by(|one, other| one.0.cmp(&other.0));
         for (order, record) in records {
-            self.route(coverage, order, record, pending)?;
+            self.route(coverage, order, record, pending);
             if pending.bytes > self.replica.config.chunk_bytes * GATHERED_CHUNKS {
                 self.write(std::mem::take(pending), mark)?;
             }
@@ -192,57 +192,63 @@ impl<'a> Writer<'a> {
         Ok(())
     }
 
-    /// Finds the change's groups that are in this node's shards, and places its row in those that are resident.
+    /// Finds the change's groups that are in this node's shards.
     fn route(
-        &mut self,
+        &self,
         coverage: &Coverage,
         order: RecordOrder,
         record: ChangeRecord,
         pending: &mut PendingWrites,
-    ) -> Result<(), DiskError> {
-        let (resident, primary_key) = (&self.replica.resident, &order.2);
-        let mut placer = record.change.new.as_ref().map(|row| Placer::new(&resident.shared, row));
-        let mut place = |group: Group, space, rows: [Option<&Row>; 2]| {
-            let Ok(key) = row_key(space, primary_key) else {
-                pending.unstorable.insert(group);
-                return Ok(());
-            };
-            let is_multivalued = || coverage.catalog.arrangements[&group.arrangement].0.by.is_multivalued();
-            let placed =
-                rows[1].and(placer.as_mut()).map(|placer| placer.place(is_multivalued)).transpose()?;
-            let (value, shared) = placed.map_or((None, None), |placed| (Some(placed.value), placed.shared));
-            let at = (record.position, primary_key);
-            pending.replaced.extend(resident.replace_row(&group, rows, at, shared, &mut pending.rows));
-            pending.bytes += WRITE_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Bytes::len);
-            pending.rows.insert(key, value);
-            Ok::<_, DiskError>(())
-        };
-        let (mut groups, mut outcome) = (SmallVec::new(), Ok(()));
+    ) {
+        let mut groups = SmallVec::new();
         each_group(&coverage.catalog, &record.change, |group, rows| {
             let hash = group_hash(&group);
-            if outcome.is_err() || coverage.range(Shard::of_hash(hash)).is_none() {
-                return;
+            if coverage.range(Shard::of_hash(hash)).is_some() {
+                let is_resident = self.replica.resident.may_contain(hash);
+                groups.push(IndexedGroup { hash, is_resident });
+                if is_resident {
+                    pending.bytes += size_of::<Group>() + group.key.encoded().len();
+                    pending.placements.push((group, pending.records.len(), rows.map(|row| row.is_some())));
+                }
             }
-            let location = resident.get(&group);
-            groups.push(IndexedGroup { hash, is_resident: location.is_some() });
-            outcome = location.map_or(Ok(()), |location| place(group, location.space, rows));
         });
         if !groups.is_empty() {
             pending.bytes += size_of_val(&groups[..]);
             pending.records.push(IndexedRecord { record, order, groups });
         }
-        outcome
     }
 
+    /// Appends the records to the history, and then places their rows in the resident groups.
     fn write(&mut self, pending: PendingWrites, mark: Mark) -> Result<(), DiskError> {
         metrics::counter!("sharedview_store_changes_total").increment(pending.records.len() as u64);
-        self.replica.history.append(RecordOrigin::Log, self.replica.coverage().kept(), pending.records)?;
-        self.write_rows(pending.rows, mark)?;
-        if pending.unstorable.is_empty() {
-            Ok(())
-        } else {
-            self.release(|group| pending.unstorable.contains(group))
+        let (resident, coverage) = (&self.replica.resident, self.replica.coverage());
+        self.replica.history.append(RecordOrigin::Log, coverage.kept(), &pending.records)?;
+        let (mut writes, mut unstorable) = (RowWrites::default(), BTreeSet::new());
+        for placements in pending.placements.chunk_by(|one, next| one.1 == next.1) {
+            let IndexedRecord { record, order: (position, _, key), .. } = &pending.records[placements[0].1];
+            if check_length(key).is_err() {
+                unstorable.extend(placements.iter().map(|(group, ..)| group));
+                continue;
+            }
+            let Change { old, new, .. } = &record.change;
+            let mut placer = new.as_ref().map(|row| Placer::new(&resident.shared, row));
+            for (group, _, [has_old, has_new]) in placements {
+                let by = || &coverage.catalog.arrangements[&group.arrangement].0.by;
+                let sharer =
+                    placer.as_mut().filter(|it| *has_new && it.may_share(by) && resident.contains(group));
+                let shared = sharer.map(Placer::place).transpose()?;
+                let rows = [old.as_ref().filter(|_| *has_old), new.as_ref().filter(|_| *has_new)];
+                while !resident.replace_row(group, (rows, (*position, key)), shared.clone(), &mut writes) {
+                    self.write_rows(std::mem::take(&mut writes).batch, mark)?;
+                    resident.write_back(group, true, |writes| self.write_rows(writes, mark))?;
+                }
+                if writes.bytes > self.replica.config.chunk_bytes * GATHERED_CHUNKS {
+                    self.write_rows(std::mem::take(&mut writes).batch, mark)?;
+                }
+            }
         }
+        self.write_rows(writes.batch, mark)?;
+        if unstorable.is_empty() { Ok(()) } else { self.release(|group| unstorable.contains(group)) }
     }
 
     fn write_rows(&mut self, mut writes: WriteBatch, mark: Mark) -> Result<(), DiskError> {

@@ -272,3 +272,8 @@ impl Cluster {
         Ok(items)
     }
 }
+
+/// For tests of what the disk does, whose groups would otherwise fit in memory.
+pub fn only_on_disk() -> Config {
+    Config { cached_row_bytes: 0, ..Config::default() }
+}

@@ -99,6 +99,8 @@ async fn survive_damage(nth: usize, damage: fn(&Path)) -> Option<bool> {
         "{:?}",
         files[nth]
     );
+    // A node that has emptied its disk first looks for the history elsewhere.
+    cluster.settle(0).await;
     let history = until_available(async || cluster.check_changes(0, &groups, START).await).await;
     assert!(matches!(history, Ok(_) | Err(StoreError::TooOld)), "{:?}: {history:?}", files[nth]);
     cluster.stop(0).await;

@@ -12,7 +12,7 @@ use sv_ports::{Priority, Read, Want};
 use sv_store::{Config, Disk, DiskError, Visit, Volume, WriteBatch};
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, only_on_disk};
 use crate::database::*;
 use crate::sort_memory::by_payload;
 
@@ -86,8 +86,7 @@ impl Volume for GatedDisk {
 #[tokio::test]
 async fn a_move_that_needs_a_sort_does_not_queue_behind_the_long_reads_of_first_syncs() {
     let disk = GatedDisk::default();
-    let config =
-        Config { chunk_bytes: 1 << 10, position_timeout: Duration::from_secs(60), ..Config::default() };
+    let config = Config { chunk_bytes: 1 << 10, position_timeout: Duration::from_secs(60), ..only_on_disk() };
     let cluster = Cluster::on(&[Arc::new(disk.clone())], config).await;
     let (gate, at) = (&disk.1, cluster.database.put(0..500, 1));
     let (project, table) = (by_a(1..2), [group(&arrangement(0, &[]), &[])]);

@@ -24,4 +24,5 @@ mod peers;
 mod salvage;
 mod scenarios;
 mod sort_memory;
+mod unwritten_rows;
 mod wide_values;

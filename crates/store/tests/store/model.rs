@@ -251,7 +251,9 @@ async fn run(mode: Mode, seed: u64) -> (u64, u64) {
         chunk_bytes: *[30, 300, 1 << 20].choose(&mut random).unwrap(),
         max_resident_groups: *[14, 1000].choose(&mut random).unwrap(),
         sorted_key_bytes: *[10_000, 100_000, 1 << 20].choose(&mut random).unwrap(),
-        cached_row_bytes: [0, 1 << 20, 1 << 26][seed as usize % 3],
+        cached_row_bytes: [0, 8 << 10, 1 << 26][seed as usize % 3],
+        cached_group_bytes: [400, 1 << 14, 1 << 19][seed as usize / 3 % 3],
+        row_writes_per_second: [0, 10, 100, 4000][seed as usize % 4],
         save_interval: Duration::from_millis(100),
         ..Config::default()
     };

@@ -208,7 +208,7 @@ async fn a_position_is_waited_for_but_not_for_ever() {
 
 /// The bytes read to page through a huge transaction, and through a group from before it.
 async fn paging_costs(rows: u32) -> [usize; 2] {
-    let (cluster, disk) = alone(Config { chunk_bytes: 64 << 10, ..Config::default() }).await;
+    let (cluster, disk) = alone(Config { chunk_bytes: 64 << 10, ..crate::cluster::only_on_disk() }).await;
     let (before, groups) = (cluster.database.put(0..rows, 1), by_a(1..2));
     assert_eq!(cluster.check_rows(0, &groups).await, Ok(rows as usize));
     cluster.database.put(0..rows, 1);

@@ -48,7 +48,7 @@ async fn a_page_scans_its_group_once_even_if_the_cache_has_no_room() {
 /// Windows that catch up over a busy team ask for all the rows of the projects that have come and gone.
 #[tokio::test(start_paused = true)]
 async fn groups_are_scanned_only_if_many_of_their_rows_are_wanted() {
-    let (cluster, disk) = alone(Config::default()).await;
+    let (cluster, disk) = alone(crate::cluster::only_on_disk()).await;
     let groups = by_a(0..20);
     let at = (0..20).map(|a| cluster.database.put(a * 200..(a + 1) * 200, a)).max().unwrap();
     cluster.database.put(100..300, 7);

@@ -149,15 +149,22 @@ fn ingest_config(random: &mut StdRng, retention: Duration) -> sv_ingest::Config 
 }
 
 fn store_config(random: &mut StdRng, retention: Duration) -> sv_store::Config {
-    sv_store::Config {
+    let config = sv_store::Config {
         shards: None,
         retention,
         max_resident_groups: sized(random, 3, 9),
         cache_bytes: sized(random, 8, 20) as u64,
         chunk_bytes: sized(random, 6, 16),
         sorted_key_bytes: sized(random, 12, 20),
-        cached_row_bytes: 1 << 20,
         ..Default::default()
+    };
+    // A copy of the dice leaves the rest of each seed as it was.
+    let random = &mut random.clone();
+    sv_store::Config {
+        cached_row_bytes: sized(random, 10, 20),
+        cached_group_bytes: sized(random, 7, 18),
+        row_writes_per_second: [0, 1, 4000, 4000][random.random_range(0..4)],
+        ..config
     }
 }
 

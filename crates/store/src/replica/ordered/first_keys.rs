@@ -44,23 +44,42 @@ impl OrderedRead<'_> {
                         first.read_at = now;
                         firsts.push((first.gap.end.clone(), group));
                     }
-                    _ => unknown.push(group),
+                    first => unknown.push((group, first.map(|it| (it.changed_at, it.gap.end.clone())))),
                 }
             }
         }
         if self.replica.config.are_many(later.len()) && self.lower_to_old_rows(&mut later, from, through)? {
             firsts.append(&mut later);
         }
-        unknown.extend(later.into_iter().map(|(_, group)| group));
-        for group in unknown {
+        unknown.extend(later.into_iter().map(|(_, group)| (group, None)));
+        for (group, earlier) in unknown {
             let (location, mut gap) = (&locations[group], from.clone()..SortKey::all().end);
-            self.visit(group, location, &gap.clone(), 1, |key, _| gap.end = key.clone())?;
+            match earlier.and_then(|earlier| self.lower_to_new_rows(group, earlier, from)) {
+                Some(key) => gap.end = key,
+                None => _ = self.visit(group, location, &gap.clone(), 1, |key, _| gap.end = key.clone())?,
+            }
             firsts.push((gap.end.clone(), group));
             if location.changed_at <= self.at {
                 self.remember(location, FirstKey { changed_at: location.changed_at, gap, read_at: now });
             }
         }
         Ok(firsts)
+    }
+
+    /// Takes a group's first key at an earlier position, and lowers it to that of any row that has been written since.
+    /// It is `None` unless memory has those rows.
+    fn lower_to_new_rows(
+        &self,
+        group: usize,
+        earlier: (Position, SortKey),
+        from: &SortKey,
+    ) -> Option<SortKey> {
+        let (group, (after, first)) = (&self.read.groups[group], earlier);
+        let rows = self.replica.resident.cached(group, |cached| cached.written_in(after, self.at))??;
+        rows.iter().try_fold(first, |first, row| {
+            let key = self.range.order.key_or_reserved(row).ok()?;
+            Some(if *from <= key { first.min(key) } else { first })
+        })
     }
 
     /// Takes groups' first keys at later positions, none after `through`, and lowers each so that no row came before it at

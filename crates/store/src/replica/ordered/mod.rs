@@ -15,6 +15,7 @@ use std::time::Duration;
 use sv_model::{Catalog, Group, Key, OrderedRange, Position, Row, SortKey, Table, planted};
 use sv_ports::{Cursor, Item, Outage, Page, Read, StoreError, Want};
 
+use super::cached_rows::Versions;
 use super::chosen_rows::ChosenRows;
 use super::coverage::Footprint;
 use super::read::{MAX_PAGE_BYTES, PageBuilder, QUICK_CHUNKS, ReadOutcome};
@@ -34,6 +35,9 @@ const FEWEST_KEYS: usize = 2;
 const QUICK_WAIT: Duration = Duration::from_millis(20);
 /// The changes between a run and a read are netted in memory up to this many chunks. Beyond that the group is scanned.
 const NETTED_CHUNKS: usize = 64;
+/// A cached group of up to one part in this many of the largest has no sorted runs. They would take more memory than its
+/// rows, and following the history would take as long as sorting it afresh.
+const UNSORTED_FRACTION: usize = 16;
 /// The page ends among the copies of a row, which each of its groups has, once they come to this size.
 const MAX_COPIES_BYTES: u64 = 1 << 20;
 
@@ -97,21 +101,17 @@ impl<'a> OrderedRead<'a> {
         // One row more tells whether the answer goes on.
         let (choices, count) = self.choose(&locations, keys, self.range.rows.clamp(1, MAX_ROWS) + 1)?;
         let (wanted, mut items) = (count - 1, Vec::new());
-        let (of, page_bytes) = (choices.iter().map(|it| it.1), self.read.limit_bytes.min(MAX_PAGE_BYTES));
-        let mut rows = ChosenRows::new(&*self.replica.volume, &locations, of, page_bytes);
-        let mut from_disk = BTreeSet::new();
+        let (of, page_bytes) =
+            (choices.iter().map(|it| (it.1, &it.2)), self.read.limit_bytes.min(MAX_PAGE_BYTES));
+        let mut rows = ChosenRows::new((self.replica, self.at), of, page_bytes);
         let fetch = |(_, group, primary_key): &Choice| {
-            let mut new = resident.cached(&groups[*group], |cached| cached.row_at(self.at, primary_key));
-            if new.is_none() {
-                from_disk.insert(*group);
-                new = rows.fetch(*group, primary_key)?;
-            }
+            let new = rows.fetch((*group, &groups[*group], locations[*group]), primary_key)?;
             let bytes = stored_bytes(new.as_ref());
             items.push(Item { position: self.at, group: *group as u32, xid: 0, old: None, new });
             Ok(bytes)
         };
         self.fill_page(&choices, wanted, fetch)?;
-        self.roll_back(&mut items, &choices, &locations, &from_disk)?;
+        self.roll_back(&mut items, &choices, &locations, &rows.inexact)?;
         // The rows may have been larger at the position than they are now.
         let mut sizes = items.iter().map(|item| stored_bytes(item.new.as_ref()));
         let count = self.fill_page(&choices[..items.len()], wanted, |_| Ok(sizes.next().unwrap_or(0)))?;
@@ -191,6 +191,13 @@ impl<'a> OrderedRead<'a> {
         mut count: usize,
         mut visit: impl FnMut(&SortKey, &Key),
     ) -> Result<usize, Stop> {
+        if location.bytes as usize <= self.replica.config.cached_group_bytes / UNSORTED_FRACTION
+            && let Some(mut found) = self.cached_keys(group, keys)?
+        {
+            found.sort_unstable();
+            found.iter().take(count).for_each(|(key, primary_key)| visit(key, primary_key));
+            return Ok(count);
+        }
         let (mut visited, mut visited_bytes, room) = (0, 0, self.room_for_keys());
         let shared = self.index.lock().entry(location.space).or_default().runs.clone();
         let runs = if self.may_be_slow { Some(shared.lock()) } else { shared.try_lock_for(QUICK_WAIT) };
@@ -228,6 +235,23 @@ impl<'a> OrderedRead<'a> {
             self.replica.sorted_keys.grow(run_bytes - bytes);
         }
         Ok(visited + count)
+    }
+
+    /// The group's keys that are in a range, each with its primary key, if memory has its rows at the read's position.
+    fn cached_keys(
+        &mut self,
+        group: usize,
+        keys: &Range<SortKey>,
+    ) -> Result<Option<Vec<(SortKey, Key)>>, Stop> {
+        let cached = self.replica.resident.cached(&self.read.groups[group], Versions::clone);
+        let Some(cached) = cached.filter(|cached| cached.reaches(self.at)) else { return Ok(None) };
+        let mut found = Vec::new();
+        for (primary_key, row) in cached.rows_at(self.at) {
+            self.count_scanned(row.encoded().len())?;
+            let key = self.range.order.key_or_reserved(&row).map_err(unsortable)?;
+            found.extend(keys.contains(&key).then_some((key, primary_key)));
+        }
+        Ok(Some(found))
     }
 
     /// A run that covers a key. If it is of a later position than the read, the changes in between come with it.
@@ -367,13 +391,13 @@ impl<'a> OrderedRead<'a> {
         if is_slow && !self.may_be_slow { Err(Stop::Outcome(ReadOutcome::Slow.into())) } else { Ok(()) }
     }
 
-    /// The items of some groups were read from disk, which has the newest rows. Replaces those that have changed since the position.
+    /// The items of some groups may be of later positions. Replaces those that have changed since the read's.
     fn roll_back(
         &mut self,
         items: &mut [Item],
         choices: &[Choice],
         locations: &[Location],
-        from_disk: &BTreeSet<usize>,
+        inexact: &BTreeSet<usize>,
     ) -> Result<(), Stop> {
         let mut by_group = BTreeMap::<usize, BTreeMap<&Key, &mut Item>>::new();
         for (item, (_, group, primary_key)) in items.iter_mut().zip(choices) {
@@ -382,7 +406,7 @@ impl<'a> OrderedRead<'a> {
         let (replica, catalog) = (self.replica, self.catalog.clone());
         // The copies of a row share their bytes.
         let mut earlier = BTreeMap::new();
-        for (index, mut items) in by_group.into_iter().filter(|(index, _)| from_disk.contains(index)) {
+        for (index, mut items) in by_group.into_iter().filter(|(index, _)| inexact.contains(index)) {
             let groups = &self.read.groups[index..=index];
             // If the group was released meanwhile, the sweep may have deleted some of its rows.
             let now = replica.resident.get(&groups[0]).filter(|now| now.space == locations[index].space);
