@@ -46,11 +46,8 @@ pub struct Config {
     /// After this long without a batch, the node takes itself to be cut off from the log. Its clients stay
     /// while the store hears nothing either, and this much longer.
     pub silence: Duration,
-    /// Has an edge keep each subscription live on a second node, so that a failover reads nothing: in one run with 4,000
-    /// subscriptions, a killed node delayed changes by 0.6 s and not 2.7 s. It is off because each subscription is then
-    /// evaluated twice. Turn it on, with `SV_WARM_SPARES=1` on the edges, if losing a serve node delays changes by over 2 s
-    /// and the serve and store nodes have room for twice the work. See "Replacing a lost serve node" in `journal/edges.md`.
-    pub warm_spares: bool,
+    /// Has an edge keep each subscription live on a second node, so that a failover plans and reads nothing.
+    pub spares: bool,
     /// The engine's thresholds. Its limits are ignored, in favour of those above.
     pub tuning: Tuning,
     /// Where the engine's workers run, and where its driver goes while it is busy. By default all of it stays
@@ -80,7 +77,7 @@ impl Default for Config {
             resume_grace: Duration::from_secs(30),
             resume_bytes: 8 << 20,
             subset_rewind: Duration::from_secs(10),
-            warm_spares: false,
+            spares: true,
             silence: Duration::from_secs(6),
             tuning,
             threads: Arc::new(OneThread),

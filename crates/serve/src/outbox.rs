@@ -29,6 +29,14 @@ pub(crate) struct Outline {
     pub catalog: Option<(Position, Arc<Catalog>)>,
 }
 
+impl Outline {
+    pub fn followed_by(mut self, next: Outline) -> Outline {
+        let last = self.commits.last().map(|(position, ..)| *position);
+        self.commits.extend(next.commits.into_iter().filter(|(position, ..)| Some(*position) > last));
+        Outline { to: next.to, catalog: next.catalog.or(self.catalog), ..self }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Outbox {
     pub changed: Mutex<BTreeSet<Key>>,

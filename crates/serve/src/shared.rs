@@ -54,7 +54,7 @@ pub(crate) struct Shared {
     /// The channels to wake as well. They stay listed, since waiting anew for each of many shapes would be costly.
     channels: Mutex<BTreeMap<u64, Arc<Wakeup>>>,
     /// The edges that follow it.
-    outboxes: Mutex<Vec<(Arc<Outbox>, Key)>>,
+    outboxes: Mutex<Vec<(Arc<Outbox>, Key, Relayed)>>,
     /// How many requests and feeds refer to it.
     pub clients: AtomicUsize,
     /// Each client sets it, so that upkeep notices those who come and go between its visits.
@@ -66,6 +66,14 @@ pub(crate) struct Shared {
     pub shape: OnceLock<KeptShape>,
     /// It is boxed, since few subscriptions have one.
     pub changes_weight: Mutex<Option<Box<ChangesWeight>>>,
+}
+
+/// What an edge is to hear of.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Relayed {
+    Changes,
+    /// Only that the subscription is no longer live.
+    End,
 }
 
 /// A lower bound on the weight of a subscription's rows at a position. It saves counting them for every page of a
@@ -170,12 +178,20 @@ impl Shared {
     pub fn change_tail<T>(&self, change: impl FnOnce(&mut Tail) -> T) -> T {
         let mut tail = self.tail.lock();
         self.changes.fetch_add(1, Release);
-        self.outboxes.lock().iter().for_each(|(outbox, key)| _ = outbox.changed.lock().insert(*key));
-        change(&mut tail)
+        let outcome = change(&mut tail);
+        for (outbox, key, relayed) in self.outboxes.lock().iter() {
+            if *relayed == Relayed::Changes || tail.lane().is_none() {
+                outbox.changed.lock().insert(*key);
+            }
+        }
+        outcome
     }
 
-    pub fn relay_to(&self, outbox: &Arc<Outbox>, key: Key) {
-        self.outboxes.lock().push((outbox.clone(), key));
+    pub fn relay_to(&self, outbox: &Arc<Outbox>, key: Key, relayed: Relayed) {
+        self.stop_relaying_to(outbox, key);
+        let mut outboxes = self.outboxes.lock();
+        outboxes.reserve_exact(1);
+        outboxes.push((outbox.clone(), key, relayed));
     }
 
     pub fn stop_relaying_to(&self, outbox: &Arc<Outbox>, key: Key) {

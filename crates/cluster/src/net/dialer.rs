@@ -25,6 +25,9 @@ const PING_AFTER: Duration = Duration::from_millis(150);
 /// by giving up on it.
 const URGENT_PATIENCE: Duration = Duration::from_millis(600);
 const BULK_PATIENCE: Duration = Duration::from_secs(3);
+/// An edge turns to another serve node by itself, and much sooner. Ending its session would only make it take all its
+/// subscriptions again after a pause.
+const RELAY_PATIENCE: Duration = Duration::from_secs(8);
 
 type PeerConnection = Shared<BoxFuture<'static, Result<SendRequest<Full<Bytes>>, String>>>;
 
@@ -33,6 +36,7 @@ struct Route {
     id: NodeId,
     address: String,
     priority: Priority,
+    patience: Duration,
 }
 
 pub struct Dialer {
@@ -50,8 +54,7 @@ impl Dialer {
         let (credentials, connections) = (self.credentials.clone(), self.connections.clone());
         let (opened, connection) = tokio::sync::oneshot::channel();
         tokio::spawn(async move {
-            let patience =
-                if route.priority >= Priority::FirstSync { BULK_PATIENCE } else { URGENT_PATIENCE };
+            let patience = route.patience;
             let open = async {
                 let socket =
                     credentials.dial(&route.address, route.id).await.map_err(|error| error.to_string())?;
@@ -77,7 +80,12 @@ impl Dialer {
 
 impl PeerTransport for Dialer {
     fn call(&self, to: &Announcement, request: NodeRequest) -> Replies {
-        let route = Route { id: to.id, address: to.address.clone(), priority: request.priority() };
+        let patience = match request {
+            NodeRequest::FollowRelay | NodeRequest::Relay { .. } => RELAY_PATIENCE,
+            _ if request.priority() >= Priority::FirstSync => BULK_PATIENCE,
+            _ => URGENT_PATIENCE,
+        };
+        let route = Route { id: to.id, address: to.address.clone(), priority: request.priority(), patience };
         let connection = self
             .connections
             .lock()

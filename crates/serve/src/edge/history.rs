@@ -12,15 +12,17 @@ use sv_model::{Batch, CommitTime, Position, Transaction};
 use sv_ports::{NodeId, Priority};
 use tokio::time::{Instant, sleep};
 
-use super::link::{Link, RETRY, Trust};
+use super::link::{Link, RETRY, Trust, Upstream};
 use super::{Edge, State};
 use crate::outbox::Outline;
 use crate::refusal::Refusal;
-use crate::wire::{Call, Place};
+use crate::wire::{Call, Condition, Place};
 use crate::witnesses::Purpose;
 
 /// How long the other nodes have to bring the edge as far as a new one, before the edge skips the commits in between.
+/// That ends their sessions, so they have longer while one of them is fit and advances.
 const GAP_PATIENCE: Duration = Duration::from_secs(1);
+const LONGEST_GAP_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Edge {
     /// Returns once the node is known to be in the edge's history, or the edge has changed over to the node's.
@@ -79,9 +81,19 @@ impl State {
 
     /// Takes in a node's next stretch of the log. It fails if the node has left the edge's history.
     pub(super) fn follow_log(&mut self, node: NodeId, log: Option<Outline>) -> Result<(), String> {
-        let has_others = self.upstreams.iter().any(|(other, it)| *other != node && it.is_trusted());
+        let others = self.upstreams.values().filter(|it| it.link.node != node && it.is_trusted());
+        let works = |it: &Upstream| it.condition == Condition::Fit && it.advanced.elapsed() < GAP_PATIENCE;
+        let patience = others.map(|it| if works(it) { LONGEST_GAP_PATIENCE } else { GAP_PATIENCE }).max();
         let upstream = self.upstreams.get_mut(&node).ok_or("the edge has started afresh")?;
         let from = upstream.place.mark;
+        let log = upstream.beyond_gap.take().into_iter().chain(log).reduce(Outline::followed_by);
+        // A new node is idle, and so is ahead of the others at every moment. They need only reach where it was.
+        if matches!(upstream.trust, Trust::Confirmed(at) if Some(at.elapsed()) < patience)
+            && from.frontier() > self.front.frontier()
+        {
+            upstream.beyond_gap = log;
+            return Ok(());
+        }
         let batch = log.map(|Outline { from, to, commits, catalog }| {
             if std::mem::replace(&mut upstream.place.mark, to) < to {
                 upstream.advanced = Instant::now();
@@ -108,10 +120,8 @@ impl State {
         upstream.last_commit = newest.map(CommitTime::of).or(former_commit);
         let Some((_, mark)) = self.front.progress.get() else { return Ok(()) };
         let (has_gap, is_new) = (from.frontier() > mark.frontier(), !upstream.is_trusted());
-        match upstream.trust {
-            Trust::Unknown => return Ok(()),
-            Trust::Confirmed(at) if has_gap && has_others && at.elapsed() < GAP_PATIENCE => return Ok(()),
-            _ => {}
+        if upstream.trust == Trust::Unknown {
+            return Ok(());
         }
         if from.frontier() < self.skipped_to {
             return Err("its commits cannot be compared, since the edge has skipped them".into());
@@ -124,8 +134,10 @@ impl State {
         if place.catalog_since > self.front.registry.read().catalog_since {
             if place.catalog.lineage.current() != self.front.catalog().lineage.current() {
                 // Another node may go on in the former incarnation, and must answer for nothing in this one.
-                Vec::from_iter(self.subscriptions.keys()).into_iter().for_each(|id| self.detach(id));
-                self.subscriptions.values_mut().for_each(|entry| entry.spare = None);
+                for id in Vec::from_iter(self.subscriptions.keys()) {
+                    self.detach(id);
+                    self.drop_spare(id);
+                }
             }
             self.tails.change_catalog((place.epoch, &place.catalog, place.catalog_since), []);
         }

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Edge;
 use crate::lane::{Frontier, Lane};
-use crate::outbox::Key;
+use crate::outbox::{Key, Outline};
 use crate::refusal::Refusal;
 use crate::requests::Inbox;
 use crate::shared::Shared;
@@ -49,6 +49,8 @@ pub(super) struct Upstream {
     /// The last that it has sent in this session.
     pub last_commit: Option<CommitTime>,
     pub trust: Trust,
+    /// The log that follows `place`, while the edge has yet to get there.
+    pub beyond_gap: Option<Outline>,
     pub condition: Condition,
     pub opened: Instant,
     pub heard: Instant,
@@ -57,6 +59,7 @@ pub(super) struct Upstream {
     pub frontier: Arc<Frontier>,
     pub lanes: BTreeMap<u64, Arc<Lane>>,
     pub held_lanes: BTreeSet<u64>,
+    /// Those that it is the source of, and those that it has the spare of. None is both.
     pub subscriptions: Map<Key, SubscriptionId>,
     /// Subscriptions whose clients wait for a position that this node has yet to reach.
     pub awaiting: Vec<SubscriptionId>,
@@ -65,7 +68,7 @@ pub(super) struct Upstream {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Trust {
     Unknown,
-    /// The node confirmed the edge's history at this moment, but has been further than the edge ever since.
+    /// The node confirmed the edge's history at this moment, and was further than the edge has come since.
     Confirmed(Instant),
     /// It gives the edge subscriptions and the log.
     Trusted,
@@ -169,6 +172,7 @@ impl Edge {
             place,
             last_commit: None,
             trust,
+            beyond_gap: None,
             condition,
             opened: heard,
             heard,

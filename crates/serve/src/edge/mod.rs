@@ -78,7 +78,13 @@ struct Entry {
     checked_through: Position,
     is_moving: bool,
     spare: Option<spares::Spare>,
-    is_warming: bool,
+    was_swept: bool,
+}
+
+impl Entry {
+    fn spare_node(&self) -> Option<NodeId> {
+        self.spare.as_ref().map(|it| it.link.node)
+    }
 }
 
 #[derive(Clone)]
@@ -125,6 +131,7 @@ impl Edge {
     pub async fn run(self: Arc<Edge>) -> Infallible {
         let (mut tasks, mut links, mut ticks) = (JoinSet::new(), BTreeMap::new(), interval(TICK));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        tasks.spawn(self.clone().keep_spares());
         loop {
             let is_tick = tokio::select! {
                 biased;
@@ -143,13 +150,8 @@ impl Edge {
             }
             self.change(|state| {
                 self.take_requests(state, &mut tasks);
-                for id in state.take_misplaced(is_tick) {
+                for id in state.move_misplaced(is_tick) {
                     tasks.spawn(self.clone().resume(id));
-                }
-                if is_tick && self.front.config.warm_spares {
-                    for (id, link) in state.take_spareless() {
-                        tasks.spawn(self.clone().make_spare(id, link));
-                    }
                 }
             });
         }
@@ -199,6 +201,8 @@ impl State {
         let trusted = self.upstreams.values().filter(|it| it.is_trusted()).count();
         metrics::gauge!("sharedview_edge_links").set(trusted as f64);
         metrics::gauge!("sharedview_edge_subscriptions").set(self.subscriptions.len() as f64);
+        let keys = self.upstreams.values().map(|it| it.subscriptions.len()).sum::<usize>();
+        metrics::gauge!("sharedview_edge_spares").set(keys.saturating_sub(self.subscriptions.len()) as f64);
         metrics::gauge!("sharedview_serve_position").set(self.front.frontier().0 as f64);
         metrics::gauge!("sharedview_tail_bytes").set(self.tails.bytes() as f64);
     }

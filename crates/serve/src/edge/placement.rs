@@ -2,7 +2,7 @@
 //!
 //! It is the one that scores highest for the subscription's hash, among the nodes that are in the best condition. So all
 //! edges choose alike, a user's queries share their views, and a node that comes or goes moves only its own share.
-//! A subscription leaves a node that still works only once the next has its events, so a needless move delays nobody.
+//! A subscription leaves a node that still works only for its [spare](super::spares), so a needless move delays nobody.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -17,11 +17,12 @@ use tokio::time::{Instant, sleep};
 
 use super::link::{Link, RETRY, Unanswered, Upstream};
 use super::plans::EdgePlan;
+use super::spares::Spare;
 use super::{Edge, Entry, NO_NODE, State};
 use crate::front::PATIENCE;
 use crate::refusal::Refusal;
 use crate::shared::Shared;
-use crate::wire::{Answer, Call, Condition, Note, Paths, Subscribed};
+use crate::wire::{Answer, Call, Condition, Note, Paths, Start, Subscribed};
 
 /// They are read together, so more of them cost a serve node less for each.
 pub(super) const CONCURRENT_RESUMES: usize = 2048;
@@ -30,7 +31,7 @@ const LAG: Duration = Duration::from_millis(1200);
 /// Subscriptions move between nodes that both work only once no node's condition has changed for this long, and then
 /// only so many in a tick.
 const CALM: Duration = Duration::from_secs(3);
-const CALM_MOVES: usize = 32;
+const CALM_MOVES: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Placement {
@@ -57,13 +58,9 @@ impl Placement {
         !self.has_orphans
     }
 
-    pub fn second_for(&self, hash: u64) -> Option<NodeId> {
-        let first = self.node_for(hash);
-        self.best.iter().copied().filter(|node| Some(*node) != first).max_by_key(|node| node.score(hash))
-    }
-
-    fn node_for(&self, hash: u64) -> Option<NodeId> {
-        self.best.iter().copied().max_by_key(|node| node.score(hash))
+    /// The first choice for the hash, apart from one node.
+    pub fn next_for(&self, hash: u64, except: Option<NodeId>) -> Option<NodeId> {
+        self.best.iter().copied().filter(|node| Some(*node) != except).max_by_key(|node| node.score(hash))
     }
 }
 
@@ -118,36 +115,43 @@ impl State {
         }
     }
 
-    /// The subscriptions that are to be moved now. One that has no client is left until it gets one, or ends.
-    pub(super) fn take_misplaced(&mut self, is_tick: bool) -> Vec<SubscriptionId> {
+    /// Moves subscriptions to their spares, and returns those that must be moved and have none. One that has no client
+    /// either is left until it gets one, or ends.
+    pub(super) fn move_misplaced(&mut self, is_tick: bool) -> Vec<SubscriptionId> {
         let placement = &mut self.placement;
         let is_calm =
             is_tick && placement.is_uneven && placement.changed.is_some_and(|at| at.elapsed() >= CALM);
         if !(std::mem::take(&mut placement.is_urgent) || is_tick && placement.has_orphans || is_calm) {
             return Vec::new();
         }
-        let (mut misplaced, mut has_orphans, mut uneven) = (Vec::new(), false, 0);
+        let (mut cold, mut warm, mut has_orphans, mut uneven) = (Vec::new(), Vec::new(), false, 0);
+        let is_usable = |node: Option<NodeId>| node.is_some_and(|node| placement.usable.contains(&node));
         for (id, entry) in &mut self.subscriptions {
-            let (shared, node) = (&self.tails[id], entry.source.as_ref().map(|it| it.link.node));
-            let must_move = if node.is_some_and(|node| placement.usable.contains(&node)) {
-                let is_misplaced = is_calm && node != placement.node_for(entry.hash);
+            let (node, spare) = (entry.source.as_ref().map(|it| it.link.node), entry.spare_node());
+            if is_usable(node) {
+                let is_misplaced = is_calm && spare == placement.next_for(entry.hash, None);
                 uneven += usize::from(is_misplaced);
-                is_misplaced && uneven <= CALM_MOVES
+                warm.extend((is_misplaced && uneven <= CALM_MOVES).then_some(id));
+            } else if is_usable(spare) {
+                warm.push(id);
             } else {
                 has_orphans = true;
-                node.is_some() || shared.clients.load(Relaxed) > 0 || shared.was_used.load(Relaxed)
-            };
-            if must_move && !placement.best.is_empty() && !std::mem::replace(&mut entry.is_moving, true) {
-                misplaced.push(id);
+                let shared = &self.tails[id];
+                let is_used =
+                    node.is_some() || shared.clients.load(Relaxed) > 0 || shared.was_used.load(Relaxed);
+                if is_used && !placement.best.is_empty() && !std::mem::replace(&mut entry.is_moving, true) {
+                    cold.push(id);
+                }
             }
         }
-        (placement.has_orphans, placement.is_uneven) =
-            (has_orphans, placement.is_uneven && (!is_calm || uneven > 0));
-        misplaced
+        placement.is_uneven &= !is_calm || uneven > CALM_MOVES;
+        warm.into_iter().for_each(|id| self.promote(id));
+        (self.placement.has_orphans, self.placement.is_urgent) = (has_orphans, false);
+        cold
     }
 
     fn link_for(&self, hash: u64) -> Option<Arc<Link>> {
-        Some(self.upstreams.get(&self.placement.node_for(hash)?)?.link.clone())
+        Some(self.upstreams.get(&self.placement.next_for(hash, None)?)?.link.clone())
     }
 
     /// Whether the offer is of the same stream as the subscription. If so, it shows that no catalog has ended that.
@@ -180,13 +184,23 @@ impl Offer {
         self.link.is_open() && self.subscribed.history == state.front.registry.read().history()
     }
 
-    pub fn keep(mut self) -> crate::outbox::Key {
-        self.link.note(self.subscribed.key, Note::Keep);
-        self.is_attached = true;
-        self.subscribed.key
+    pub fn keep_as_spare(mut self, state: &mut State, id: SubscriptionId) {
+        let source = state.subscriptions.get(id).and_then(|it| it.source.as_ref());
+        if source.is_some_and(|it| it.link.node != self.link.node)
+            && self.is_valid(state)
+            && state.confirm(id, &self)
+        {
+            state.keep_spare(id, Spare { link: self.link.clone(), key: self.subscribed.key });
+            let first = state.placement.next_for(state.subscriptions[id].hash, None);
+            state.placement.is_uneven |= first == Some(self.link.node);
+            self.is_attached = true;
+        }
     }
 
     fn attach(mut self, state: &mut State, id: SubscriptionId) {
+        if state.subscriptions[id].spare_node() == Some(self.link.node) {
+            state.drop_spare(id);
+        }
         state.attach(id, &self.link, self.subscribed.key);
         state.placement.has_orphans |= !state.placement.usable.contains(&self.link.node);
         self.is_attached = true;
@@ -211,7 +225,7 @@ impl Edge {
     ) -> Result<Option<Arc<Shared>>, Refusal> {
         let (hash, began) = (hash_of(shape), Instant::now());
         while began.elapsed() < PATIENCE {
-            if let Ok(outcome) = self.ask_for(shape, hash, paths.clone(), None).await {
+            if let Ok(outcome) = self.ask_for(shape, hash, paths.clone(), Start::OnDemand).await {
                 let Some(offer) = outcome? else { return Ok(None) };
                 if let Some(shared) = self.change(|state| {
                     offer.is_valid(state).then(|| self.add(state, (name, hash), shape, offer))
@@ -240,10 +254,10 @@ impl Edge {
         shape: &Shape,
         hash: u64,
         paths: Paths,
-        tail_end: Option<Position>,
+        start: Start,
     ) -> Result<Result<Option<Offer>, Refusal>, Unanswered> {
         let link = self.state.lock().link_for(hash).ok_or(Unanswered)?;
-        self.ask_node(link, shape, paths, tail_end).await
+        self.ask_node(link, shape, paths, start).await
     }
 
     pub(super) async fn ask_node(
@@ -251,15 +265,11 @@ impl Edge {
         link: Arc<Link>,
         shape: &Shape,
         paths: Paths,
-        tail_end: Option<Position>,
+        start: Start,
     ) -> Result<Result<Option<Offer>, Refusal>, Unanswered> {
         let (epoch, mark) = self.front.progress.get().ok_or(Unanswered)?;
-        let call = Call::Subscribe {
-            shape: Box::new(shape.clone()),
-            paths,
-            seen: (epoch, mark.frontier()),
-            tail_end,
-        };
+        let call =
+            Call::Subscribe { shape: Box::new(shape.clone()), paths, seen: (epoch, mark.frontier()), start };
         let is_passed_over = async {
             sleep(LAG).await;
             while self.state.lock().placement.usable.contains(&link.node) {
@@ -306,7 +316,7 @@ impl Edge {
             checked_through: offer.seen,
             is_moving: false,
             spare: None,
-            is_warming: false,
+            was_swept: false,
         });
         let (lineage, plan) = (self.front.catalog().lineage.clone(), offer.plan.plan.clone());
         let mut shared = Shared::new((id, self.requests.clone()), identity, lineage, plan, *paths);
@@ -329,7 +339,14 @@ impl Edge {
             let Some((shared, hash)) = found else { return };
             let (shape, end) =
                 (shared.shape.get().expect("an edge keeps it").shape(), shared.tail.lock().position());
-            let outcome = self.ask_for(&shape, hash, Paths::Exactly(shared.paths), end).await;
+            let outcome = self
+                .ask_for(
+                    &shape,
+                    hash,
+                    Paths::Exactly(shared.paths),
+                    end.map_or(Start::OnDemand, Start::After),
+                )
+                .await;
             let is_done = self.change(|state| {
                 let Some(is_served) = state.subscriptions.get(id).map(|it| it.source.is_some()) else {
                     return true;

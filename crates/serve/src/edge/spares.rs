@@ -1,55 +1,103 @@
-//! Keeps each subscription live on the node that would get it next, so that a failover reads nothing from the store.
+//! Keeps each subscription live on the node that would get it next, which sends none of its events.
+//!
+//! Moving a subscription to its spare takes one note, and no planning or reading. So that is how a lost node is replaced,
+//! and how subscriptions are spread over a new one. `journal/spares.md` has the measurements.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use sv_engine::SubscriptionId;
+use sv_ports::NodeId;
+use tokio::time::sleep;
 
 use super::link::Link;
 use super::{Edge, State};
 use crate::outbox::Key;
-use crate::wire::{Note, Paths};
+use crate::wire::{Condition, Note, Paths, Start};
 
-/// So many are made in a tick at most.
-const NEW_SPARES: usize = 128;
+/// A subscription gets a spare at the second sweep that finds it, so one that is soon closed costs none.
+const SWEEP_PAUSE: Duration = Duration::from_secs(1);
+/// Nobody waits for them, and a node that has just started is filled no faster than it answers.
+const CONCURRENT_SPARES: usize = 4;
 
-pub(super) struct Spare(Arc<Link>, Key);
-
-impl Drop for Spare {
-    fn drop(&mut self) {
-        self.0.note(self.1, Note::Release);
-    }
+pub(super) struct Spare {
+    pub link: Arc<Link>,
+    pub key: Key,
 }
 
 impl State {
-    pub(super) fn take_spareless(&mut self) -> Vec<(SubscriptionId, Arc<Link>)> {
-        let mut spareless = Vec::new();
-        for (id, entry) in
-            self.subscriptions.iter_mut().filter(|(_, it)| !it.is_warming && it.source.is_some())
-        {
-            let Some(second) = self.placement.second_for(entry.hash).map(|node| &self.upstreams[&node].link)
-            else {
-                break;
-            };
-            if entry.spare.as_ref().is_none_or(|it| !Arc::ptr_eq(&it.0, second))
-                && spareless.len() < NEW_SPARES
-            {
-                entry.is_warming = true;
-                spareless.push((id, second.clone()));
-            }
+    /// The node on which the subscription should have a spare, and has none.
+    fn lacking_spare(&self, id: SubscriptionId) -> Option<Arc<Link>> {
+        let entry = self.subscriptions.get(id)?;
+        let node = self.placement.next_for(entry.hash, Some(entry.source.as_ref()?.link.node))?;
+        let is_wanted = self.front.config.spares || Some(node) == self.placement.next_for(entry.hash, None);
+        if !is_wanted || entry.spare.as_ref().is_some_and(|it| it.link.node == node) {
+            return None;
         }
-        spareless
+        let upstream = self.upstreams.get(&node).filter(|it| it.condition == Condition::Fit)?;
+        let shared = &self.tails[id];
+        (shared.clients.load(Relaxed) > 0 || shared.was_used.load(Relaxed)).then(|| upstream.link.clone())
+    }
+
+    fn sweep_for_spares(&mut self) -> Vec<SubscriptionId> {
+        let entries = self.subscriptions.iter_mut();
+        let mut ids = Vec::from_iter(
+            entries.filter_map(|(id, entry)| std::mem::replace(&mut entry.was_swept, true).then_some(id)),
+        );
+        ids.retain(|id| self.lacking_spare(*id).is_some());
+        ids
+    }
+
+    pub(super) fn keep_spare(&mut self, id: SubscriptionId, spare: Spare) {
+        self.drop_spare(id);
+        self.upstreams
+            .get_mut(&spare.link.node)
+            .expect("the link is open")
+            .subscriptions
+            .insert(spare.key, id);
+        spare.link.note(spare.key, Note::Keep);
+        self.subscriptions[id].spare = Some(spare);
+    }
+
+    pub(super) fn drop_spare(&mut self, id: SubscriptionId) {
+        if let Some(Spare { link, key }) = self.subscriptions[id].spare.take() {
+            self.give_back(&link, key);
+        }
+    }
+
+    pub(super) fn drop_spares_on(&mut self, node: NodeId) {
+        let on_node = self.subscriptions.iter().filter(|(_, it)| it.spare_node() == Some(node));
+        Vec::from_iter(on_node.map(|(id, _)| id)).into_iter().for_each(|id| self.drop_spare(id));
+    }
+
+    /// Has the spare continue the tail. If its own does not reach back that far, the clients catch up as any others do.
+    pub(super) fn promote(&mut self, id: SubscriptionId) {
+        let Spare { link, key } = self.subscriptions[id].spare.take().expect("it has a spare");
+        link.note(key, Note::Promote(self.tails[id].tail.lock().position()));
+        self.attach(id, &link, key);
+        metrics::counter!("sharedview_edge_resumes_total").increment(1);
     }
 }
 
 impl Edge {
-    pub(super) async fn make_spare(self: Arc<Edge>, id: SubscriptionId, link: Arc<Link>) {
-        let Some(shared) = self.state.lock().tails.get(id).cloned() else { return };
-        let (shape, paths) =
-            (shared.shape.get().expect("an edge keeps it").shape(), Paths::Exactly(shared.paths));
-        let offer = self.ask_node(link.clone(), &shape, paths, Some(self.front.frontier())).await;
-        let spare = offer.ok().and_then(Result::ok).flatten().map(|offer| Spare(link, offer.keep()));
-        if let Some(entry) = self.state.lock().subscriptions.get_mut(id) {
-            (entry.spare, entry.is_warming) = (spare, false);
+    pub(super) async fn keep_spares(self: Arc<Edge>) {
+        loop {
+            sleep(SWEEP_PAUSE).await;
+            let ids = self.state.lock().sweep_for_spares();
+            stream::iter(ids).for_each_concurrent(CONCURRENT_SPARES, |id| self.make_spare(id)).await;
+        }
+    }
+
+    async fn make_spare(&self, id: SubscriptionId) {
+        let found = self.change(|state| Some((state.lacking_spare(id)?, state.tails[id].clone())));
+        let Some((link, shared)) = found else { return };
+        let shape = shared.shape.get().expect("an edge keeps it").shape();
+        if let Ok(Ok(Some(offer))) =
+            self.ask_node(link, &shape, Paths::Exactly(shared.paths), Start::Now).await
+        {
+            self.change(|state| offer.keep_as_spare(state, id));
         }
     }
 }

@@ -12,7 +12,7 @@ use super::link::Link;
 use super::{Source, State};
 use crate::outbox::Key;
 use crate::refusal::Refusal;
-use crate::wire::{EventReader, Frontiers, Note, TailChange, Update};
+use crate::wire::{Condition, EventReader, Frontiers, Note, TailChange, Update};
 
 /// A large transaction raises the bound on the tails by this factor and for this long, as it does on a serve node.
 const BURST: usize = 8;
@@ -23,13 +23,20 @@ impl State {
     pub(super) fn apply(&mut self, node: NodeId, update: Update, events: &EventReader) -> Result<(), String> {
         let (now, former_bytes) = (Instant::now(), self.tails.bytes());
         if let Some(upstream) = self.upstreams.get_mut(&node) {
-            (upstream.heard, upstream.condition) = (now, update.condition);
+            upstream.heard = now;
+            // Spares are the first work that an overloaded node can do without.
+            if std::mem::replace(&mut upstream.condition, update.condition) != Condition::Busy
+                && update.condition == Condition::Busy
+            {
+                self.drop_spares_on(node);
+            }
         }
         self.follow_log(node, update.log)?;
         for (key, refusal) in update.ended {
             let Some(&id) = self.upstreams[&node].subscriptions.get(&key) else { continue };
             // The edge hears of these from the log, if they concern more than that node.
             match Refusal::from(refusal) {
+                _ if self.subscriptions[id].spare_node() == Some(node) => self.drop_spare(id),
                 own if [Ending::Restarted, Ending::NewIncarnation].map(Refusal::from).contains(&own) => {
                     self.detach(id)
                 }
@@ -127,18 +134,24 @@ impl State {
 
     fn release(&mut self, id: SubscriptionId) {
         if let Some(Source { link, key, .. }) = self.subscriptions[id].source.take() {
-            self.upstreams.get_mut(&link.node).expect("a source's link is open").subscriptions.remove(&key);
-            link.note(key, Note::Release);
+            self.give_back(&link, key);
         }
+    }
+
+    pub(super) fn give_back(&mut self, link: &Link, key: Key) {
+        self.upstreams.get_mut(&link.node).expect("a key's link is open").subscriptions.remove(&key);
+        link.note(key, Note::Release);
     }
 
     pub(super) fn end(&mut self, id: SubscriptionId, refusal: Refusal) {
         self.release(id);
+        self.drop_spare(id);
         self.subscriptions.remove(id);
         self.tails.end(id, refusal);
     }
 
     pub(super) fn drop_link(&mut self, node: NodeId) {
+        self.drop_spares_on(node);
         let Some(upstream) = self.upstreams.get(&node) else { return };
         Vec::from_iter(upstream.subscriptions.values().copied()).into_iter().for_each(|id| self.detach(id));
         self.upstreams.remove(&node);

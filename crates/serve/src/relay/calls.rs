@@ -17,7 +17,7 @@ use crate::serve::Serve;
 use crate::subscription::Subscription;
 use crate::subset::SubsetReader;
 use crate::tail::Found;
-use crate::wire::{Answer, Call, EventWriter, Reply, Subscribed};
+use crate::wire::{Answer, Call, EventWriter, Reply, Start, Subscribed};
 use crate::witnesses::Purpose;
 
 pub(super) async fn reply(serve: &Serve, session: &Mutex<Session>, call: Call, tab: Option<Tab>) -> Reply {
@@ -56,14 +56,19 @@ async fn answer(serve: &Serve, session: &Mutex<Session>, call: Call) -> Result<A
             let mut session = session.lock();
             notes.into_iter().for_each(|(key, note)| session.note(key, note));
         }
-        Call::Subscribe { shape, paths, seen: (epoch, position), tail_end } => {
+        Call::Subscribe { shape, paths, seen: (epoch, position), start } => {
             front.hearing.unless_let_go(front.pass(epoch, position)).await?;
             let Some(Subscription(client)) = serve.find(&shape, paths).await? else {
                 return Ok(Answer::Nothing);
             };
-            if let Some(end) = tail_end {
-                extend_back(&client, end).await?;
-            }
+            let tail_end = match start {
+                Start::OnDemand => None,
+                Start::Now => {
+                    let hydrated = timeout(PATIENCE, Subscription::new(client.clone()).hydrate()).await;
+                    hydrated.map_err(|_| Refusal::overtaken())?.map(|()| None)?
+                }
+                Start::After(end) => extend_back(&client, end).await.map(|()| Some(end))?,
+            };
             let (history, shared) = (client.history(), client.shared.clone());
             return Ok(Answer::Subscribed(Subscribed {
                 history,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use sv_engine::Map;
+use sv_engine::{Ending, Map};
 use sv_model::{Position, planted};
 use tokio::time::Instant;
 
@@ -12,6 +12,8 @@ use crate::client::Client;
 use crate::front::Front;
 use crate::lane::Lane;
 use crate::outbox::{Key, Outbox};
+use crate::refusal::Refusal;
+use crate::shared::Relayed;
 use crate::subset::SubsetReader;
 use crate::wire::{Condition, EventWriter, Frontiers, Note, SentRefusal, TailChange, Update};
 
@@ -24,10 +26,18 @@ const STALL: Duration = Duration::from_secs(10);
 /// A key that the edge has not mentioned within this time never reached it.
 const UNCLAIMED: Duration = Duration::from_secs(30);
 
+/// What the edge has said of a key.
+#[derive(Clone, Copy, PartialEq)]
+enum Claim {
+    None,
+    Kept,
+    Followed,
+}
+
 struct Taken {
     client: Client,
     subset: Option<Box<SubsetReader>>,
-    is_followed: bool,
+    claim: Claim,
     /// The edge's tail has every event through here.
     sent: Option<Position>,
     /// Whether the edge has been told that the subscription is live.
@@ -82,7 +92,7 @@ impl Session {
         let subset = subset.map(Box::new);
         self.taken.insert(
             self.last_key,
-            Taken { client, subset, is_followed: false, sent: tail_end, is_live: false },
+            Taken { client, subset, claim: Claim::None, sent: tail_end, is_live: false },
         );
         self.recent_keys.push_back((Instant::now(), self.last_key));
         self.last_key
@@ -95,19 +105,30 @@ impl Session {
     }
 
     pub fn note(&mut self, key: Key, note: Note) {
-        let Some(Taken { client: Client { shared, .. }, subset, is_followed, .. }) = self.taken.get_mut(&key)
+        let Some(Taken { client: Client { shared, .. }, subset, claim, sent, .. }) = self.taken.get_mut(&key)
         else {
             return;
         };
         let must_report = match note {
-            Note::Follow if std::mem::replace(is_followed, true) || subset.is_some() => false,
-            Note::Keep => {
-                *is_followed = true;
+            Note::Follow
+                if std::mem::replace(claim, Claim::Followed) == Claim::Followed || subset.is_some() =>
+            {
                 false
             }
             Note::Follow => {
-                shared.relay_to(&self.outbox, key);
+                shared.relay_to(&self.outbox, key, Relayed::Changes);
                 true
+            }
+            Note::Keep if *claim == Claim::Followed => false,
+            Note::Keep => {
+                *claim = Claim::Kept;
+                shared.relay_to(&self.outbox, key, Relayed::End);
+                shared.tail.lock().position().is_none()
+            }
+            // A call that names the key can overtake this. The edge's clients then catch up on what lies between.
+            Note::Promote(tail_end) => {
+                *sent = sent.or(tail_end);
+                false
             }
             Note::Await(wanted) => {
                 let is_short = shared.tail.lock().position().is_some_and(|position| position < wanted);
@@ -137,7 +158,7 @@ impl Session {
 
     pub fn tidy(&mut self) {
         while let Some((_, key)) = self.recent_keys.pop_front_if(|(taken, _)| taken.elapsed() > UNCLAIMED) {
-            if self.taken.get(&key).is_some_and(|it| !it.is_followed) {
+            if self.taken.get(&key).is_some_and(|it| it.claim == Claim::None) {
                 self.taken.remove(&key);
             }
         }
@@ -202,6 +223,11 @@ impl Session {
         now: Instant,
     ) -> Result<(), SentRefusal> {
         let Some(taken) = self.taken.get_mut(&key) else { return Ok(()) };
+        // Nobody would have it catch up. The edge makes another spare, or takes it anew if it has just promoted this one.
+        if taken.claim == Claim::Kept {
+            self.note(key, Note::Release);
+            return Err(Refusal::from(Ending::Restarted).into());
+        }
         let tail = taken.client.shared.tail.lock();
         let (Some(position), Some(lane)) = (tail.position(), tail.lane()) else {
             taken.client.shared.is_open()?;

@@ -86,6 +86,16 @@ pub(crate) enum Paths {
     Exactly(u64),
 }
 
+/// From where a subscription should be live when the node answers.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Start {
+    /// Its first client makes it live.
+    OnDemand,
+    Now,
+    /// The edge's tail ends here.
+    After(Position),
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Call {
     /// Whether the node's history includes what the edge has seen. If it does not, the refusal is a refetch.
@@ -95,12 +105,12 @@ pub(crate) enum Call {
         witness: Option<u64>,
     },
     CurrentEpoch,
-    /// The node first comes as far as the edge has `seen`. It tries to have the events that follow the `tail_end`.
+    /// The node first comes as far as the edge has `seen`.
     Subscribe {
         shape: Box<Shape>,
         paths: Paths,
         seen: (Epoch, Position),
-        tail_end: Option<Position>,
+        start: Start,
     },
     /// An edge has one such call in flight at a time, so notes keep their order.
     Notes(#[serde(with = "format::packed")] Vec<(Key, Note)>),
@@ -145,8 +155,10 @@ pub(crate) enum Note {
     Follow,
     Await(Position),
     Release,
-    /// The edge knows the key, but wants only that the subscription stays.
+    /// The edge knows the key, but wants only that the subscription stays live. It is told if that ends.
     Keep,
+    /// The edge will follow a subscription that it has kept. Its own tail ends here.
+    Promote(Option<Position>),
 }
 
 #[derive(Serialize, Deserialize)]

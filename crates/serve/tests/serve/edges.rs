@@ -393,9 +393,9 @@ async fn a_client_behind_a_moved_tail_advances_while_the_new_nodes_lane_is_held(
 }
 
 #[tokio::test(start_paused = true)]
-async fn with_warm_spares_a_failover_reads_nothing_even_after_a_promotion() {
-    for (warm_spares, is_promoted) in [(false, false), (true, false), (true, true)] {
-        let rig = Rig::with_edge(Config { warm_spares, ..Config::default() }).await;
+async fn with_spares_a_failover_reads_nothing_even_after_a_promotion() {
+    for (spares, is_promoted) in [(false, false), (true, false), (true, true)] {
+        let rig = Rig::with_edge(Config { spares, ..Config::default() }).await;
         let mut feeds = rig.users().await;
         pass_time(&rig.world, 1).await;
         if is_promoted {
@@ -410,6 +410,6 @@ async fn with_warm_spares_a_failover_reads_nothing_even_after_a_promotion() {
         for feed in &mut feeds {
             assert_eq!(next_tasks(feed, 1).await, [1]);
         }
-        assert_eq!(rig.world.0.lock().reads == 0, warm_spares, "promoted: {is_promoted}");
+        assert_eq!(rig.world.0.lock().reads == 0, spares, "promoted: {is_promoted}");
     }
 }
