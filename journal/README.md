@@ -132,6 +132,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 ## Speed
 
 - [The baseline](baseline.md): the first commit that did the whole job, against which later ones are measured.
+- [Spares](spares.md): a second node keeps each subscription live, and a failover is one note.
 - [Beside Zero](peer.md): huge pages were 45% of our memory, and the first load flattered us.
 - [Narrowing a named shape](narrowing.md): how a client's filter is kept from hidden rows, which of its keys may be used, and how a window grows.
 - [Opening a query](opening-a-query.md): one frame halves the cost, and first syncs share their encoded rows by content.

@@ -195,12 +195,17 @@ impl Nats {
 
     /// Opens the log. Call this once and share the result, since each call makes its own subscription.
     pub fn log(&self, config: sv_log::Config) -> Arc<BatchLog> {
+        self.open_log(Some(Arc::new(NatsNetwork::new(self.client(), &self.prefix))), config)
+    }
+
+    /// The same for a process that does not follow the log, and so need not be sent its broadcasts.
+    pub fn saved_log(&self, config: sv_log::Config) -> Arc<BatchLog> {
+        self.open_log(None, config)
+    }
+
+    fn open_log(&self, network: Option<Arc<dyn sv_log::Network>>, config: sv_log::Config) -> Arc<BatchLog> {
         let records = StreamRecords::new(self.client(), &self.prefix, "log", config.max_bytes);
-        BatchLog::new(
-            Arc::new(records),
-            Some(Arc::new(NatsNetwork::new(self.client(), &self.prefix))),
-            config,
-        )
+        BatchLog::new(Arc::new(records), network, config)
     }
 }
 

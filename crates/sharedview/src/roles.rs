@@ -108,7 +108,7 @@ pub async fn start_store(
 }
 
 pub fn serve_config(
-    ServeArguments { limits, http, access, text_order, workers, .. }: &ServeArguments,
+    ServeArguments { limits, http, access, text_order, workers, cluster, .. }: &ServeArguments,
 ) -> Result<sv_serve::Config> {
     let config = sv_serve::Config {
         page_bytes: limits.page_bytes,
@@ -127,9 +127,7 @@ pub fn serve_config(
         // trimmed.
         lease: http.lease * 3 / 2,
         retention: limits.retention,
-        // A faster failover for twice the evaluation, so it is for clusters whose failovers are late and that have cores to
-        // spare. The field's comment has the figures, from `journal/edges.md`.
-        warm_spares: std::env::var_os("SV_WARM_SPARES").is_some_and(|value| value == "1"),
+        spares: !cluster.no_spares,
         ..sv_serve::Config::default()
     };
     let cores = std::thread::available_parallelism().map_or(1, usize::from);

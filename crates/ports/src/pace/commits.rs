@@ -1,8 +1,8 @@
 //! How long a source gathers commits.
 //!
 //! A batch wakes every process of a cluster, however little it holds. So batches are kept a short time apart, which a lone
-//! commit never waits for. Only near the most that a walsender can carry do they grow, since CPU then matters more than
-//! latency. Between those two loads, it is the rests of the replication socket that gather commits.
+//! commit never waits for. That time grows with the load, and steeply near the most that a walsender can carry, since CPU
+//! then matters more than latency. `journal/waits.md` has the measurements.
 
 use std::time::Duration;
 
@@ -12,6 +12,8 @@ use crate::Pace;
 
 /// The least time between batches, on average.
 const SHORTEST: Duration = Duration::from_micros(800);
+/// The pause for each commit a second. It is 4 ms at 25,000.
+const FOR_EACH_COMMIT: Duration = Duration::from_nanos(160);
 /// The pause grows to its limit between these two rates, in commits a second.
 const BUSY_RATE: f64 = 30_000.0;
 const FULL_RATE: f64 = 50_000.0;
@@ -21,7 +23,11 @@ impl Pace {
     pub fn of_commits(longest: Duration, now: Instant) -> Pace {
         Pace::with_curve(longest, now, |longest, rate| {
             let share = (rate - BUSY_RATE) / (FULL_RATE - BUSY_RATE);
-            longest.mul_f64(share.clamp(0.0, 1.0)).max(SHORTEST).min(longest)
+            longest
+                .mul_f64(share.clamp(0.0, 1.0))
+                .max(FOR_EACH_COMMIT.mul_f64(rate))
+                .max(SHORTEST)
+                .min(longest)
         })
     }
 }
@@ -51,7 +57,7 @@ mod tests {
     #[test]
     fn batches_are_bounded_at_any_load_and_long_only_at_full_load() {
         assert_eq!(run(1_000), (1_000, false));
-        for (rate, expected) in [(3_000, 1_250), (25_000, 1_250), (40_000, 60), (50_000, 40), (100_000, 40)] {
+        for (rate, expected) in [(3_000, 1_250), (25_000, 250), (40_000, 60), (50_000, 40), (100_000, 40)] {
             let (batches, _) = run(rate);
             assert!(
                 batches.abs_diff(expected) <= expected / 8,

@@ -16,6 +16,7 @@ use sv_ports::{NodeId, Outage, Priority, Relays, Tab, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Edge;
+use super::awaiting::Awaiting;
 use crate::lane::{Frontier, Lane};
 use crate::outbox::{Key, Outline};
 use crate::refusal::Refusal;
@@ -34,6 +35,7 @@ pub(super) struct Unanswered;
 /// The part that calls use.
 pub(super) struct Link {
     pub node: NodeId,
+    pub is_near: bool,
     session: u64,
     relays: Arc<dyn Relays>,
     notes: Inbox<(Key, Note)>,
@@ -61,8 +63,7 @@ pub(super) struct Upstream {
     pub held_lanes: BTreeSet<u64>,
     /// Those that it is the source of, and those that it has the spare of. None is both.
     pub subscriptions: Map<Key, SubscriptionId>,
-    /// Subscriptions whose clients wait for a position that this node has yet to reach.
-    pub awaiting: Vec<SubscriptionId>,
+    pub awaiting: Awaiting,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -165,7 +166,8 @@ impl Edge {
         let Ok(Hello { session, place }) = next(&mut messages).await else { return sleep(RETRY).await };
         let applied = watch::Sender::new((0, place.mark.frontier()));
         let (notes, is_closed, frontier, lanes, held_lanes, subscriptions, awaiting) = Default::default();
-        let link = Arc::new(Link { node, session, relays: self.relays.clone(), notes, applied, is_closed });
+        let (is_near, relays) = (self.relays.is_near(node), self.relays.clone());
+        let link = Arc::new(Link { node, is_near, session, relays, notes, applied, is_closed });
         let (trust, condition, heard) = (Trust::Unknown, Condition::Stuck, Instant::now());
         let upstream = Upstream {
             link: link.clone(),

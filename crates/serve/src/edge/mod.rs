@@ -7,6 +7,7 @@
 //! A stream is a function of its query and the log, so any node can continue a tail. [`placement`] moves subscriptions
 //! between nodes, and their feeds notice nothing.
 
+mod awaiting;
 mod history;
 mod link;
 mod placement;
@@ -197,6 +198,9 @@ impl State {
         self.trim_tails();
         self.upstreams.values_mut().for_each(Upstream::forget_unused_lanes);
         self.judge_nodes();
+        for node in Vec::from_iter(self.upstreams.keys().copied()) {
+            self.review_awaiting(node, Instant::now());
+        }
         self.front.tick(self.placement.is_settled());
         let trusted = self.upstreams.values().filter(|it| it.is_trusted()).count();
         metrics::gauge!("sharedview_edge_links").set(trusted as f64);

@@ -1,7 +1,8 @@
 //! Which serve node each subscription is taken from.
 //!
-//! It is the one that scores highest for the subscription's hash, among the nodes that are in the best condition. So all
-//! edges choose alike, a user's queries share their views, and a node that comes or goes moves only its own share.
+//! It is the one that scores highest for the subscription's hash, among the nodes that are in the best condition, and in
+//! the edge's zone if any is. So a zone's edges choose alike, a user's queries share their views, and a node that comes or goes
+//! moves only its own share.
 //! A subscription leaves a node that still works only for its [spare](super::spares), so a needless move delays nobody.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -38,6 +39,8 @@ pub(super) struct Placement {
     /// The trusted nodes that are in the best condition, and when that last changed.
     best: Vec<NodeId>,
     changed: Option<Instant>,
+    /// Those in the edge's own zone.
+    near: Vec<NodeId>,
     /// Those that may keep their subscriptions for now. Emptying a busy node at once would only overload the next.
     usable: Vec<NodeId>,
     /// Whether some subscription may be on none of those, and whether some may be on the wrong one.
@@ -60,7 +63,8 @@ impl Placement {
 
     /// The first choice for the hash, apart from one node.
     pub fn next_for(&self, hash: u64, except: Option<NodeId>) -> Option<NodeId> {
-        self.best.iter().copied().filter(|node| Some(*node) != except).max_by_key(|node| node.score(hash))
+        let others = self.best.iter().copied().filter(|node| Some(*node) != except);
+        others.max_by_key(|node| (self.near.contains(node), node.score(hash)))
     }
 }
 
@@ -110,6 +114,7 @@ impl State {
         );
         if (&best, &usable) != (&self.placement.best, &self.placement.usable) {
             self.placement.usable = usable;
+            self.placement.near = trusted().filter(|it| it.link.is_near).map(|it| it.link.node).collect();
             (self.placement.best, self.placement.changed, self.placement.is_uneven) = (best, Some(now), true);
             self.placement.note_orphan();
         }

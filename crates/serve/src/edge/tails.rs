@@ -77,8 +77,9 @@ impl State {
             released.for_each(|lane| lane.release());
             if frontier > upstream.frontier.get() {
                 upstream.frontier.set(frontier);
-                std::mem::take(&mut upstream.awaiting).into_iter().for_each(|id| self.tails.prompt(id));
+                upstream.awaiting.note_frontier(now, frontier);
             }
+            self.review_awaiting(node, now);
         }
         if self.tails.bytes() - former_bytes > self.front.config.buffer_bytes / BURST {
             self.last_burst = Some(now);
@@ -90,25 +91,6 @@ impl State {
     pub(super) fn trim_tails(&mut self) {
         let factor = if self.last_burst.is_some_and(|at| at.elapsed() < BURST_TIME) { BURST } else { 1 };
         self.tails.trim(self.front.config.buffer_bytes.saturating_mul(factor));
-    }
-
-    /// Most such waits are for a node that is a moment behind another, and need no call.
-    pub(super) fn await_position(&mut self, id: SubscriptionId, wanted: Position) {
-        // In all these cases the next update that mentions the subscription has its clients ask again.
-        let Some(Source { link, key, is_followed: true }) =
-            self.subscriptions.get(id).and_then(|it| it.source.as_ref())
-        else {
-            return;
-        };
-        let Some(position) = self.tails[id].tail.lock().position() else { return };
-        let upstream = self.upstreams.get_mut(&link.node).expect("a source's link is open");
-        if position >= wanted {
-            self.tails.prompt(id);
-        } else if position < upstream.frontier.get() {
-            link.note(*key, Note::Await(wanted.min(upstream.frontier.get())));
-        } else {
-            upstream.awaiting.push(id);
-        }
     }
 
     /// The link must be open.

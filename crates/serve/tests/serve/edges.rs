@@ -28,6 +28,8 @@ enum Wire {
     Open,
     /// The updates wait, as behind a full socket. Calls go through.
     Held,
+    /// Each update takes a [`MOMENT`].
+    Slow,
     Cut,
 }
 
@@ -42,6 +44,8 @@ enum Fork {
 struct Nodes {
     relays: Mutex<[Arc<Relay>; 2]>,
     wires: [watch::Sender<Wire>; 2],
+    calls: Mutex<usize>,
+    sessions: Mutex<[usize; 2]>,
 }
 
 #[async_trait]
@@ -51,6 +55,7 @@ impl Relays for Nodes {
     }
 
     fn follow(&self, NodeId(node): NodeId) -> BoxStream<'static, Result<Bytes, Outage>> {
+        self.sessions.lock()[node as usize] += 1;
         let session = (self.relays.lock()[node as usize].follow(), self.wires[node as usize].clone());
         let messages = stream::unfold(session, |(mut messages, wire)| async move {
             let message = tokio::select! {
@@ -59,7 +64,10 @@ impl Relays for Nodes {
                 message = messages.next() => message?,
             };
             let state = wire.until(|it| Some(*it).filter(|it| *it != Wire::Held)).await;
-            (state == Wire::Open).then_some((Ok(message), (messages, wire)))
+            if state == Wire::Slow {
+                sleep(MOMENT).await;
+            }
+            (state != Wire::Cut).then_some((Ok(message), (messages, wire)))
         });
         messages.boxed()
     }
@@ -71,6 +79,7 @@ impl Relays for Nodes {
         request: Bytes,
         tab: Option<Tab>,
     ) -> Result<Bytes, Outage> {
+        *self.calls.lock() += 1;
         let relay = self.relays.lock()[node as usize].clone();
         Ok(relay.answer(request, tab).await)
     }
@@ -94,7 +103,8 @@ impl Rig {
         world.commit((0..USERS).map(|user| put(MEMBERS, user, 1, user)).chain([put(TEAM_PROJECTS, 1, 1, 1)]));
         let serves = [world.serve(Config::default()).await, world.serve(Config::default()).await];
         let relays = Mutex::new(serves.clone().map(|serve| Relay::start(serve, 0)));
-        let nodes = Arc::new(Nodes { relays, wires: Default::default() });
+        let (wires, calls, sessions) = Default::default();
+        let nodes = Arc::new(Nodes { relays, wires, calls, sessions });
         let edge = Serve::start_edge(config, nodes.clone(), world.clone(), world.clone());
         pass_time(&world, 2).await;
         Rig { world, serves, nodes, edge }
@@ -404,12 +414,35 @@ async fn with_spares_a_failover_reads_nothing_even_after_a_promotion() {
             feeds = rig.users().await;
         }
         pass_time(&rig.world, 2 * Config::default().linger.as_secs()).await;
-        rig.world.0.lock().reads = 0;
+        (rig.world.0.lock().reads, *rig.nodes.calls.lock()) = (0, 0);
         rig.set([Wire::Cut, Wire::Open]);
         rig.world.commit([put(TASKS, 1, 1, 0)]);
         for feed in &mut feeds {
             assert_eq!(next_tasks(feed, 1).await, [1]);
         }
         assert_eq!(rig.world.0.lock().reads == 0, spares, "promoted: {is_promoted}");
+        assert_eq!(*rig.nodes.calls.lock() == 1, spares, "one call moves them all");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_returns_gets_its_share_and_costs_a_slower_one_no_session() {
+    let rig = Rig::with_edge(Config { spares: false, ..Config::default() }).await;
+    let mut feeds = rig.users().await;
+    let shares = rig.counts();
+    rig.set([Wire::Open, Wire::Cut]);
+    pass_time(&rig.world, 2 * Config::default().linger.as_secs()).await;
+    assert_eq!(rig.counts(), [USERS as usize, 0]);
+    let sessions = rig.nodes.sessions.lock()[0];
+    for step in 0..500 {
+        rig.set([Wire::Slow, if step < 50 { Wire::Cut } else { Wire::Open }]);
+        rig.world.commit([]);
+        sleep(MOMENT / 5).await;
+    }
+    pass_time(&rig.world, 2 * Config::default().linger.as_secs()).await;
+    assert_eq!((rig.counts(), rig.nodes.sessions.lock()[0]), (shares, sessions));
+    rig.world.commit([put(TASKS, 1, 1, 0)]);
+    for feed in &mut feeds {
+        assert_eq!(next_tasks(feed, 1).await, [1]);
     }
 }

@@ -51,6 +51,9 @@ pub struct ClusterArguments {
     /// The authority that signed the other nodes' certificates, in PEM.
     #[arg(long, env = "SHAREDVIEW_PEER_TLS_CA", value_name = "FILE", requires = "peer_tls_certificate")]
     pub peer_tls_ca: Option<PathBuf>,
+    /// On an edge, keep no query ready on a second serve node. That halves their work, and makes a failover slow.
+    #[arg(long, env = "SHAREDVIEW_NO_SPARES")]
+    pub no_spares: bool,
     /// How long a silent store node is expected back, before clients that need its history must refetch.
     #[arg(long, env = "SHAREDVIEW_PEER_PATIENCE", value_name = "TIME", default_value = "30s")]
     #[arg(value_parser = duration)]

@@ -75,7 +75,10 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck
     let credentials = credentials(arguments)?;
     let (listener, address) = listener(arguments).await?;
     let nats = flags.nats.connect(&arguments.source.name, true).await?;
-    let log = nats.log(log_config(arguments));
+    let log = match flags.has(Role::Edge) && flags.role_count() == 1 {
+        true => nats.saved_log(log_config(arguments)),
+        false => nats.log(log_config(arguments)),
+    };
     let roster = Arc::new(Roster::new(flags.peer_patience).in_zone(flags.zone.clone()));
     let cluster =
         Arc::new(Cluster::new(credentials.id, roster.clone(), Arc::new(Dialer::new(credentials.clone()))));
