@@ -36,7 +36,7 @@ use crate::report::Results;
 use crate::source::ProducerRequest;
 
 const IDLE_CONNECTIONS: u64 = 3_000;
-const ARRIVALS_AT_ONCE: usize = 32;
+const ARRIVALS_AT_ONCE: usize = 80;
 
 /// The data and the subscribers, which are a function of the profile and the seed.
 pub struct Load {
