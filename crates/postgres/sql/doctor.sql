@@ -8,7 +8,10 @@ SELECT coalesce(json_agg(json_build_object('table', c.oid::regclass,
         OR current_setting('server_version_num')::int < 160000 AND (SELECT rolcreaterole FROM pg_roles WHERE rolname = current_user))) END
   ) ORDER BY nspname, relname, step), '[]')
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_roles owner ON owner.oid = relowner,
-  LATERAL (SELECT EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p') AS has_key,
+  LATERAL (SELECT EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p')
+      -- As `key_index` in schema.sql.
+      OR relkind = 'r' AND EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL
+        AND indkey[:indnkeyatts - 1] <@ ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND attnotnull)) AS has_key,
     pg_has_role(relowner, 'USAGE') AS owns, owner.rolname ~ '^(supabase_|(rds|cloudsql|cloud_)admin$)' AS is_provider,
     -- As `partial_publications` in publications.sql.
     (SELECT min(pubname::text) FROM pg_publication p, LATERAL (

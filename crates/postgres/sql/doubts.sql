@@ -90,7 +90,7 @@ BEGIN
   SELECT ARRAY(SELECT unnest(tables) FROM schemas WHERE @name@.may_have_had_other_name(oid)
     UNION SELECT root FROM types WHERE @name@.count_unseen_rows('pg_type', 'oid', ARRAY[oid]) >= 2
     UNION SELECT root FROM changed WHERE CASE WHEN object = root THEN @name@.has_hidden_column_version(root) END
-    UNION SELECT root FROM (SELECT DISTINCT root FROM changed OFFSET 0) tables WHERE @name@.has_reindexed_key(root)
+    UNION SELECT root FROM (SELECT DISTINCT root FROM changed OFFSET 0) tables WHERE @name@.has_reindexed_key(root) OR @name@.has_other_key_index(root)
     UNION SELECT root FROM rewritten WHERE is_unlogged OR @name@.has_had_unknown_file(member, known)) INTO doubted;
   RETURN doubted;
 END $$;

@@ -19,7 +19,7 @@ DECLARE
 BEGIN
   RETURN QUERY SELECT 'table', 'Structure', NULL::int, concat_ws(' ', @name@.publication_version(root), relname, relnamespace, nspname,
       relispartition, relpersistence, relreplident, relam,
-      (SELECT (oid, conkey) FROM pg_constraint WHERE conrelid = root AND contype = 'p'),
+      (SELECT (oid, conkey) FROM pg_constraint WHERE conrelid = root AND contype = 'p'), @name@.key_index_version(root),
       -- A virtual column makes the table unfit.
       ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = root AND attgenerated = 'v'),
       CASE WHEN @name@.has_narrowed_key(root) THEN 'narrowed' END), '', NULL::xid

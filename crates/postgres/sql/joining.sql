@@ -240,13 +240,15 @@ BEGIN
   -- A detach that no trigger holds up may have begun since the test above, and be part of what has just been recorded.
   IF @name@.is_detaching(root) THEN RAISE lock_not_available; END IF;
   PERFORM @name@.begin_counting_dead_rows(root);
-  PERFORM @name@.note_scan(root, is_scanned);
+  PERFORM @name@.note_scan(root, is_scanned), @name@.note_key_index(root);
   PERFORM @name@.block_unchecked_writes(root);
   -- No check would find a migration that has committed since the first tests, and is part of what has been remembered.
   IF NOT @name@.is_intact(root) OR @name@.overtaking_versions(root) <> type_versions THEN RAISE lock_not_available; END IF;
   -- An unannounced migration may commit before this does, and be checked while the table is not watched yet.
   PERFORM @name@.request_check();
   PERFORM @name@.emit_event('Joined', @name@.describe(root));
+  -- No lock here holds up the first step of DROP INDEX CONCURRENTLY.
+  IF @name@.has_other_key_index(root) THEN RAISE lock_not_available; END IF;
   RETURN true;
 END $$;
 

@@ -163,6 +163,19 @@ BEGIN
   PERFORM @name@.emit_event('Left', to_json(joined::int8)) FROM @name@.followed WHERE member = joined AND is_unscanned;
 END $$;
 
+-- A join's record of the index that serves as its table's key. A new one must count as a change: see `followed_version`.
+CREATE OR REPLACE FUNCTION @name@.note_key_index(joined oid) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  version text := @name@.key_index_version(joined);
+BEGIN
+  UPDATE @name@.followed SET key_index = version, rejoined_by = NULL WHERE member = joined AND key_index IS DISTINCT FROM version;
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.has_other_key_index(joined oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT key_index FROM @name@.followed WHERE member = joined) IS DISTINCT FROM @name@.key_index_version(joined);
+END $$;
+
 CREATE OR REPLACE FUNCTION @name@.key_columns(root oid) RETURNS text LANGUAGE sql STABLE AS $$
   SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_constraint, pg_attribute
     WHERE conrelid = root AND contype = 'p' AND attrelid = root AND attnum = ANY (conkey)

@@ -69,6 +69,8 @@ ALTER TABLE @name@.followed ADD IF NOT EXISTS column_versions jsonb;
 ALTER TABLE @name@.followed ADD IF NOT EXISTS since int8, ADD IF NOT EXISTS former_members jsonb;
 -- The last join that wrote a root's row only to lock it, and the version that the row had. See `followed_version`.
 ALTER TABLE @name@.followed ADD IF NOT EXISTS rejoined_by xid, ADD IF NOT EXISTS earlier_version xid;
+-- A root's `key_index_version` when it last joined.
+ALTER TABLE @name@.followed ADD IF NOT EXISTS key_index text;
 CREATE INDEX IF NOT EXISTS followed_root ON @name@.followed (root);
 
 -- Notes from the triggers to the engine. Each says one of three things: the table `leaving` has left, all tables but
@@ -303,6 +305,34 @@ BEGIN
     FROM pg_database d, LATERAL (SELECT c.collprovider = 'd') it(is_default) WHERE datname = current_database());
 END $$;
 
+-- The unique index that tells a table's rows apart, if it has no primary key. It is the oldest that will do, so that a new
+-- one changes nothing. Its `version` changes whenever it may have let a duplicate in, as a column that was nullable for a
+-- while would. The triggers announce no command on an index, so the catalog check compares that with `followed.key_index`.
+CREATE OR REPLACE FUNCTION @name@.key_index(root oid, OUT numbers int2[], OUT version text) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF EXISTS (SELECT FROM pg_constraint WHERE conrelid = root AND contype = 'p') THEN RETURN; END IF;
+  SELECT keys, concat_ws(' ', indexrelid, i.xmin, written) INTO numbers, version
+    FROM pg_index i JOIN pg_class c ON c.oid = indrelid, LATERAL (
+      SELECT array_agg(attnum ORDER BY place) AS keys, array_agg(a.xmin ORDER BY place) AS written
+        FROM generate_series(0, indnkeyatts - 1) place JOIN pg_attribute a ON attrelid = root AND attnum = indkey[place]
+          JOIN pg_opclass class ON class.oid = indclass[place]
+        WHERE attnotnull AND (opcdefault OR class.oid < 16384) AND NOT EXISTS (SELECT FROM pg_constraint
+          WHERE conrelid = root AND contype = 'n' AND conkey = ARRAY[attnum] AND NOT convalidated)) sound
+    WHERE indrelid = root AND relkind = 'r' AND NOT relispartition AND indisunique AND indimmediate AND indisvalid AND indisready
+      AND indpred IS NULL AND cardinality(keys) = indnkeyatts
+    ORDER BY indexrelid LIMIT 1;
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.key_index_version(root oid) RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT version FROM @name@.key_index(root)
+$$;
+
+-- The `attnum` of each column of the primary key, or else of the `key_index`. It is NULL if the table has neither.
+CREATE OR REPLACE FUNCTION @name@.key_numbers(root oid) RETURNS int2[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN coalesce((SELECT conkey FROM pg_constraint WHERE conrelid = root AND contype = 'p'), (SELECT numbers FROM @name@.key_index(root)));
+END $$;
+
 -- A table as `sv_model::Table`. It fails if that cannot be converted to UTF-8, since the stream would otherwise.
 CREATE OR REPLACE FUNCTION @name@.describe(root oid) RETURNS json LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -315,8 +345,7 @@ BEGIN
   SELECT json_build_object(
     'id', root::int8, 'name', json_build_object('schema', nspname, 'name', relname),
     'schema_version', 0, 'deleted_shapes', '{}'::json, 'row_security', relrowsecurity,
-    'primary_key', ARRAY(SELECT attnum - 1 FROM pg_constraint, unnest(conkey) WITH ORDINALITY k(attnum, place)
-      WHERE conrelid = root AND contype = 'p' ORDER BY place),
+    'primary_key', ARRAY(SELECT attnum - 1 FROM unnest(@name@.key_numbers(root)) WITH ORDINALITY k(attnum, place) ORDER BY place),
     'columns', ARRAY(SELECT json_build_object(
         'slot', attnum - 1, 'name', attname, 'schema_version', 0,
         -- From Postgres 18 the constraint can be NOT VALID, and the column still hold nulls.
@@ -386,8 +415,8 @@ END $$;
 -- Whether a composite in the table's key has lost an attribute. Postgres allows that even if it makes two keys equal.
 CREATE OR REPLACE FUNCTION @name@.has_narrowed_key(root oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  types oid[] := ARRAY(SELECT atttypid FROM pg_constraint, pg_attribute
-    WHERE conrelid = root AND contype = 'p' AND attrelid = root AND attnum = ANY (conkey) AND atttypid >= 16384);
+  types oid[] := ARRAY(SELECT atttypid FROM pg_attribute
+    WHERE attrelid = root AND CASE WHEN atttypid >= 16384 THEN attnum = ANY (@name@.key_numbers(root)) END);
 BEGIN
   IF types = '{}' THEN RETURN false; END IF;
   types := @name@.types_within(types);
@@ -428,7 +457,7 @@ BEGIN
         THEN '%1$s is not a heap, so its changes may never be streamed. Fix: ALTER TABLE %1$s SET ACCESS METHOD heap'
       WHEN c.oid = root AND relispartition THEN '%s is a partition: sync %s with a where clause instead'
       WHEN c.oid <> root AND NOT relispartition THEN '%s inherits from %3$s, so that table has no one primary key: sync each child instead'
-      WHEN NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = root AND contype = 'p')
+      WHEN c.oid = root AND @name@.key_numbers(root) IS NULL
         THEN '%1$s has no primary key. Fix: ALTER TABLE %1$s ADD PRIMARY KEY (<columns>)'
       WHEN EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisprimary AND NOT indisvalid)
         THEN 'the primary key of %s is invalid, so it may have duplicates: give it each partition''s key with ALTER INDEX ... ATTACH PARTITION'
@@ -438,11 +467,11 @@ BEGIN
         THEN 'a composite type in the primary key of %s has lost an attribute, so it may have duplicates: give the column a new type'
       WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v' AND NOT attisdropped)
         THEN '%s has a virtual generated column, and publishing whole rows would make its updates fail: make the column STORED'
-      WHEN current_setting('server_version_num')::int < 180000 AND EXISTS (SELECT FROM pg_constraint, pg_attribute
-          WHERE conrelid = c.oid AND contype = 'p' AND attrelid = c.oid AND attnum = ANY (conkey) AND attgenerated <> '')
+      WHEN current_setting('server_version_num')::int < 180000 AND EXISTS (SELECT FROM pg_attribute
+          WHERE attrelid = c.oid AND CASE WHEN attgenerated <> '' THEN attnum = ANY (@name@.key_numbers(c.oid)) END)
         THEN 'the primary key of %s has a generated column, and those are not streamed before Postgres 18'
-      WHEN c.oid = root AND (SELECT bool_or(@name@.is_reference(atttypid)) FROM pg_constraint, pg_attribute
-          WHERE conrelid = root AND contype = 'p' AND attrelid = root AND attnum = ANY (conkey))
+      WHEN c.oid = root AND (SELECT bool_or(@name@.is_reference(atttypid)) FROM unnest(@name@.key_numbers(root)) number
+          JOIN pg_attribute ON attrelid = root AND attnum = number)
         THEN 'the primary key of %s prints the names of other objects, or by code that is not known, so it can change unseen: make it text or oid'
       WHEN c.oid = root AND @name@.depends_on_a_session(root, members)
         THEN '%s depends on a temporary type, function or collation, which Postgres will drop unannounced: use a permanent one'

@@ -157,6 +157,12 @@ BEGIN
     OR NOT pg_has_role(session_user, current_user, 'MEMBER');
 END $$;
 
+-- An extension can give a table a child and fire no event trigger, as TimescaleDB does with its chunks. A table that has one
+-- cannot be followed anyway, so that is no reason to end the history.
+CREATE OR REPLACE FUNCTION @name@.has_plain_child(root oid) RETURNS bool LANGUAGE sql STABLE AS $$
+  SELECT EXISTS (SELECT FROM pg_inherits JOIN pg_class c ON c.oid = inhparent WHERE inhparent = root AND relkind = 'r')
+$$;
+
 -- Whether the signs of an unannounced migration of the table are accounted for by its departure. If that is not certain, this
 -- accounts for them by putting the table in doubt. A SERIALIZABLE transaction must not read `lapses`, and one that has made
 -- all other tables leave may not have looked at this one first.
@@ -165,7 +171,7 @@ BEGIN
   IF NOT @name@.is_serializable() THEN
     IF NOT EXISTS (SELECT FROM @name@.lapses WHERE root <> ALL (kept)) THEN
       IF @name@.has_departed(root) THEN RETURN true; END IF;
-      IF NOT @name@.may_be_misled_by_an_owner() THEN RETURN false; END IF;
+      IF NOT @name@.may_be_misled_by_an_owner() AND NOT @name@.has_plain_child(root) THEN RETURN false; END IF;
       -- A doubt alone would leave the table its baseline, and so the signs.
       PERFORM @name@.record_departure(root);
     END IF;

@@ -25,8 +25,16 @@ pub fn versions() -> Vec<u32> {
 /// The version of each run of a module's tests, and whether it polls the catalog. Every version has the default. The tests of
 /// the catalog's check run again with polling on the last version, and with `SV_POLL_CATALOG` set all tests do on every version.
 pub fn runs(module: &str) -> Vec<(u32, bool)> {
-    const OF_THE_CHECK: [&str; 7] =
-        ["covered_up", "ordinary_commands", "passing", "switched_off", "truncations", "unchecked", "vacuums"];
+    const OF_THE_CHECK: [&str; 8] = [
+        "covered_up",
+        "ordinary_commands",
+        "passing",
+        "switched_off",
+        "truncations",
+        "unchecked",
+        "unique_keys",
+        "vacuums",
+    ];
     let (versions, is_of_the_check) =
         (versions(), module.split("::").any(|name| OF_THE_CHECK.contains(&name)));
     let polls = |version: &&u32| {
@@ -170,6 +178,8 @@ pub struct Follower {
     pub history: Vec<(Position, String)>,
     /// Where a table last left.
     pub left_at: Option<Position>,
+    /// The tables of the changes that came while their table was followed. Ingest drops any other.
+    pub changed: Vec<TableId>,
     pub truncated: Vec<TableId>,
     begun: Option<Anchor>,
     /// The changes and catalog events since they were last taken, as text.
@@ -201,6 +211,7 @@ impl Follower {
             changes: Vec::new(),
             history: Vec::new(),
             left_at: None,
+            changed: Vec::new(),
             truncated: Vec::new(),
             begun: None,
             news: Vec::new(),
@@ -316,6 +327,7 @@ impl Follower {
 
     fn note(&mut self, change: Change) {
         self.report(show_change(&change));
+        self.changed.extend(self.catalog.tables.get(&change.table).map(|table| table.id));
         self.changes.push((self.begun.unwrap(), change));
     }
 

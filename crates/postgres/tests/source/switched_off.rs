@@ -13,6 +13,7 @@ on_each_version!(
     nothing_after_a_change_of_values_is_passed_on,
     nothing_is_passed_on_in_a_large_schema_either,
     a_large_schema_is_not_read_for_each_batch,
+    a_new_child_costs_only_its_parent,
     a_later_command_does_not_hide_it,
     a_command_in_its_own_transaction_does_not_hide_it,
     a_command_that_waited_behind_it_does_not_hide_it,
@@ -112,6 +113,30 @@ async fn nothing_is_passed_on_in_a_large_schema_either(options: PostgresOptions)
     invisible_migrations_are_waited_for(World::start_large(with_absent_standby(options)).await?).await
 }
 
+/// That is how an extension that is written in C adds one.
+async fn a_new_child_costs_only_its_parent(options: PostgresOptions) -> Result<()> {
+    for world in [World::start(options.clone()).await?, World::start_large(options).await?] {
+        let mut follower = world.follow().await?;
+        let [parent, witness] = ["s.narrow", "s.witness"].map(|table| follower.table(table).id);
+        let child =
+            world.switched_off("CREATE TABLE child () INHERITS (narrow); INSERT INTO child VALUES (2)");
+        world.postgres.execute(&format!("{child}; INSERT INTO narrow VALUES (3)")).await?;
+        world.postgres.execute(&format!("INSERT INTO s.narrow VALUES (4); {WITNESS}")).await?;
+        let news = follower.news().await?;
+        assert!(
+            !follower.changed.contains(&parent) && !follower.catalog.tables.contains_key(&parent),
+            "{news:?}"
+        );
+        // Before that version the triggers had to be disabled, for which every table leaves.
+        assert!(
+            world.version < 17
+                || follower.changed == [witness] && follower.catalog.table_named(&name("s.t")).is_some(),
+            "{news:?}"
+        );
+    }
+    Ok(())
+}
+
 async fn a_large_schema_is_not_read_for_each_batch(options: PostgresOptions) -> Result<()> {
     let world = World::start_large(options).await?;
     let mut follower = world.follow().await?;
@@ -154,7 +179,6 @@ async fn each_change_of_values_ends_the_history(world: World) -> Result<()> {
         "ALTER TYPE pair ADD ATTRIBUTE y int",
         "ALTER SCHEMA s RENAME TO old; CREATE SCHEMA s; ALTER TABLE old.witness SET SCHEMA s",
         "DROP TABLE t",
-        "CREATE TABLE child () INHERITS (narrow); INSERT INTO child VALUES (2)",
         "ALTER TABLE parted ATTACH PARTITION loose DEFAULT",
         "ALTER TABLE parted DETACH PARTITION leaf",
         "ALTER TABLE leaf DISABLE TRIGGER ALL; TRUNCATE leaf; ALTER TABLE leaf ENABLE ALWAYS TRIGGER sharedview_truncated",
