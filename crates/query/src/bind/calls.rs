@@ -2,6 +2,7 @@
 
 use sv_expr::{Expr, Function, Op};
 
+use super::by_text::is_citext;
 use super::collation::Derivation;
 use super::compare::operand_type;
 use super::typed::unify;
@@ -17,6 +18,9 @@ impl Binder<'_> {
     pub fn call(&self, name: &str, operands: Vec<Typed>) -> Checked<Typed> {
         let types: Vec<Ty> = operands.iter().map(|operand| operand.ty.clone()).collect();
         let found = match name {
+            _ if types.iter().any(is_citext) && !name.starts_with("IS ") => {
+                self.call_on_citext(name, operands).map(Some)
+            }
             "ARRAY" if !operands.is_empty() => {
                 unify(operands).and_then(|(items, ty)| make_array(items, ty)).map(Some)
             }
@@ -87,6 +91,7 @@ impl Binder<'_> {
         let either = |test: fn(&Ty) -> bool| test(&left.ty) || test(&right.ty);
         let (function, ty) = match name {
             "IS DISTINCT FROM" => {
+                let [left, right] = self.equal_as_text([left, right], false)?;
                 let ty = operand_type(&left.ty, &right.ty)?;
                 return Typed::apply(Op::IsDistinct, self.comparable([left, right], &ty, false)?.0, Ty::Bool)
                     .map(Some);

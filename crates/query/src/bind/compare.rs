@@ -85,6 +85,8 @@ impl<'a> Binder<'a> {
     }
 
     pub fn compare(&self, comparison: Comparison, left: Typed, right: Typed) -> Checked<Expr> {
+        let [left, right] =
+            if comparison.orders() { [left, right] } else { self.equal_as_text([left, right], false)? };
         let ty = operand_type(&left.ty, &right.ty)?;
         if comparison.orders()
             || left.literal().is_some() == right.literal().is_some()
@@ -109,6 +111,9 @@ impl<'a> Binder<'a> {
     /// Refuses a comparison that we cannot make exactly, and otherwise returns the order of any text in it.
     pub fn check_comparable(&self, ty: &Ty, collation: &Derivation, orders: bool) -> Checked<TextOrder> {
         match ty.element() {
+            _ if super::by_text::kind(ty).is_some() => {
+                Err(format!("{ty} cannot be ordered, or matched with a subquery: cast it to text"))
+            }
             Ty::Opaque(_) => Err(format!("a value of type {ty} can only be tested with IS NULL")),
             Ty::Jsonb if ty.is_array() => Err(format!("comparing {ty} is not supported")),
             Ty::Jsonb | Ty::Enum(_) if orders => Err(format!("ordering {ty} is not supported here")),
@@ -152,7 +157,11 @@ impl<'a> Binder<'a> {
             |item: &Typed| !item.expr.columns().iter().any(|(relation, _)| scope.contains(relation));
         let (mut fixed, mut others): (Vec<_>, Vec<_>) = self.bind_all(items)?.into_iter().partition(is_fixed);
         let operand = self.bind(left)?;
-        if let Ok(ty) = common_type([&operand].into_iter().chain(&fixed))
+        if let Ty::Opaque(name) = &operand.ty {
+            if fixed.len() > 1 && fixed.iter().any(|item| item.ty != Ty::Unknown) {
+                return Err(format!("a list that is compared with {name} must have no casts"));
+            }
+        } else if let Ok(ty) = common_type([&operand].into_iter().chain(&fixed))
             && fixed.len() > 1
             && !ty.is_array()
         {
@@ -174,6 +183,8 @@ impl<'a> Binder<'a> {
         if left.ty.is_array() || !(array.ty.is_array() || array.ty == Ty::Unknown) {
             return Err("ANY and ALL need a value on the left and an array on the right".into());
         }
+        let [left, array] =
+            if comparison.orders() { [left, array] } else { self.equal_as_text([left, array], true)? };
         let ty = operand_type(&left.ty, array.ty.element())?;
         let order = self.check_comparable(
             &ty.clone().array(),

@@ -1,6 +1,7 @@
 //! Turns a syntax tree into a typed expression. Names are resolved, and operators chosen, as Postgres would.
 
 mod aggregate;
+mod by_text;
 mod calls;
 mod case;
 mod collation;
@@ -191,6 +192,7 @@ impl<'a> Binder<'a> {
             (_, [left, right]) if let Some(comparison) = compare::named(name) => {
                 self.compare_nodes(comparison, left, right, context)?
             }
+            ("UNION", branches) => self.union(branches)?,
             ("nullif()", [value, other]) => return self.null_if(value, other),
             ("IS NULL", [Node::Scalar(subquery)]) => {
                 self.scalar_is_not_null(subquery, Context::Value)?.negated()
@@ -245,7 +247,8 @@ impl<'a> Binder<'a> {
             let items = self.bind_all(items)?.into_iter().map(|item| item.cast(element));
             return calls::make_array(items.collect::<Checked<_>>()?, (**element).clone());
         }
-        self.bind(operand)?.cast(&ty)
+        let operand = self.bind(operand)?;
+        self.cast_explicitly(operand, &ty)
     }
 
     fn type_named(&mut self, name: &TypeName) -> Checked<Ty> {

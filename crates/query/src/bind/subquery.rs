@@ -48,6 +48,8 @@ impl Conditions {
 pub enum Use<'t> {
     /// Whether one of them has these values. With no values, whether there is a row.
     In(Vec<Typed>),
+    /// The same for a branch of a `UNION`. The types that it selects are added to the list.
+    InBranch(Vec<Typed>, &'t mut Vec<Vec<Ty>>),
     /// Whether the first column of one of them passes this test.
     Exists(&'t dyn Fn(&Binder<'_>, Typed) -> Checked<Expr>),
 }
@@ -56,6 +58,31 @@ impl<'a> Binder<'a> {
     pub fn subquery(&mut self, syntax: &'a parse::SubquerySyntax) -> Checked<Expr> {
         let left = self.bind_all(&syntax.left)?;
         self.subquery_as(syntax, Use::In(left))
+    }
+
+    /// Postgres first gives the branches' columns one type, which must not change what a value equals.
+    pub fn union(&mut self, branches: &'a [Node]) -> Checked<Expr> {
+        let (mut terms, mut types) = (Vec::new(), Vec::new());
+        for branch in branches {
+            let Node::Subquery(syntax) = branch else {
+                unreachable!("the parser makes each branch a subquery")
+            };
+            let siblings = std::mem::take(&mut self.origin);
+            let left = self.bind_all(&syntax.left)?;
+            terms.push(self.subquery_as(syntax, Use::InBranch(left, &mut types))?);
+            self.origin = self.origin.max(siblings);
+        }
+        let is_alike = |(a, b): (&Ty, &Ty)| {
+            a == b
+                || a.is_exact() && b.is_exact()
+                || [a, b].iter().all(|it| matches!(it, Ty::Text | Ty::Varchar))
+        };
+        match types.iter().flat_map(|branch| types[0].iter().zip(branch)).find(|pair| !is_alike(*pair)) {
+            Some((a, b)) => {
+                Err(format!("a UNION of {a} and {b} is not supported: write it as IN (…) OR IN (…)"))
+            }
+            None => Ok(Expr::any(terms)),
+        }
     }
 
     pub fn subquery_as(&mut self, syntax: &'a parse::SubquerySyntax, usage: Use<'_>) -> Checked<Expr> {
@@ -79,6 +106,10 @@ impl<'a> Binder<'a> {
         }
         let pairs = match usage {
             Use::In(left) => left.into_iter().zip(output).map(<[_; 2]>::from).collect(),
+            Use::InBranch(left, types) => {
+                types.push(output.iter().map(|it| it.ty.clone()).collect());
+                left.into_iter().zip(output).map(<[_; 2]>::from).collect()
+            }
             Use::Exists(test) => {
                 conditions.others.push(test(self, output[0].clone().resolved()?)?);
                 Vec::new()

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use sv_expr::{Evaluator, Expr, Function, Op};
 use sv_model::{Column, Row, TypeKind};
 
+use super::by_text::is_citext;
 use super::collation::Derivation;
 use crate::Origin;
 use crate::examples::{NO_VALUE, UNGIVEN, example};
@@ -46,8 +47,11 @@ impl Typed {
             ));
         }
         let ty = Ty::of(&column.ty);
-        let collation =
-            if ty.element().is_text() { Derivation::of(&column.collation) } else { Derivation::default() };
+        let collation = if ty.element().is_text() || is_citext(&ty) {
+            Derivation::of(&column.collation)
+        } else {
+            Derivation::default()
+        };
         let typed = Typed {
             expr: Expr::new(Op::Column { relation, slot: column.slot, ty: ty.clone() }, []),
             ty,

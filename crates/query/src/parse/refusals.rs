@@ -30,7 +30,7 @@ const WORDS: &[(&str, &str)] = &[
     ),
     ("GROUP", "GROUP BY is not supported: IN and EXISTS already ignore duplicates"),
     ("HAVING WINDOW", "# is not supported: a filter cannot use aggregates or window functions"),
-    ("UNION", "UNION is not supported: write it as IN (…) OR IN (…)"),
+    ("UNION", "UNION is supported only after IN: write it as EXISTS (…) OR EXISTS (…)"),
     ("INTERSECT", "INTERSECT is not supported: write it as IN (…) AND IN (…)"),
     ("EXCEPT", "EXCEPT is not supported: write it as IN (…) AND NOT EXISTS (…)"),
     (

@@ -3,8 +3,8 @@
 use std::mem::take;
 
 use sqlparser::ast::{
-    Distinct, Expr, JoinConstraint, JoinOperator, Query, SelectItem, SetExpr, TableFactor, TableWithJoins,
-    Value,
+    Distinct, Expr, JoinConstraint, JoinOperator, Query, SelectItem, SetExpr, SetOperator, SetQuantifier,
+    TableFactor, TableWithJoins, Value,
 };
 
 use super::{
@@ -13,6 +13,7 @@ use super::{
 };
 
 /// Where a subquery stands.
+#[derive(Clone)]
 pub enum Usage {
     /// After this left side and `IN`.
     In(Box<Expr>),
@@ -30,6 +31,13 @@ impl Converter<'_> {
             .is_some_and(|it| !(is_exists || is_value) || it.to_string().trim() != "LIMIT 1")
         {
             return Err(refusals::of_word("LIMIT"));
+        }
+        if let SetExpr::SetOperation { .. } = *query.body {
+            return if is_exists || is_value {
+                Err(refusals::of_word("UNION"))
+            } else {
+                self.union(usage, query)
+            };
         }
         let SetExpr::Select(select) = &mut *query.body else {
             return Err("a subquery must be one SELECT, in one pair of parentheses".into());
@@ -77,6 +85,28 @@ impl Converter<'_> {
             return Err("a subquery must have a FROM".into());
         }
         Ok(if is_value { Node::Scalar } else { Node::Subquery }(Box::new(subquery)))
+    }
+
+    /// Asks each branch by itself. The binder joins the answers with `OR`, which treats NULLs as the union would.
+    fn union(&mut self, usage: Usage, query: Query) -> Checked<Node> {
+        let (mut left, mut branches) = (vec![SetExpr::Query(Box::new(query.clone()))], Vec::new());
+        while let Some(body) = left.pop() {
+            match body {
+                SetExpr::Query(inner) if inner.to_string() == inner.body.to_string() => {
+                    left.push(*inner.body)
+                }
+                SetExpr::SetOperation {
+                    op: SetOperator::Union,
+                    set_quantifier: SetQuantifier::None | SetQuantifier::All | SetQuantifier::Distinct,
+                    left: first,
+                    right: second,
+                } => left.extend([*second, *first]),
+                SetExpr::Select(_) => branches
+                    .push(self.subquery(usage.clone(), Query { body: Box::new(body), ..query.clone() })?),
+                other => return Err(unsupported(&other)),
+            }
+        }
+        Ok(Node::Call("UNION".into(), branches))
     }
 
     fn join(&mut self, tables: TableWithJoins, subquery: &mut SubquerySyntax) -> Checked<()> {

@@ -94,6 +94,7 @@ fn is_keyword(tokens: &[Token], place: usize, enclosing: Option<Keyword>) -> Che
         }
         Some(Token::LBracket) if word == "ARRAY" => Ok(true),
         Some(Token::SingleQuotedString(_)) if is_among(TYPES) => Ok(true),
+        Some(Token::Word(_) | Token::LParen) if word == "UNION" => Ok(true),
         _ if refusals::is_reserved(&word) => Err(refusals::of_word_before(&word, tokens.get(place + 1))),
         Some(Token::Word(_))
             if word == "WITH" && tokens[..place].last().is_none_or(|it| *it == Token::LParen) =>
@@ -112,7 +113,7 @@ fn check_size(tokens: &[Token]) -> Checked<()> {
     for place in 0..tokens.len() {
         match &tokens[..=place] {
             [.., Token::LParen | Token::RParen] => {}
-            [.., Token::Word(word)] if word.keyword == Keyword::JOIN => joins += 1,
+            [.., Token::Word(word)] if matches!(word.keyword, Keyword::JOIN | Keyword::UNION) => joins += 1,
             // The items of a list such as `(0, -1, '2'::int)` cannot make the tree deeper.
             [.., Token::Comma] | [.., Token::Comma, Token::Minus] => {}
             [.., Token::Comma, item, Token::DoubleColon]

@@ -87,6 +87,87 @@ async fn a_first_sync_reads_about_the_rows_that_it_returns() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn types_that_are_read_as_text_are_filtered_as_in_postgres() -> Result<()> {
+    let schema = "CREATE EXTENSION citext; CREATE EXTENSION ltree; CREATE DOMAIN address AS citext;
+        CREATE TABLE t (id serial PRIMARY KEY, email citext, other address, name text, short varchar, ip inet, net cidr, mac macaddr, path ltree);
+        CREATE INDEX ON t (email); CREATE INDEX ON t (lower(email)); CREATE INDEX ON t (ip); CREATE INDEX ON t (path)";
+    let rows = "INSERT INTO t (email, other, name, short, ip, net, mac, path) VALUES
+        ('Ann@X.test', 'ANN@x.test', 'ann@x.test', 'ann@x.test', '10.0.0.1', '10/8', '0800.2b01.0203', 'a.b'),
+        ('ann@x.test', 'bob', 'ann@x.test', 'ann@x.test', '10.0.0.1/24', '10.0.0.1', NULL, 'A.b'),
+        ('Ünal', 'üNAL', 'Ünal', 'ünal', '2001:DB8:0:0:1::1', '2001:db8::/32', NULL, ''),
+        (NULL, NULL, NULL, NULL, '::102:304', NULL, NULL, NULL), ('', NULL, '', '', '::ffff:1.2.3.4/100', NULL, NULL, NULL),
+        ('q\"\\', NULL, NULL, NULL, NULL, NULL, NULL, NULL)";
+    let mut scene = Scene::start(&format!("{schema}; {rows}")).await?;
+    for filter in [
+        "email = 'ANN@x.test'",
+        "email <> 'üNAL'",
+        "email IN ('ANN@x.test', 'nobody') AND other NOT IN ('BOB', 'x')",
+        r#"email = ANY ('{ANN@x.test,NULL,"Q\"\\"}')"#,
+        "email = other",
+        "email = name OR email = 'ÜNAL'::text",
+        "short = email",
+        "email = ANY (ARRAY['Ann@X.test'])",
+        "email IS DISTINCT FROM 'ann@X.test'",
+        "email::text = 'ann@x.test'",
+        "lower(email) = 'ann@x.test' AND starts_with(email, 'A')",
+        "email LIKE 'aNN%' AND other NOT LIKE 'B%'",
+        "ip = '10.0.0.1/32' OR ip IN ('2001:db8::1:0:0:1', '::1.2.3.4')",
+        "ip::text IN ('10.0.0.1/32', '10.0.0.1/24', '::1.2.3.4/128', '::ffff:1.2.3.4/100', 'junk')",
+        "net = '10.0.0.1' OR net::text = '2001:db8::/32' OR ip = '::FFFF:102:304/100'",
+        "mac = '08-00-2B-01-02-03'",
+        "path = 'a.b' OR path::text = 'not a path'",
+    ] {
+        let client = scene.synced(&Query::new("t", filter), Transport::LongPoll).await?;
+        scene.clients.add(client);
+    }
+    for filter in [
+        "email > 'a'",
+        "replace(email, 'A', '') = ''",
+        "email IN ('a', 'b'::text)",
+        "ip = '10/8'",
+        "email IN (SELECT other FROM t)",
+    ] {
+        assert_eq!(
+            scene.ask("GET", &Query::new("t", filter), &[("offset", "-1")]).await?.status(),
+            400,
+            "{filter}"
+        );
+    }
+    scene.commit(&format!("{rows}; UPDATE t SET email = upper(email) WHERE id < 3")).await?;
+    assert_eq!(scene.judge().await?.refetches, 0);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_union_follows_each_of_its_branches() -> Result<()> {
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, n int, name text); INSERT INTO t SELECT i, nullif(i, 5), i FROM generate_series(1, 5) i;
+        CREATE TABLE a (id int PRIMARY KEY, n int, name varchar, code char(3)); CREATE TABLE b (id int PRIMARY KEY, n int8, name text)";
+    let mut scene = Scene::start(schema).await?;
+    for filter in [
+        "n IN (SELECT n FROM a UNION SELECT n FROM b)",
+        "n NOT IN (SELECT n FROM a UNION ALL SELECT n FROM b WHERE id > 0 UNION DISTINCT SELECT id FROM b)",
+        "(n, name) IN ((SELECT n, name FROM a) UNION (SELECT n, name FROM b WHERE b.id = t.id))",
+        "id = ANY (SELECT id FROM a WHERE n IN (SELECT n FROM b UNION SELECT id FROM b) UNION SELECT id FROM b)",
+    ] {
+        let client = scene.synced(&Query::new("t", filter), Transport::LongPoll).await?;
+        scene.clients.add(client);
+    }
+    let padded = Query::new("t", "name IN (SELECT code FROM a UNION SELECT name FROM a)");
+    assert_eq!(scene.ask("GET", &padded, &[("offset", "-1")]).await?.status(), 400);
+    for sql in [
+        "INSERT INTO a VALUES (1, 1, '1'), (2, 2, 'x')",
+        "INSERT INTO b VALUES (1, 1, '1'), (3, 3, '3')",
+        "DELETE FROM a WHERE id = 1",
+        "INSERT INTO b VALUES (9, NULL)",
+        "DELETE FROM b",
+    ] {
+        scene.commit(sql).await?;
+    }
+    assert_eq!(scene.judge().await?.refetches, 0);
+    Ok(())
+}
+
 /// Seven columns make 127 composite keys, and a table may have 64 arrangements.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn filters_on_every_combination_of_columns_are_all_served() -> Result<()> {
