@@ -104,7 +104,9 @@ impl Binder<'_> {
             "~~" | "~~*" if ignores_case => ("~~*", false),
             "!~~" | "!~~*" if ignores_case => ("!~~*", false),
             _ => {
-                return Err(format!("{name} on citext is not supported in a filter: cast the column to text"));
+                return Err(format!(
+                    "{name} on citext is not supported in a filter: cast the column to text"
+                ));
             }
         };
         let as_text = |operand: Typed| match is_citext(&operand.ty) {

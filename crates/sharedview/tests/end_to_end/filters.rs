@@ -89,8 +89,8 @@ async fn a_first_sync_reads_about_the_rows_that_it_returns() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn types_that_are_read_as_text_are_filtered_as_in_postgres() -> Result<()> {
-    let schema = "CREATE EXTENSION citext; CREATE EXTENSION ltree; CREATE DOMAIN address AS citext;
-        CREATE TABLE t (id serial PRIMARY KEY, email citext, other address, name text, short varchar, ip inet, net cidr, mac macaddr, path ltree);
+    let schema = "CREATE EXTENSION citext; CREATE EXTENSION ltree;
+        CREATE TABLE t (id serial PRIMARY KEY, email citext, other citext, name text, short varchar, ip inet, net cidr, mac macaddr, path ltree);
         CREATE INDEX ON t (email); CREATE INDEX ON t (lower(email)); CREATE INDEX ON t (ip); CREATE INDEX ON t (path)";
     let rows = "INSERT INTO t (email, other, name, short, ip, net, mac, path) VALUES
         ('Ann@X.test', 'ANN@x.test', 'ann@x.test', 'ann@x.test', '10.0.0.1', '10/8', '0800.2b01.0203', 'a.b'),

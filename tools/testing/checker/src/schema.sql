@@ -1,5 +1,7 @@
--- Statements that recreate the enums, collations, tables and indexes of `public`. Nothing in the copy is unique.
+-- Statements that recreate the extensions, enums, collations, tables and indexes of `public`. Nothing in the copy is unique.
 SELECT statement FROM (
+    SELECT 0, format('CREATE EXTENSION %I', extname) FROM pg_extension WHERE extnamespace = 'public'::regnamespace
+  UNION ALL
     SELECT 1, format('CREATE TYPE %s AS ENUM (%s)', enumtypid::regtype,
                      string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder))
     FROM pg_enum JOIN pg_type ON pg_type.oid = enumtypid WHERE typnamespace = 'public'::regnamespace
