@@ -26,7 +26,7 @@ pub use clients::Clients;
 pub use history::{Capture, History, migrate};
 pub use judge::{Kind, Limits, Report, Violation, judge};
 pub use notes::{NOTE, Notes, prepare_notes};
-pub use query::{Named, Query, Subset};
+pub use query::{Named, Query, Related, Subset};
 pub use record::{Disturbance, Entry, Event, Micros, Record, Recorder, Refetches, now};
 
 /// A commit LSN.

@@ -15,6 +15,18 @@ pub struct Query {
     pub skip: u32,
     /// It is set if the client asks for these rows by narrowing a named shape.
     pub named: Option<Box<Named>>,
+    /// It is set if the client gets these rows as one of the relations of another query.
+    pub related: Option<Box<Related>>,
+}
+
+/// The client is sent the other query's rows and all its relations, and is judged by this relation's alone.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Related {
+    pub to: Query,
+    /// The value of the parameter `include`.
+    pub include: String,
+    /// The relation's number. The other query's own rows have 0.
+    pub number: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -76,13 +88,20 @@ impl Query {
         Self { named: Some(Box::new(named)), ..self.narrowed(&subset) }
     }
 
+    /// Asks for this query's rows through a relation that has just the same.
+    pub fn related_as(self, related: Related) -> Self {
+        Self { named: related.to.named.clone(), related: Some(Box::new(related)), ..self }
+    }
+
     pub(crate) fn path(&self) -> String {
         self.named.as_ref().map_or("/v1/shape".into(), |it| format!("/v1/shapes/{}", it.name))
     }
 
     /// The query as parameters of its URL.
     pub fn url_parameters(&self) -> Vec<(String, String)> {
-        if let Some(named) = &self.named {
+        if let Some(related) = &self.related {
+            return [related.to.url_parameters(), vec![("include".into(), related.include.clone())]].concat();
+        } else if let Some(named) = &self.named {
             let own =
                 Self { predicate: Some(named.predicate.clone()), columns: None, named: None, ..self.clone() };
             return own.url_parameters().into_iter().filter(|(name, _)| name != "table").collect();

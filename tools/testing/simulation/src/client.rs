@@ -55,7 +55,11 @@ pub struct Change {
 }
 
 impl Change {
-    pub fn of(Event { operation, candidate, .. }: &Event, read: impl Fn(&Row) -> (i64, Seen)) -> Change {
+    pub fn of(
+        Event { operation, candidate, relation, .. }: &Event,
+        read: impl Fn(&Row) -> (i64, Seen),
+    ) -> Change {
+        counter!("simulation_related_events").increment((relation.0 > 0).into());
         let read = |row: &Option<Row>, unless| row.as_ref().filter(|_| *operation != unless).map(&read);
         let (before, after) =
             (read(&candidate.before, Operation::Insert), read(&candidate.after, Operation::Delete));
@@ -180,12 +184,12 @@ impl Client {
                     self.number,
                     page.rows.len()
                 ));
-                for (id, row) in page.rows.iter().map(|row| self.query.read(row)) {
+                for (id, row) in page.rows.iter().map(|row| self.query.read_synced(row)) {
                     if self.rows.insert(id, row).is_some() {
                         return Err(format!("Duplicate: row {id} came twice in a first sync"));
                     }
                 }
-                let ids = page.rows.iter().map(|row| self.query.read(row).0).collect();
+                let ids = page.rows.iter().map(|row| self.query.read_synced(row).0).collect();
                 let after = self.offset.as_ref().and_then(|offset| offset.after.clone());
                 self.audience.lock().transcripts.page(handle, (position, witness), after, ids)?;
                 let whole = page.more.is_none();
@@ -198,7 +202,9 @@ impl Client {
                 self.advance(&[], position, witness)
             }
             Response::Changes(events, through, witness) => {
-                let changes = events.iter().map(|event| Change::of(event, |row| self.query.read(row)));
+                let changes = events
+                    .iter()
+                    .map(|event| Change::of(event, |row| self.query.read(event.relation.0.into(), row)));
                 self.take_changes(handle, &Vec::from_iter(changes), through, witness)
             }
         }

@@ -39,6 +39,7 @@ mod predicate;
 mod process;
 mod promotions;
 mod query;
+mod relations;
 mod round;
 mod run;
 mod session;

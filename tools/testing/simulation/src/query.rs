@@ -7,10 +7,11 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rand::prelude::*;
 use sv_model::{Row, Slot, Xid};
-use sv_query::{Narrowing, ReplicaMode, Shape};
+use sv_query::{Narrowing, Plan, ReplicaMode, Shape};
 
 use crate::database::{State, Upheaval};
 use crate::predicate::{COLUMNS, DOMAIN, Inner, Predicate, TABLES, Window};
+use crate::relations::{self, Relation};
 
 /// A row as a client sees it, with NULL for the columns that were not asked for.
 pub type Seen = [Option<i64>; 4];
@@ -23,6 +24,7 @@ pub struct Query {
     /// How many of the first columns the query lists. Without a list it returns them all.
     listed: Option<usize>,
     window: Option<Window>,
+    relations: Arc<[Relation]>,
     answers: Mutex<BTreeMap<Xid, Arc<Rows>>>,
 }
 
@@ -51,12 +53,34 @@ pub fn queries(random: &mut StdRng, has_revisions: bool) -> Vec<Arc<Query>> {
             let params = [0, random.random_range(0..DOMAIN), random.random_range(0..DOMAIN)];
             let (predicate, window) =
                 (predicate.clone(), order.as_ref().map(|it| it.variant(random, DOMAIN)));
-            Arc::new(Query { table, predicate, params, listed, window, answers: Mutex::default() })
+            let (relations, answers) = Default::default();
+            Arc::new(Query { table, predicate, params, listed, window, relations, answers })
         };
         let variants: Vec<_> = (0..clients.min(5)).map(query).collect();
         queries.extend(variants.iter().cycle().take(clients).cloned());
     }
     queries
+}
+
+/// Some of the queries again, with related rows. Each has two clients, whose constants differ.
+pub fn with_relations(random: &mut StdRng, queries: &[Arc<Query>]) -> Vec<Arc<Query>> {
+    let mut all = Vec::new();
+    for own in Vec::from_iter(queries.choose_multiple(random, 2)) {
+        let relations = Arc::<[_]>::from(relations::random(random, own.listed.unwrap_or(4)));
+        for params in [own.params, [0, own.params[2], own.params[1]]] {
+            let (predicate, window, relations) =
+                (own.predicate.clone(), own.window.clone(), relations.clone());
+            all.push(Arc::new(Query {
+                predicate,
+                params,
+                window,
+                relations,
+                answers: Mutex::default(),
+                ..**own
+            }));
+        }
+    }
+    all
 }
 
 /// For each user, the row of `t0` with the least `c` among those of their teams. In `t1`, `a` is a team and `b` a user.
@@ -71,6 +95,7 @@ pub fn first_tasks(users: Range<i64>) -> Vec<Arc<Query>> {
             params: [0, user, 0],
             listed: None,
             window,
+            relations: Arc::default(),
             answers: Mutex::default(),
         })
     };
@@ -95,7 +120,16 @@ impl Query {
             limit: (window.limit as u32).try_into().expect("it is not zero"),
         });
         let filter = Some(format!("{filter} /* {comment} */"));
-        Shape { table: table.into(), filter, columns, window, replica: ReplicaMode::Full, ..Shape::default() }
+        let relations = relations::included(&self.relations, &self.params);
+        Shape {
+            table: table.into(),
+            filter,
+            columns,
+            window,
+            relations,
+            replica: ReplicaMode::Full,
+            ..Shape::default()
+        }
     }
 
     /// The same query, in which a client has added the window, its page, and a first conjunct that has no subquery.
@@ -119,13 +153,24 @@ impl Query {
         self.window.is_some()
     }
 
-    fn project(&self, cell: impl Fn(usize) -> Option<i64>) -> (i64, Seen) {
-        let seen = std::array::from_fn(|column| cell(column).filter(|_| column < self.listed.unwrap_or(4)));
-        (seen[0].expect("a row has its key"), seen)
+    fn listed(&self, relation: usize) -> usize {
+        relation.checked_sub(1).map_or(self.listed.unwrap_or(4), |index| self.relations[index].listed)
     }
 
-    pub fn read(&self, row: &Row) -> (i64, Seen) {
-        self.project(|column| str::from_utf8(row.cell(column as Slot)?).ok()?.parse().ok())
+    fn project(&self, relation: usize, cell: impl Fn(usize) -> Option<i64>) -> (i64, Seen) {
+        let seen = std::array::from_fn(|column| cell(column).filter(|_| column < self.listed(relation)));
+        (relations::name(relation, seen[0].expect("a row has its key")), seen)
+    }
+
+    /// Reads a row of a first sync.
+    pub fn read_synced(&self, row: &Row) -> (i64, Seen) {
+        let (relation, row) =
+            if self.relations.is_empty() { (0, row.clone()) } else { Plan::unwrap_row(row) };
+        self.read(relation, &row)
+    }
+
+    pub fn read(&self, relation: usize, row: &Row) -> (i64, Seen) {
+        self.project(relation, |column| str::from_utf8(row.cell(column as Slot)?).ok()?.parse().ok())
     }
 
     pub fn answer(&self, state: &State) -> Arc<Rows> {
@@ -134,7 +179,10 @@ impl Query {
             if let Some(window) = &self.window {
                 rows = window.select(rows);
             }
-            Arc::new(rows.iter().map(|row| self.project(|column| row[column])).collect())
+            let all = relations::select(&self.relations, rows, &state.rows, &self.params);
+            Arc::new(
+                all.iter().map(|(relation, row)| self.project(*relation, |column| row[column])).collect(),
+            )
         };
         self.answers.lock().entry(state.serial).or_insert_with(evaluate).clone()
     }
@@ -142,6 +190,13 @@ impl Query {
     pub fn can_see(&self, upheaval: Upheaval) -> bool {
         let mut used: Vec<_> = (0..self.listed.unwrap_or(4)).map(|column| (self.table, column)).collect();
         columns_used(&self.predicate, self.table, &mut used);
+        for it in &*self.relations {
+            used.extend((0..it.listed).map(|column| (it.table, column)));
+            it.of_client
+                .iter()
+                .chain([&it.filter])
+                .for_each(|filter| columns_used(filter, it.table, &mut used));
+        }
         match upheaval {
             Upheaval::Table(table) => used.iter().any(|used| used.0 == table),
             Upheaval::Column(table, column) => used.contains(&(table, column)),

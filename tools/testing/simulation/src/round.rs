@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use crate::run::Outcome;
 
 /// The rare paths that a round of seeds must take, each with the metric that counts it.
-const RARE_PATHS: [(&str, &str); 36] = [
+const RARE_PATHS: [(&str, &str); 37] = [
     ("a transaction of several messages delivered twice", "simulation_transactions_compared"),
     ("a lease cut", "sharedview_evictions_total lease"),
     ("a group evicted from the store", "sharedview_store_evictions_total"),
@@ -35,6 +35,7 @@ const RARE_PATHS: [(&str, &str); 36] = [
     ("a window cut short by a large move or transaction", "sharedview_window_cuts_total"),
     ("a window spared a change beyond its fence", "sharedview_windows_spared_total"),
     ("a window replaced whole by one transaction", "simulation_windows_replaced"),
+    ("a change to a related row", "simulation_related_events"),
     ("a leader evicted", "sharedview_ingest_evictions_total"),
     ("a takeover during JetStream's election", "sharedview_ingest_takeovers_from_memory_total"),
     ("a promoted standby followed", "sharedview_ingest_promotions_total"),

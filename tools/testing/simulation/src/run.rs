@@ -17,7 +17,7 @@ use crate::counters::{Counters, Counts, take_panic};
 use crate::faults::{Heal, Snapshot};
 use crate::node::Machine;
 use crate::process::Running;
-use crate::query::{Query, queries};
+use crate::query::{Query, queries, with_relations};
 use crate::short_log::Salvage;
 use crate::world::{Place, World};
 
@@ -169,6 +169,12 @@ impl Run {
             });
         }
         (0..CHANNELS).for_each(|_| self.start_channel());
+        // A channel's shapes cannot have relations here, since those need named shapes.
+        if self.world.has_relations {
+            with_relations(&mut self.world.dice(), &self.queries)
+                .into_iter()
+                .for_each(|it| self.add_client(it));
+        }
     }
 
     pub fn add_client(&mut self, query: Arc<Query>) {

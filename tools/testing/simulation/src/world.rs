@@ -59,6 +59,8 @@ pub struct World {
     pub revisions_left: Mutex<usize>,
     /// In half of the seeds they do not, so that a restore must be noticed in some other way.
     pub clients_keep_witnesses: bool,
+    /// In a third of the seeds some clients include related rows.
+    pub has_relations: bool,
     has_zones: bool,
     /// Every tuning that an engine has been given, and the dice for the next. No other draw depends on those.
     tunings: Mutex<(Vec<Tuning>, StdRng)>,
@@ -82,6 +84,7 @@ impl World {
             salvage: Mutex::default(),
             revisions_left: Mutex::new(if seed % 2 == 1 { 14 } else { 0 }),
             clients_keep_witnesses: seed % 4 >= 2,
+            has_relations: seed % 3 == 2,
             has_zones: seed % 16 >= 8,
             tunings: Mutex::new((Vec::new(), StdRng::seed_from_u64(!seed))),
         })

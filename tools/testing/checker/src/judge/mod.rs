@@ -356,7 +356,8 @@ impl<'a> Reading<'a> {
         let (at, event) = events[0];
         match event {
             Event::Messages(json) => {
-                let (messages, mut received) = (parse(json)?, Vec::new());
+                let (mut messages, mut received) = (parse(json)?, Vec::new());
+                messages.retain(|message| message.concerns(self.query));
                 stream.receive(&messages, &mut received)?;
                 self.held.receive(&messages, &stream.rows)?;
                 self.received.extend(received.into_iter().map(|step| (*at, step)));

@@ -43,11 +43,22 @@ struct Headers {
     txids: Vec<u64>,
     #[serde(default)]
     last: bool,
+    #[serde(default)]
+    related: u32,
 }
 
 impl Message {
     pub fn is_up_to_date(&self) -> bool {
         self.headers.control.as_deref() == Some("up-to-date")
+    }
+
+    /// Whether it is a control message, or is about the query's rows and not those of another relation.
+    pub fn concerns(&self, query: &Query) -> bool {
+        match (&query.related, &self.headers.control) {
+            (None, _) => true,
+            (Some(_), Some(control)) => control != "relations",
+            (Some(related), None) => self.headers.related == related.number,
+        }
     }
 
     /// Changes rows as a client does that holds only some of its shape's.
