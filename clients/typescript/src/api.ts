@@ -80,9 +80,18 @@ export interface Grouping {
   select?: Readonly<Record<string, string>>
 }
 
+/** Chooses among each parent's related rows. Here `orderBy` needs no `limit`. */
+export interface Included extends Narrowing {
+  include?: Include
+}
+
+/** Relations by the names that the file of shapes gives them. Each row gets a property of that name. */
+export type Include = Readonly<Record<string, boolean | Included | undefined>>
+
 export interface NamedQuery extends QueryOptions, Narrowing, Grouping {
   /** The named shape's `request` values. */
   params?: Readonly<Record<string, Value>>
+  include?: Include
 }
 
 /** A query that the app's own proxy defines. The proxy must pass on tickets. */

@@ -18,6 +18,7 @@ import type { Attachment, ClientParts, Publication } from "./device/attachment.j
 import { keyOf } from "./keys.js"
 import { Network } from "./network.js"
 import { type Host, LiveQuery, listen, type Overlay } from "./query.js"
+import { isRelationKey } from "./related.js"
 import { Results } from "./results.js"
 import { Saver } from "./saver.js"
 import { sleep, type Timer } from "./timing.js"
@@ -288,7 +289,9 @@ export class LiveClient implements Client {
     const effects = this.#core.step(event)
     if (event.type === "restore") {
       this.#network.resume()
-      for (const key of this.#core.state.results.keys()) if (!this.#uses.has(key)) this.#closeIn(key, SAVED_QUERY_TIME)
+      for (const key of this.#core.state.results.keys()) {
+        if (!this.#uses.has(key) && !isRelationKey(key)) this.#closeIn(key, SAVED_QUERY_TIME)
+      }
       if (event.saved && this.#deltaListeners.size > 0) this.#call(this.#deltaListeners, this.state())
     }
     for (const effect of effects) {

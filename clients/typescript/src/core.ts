@@ -11,11 +11,12 @@
 
 import { Groups, moreSpare } from "./aggregates.js"
 import { QueryError, type Status } from "./api.js"
-import type { Column, Delta, QueryKey, ResumeToken, RowKey, SavedQuery, Table } from "./delta.js"
+import type { Column, Delta, QueryKey, Relation, ResumeToken, RowKey, SavedQuery, Table } from "./delta.js"
 import { seedOf } from "./growth.js"
 import { isPersonal, isProxied } from "./keys.js"
 import type { CheckpointFrame, Cursor, EndedFrame, Message, NodeFrame, Schema } from "./protocol.js"
 import { describe, isTransient, MAX_SHAPES, refusesOffset } from "./protocol.js"
+import { isRelationKey, keysOfWholeQueries, resultKeys } from "./related.js"
 import { type Advance, type Changes, type Edit, State } from "./state.js"
 
 /** A whole response to a `fetch` effect. */
@@ -115,18 +116,24 @@ interface Life {
   stage: "fetching" | "joining" | "member" | "out"
   handle?: string
   offset: string
-  columns: readonly Column[]
-  table?: Table
+  /** The query's own rows, and then those of each of its `relations`. There are none before the first page. */
+  parts: Part[]
+  relations?: readonly Relation[]
   aside: Message[][]
-  /** Until it is a member these are all its rows at `offset`. Then they are what has been accepted and not published. */
-  edits: Map<RowKey, Edit>
   isWhole: boolean
-  /** What all its sort keys begin with. Only such keys can be compared. */
-  order?: string
   /** Until its first page, its rows, handle and offset are those of the same window with this smaller limit. */
   growsFrom?: number
   /** An aggregate's totals. Its messages go here, and become edits at a checkpoint. */
   groups?: Groups
+}
+
+interface Part {
+  columns: readonly Column[]
+  table?: Table
+  /** Until its life is a member these are all its rows. Then they are what has been accepted and not published. */
+  edits: Map<RowKey, Edit>
+  /** What all its sort keys begin with. Only such keys can be compared. */
+  order?: string
 }
 
 interface QueryRecord {
@@ -229,16 +236,22 @@ export class Core {
       const isUsable = isWhole && version === 1 && cursor !== undefined
       if (isUsable) this.#cursor = { cursor, cursor_handle: cursorHandle, cursor_check: cursorCheck }
       this.#user ??= user
-      for (const [key, { saved, members }] of this.state.results) {
-        if (!isUsable || (user !== this.#user && isPersonal(key))) {
+      const whole = keysOfWholeQueries(this.state.results)
+      for (const [key, { saved }] of this.state.results) {
+        if (!isUsable || !whole.has(key) || (user !== this.#user && isPersonal(key))) {
           this.#withdrawn.add(key)
           continue
         }
+        if (isRelationKey(key)) continue
         const query = this.#queries.get(key) ?? { key, failures: 0 }
         this.#queries.set(key, query)
-        const order = orderOf(members.values().next().value)
+        const parts = resultKeys(key, saved).map((part): Part => {
+          const { saved, members } = this.state.results.get(part)!
+          return { columns: saved.columns, edits: new Map(), order: orderOf(members.values().next().value) }
+        })
+        const { handle, relations } = saved
         const groups = Groups.restored(key, this.state)
-        Object.assign(this.#newLife(query), { stage: "member", isWhole: false, order, groups, ...saved })
+        Object.assign(this.#newLife(query), { stage: "member", isWhole: false, handle, relations, parts, groups })
         this.#hasNewCheckpoint = true
       }
       // No listener may see what is about to be withdrawn, so the store alone is told of that.
@@ -264,7 +277,7 @@ export class Core {
     if (isWhole) for (const key of this.state.results.keys()) if (!changes.has(key)) changes.set(key, null)
     for (const query of failures ? this.#queries.values() : []) {
       const failure = failures!.get(query.key)
-      if (failure?.isFinal) changes.set(query.key, null)
+      if (failure?.isFinal) for (const key of this.#resultKeys(query.key)) changes.set(key, null)
       if (failure?.message !== query.error?.message)
         query.error = failure && new QueryError(failure.message, failure.status)
       query.isLoadingElsewhere = !failure?.isFinal
@@ -278,7 +291,8 @@ export class Core {
     const query = { key, failures: 0 }
     this.#queries.set(key, query)
     const seed = seedOf(key, this.state)
-    this.#begin(query, seed && { ...seed, order: orderOf(seed.edits.values().next().value?.sortKey) })
+    const parts = seed?.parts.map((part) => ({ ...part, order: orderOf(part.edits.values().next().value?.sortKey) }))
+    this.#begin(query, seed && { ...seed, parts })
   }
 
   #close(key: QueryKey) {
@@ -314,7 +328,7 @@ export class Core {
 
   #newLife(query: QueryRecord): Life {
     const id = ++this.#lastId
-    query.life = { id, query, stage: "fetching", offset: "-1", columns: [], aside: [], edits: new Map(), isWhole: true }
+    query.life = { id, query, stage: "fetching", offset: "-1", parts: [], aside: [], isWhole: true }
     this.#lives.set(id, query.life)
     return query.life
   }
@@ -349,12 +363,15 @@ export class Core {
   }
 
   #takePage(life: Life, { handle, offset, schema, messages, isUpToDate }: Page) {
-    if (life.stage !== "fetching" || !this.#checkOrder(life, messages)) return
-    const columns = Object.entries(schema).map(([name, { type, dims, pk_index, aggregate }]) => {
-      return { name, type, isArray: Boolean(dims), keyIndex: pk_index, ...(aggregate && { aggregate }) }
-    })
-    life.groups ??= Groups.of(life.query.key, columns, life.query.spare)
-    Object.assign(life, { handle, offset, columns: life.groups?.columns ?? columns, growsFrom: undefined })
+    if (life.stage !== "fetching") return
+    const described = messages.find(({ headers }) => headers.relations)?.headers.relations
+    life.relations ??= described?.map(({ schema: _, ...relation }) => relation)
+    life.groups ??= Groups.of(life.query.key, columnsIn(schema), life.query.spare)
+    for (const [number, own] of [schema, ...(described ?? []).map((relation) => relation.schema)].entries()) {
+      life.parts[number] = { edits: new Map(), ...life.parts[number], columns: life.groups?.columns ?? columnsIn(own) }
+    }
+    if (!this.#checkOrder(life, messages)) return
+    Object.assign(life, { handle, offset, growsFrom: undefined })
     applyMessages(life, messages)
     if (isUpToDate) {
       life.stage = "joining"
@@ -376,8 +393,10 @@ export class Core {
         return false
       }
       const order = headers.control === "must-refetch" ? UNKNOWN_ORDER : orderOf(headers.sort_key)
-      life.order ??= order
-      if (order === undefined || (order === life.order && order !== UNKNOWN_ORDER)) continue
+      const part = life.parts[headers.related ?? 0]
+      if (!part) continue
+      part.order ??= order
+      if (order === undefined || (order === part.order && order !== UNKNOWN_ORDER)) continue
       this.#refetch(life.query)
       return false
     }
@@ -389,9 +408,9 @@ export class Core {
     query.failures++
   }
 
-  #settle({ query, edits, isWhole }: Life, groups: Groups) {
+  #settle({ query, parts, isWhole }: Life, groups: Groups) {
     try {
-      if (groups.settle(edits)) return
+      if (groups.settle(parts[0]!.edits)) return
     } catch (error) {
       return this.#fail(query, new QueryError((error as Error).message, 400))
     }
@@ -487,11 +506,16 @@ export class Core {
   /** The queries that are shown, and are not at the cursor since they are being refetched. */
   #lagging(): QueryKey[] {
     const isLagging = (key: QueryKey) => !this.#withdrawn.has(key) && !isAtCursor(this.#queries.get(key)?.life)
-    return [...this.state.results.keys()].filter(isLagging)
+    return [...this.state.results.keys()].filter((key) => !isRelationKey(key) && isLagging(key))
+  }
+
+  #resultKeys(key: QueryKey): QueryKey[] {
+    return resultKeys(key, this.state.results.get(key)?.saved)
   }
 
   #takeWithdrawn(): Map<QueryKey, Advance | null> {
-    const changes = new Map(Array.from(this.#withdrawn, (key) => [key, null]))
+    const keys = [...this.#withdrawn].flatMap((key) => this.#resultKeys(key))
+    const changes = new Map(keys.map((key) => [key, null]))
     this.#withdrawn.clear()
     return changes
   }
@@ -505,7 +529,7 @@ export class Core {
     const isCheckpoint = this.#hasNewCheckpoint && lagging.length === 0
     let resume: ResumeToken = { ...this.state.resume, user: this.#user }
     if (isCheckpoint) {
-      for (const life of this.#lives.values()) if (isAtCursor(life)) changes.set(life.query.key, this.#advance(life))
+      for (const life of this.#lives.values()) if (isAtCursor(life)) this.#advance(life, changes)
       const { cursor, cursor_handle, cursor_check } = this.#cursor
       resume = { version: 1, cursor, cursorHandle: cursor_handle, cursorCheck: cursor_check, user: this.#user }
       this.#hasNewCheckpoint = false
@@ -519,13 +543,20 @@ export class Core {
     this.#effects.push({ type: "publish", delta, changes, isCheckpoint: isCheckpoint && this.state.results.size > 0 })
   }
 
-  #advance(life: Life): Advance {
-    const { edits, isWhole, columns } = life
-    const known = isWhole ? undefined : this.state.results.get(life.query.key)?.saved
-    const saved: SavedQuery = known && known.handle === life.handle ? known : { handle: life.handle!, columns }
-    if (edits.size > 0) life.edits = new Map()
+  #advance(life: Life, changes: Map<QueryKey, Advance | null>) {
+    const { isWhole, relations } = life
+    for (const [number, key] of resultKeys(life.query.key, life).entries()) {
+      const part = life.parts[number]!
+      const { edits, columns } = part
+      const known = isWhole ? undefined : this.state.results.get(key)?.saved
+      const saved: SavedQuery =
+        known && known.handle === life.handle
+          ? known
+          : { handle: life.handle!, columns, ...(number === 0 && relations && { relations }) }
+      if (edits.size > 0) part.edits = new Map()
+      changes.set(key, { saved, edits, isWhole })
+    }
     life.isWhole = false
-    return { saved, edits, isWhole }
   }
 }
 
@@ -548,20 +579,26 @@ function entryOf(life: Life): Entry {
 
 function applyMessages(life: Life, messages: Message[]) {
   if (life.groups) return life.groups.add(messages)
-  const { edits } = life
   for (const { key, value, headers } of messages) {
     if (key === undefined) continue
+    const part = life.parts[headers.related ?? 0]!
+    const { edits } = part
     if (headers.operation === "delete") {
       if (life.isWhole) edits.delete(key)
       else edits.set(key, null)
       continue
     }
-    life.table ??= tableOf(headers.relation!, life.columns)
+    part.table ??= tableOf(headers.relation!, part.columns)
     const earlier = edits.get(key)
     const text = earlier ? { ...earlier.text, ...value } : value!
-    edits.set(key, { table: life.table, text, sortKey: headers.sort_key ?? earlier?.sortKey })
+    edits.set(key, { table: part.table, text, sortKey: headers.sort_key ?? earlier?.sortKey })
   }
 }
+
+const columnsIn = (schema: Schema): Column[] =>
+  Object.entries(schema).map(([name, { type, dims, pk_index, aggregate }]) => {
+    return { name, type, isArray: Boolean(dims), keyIndex: pk_index, ...(aggregate && { aggregate }) }
+  })
 
 function tableOf([schema, name]: [string, string], columns: readonly Column[]): Table {
   const keys = columns.filter(({ keyIndex }) => keyIndex !== undefined).sort((a, b) => a.keyIndex! - b.keyIndex!)

@@ -39,10 +39,23 @@ export interface RowChange {
   readonly after?: TextRow
 }
 
+/** A relation that a query includes. Its rows are the members of the key `${query}#${n}`, where `n` counts from 1. */
+export interface Relation {
+  readonly name: string
+  /** The named shape through which its rows are seen. */
+  readonly shape: string
+  /** The number of the relation that has its parents, or 0 for the query's own rows. */
+  readonly parent: number
+  readonly one: boolean
+  /** From a parent's column to the column of its related rows that has the same text. */
+  readonly on: Readonly<Record<string, string>>
+}
+
 /** What a store keeps of a query whose rows it has. It is JSON. */
 export interface SavedQuery {
   readonly handle: string
   readonly columns: readonly Column[]
+  readonly relations?: readonly Relation[]
 }
 
 /** It is JSON. A store keeps it without looking inside. A client that does not know the version starts afresh. */

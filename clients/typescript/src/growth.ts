@@ -1,15 +1,18 @@
 // At one position, a window's rows are the first rows of every larger one. So that one can begin from a copy of them.
 
-import type { QueryKey, RowKey } from "./delta.js"
+import type { Column, QueryKey, Relation, RowKey } from "./delta.js"
 import { limitOf, withLimit } from "./keys.js"
-import type { Edit, State } from "./state.js"
+import { resultKeys } from "./related.js"
+import type { Edit, Result, State } from "./state.js"
 
 export interface Seed {
   /** The smaller window's limit. The handle and the offset are that window's too. */
   growsFrom: number
   handle: string
   offset: string
-  edits: Map<RowKey, Edit>
+  relations?: readonly Relation[]
+  /** The window's own rows, and then those of each relation. */
+  parts: { columns: readonly Column[]; edits: Map<RowKey, Edit> }[]
 }
 
 /** Copies the largest published window that differs from this one only by a smaller limit. */
@@ -20,12 +23,18 @@ export function seedOf(key: QueryKey, { results, rows, resume }: State): Seed | 
   const growsFrom = Math.max(0, ...limits.filter((other) => other < limit))
   const smaller = results.get(withLimit(key, growsFrom))
   if (!smaller) return
+  const { handle, relations } = smaller.saved
+  const parts = resultKeys(withLimit(key, growsFrom), smaller.saved).map((part) => copyOf(results.get(part)!, rows))
+  return { growsFrom, handle, offset: `${resume.cursor}_${resume.cursorCheck ?? 0}`, relations, parts }
+}
+
+function copyOf({ members, saved: { columns } }: Result, rows: State["rows"]): Seed["parts"][number] {
   const edits = new Map<RowKey, Edit>()
-  for (const [row, sortKey] of smaller.members) {
+  for (const [row, sortKey] of members) {
     const { table, text } = rows.get(row)!
     // Another query's columns would go stale in the copy.
-    const own = Object.fromEntries(smaller.saved.columns.map(({ name }) => [name, text[name] ?? null]))
+    const own = Object.fromEntries(columns.map(({ name }) => [name, text[name] ?? null]))
     edits.set(row, { table, text: own, sortKey })
   }
-  return { growsFrom, handle: smaller.saved.handle, offset: `${resume.cursor}_${resume.cursorCheck ?? 0}`, edits }
+  return { columns, edits }
 }

@@ -1,6 +1,6 @@
 // A query's key says how to ask for it, so that a saved query can resume before the app has opened it again.
 
-import type { Grouping, NamedQuery, Narrowing, ProxiedQuery, TableQuery, Value } from "./api.js"
+import type { Grouping, Include, NamedQuery, Narrowing, ProxiedQuery, TableQuery, Value } from "./api.js"
 import type { QueryKey } from "./delta.js"
 import { print } from "./values.js"
 
@@ -32,8 +32,9 @@ export function withParameters(url: string, parameters: Record<string, string | 
 
 export function keyOf(query: string | ProxiedQuery | TableQuery, options: NamedQuery = {}): QueryKey {
   if (typeof query === "string" && query !== "") {
-    allowOnly(options, "a named shape", ["params", ...NARROWING])
-    return withParameters(withParameters(NAMED + encodeURIComponent(query), printed(options.params)), chosen(options))
+    allowOnly(options, "a named shape", ["params", "include", ...NARROWING])
+    const shape = withParameters(NAMED + encodeURIComponent(query), printed(options.params))
+    return withParameters(shape, { include: JSON.stringify(included(options.include)), ...chosen(options) })
   }
   if (typeof query === "object" && query && "url" in query && typeof query.url === "string") {
     allowOnly(query, "a query through a proxy", ["url", "params"])
@@ -71,11 +72,31 @@ function chosen({ where, values = [], orderBy, limit, ...grouping }: Narrowing &
   }
 }
 
+/** The value of the parameter `include`, or nothing if no relation is wanted. */
+function included(include: Include = {}): object | undefined {
+  if (typeof include !== "object" || Array.isArray(include)) {
+    throw new TypeError("`include` is an object, such as { assignee: true }")
+  }
+  const names = Object.keys(include).filter((name) => include[name])
+  const relations = names.sort().map((name) => {
+    const options = include[name] === true ? {} : include[name]
+    if (typeof options !== "object") throw new TypeError(`the relation \`${name}\` takes true, or an object of options`)
+    allowOnly(options, `the relation \`${name}\``, ["where", "values", "orderBy", "limit", "include"], [])
+    const { where, values, orderBy, limit } = options
+    const params = values?.length ? values.map(print) : undefined
+    return [name, { where, params, order_by: orderBy, limit, include: included(options.include) }]
+  })
+  return relations.length > 0 ? Object.fromEntries(relations) : undefined
+}
+
 /** An option that was ignored, such as a misspelt `where`, would give other rows than the app meant. */
-function allowOnly(options: object, kind: string, names: string[]) {
+function allowOnly(options: object, kind: string, names: string[], common = ["raw", "patience"]) {
+  const all = [...names, ...common]
   for (const [name, value] of Object.entries(options)) {
-    if (value !== undefined && ![...names, "raw", "patience"].includes(name)) {
-      throw new TypeError(`${kind} has no option \`${name}\`: it takes ${names.join(", ")}, raw and patience`)
+    if (value !== undefined && !all.includes(name)) {
+      throw new TypeError(
+        `${kind} has no option \`${name}\`: it takes ${all.slice(0, -1).join(", ")} and ${all.at(-1)}`,
+      )
     }
   }
 }

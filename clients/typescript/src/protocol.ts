@@ -1,6 +1,6 @@
 // What the engine sends and takes. docs/protocol.md describes the messages, and docs/channels.md the frames.
 
-import type { Column, TextRow } from "./delta.js"
+import type { Column, Relation, TextRow } from "./delta.js"
 
 /** A control message has no `key`. The `value` of an update may have only the columns that changed. */
 export interface Message {
@@ -14,6 +14,10 @@ export interface Message {
     operation?: "insert" | "update" | "delete" | "add"
     relation?: [string, string]
     sort_key?: string | null
+    /** The number of a related row's relation. */
+    related?: number
+    /** A first page has these in a control message, if the query includes any. */
+    relations?: (Relation & { schema: Schema })[]
   }
 }
 

@@ -4,7 +4,9 @@ import type { Query, Row, Snapshot } from "./api.js"
 import type { Core } from "./core.js"
 import type { QueryKey } from "./delta.js"
 import { limitOf, withLimit } from "./keys.js"
+import { Nest, resultKeys } from "./related.js"
 import type { Results, Rows } from "./results.js"
+import type { Result } from "./state.js"
 
 const NO_ROWS: Rows = { rows: Object.freeze([]), keys: Object.freeze([]), sources: [] }
 
@@ -44,7 +46,9 @@ export class LiveQuery implements Query {
   readonly #isRaw: boolean
   readonly #listeners = new Set<(snapshot: Snapshot) => void>()
   #snapshot?: Snapshot
-  #rows = NO_ROWS
+  /** Its own rows, and then those of each relation. */
+  #lists: Rows[] = []
+  #nest?: Nest
   /** What the listeners last heard of. */
   #told: unknown[]
   #toldSnapshot?: Snapshot
@@ -121,11 +125,7 @@ export class LiveQuery implements Query {
     if (this.#closed) return this.#closed
     const { status, error } = this
     const known = this.#snapshot
-    const result = status === "loading" ? undefined : this.#host.core.state.results.get(this.key)
-    if (this.#rows.revision !== result?.revision) {
-      this.#rows = result ? this.#host.results.rowsOf(result, this.#isRaw, this.#rows) : NO_ROWS
-    }
-    const { rows, keys } = (result && this.#host.overlay?.rowsOf(this.key, this.#isRaw, this.#rows)) ?? this.#rows
+    const { rows, keys } = this.#read(status === "loading" ? [] : this.#results())
     if (known?.rows === rows && known.status === status && known.error === error) return known
     this.#snapshot = { status, rows, keys, error }
     return this.#snapshot
@@ -158,7 +158,7 @@ export class LiveQuery implements Query {
   /** A closed query keeps no rows, since nothing would withdraw them. `keep` replaces the client's option. */
   end(keep?: number) {
     if (this.#closed) return
-    this.#rows = NO_ROWS
+    ;[this.#lists, this.#nest] = [[], undefined]
     this.#closed = {
       status: "error",
       rows: NO_ROWS.rows,
@@ -185,8 +185,26 @@ export class LiveQuery implements Query {
   }
 
   #summary(): unknown[] {
-    const { core, overlay } = this.#host
-    return [this.status, this.error, core.state.results.get(this.key)?.revision, overlay?.revision]
+    const revision = Math.max(0, ...this.#results().map(([, result]) => result.revision))
+    return [this.status, this.error, revision, this.#host.overlay?.revision]
+  }
+
+  /** Its own result and those of its relations, if they are known. */
+  #results(): [QueryKey, Result][] {
+    const [{ key }, { results }] = [this, this.#host.core.state]
+    const own = results.get(key)
+    return own ? resultKeys(key, own.saved).map((part) => [part, results.get(part)!]) : []
+  }
+
+  #read(results: [QueryKey, Result][]): Pick<Rows, "rows" | "keys"> {
+    this.#lists = results.map(([, result], number) => {
+      const former = this.#lists[number]
+      return former?.revision === result.revision ? former : this.#host.results.rowsOf(result, this.#isRaw, former)
+    })
+    const lists = this.#lists.map((list, at) => this.#host.overlay?.rowsOf(results[at]![0], this.#isRaw, list) ?? list)
+    const [own = NO_ROWS, relations] = [lists[0], results[0]?.[1].saved.relations]
+    this.#nest = relations && (this.#nest ?? new Nest())
+    return this.#nest ? { keys: own.keys, rows: this.#nest.rows(relations!, lists) } : own
   }
 
   #settle() {

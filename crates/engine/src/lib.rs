@@ -110,7 +110,6 @@ pub use interface::{
     Statistics,
 };
 pub use progress::Progress;
-pub use related::cursor_after_rows;
 pub use subset::SubsetRead;
 pub use threads::{OneThread, Share, Threads};
 pub use tuning::{Limits, Pace, TICK, Threshold, Tuning};

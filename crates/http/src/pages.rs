@@ -109,6 +109,7 @@ impl BufferedRows {
 
     /// Returns whether all the rows have gone into the framer without filling its piece.
     pub fn encode_if_few(mut self, framer: &mut Framer) -> bool {
+        framer.describe_relations();
         self.rows.all(|row| {
             row.encoded().len() < PIECE_BYTES && {
                 framer.row(&row);
@@ -229,9 +230,13 @@ impl PageReader {
         let read = || self.read_page(after.clone(), patience);
         let wait = |reserving| self.memory.wait(reserving, patience);
         let ((mut page, memory), room) = self.memory.large_rows.fit(read, large_bytes, drop, wait).await?;
-        // Otherwise the places at which a response is cut would give the length of a hidden column.
+        // Otherwise the places at which a response is cut would give the length of a hidden column. The engine has
+        // already dropped those of a plan with relations.
         let plan = self.subscription.plan();
-        if plan.columns.len() < plan.table.columns.len() && plan.aggregate.is_none() {
+        if plan.relations.is_empty()
+            && plan.columns.len() < plan.table.columns.len()
+            && plan.aggregate.is_none()
+        {
             page.rows.iter_mut().for_each(|row| *row = row.keep(&plan.columns));
         }
         // The engine's copy holds room that other reads are waiting for, and a slow client must not keep that.

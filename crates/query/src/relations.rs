@@ -6,7 +6,10 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use sv_model::{Arrangement, Catalog, Column, KeyForm, KeySpec, Row, Slot, Table};
+use sv_model::{
+    Arrangement, ArrangementId, Catalog, Column, Cursor, Group, Key, KeyForm, KeySpec, Position, Row, Slot,
+    Table,
+};
 
 use crate::value::Ty;
 use crate::{
@@ -28,6 +31,8 @@ pub struct Related {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Link {
     pub name: String,
+    /// The name of the related rows' shape, for clients.
+    pub shape: String,
     /// The number of the parent's relation, or 0 for the query's own rows.
     pub parent: usize,
     /// The names of a parent's column and of the related row's column that must equal it.
@@ -76,6 +81,17 @@ impl Plan {
     /// The first sync of a plan with relations has rows of several tables, so each is wrapped with its relation's number.
     pub fn wrap_row(relation: usize, row: &Row) -> Row {
         Row::new([Some(&[relation as u8][..]), Some(row.encoded())])
+    }
+
+    /// The cursor of such a first sync once it has passed so many of the query's own rows, and all their related rows.
+    pub fn cursor_after_rows(position: Position, rows: usize) -> Cursor {
+        let group = Group { arrangement: ArrangementId(rows as u64), key: Key::default() };
+        Cursor { position, group, primary_key: Key::default() }
+    }
+
+    /// The inverse of [`Plan::cursor_after_rows`]. The cursor that follows every group is after every row.
+    pub fn rows_before(cursor: &Cursor) -> usize {
+        cursor.group.arrangement.0.try_into().unwrap_or(usize::MAX)
     }
 
     /// The inverse of [`Plan::wrap_row`].

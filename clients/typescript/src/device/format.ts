@@ -5,6 +5,7 @@
 // segments, so whatever is lost, damaged or left from another write costs that query a download.
 
 import type { QueryKey, ResumeToken, RowKey, SavedQuery, Table } from "../delta.js"
+import { keysOfWholeQueries } from "../related.js"
 import type { Advance, Changes, Edit, Result, State } from "../state.js"
 import { HEAD } from "./records.js"
 
@@ -87,10 +88,11 @@ export class Ledger {
       this.#lastId = Math.max(this.#lastId, listing.id)
       used += listing.count
     }
+    const whole = keysOfWholeQueries(changes)
     // Only replacing everything removes the records that nothing lists.
-    if (used === records.size) this.head = text
+    if (used === records.size && whole.size === changes.size) this.head = text
     else this.#layouts.clear()
-    return { changes, resume }
+    return { changes: new Map([...changes].filter(([key]) => whole.has(key))), resume }
   }
 
   note(changes: Changes) {

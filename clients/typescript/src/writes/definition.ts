@@ -2,6 +2,7 @@
 
 import type { QueryKey } from "../delta.js"
 import { isProxied, limitOf, urlOf } from "../keys.js"
+import { isRelationKey } from "../related.js"
 import type { Result } from "../state.js"
 import { type Filter, filterOf, type Order, orderOf } from "./sql.js"
 
@@ -22,7 +23,8 @@ const known = new WeakMap<Result["saved"], Definition>()
 
 export function definitionOf(key: QueryKey, { saved }: Result): Definition {
   if (known.has(saved)) return known.get(saved)!
-  const [path = "", search] = urlOf(key).split("?")
+  // A relation's key has its query's filter and order, which say nothing of its own rows.
+  const [path = "", search] = isRelationKey(key) ? [encodeURIComponent(key)] : urlOf(key).split("?")
   const all = new URLSearchParams(search)
   const given = (name: string) => (isProxied(key) ? undefined : (all.get(name) ?? undefined))
   const name = isProxied(key) ? path : (given("table") ?? decodeURIComponent(path.split("/").at(-1)!))

@@ -1,13 +1,13 @@
 // Queries that narrow a named shape, by themselves and behind TanStack DB's on-demand collections.
 
 import assert from "node:assert/strict"
-import { before, type TestContext, test } from "node:test"
-import WebSocket from "ws"
+import { before, test } from "node:test"
 import { deviceStore } from "../../src/device.js"
-import { type ClientOptions, createClient, type Narrowing, type Query } from "../../src/index.js"
+import type { Narrowing, Query } from "../../src/index.js"
 import { MemoryRecords } from "../model/records.js"
 import { tanstacks } from "./adapter-support.js"
-import { Oracle, setting, source, token, until } from "./support.js"
+import { connect } from "./counting.js"
+import { Oracle, setting, source, until } from "./support.js"
 
 const MINE = "SELECT * FROM cards WHERE board IN (SELECT id FROM boards WHERE owner = '1')"
 
@@ -20,34 +20,6 @@ before(() =>
     INSERT INTO cards SELECT n, n % 10, md5(n::text), n * 7919 % 2003, to_timestamp(n * 7919 % 2003 / 4.0)
       FROM generate_series(0, 1999) n; ANALYZE`),
 )
-
-/** A client that counts its requests over HTTP, and the rows that it is sent by any way. */
-function connect(t: TestContext, raw: boolean, options: Partial<ClientOptions> = {}) {
-  const seen = { requests: 0, rows: 0, sockets: [] as WebSocket[] }
-  const count = (text: string) => {
-    seen.rows += text.split('"operation"').length - 1
-  }
-  const client = createClient({
-    url: setting.url,
-    token: token("1"),
-    raw,
-    ...options,
-    WebSocket: class extends WebSocket {
-      constructor(url: string) {
-        super(url)
-        seen.sockets.push(this.on("message", (text) => count(String(text))))
-      }
-    },
-    fetch: async (url, init) => {
-      const response = await fetch(url, init)
-      seen.requests++
-      if (init.method !== "POST") count(await response.clone().text())
-      return response
-    },
-  })
-  t.after(() => client.close())
-  return { client, seen }
-}
 
 const ids = (rows: readonly object[]) => rows.map((row) => (row as { id: unknown }).id).join()
 const idsOf = async (sql: string) => ids((await source.query(`${MINE} ${sql}`)).rows)

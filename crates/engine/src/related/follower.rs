@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use sv_model::{ArrangementId, Cursor, Group, Key, Position, Priority, Row, Xid};
+use sv_model::{Cursor, Key, Position, Priority, Row, Xid};
 use sv_query::Plan;
 
 use super::events::Candidates;
@@ -108,15 +108,9 @@ pub struct Follower {
     wanted: Option<Box<Wanted>>,
 }
 
-/// The cursor of a first sync that has passed so many of the query's own rows.
-pub fn cursor_after_rows(position: Position, rows: usize) -> Cursor {
-    let group = Group { arrangement: ArrangementId(rows as u64), key: Key::default() };
-    Cursor { position, group, primary_key: Key::default() }
-}
-
 impl Goal {
     pub fn page_after(cursor: Option<Cursor>) -> Goal {
-        let skip = cursor.map_or(0, |it| it.group.arrangement.0.try_into().unwrap_or(usize::MAX));
+        let skip = cursor.as_ref().map_or(0, Plan::rows_before);
         Goal::Page { skip, rows: Vec::new(), bytes: 0 }
     }
 }
@@ -310,7 +304,8 @@ impl Follower {
                 Effect::CaughtUp { request, events, reached: Progress::Through(through) }
             }
             Goal::Page { rows, .. } => {
-                let more = self.opening.as_ref().map(|opening| cursor_after_rows(self.at, opening.passed));
+                let more =
+                    self.opening.as_ref().map(|opening| Plan::cursor_after_rows(self.at, opening.passed));
                 Effect::Synced { request, rows: std::mem::take(rows), more }
             }
         };

@@ -23,8 +23,8 @@ use std::collections::BTreeMap;
 
 use sv_model::Position;
 
+pub use self::follower::Goal;
 use self::follower::{Common, Follower};
-pub use self::follower::{Goal, cursor_after_rows};
 use self::watches::Watch;
 use crate::budget::{Budget, Turn};
 use crate::ids::{Map, PlanId, RequestId, Set, SubscriptionId, ViewId};

@@ -5,7 +5,7 @@
 //! comes from the secret, so any node can check a seal. Subscriptions are shared whatever their clients' seals are.
 
 use sv_model::Position;
-use sv_query::Shape;
+use sv_query::{Related, Shape};
 use sv_serve::{Handle, Refusal, Seal};
 
 use super::cipher::Cipher;
@@ -37,6 +37,9 @@ impl Holder {
         // window that a shape imposes pass for one that its client chose.
         let key = shape.narrowing.as_ref().map_or(key, |it| {
             cipher.sign(&("narrowed", key, &shape.table, &shape.columns, &it.filter, &it.params))
+        });
+        let key = shape.relations.iter().fold(key, |key, Related { link, shape }| {
+            cipher.sign(&("related", key, link, &shape.table, Holder::behind_proxy(cipher, shape, None).key))
         });
         let user = user.map_or(NOBODY, |user| number(cipher.sign(&("user", user))) | 1);
         Holder { key, user, has_token: false }

@@ -9,6 +9,7 @@ pub mod named;
 pub mod offset_age;
 pub mod parameters;
 pub mod quota;
+pub mod relations;
 pub mod rules;
 mod secret;
 pub mod shapes_file;

@@ -38,6 +38,19 @@ pub struct Definition {
     /// Every holder of a token is meant to get the same rows, even from a table with row-level security.
     #[serde(default)]
     public: bool,
+    #[serde(default)]
+    relations: BTreeMap<String, Relation>,
+}
+
+/// One entry of `[shapes.NAME.relations]`.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Relation {
+    pub shape: String,
+    /// From a column of this shape to the column of the other that must equal it.
+    pub on: BTreeMap<String, String>,
+    #[serde(default)]
+    pub one: bool,
 }
 
 pub struct NamedShape {
@@ -132,7 +145,22 @@ impl NamedShape {
         self.requests.enter("requests for this shape").await
     }
 
-    pub(crate) fn shape(&self, claims: &Value, parameters: &Parameters) -> Result<Shape, Problem> {
+    pub fn relations(&self) -> &BTreeMap<String, Relation> {
+        &self.definition.relations
+    }
+
+    pub(crate) fn has_limit(&self) -> bool {
+        self.window.is_some()
+    }
+
+    /// The names of the parameters that it takes from the URL.
+    pub fn requested(&self) -> impl Iterator<Item = &str> {
+        let params = self.definition.params.iter();
+        params.filter_map(|param| if let Param::Request(name) = param { Some(&**name) } else { None })
+    }
+
+    /// The shape with the values of a token and a request, before the request narrows it.
+    pub(crate) fn whole(&self, claims: &Value, parameters: &Parameters) -> Result<Shape, Problem> {
         let forbidden =
             |name| Problem::other(StatusCode::FORBIDDEN, format!("the token's `{name}` will not do"));
         for (name, wanted) in &self.definition.require {
@@ -140,25 +168,26 @@ impl NamedShape {
                 |found: &Value| found == wanted || found.as_array().is_some_and(|all| all.contains(wanted));
             claim(claims, name).filter(|found| holds(found)).ok_or_else(|| forbidden(name))?;
         }
-        // Ignoring `columns` would be safe too, but the application would assume that it had been applied.
-        if let Some(parameter) = parameters.defines_a_shape() {
-            return Err(Problem::invalid(parameter, "a named shape has its own: leave it out"));
-        }
-        let is_declared = |name: &str| {
-            self.definition.params.iter().any(|param| matches!(param, Param::Request(own) if own == name))
-        };
-        parameters.check_spelling(is_declared)?;
         let values = self.definition.params.iter().map(|param| match param {
             Param::Claim(name) => claim(claims, name).and_then(literal).ok_or_else(|| forbidden(name)),
             Param::Request(name) => Ok((parameters.other(name)?, Origin::Client)),
         });
-        let shape = self.with(values.collect::<Result<_, _>>()?, parameters.replica()?);
+        Ok(self.with(values.collect::<Result<_, _>>()?, parameters.replica()?))
+    }
+
+    pub(crate) fn shape(&self, claims: &Value, parameters: &Parameters) -> Result<Shape, Problem> {
+        // Ignoring `columns` would be safe too, but the application would assume that it had been applied.
+        if let Some(parameter) = parameters.defines_a_shape() {
+            return Err(Problem::invalid(parameter, "a named shape has its own: leave it out"));
+        }
+        parameters.check_spelling(|name| self.requested().any(|own| own == name))?;
+        let shape = self.whole(claims, parameters)?;
         let explain =
             |error: QueryError| if self.window.is_some() { has_own_limit(error.parameter) } else { error };
         Ok(self.narrowed(shape, parameters.narrowing().map_err(explain)?)?)
     }
 
-    fn narrowed(
+    pub(crate) fn narrowed(
         &self,
         shape: Shape,
         Shape { filter, params, window, grouping, .. }: Shape,

@@ -18,6 +18,7 @@ use tokio::time::Instant;
 use super::holder::Holder;
 use super::parameters::Parameters;
 use super::quota::{Quotas, ShapeId, User};
+use super::relations;
 use super::secret::{HttpSecret, LINE_ENDS};
 use super::shapes_file::ShapesFile;
 use super::tables::AllowedTables;
@@ -110,8 +111,10 @@ impl Access {
         token: Token,
         parameters: &Parameters<'_>,
     ) -> Result<(Shape, Grant), Problem> {
-        let named = self.named.as_ref().and_then(|it| it.file.shapes.get(name)).ok_or_else(no_such_shape)?;
-        let shape = named.shape(&token.claims, parameters)?;
+        let file = &self.named.as_ref().ok_or_else(no_such_shape)?.file;
+        let named = file.shapes.get(name).ok_or_else(no_such_shape)?;
+        let mut shape = named.shape(&token.claims, parameters)?;
+        shape.relations = relations::included(&file.shapes, named, (&token.claims, parameters))?;
         let holder = Holder::of_token(&self.cipher, &shape, &token.user);
         let mut grant = self.grant(&token.user, holder, &shape, token.expiry).await?;
         grant.permits.push(named.enter().await?);

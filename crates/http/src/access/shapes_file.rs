@@ -48,6 +48,12 @@ impl ShapesFile {
                 .map_err(|error| AccessError(file.about(&name, error.parameter, &error.message)))?;
             file.shapes.insert(name, Arc::new(shape));
         }
+        for (name, shape) in &file.shapes {
+            for (relation, it) in shape.relations() {
+                let mistake = |message| file.about(name, "relations", &format!("{relation}: {message}"));
+                it.check(shape, &file.shapes).map_err(|message| AccessError(mistake(message)))?;
+            }
+        }
         Ok(file)
     }
 

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sv_model::{Cursor, Position, SourceHistory};
+use sv_query::Plan;
 use sv_serve::{Identity, Refusal};
 
 use crate::access::cipher::{Cipher, Purpose};
@@ -45,7 +46,10 @@ impl PageStart {
     }
 
     /// For a client that has the first so many rows, or all if there are fewer.
-    pub fn after_first(rows: u32) -> PageStart {
+    pub fn after_first(rows: u32, reader: &PageReader) -> PageStart {
+        if !reader.subscription.plan().relations.is_empty() {
+            return PageStart::after(Plan::cursor_after_rows(reader.at, rows as usize));
+        }
         PageStart { sent: rows.into(), may_be_short: true, ..PageStart::default() }
     }
 

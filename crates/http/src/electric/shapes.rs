@@ -120,10 +120,8 @@ impl Shapes {
         let respond = |larger: Subscription, handle| async move {
             smaller.check_larger(&larger)?;
             let handle = sealed(continuation.holder.as_ref(), handle, smaller.at);
-            let (reader, start) = (
-                self.admission.page_reader(&larger, smaller.at, grant),
-                PageStart::after_first(smaller.limit.get()),
-            );
+            let reader = self.admission.page_reader(&larger, smaller.at, grant);
+            let start = PageStart::after_first(smaller.limit.get(), &reader);
             let (offset, up_to_date, body) =
                 self.page(handle, reader, Some(start), None, Dialect::default(), meter.clone()).await?;
             let (plan, witness) = (larger.plan().clone(), larger.witness(smaller.at).await?);
@@ -288,6 +286,9 @@ impl Shapes {
         };
         let framer = Framer::new(subscription.plan(), Format::Array).speaking(dialect);
         let body = reader.send(rows, skip, framer, move |mut framer| {
+            if is_first {
+                framer.describe_relations();
+            }
             if let Some(snapshot) = &snapshot {
                 framer.snapshot_end(snapshot);
             }

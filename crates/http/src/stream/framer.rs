@@ -10,6 +10,7 @@ use sv_serve::{Event, Operation, Snapshot};
 use crate::stream::differences::{self, Differences};
 use crate::stream::lift::Lift;
 use crate::stream::message;
+use crate::stream::schema::relations;
 pub use crate::stream::text::PIECE_BYTES;
 use crate::stream::text::Text;
 
@@ -100,7 +101,12 @@ impl Framer {
         self.begin_message();
         match &self.plan.aggregate {
             Some(aggregate) => differences::write_row(&mut self.piece, (&self.plan, aggregate), row),
-            None => message::write_row(&mut self.piece, &self.plan, row),
+            None if self.plan.relations.is_empty() => message::write_row(&mut self.piece, &self.plan, row),
+            None => {
+                let (relation, row) = Plan::unwrap_row(row);
+                message::write_row(&mut self.piece, self.plan.of_relation(relation), &row);
+                message::write_relation(&mut self.piece, relation);
+            }
         }
         if let Format::Subset(mark) = self.format {
             self.piece.extend_from_slice(br#","snapshot_mark":"#);
@@ -164,7 +170,7 @@ impl Framer {
         let upsert = (self.dialect.takes_upserts && event.operation == Operation::Update)
             .then(|| Event { operation: Operation::Insert, ..event.clone() });
         let event = upsert.as_ref().unwrap_or(event);
-        let mut change = message::change(&self.plan, event);
+        let mut change = message::change(self.plan.of_relation(event.relation.0.into()), event);
         if change.len() > LONG_CHANGE_BYTES {
             let end = change.len() - END_BYTES;
             self.piece.extend_from_slice(&change[..PIECE_BYTES]);
@@ -176,6 +182,7 @@ impl Framer {
             lift if lift.is_none() => self.piece.extend_from_slice(change),
             lift => message::write_with_lsn(&mut self.piece, change, lift.shown(position).0),
         }
+        message::write_relation(&mut self.piece, event.relation.0.into());
         self.piece.extend_from_slice(br#","op_position":"#);
         message::write_number(&mut self.piece, index);
         self.open = Some((position, index));
@@ -197,6 +204,16 @@ impl Framer {
         self.piece.extend_from_slice(br#"{"headers":{"control":"snapshot-end","#);
         self.piece.extend_from_slice(transaction_ids(snapshot).as_bytes());
         self.end_message(b"}}");
+    }
+
+    /// Says how the plan's relations are linked, and what their columns are. A header would be too long for some proxies.
+    pub fn describe_relations(&mut self) {
+        if !self.plan.relations.is_empty() {
+            self.begin_message();
+            self.piece.extend_from_slice(br#"{"headers":{"control":"relations","relations":"#);
+            self.piece.extend_from_slice(relations(&self.plan).as_bytes());
+            self.end_message(b"}}");
+        }
     }
 
     /// Whether there are changes that no [`Framer::up_to_date`] has followed yet.

@@ -35,6 +35,14 @@ pub fn write_row(out: &mut Vec<u8>, plan: &Plan, row: &Row) {
     write_sort_key(out, plan, Some(row));
 }
 
+/// Adds the header of a related row. The query's own rows, which are relation 0, have none.
+pub fn write_relation(out: &mut Vec<u8>, relation: usize) {
+    if relation > 0 {
+        out.extend_from_slice(br#","related":"#);
+        write_number(out, relation as u64);
+    }
+}
+
 /// The message for a change. The first client that needs it encodes it, and the others reuse that.
 pub fn change<'a>(plan: &Plan, event: &'a Event) -> &'a [u8] {
     event.encoded(ELECTRIC).get_or_init(|| encode_change(plan, event).into())

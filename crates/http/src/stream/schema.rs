@@ -2,7 +2,7 @@
 
 use serde_json::{Map, Value, json};
 use sv_model::{Type, TypeKind};
-use sv_query::{Aggregate, AggregateFunction, Plan};
+use sv_query::{Aggregate, AggregateFunction, Link, Plan, RelationPlan};
 
 use crate::stream::message::sent_columns;
 
@@ -44,6 +44,19 @@ fn schema_of_aggregate(aggregate: &Aggregate) -> String {
         (column.name.clone(), attributes)
     });
     ascii(&Value::Object(columns.collect()).to_string())
+}
+
+/// A JSON array that describes each of the plan's relations.
+pub fn relations(plan: &Plan) -> String {
+    let describe =
+        |RelationPlan { link: Link { name, shape, parent, on, is_one }, plan, .. }: &RelationPlan| {
+            let on = Value::from_iter(on.iter().cloned());
+            let (name, shape, schema) = (json!(name), json!(shape), schema(plan, false));
+            format!(
+                r#"{{"name":{name},"shape":{shape},"parent":{parent},"one":{is_one},"on":{on},"schema":{schema}}}"#
+            )
+        };
+    format!("[{}]", Vec::from_iter(plan.relations.iter().map(describe)).join(","))
 }
 
 /// Clients choose a parser by this name, so an application's own type must not pass for one that they parse.

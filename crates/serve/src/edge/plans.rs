@@ -32,6 +32,8 @@ impl Plans {
         // A window's rows are sent with their sort keys, which the edge's own library makes.
         let mut orders = Vec::from_iter(plan.window.iter_mut().flat_map(|order| order.unopened()));
         orders.extend(plan.aggregate.iter_mut().flat_map(|it| it.unopened()));
+        let related = plan.relations.iter_mut().map(|it| Arc::get_mut(&mut it.plan).expect("it is new"));
+        orders.extend(related.flat_map(|plan| &mut plan.window).flat_map(|order| order.unopened()));
         for order in orders {
             let identity = order.identity().unwrap_or_default().to_owned();
             let opened = tokio::task::spawn_blocking(move || sv_collation::open(&identity)).await;

@@ -75,7 +75,16 @@ pub fn included(relations: &[Relation], params: &[i64]) -> Vec<Related> {
             narrowing: Some(Narrowing { filter, queryable_columns, ..Narrowing::default() }.into()),
             ..Shape::default()
         };
-        Related { link: Link { name: format!("r{index}"), parent: it.parent, on, is_one: false }, shape }
+        Related {
+            link: Link {
+                name: format!("r{index}"),
+                shape: shape.table.clone(),
+                parent: it.parent,
+                on,
+                is_one: false,
+            },
+            shape,
+        }
     };
     relations.iter().enumerate().map(related).collect()
 }

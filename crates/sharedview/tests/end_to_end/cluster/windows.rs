@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use sv_checker::{Capture, Named, Query, Transport};
+use sv_checker::{Capture, Named, Query, Related, Transport};
 use sv_testbed::{Cluster, ClusterOptions, Postgres};
 
 use super::{MORE_TEAMS, small, total};
 use crate::scene::{Scene, TEAMS, visible_to};
+
+const KEY: &str = "the-key-that-signs-tokens-0123456789";
 
 /// Few different values, so that there are many ties, and some NULLs. Team 50 has the 400 newest tasks.
 const COLUMNS: &str = "
@@ -79,7 +81,6 @@ async fn every_state_of_a_window_is_right_live_and_caught_up_and_through_the_los
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_state_of_a_narrowed_shape_is_right_live_and_caught_up_and_through_the_loss_of_nodes()
 -> Result<()> {
-    const KEY: &str = "the-key-that-signs-tokens-0123456789";
     let (file, filter) = (tempfile::NamedTempFile::new()?, visible_to(0).predicate.expect("it has a filter"));
     std::fs::write(
         &file,
@@ -87,19 +88,7 @@ async fn every_state_of_a_narrowed_shape_is_right_live_and_caught_up_and_through
     )?;
     let mut queries = Vec::new();
     for user in 1..=2 {
-        let claims = serde_json::json!({ "sub": user, "exp": jsonwebtoken::get_current_timestamp() + 3600 });
-        let token = jsonwebtoken::encode(
-            &Default::default(),
-            &claims,
-            &jsonwebtoken::EncodingKey::from_secret(KEY.as_bytes())?,
-        )?;
-        let narrowed = |predicate: &str| {
-            visible_to(user).narrowed_as(Named {
-                name: "tasks".into(),
-                token: token.clone(),
-                predicate: predicate.into(),
-            })
-        };
+        let narrowed = |predicate| narrowed(user, predicate);
         queries.extend([
             narrowed("id IN (10, 1000, 1004, 1400, 5001, 5002)"),
             narrowed("project_id IN (1, 110, 120, 130, 505) AND priority IS NOT NULL"),
@@ -108,10 +97,65 @@ async fn every_state_of_a_narrowed_shape_is_right_live_and_caught_up_and_through
             narrowed("(due, id) < ('2027-01-02 10:00', 1500)").first(20, "due DESC, id DESC"),
         ]);
     }
+    judge_under_writes(queries, with_shapes(&file)).await
+}
+
+/// A task has its project's teams, of which a user sees their own, and those have members. It also has a few peers.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_state_of_a_relation_is_right_through_an_edge_and_the_loss_of_nodes() -> Result<()> {
+    let (file, filter) = (tempfile::NamedTempFile::new()?, visible_to(0).predicate.expect("it has a filter"));
+    let (own, claim) =
+        ("team_id IN (SELECT team_id FROM team_members WHERE user_id = $1)", "[{ claim = 'sub' }]");
+    let shapes = format!(
+        "shapes.members = {{ table = 'team_members', public = true }}
+        [shapes.teams]
+        table = 'team_projects'
+        where = '{own}'
+        params = {claim}
+        relations.members = {{ shape = 'members', on = {{ team_id = 'team_id' }} }}
+        [shapes.tasks]
+        table = 'tasks'
+        where = '{filter}'
+        params = {claim}
+        relations.teams = {{ shape = 'teams', on = {{ project_id = 'project_id' }} }}
+        relations.peers = {{ shape = 'tasks', on = {{ priority = 'priority' }} }}"
+    );
+    std::fs::write(&file, shapes)?;
+    let include =
+        r#"{"peers":{"order_by":"due","limit":3},"teams":{"include":{"members":{"where":"user_id < 9"}}}}"#;
+    let mut queries = Vec::new();
+    for (user, tasks) in
+        [(1, narrowed(1, "true").first(10, "due DESC NULLS LAST")), (2, narrowed(2, "id < 1200"))]
+    {
+        let rows = format!("FROM tasks WHERE {} {}", tasks.condition(), tasks.window_clause(&["id".into()]));
+        let peers = format!(
+            "id IN (SELECT peer.id FROM (SELECT priority AS wanted {rows}) task, LATERAL
+                (SELECT id FROM tasks WHERE priority = wanted AND {filter} ORDER BY due, id LIMIT 3) peer)"
+        );
+        let teams = format!("{own} AND project_id IN (SELECT project_id {rows})");
+        let members = format!("user_id < 9 AND team_id IN (SELECT team_id FROM team_projects WHERE {teams})");
+        let related = [("tasks", peers), ("team_projects", teams), ("team_members", members)];
+        let related = related.map(|(table, predicate)| Query::new(table, &predicate).param(user));
+        queries.extend((0..).zip([tasks.clone()].into_iter().chain(related)).map(|(number, query)| {
+            query.related_as(Related { to: tasks.clone(), include: include.into(), number })
+        }));
+    }
+    judge_under_writes(queries, ClusterOptions { edge: 1, ..with_shapes(&file) }).await
+}
+
+/// The user's tasks, as a client narrows the named shape of them.
+fn narrowed(user: u32, predicate: &str) -> Query {
+    let claims = serde_json::json!({ "sub": user, "exp": jsonwebtoken::get_current_timestamp() + 3600 });
+    let key = jsonwebtoken::EncodingKey::from_secret(KEY.as_bytes()).expect("it is long enough");
+    let token = jsonwebtoken::encode(&Default::default(), &claims, &key).expect("the claims are JSON");
+    visible_to(user).narrowed_as(Named { name: "tasks".into(), token, predicate: predicate.into() })
+}
+
+fn with_shapes(file: &tempfile::NamedTempFile) -> ClusterOptions {
     let engine = (small().engine.flag("--shapes", file.path().display()).flag("--jwt-secret", KEY))
         .flag("--secret", "the-secret-of-the-engine")
         .flag("--peer-secret", "the-secret-of-the-nodes");
-    judge_under_writes(queries, ClusterOptions { engine, ..small() }).await
+    ClusterOptions { engine, ..small() }
 }
 
 async fn judge_under_writes(queries: Vec<Query>, options: ClusterOptions) -> Result<()> {

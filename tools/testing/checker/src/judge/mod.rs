@@ -357,7 +357,7 @@ impl<'a> Reading<'a> {
         match event {
             Event::Messages(json) => {
                 let (mut messages, mut received) = (parse(json)?, Vec::new());
-                messages.retain(|message| message.concerns(self.query));
+                messages.retain(|message| message.concerns(stream.query));
                 stream.receive(&messages, &mut received)?;
                 self.held.receive(&messages, &stream.rows)?;
                 self.received.extend(received.into_iter().map(|step| (*at, step)));

@@ -72,7 +72,7 @@ impl Message {
 }
 
 pub(super) struct Stream<'a> {
-    query: &'a Query,
+    pub query: &'a Query,
     /// The steps after `position`.
     pub ahead: &'a [Step],
     /// The position of the client's rows, which is unknown during the first sync.
