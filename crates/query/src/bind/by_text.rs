@@ -2,7 +2,7 @@
 //!
 //! Each operation is rewritten into one on text that Postgres would answer alike. Any other is left to be refused.
 
-use std::net::IpAddr;
+use core::net::IpAddr;
 
 use sv_expr::{Expr, Function, Op};
 
@@ -155,7 +155,7 @@ fn as_printed(kind: &str, text: &str) -> Option<String> {
     let mask = mask.map_or(Some(width), |text| (0..=width).find(|it: &u32| it.to_string() == text))?;
     // Postgres writes the end of such an address as IPv4, and Rust does not.
     let address = match u32::try_from(bits) {
-        Ok(low @ 0x1_0000..) if width == 128 => format!("::{}", std::net::Ipv4Addr::from_bits(low)),
+        Ok(low @ 0x1_0000..) if width == 128 => format!("::{}", core::net::Ipv4Addr::from_bits(low)),
         _ => address.to_string(),
     };
     match kind {
