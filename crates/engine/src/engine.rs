@@ -284,6 +284,7 @@ impl Engine {
                 || views.bytes().max(2 * self.constant_bytes()) > limits.view_bytes / 10 * 9,
             buffered_bytes: self.buffered_bytes(),
             window_bytes: self.shared().summaries.bytes()
+                + self.shared().tallies.bytes()
                 + self.workers.iter().map(|worker| worker.windows.bytes()).sum::<usize>(),
             catching_up: self.tasks.iter().map(|tasks| tasks.catch_ups.count()).sum(),
             counters: self.workers.iter().map(|worker| worker.counters).sum(),

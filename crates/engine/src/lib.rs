@@ -28,6 +28,7 @@
 //! | `evaluation` | The exact decision for one subscription. |
 //! | `margins`, `window` | A further stage for windows, which keeps only the first rows in an order. |
 //! | `summaries`, `summarised_span` | The first rows of each large team, which its members' windows share. |
+//! | `tallies` | The counts and sums of each large team, which its members' aggregates share. |
 //! | `operator`, `subset` | What a plan makes of its rows. The schedules below work through it. |
 //! | `flips`, `moves`, `trail`, `moved_rows` | The rows that a change to a view may have moved. |
 //! | `caches`, `local_moves` | What lets a move do without the store. |
@@ -90,6 +91,7 @@ mod subscriptions;
 mod subset;
 mod summaries;
 mod summarised_span;
+mod tallies;
 mod tasks;
 mod threads;
 mod tournament;

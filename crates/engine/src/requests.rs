@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use sv_model::{Group, Key, Position};
+use sv_query::Params;
 
 use crate::ids::{FamilyId, LoadId, PlanId, ViewId};
 use crate::interface::ReadRequest;
@@ -14,6 +15,7 @@ use crate::loads::Asker;
 use crate::reach::ViewKey;
 use crate::reads::PageSummary;
 use crate::scheduler::Task;
+use crate::tallies::Scope;
 use crate::views::Hold;
 
 pub enum Request {
@@ -31,6 +33,8 @@ pub enum Request {
     Watch(Arc<[Group]>),
     /// Keep the first rows of this view, for the plan's windows.
     Summarise(PlanId, ViewId),
+    /// Keep these tallies, for the plan's aggregates that have such constants.
+    Tally(PlanId, Box<(Params, Vec<Scope>)>),
     /// The store has given this answer to a read.
     Learn(Box<(ReadRequest, PageSummary)>),
 }

@@ -12,6 +12,7 @@ use crate::loads::Loads;
 use crate::plans::Plans;
 use crate::routing::Router;
 use crate::summaries::Summaries;
+use crate::tallies::Tallies;
 use crate::tuning::Tuning;
 use crate::views::{Horizon, Views};
 
@@ -28,6 +29,7 @@ pub struct Shared {
     pub empty: EmptyGroups,
     pub own_rows: OwnRows,
     pub summaries: Summaries,
+    pub tallies: Tallies,
     pub sizes: GroupSizes,
     pub plans: Plans,
     pub loads: Loads,
@@ -50,6 +52,7 @@ impl Shared {
             empty,
             own_rows,
             summaries,
+            tallies: Tallies::default(),
             sizes,
             plans,
             loads,

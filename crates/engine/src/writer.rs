@@ -82,6 +82,7 @@ impl Writer {
     /// returns all the views that it changed.
     pub fn apply(&mut self, batch: &Batch) -> (BTreeMap<PlanId, Changed>, Vec<ViewId>) {
         let (shared, mut changed) = (&mut self.shared, BTreeMap::<PlanId, Changed>::new());
+        shared.tallies.drop_unreached(&shared.plans, &shared.views);
         let changed_views = shared.views.apply(batch);
         for &id in &changed_views {
             let view = shared.views.get(id).expect("it has just changed");
@@ -102,8 +103,9 @@ impl Writer {
                 changed.entry(plan).or_default().rows.extend(candidates);
             }
         }
-        let Shared { summaries, plans, views, empty, .. } = shared;
+        let Shared { summaries, tallies, plans, views, empty, .. } = shared;
         for (&plan, it) in &changed {
+            tallies.apply(plan, plans.router(views, plan), &it.rows);
             summaries.apply(
                 (plan, plans.router(views, plan)),
                 [batch.from, batch.to],
@@ -121,7 +123,8 @@ impl Writer {
 
     /// Adds a subscription to routing's indexes, and returns whether it is its plan's first.
     pub fn add_subscriber(&mut self, plan: PlanId, id: SubscriptionId, params: &Params) -> bool {
-        let Shared { plans, own_rows, .. } = &mut self.shared;
+        let Shared { plans, own_rows, tallies, .. } = &mut self.shared;
+        tallies.add_subscriber(plan, plans.get(plan), params);
         if let Some(path) = plans.get(plan).own_path() {
             own_rows.add(plan, constants(plans.get(plan), path, params));
         }
@@ -130,6 +133,7 @@ impl Writer {
 
     /// Returns whether it was its plan's last.
     pub fn remove_subscriber(&mut self, plan: PlanId, id: SubscriptionId, params: &Params) -> bool {
+        self.shared.tallies.remove_subscriber(plan, self.shared.plans.get(plan), params);
         let was_last = self.shared.plans.remove(&mut self.shared.views, plan, id, params);
         if was_last {
             self.shared.own_rows.forget(plan);
@@ -140,22 +144,24 @@ impl Writer {
 
     /// There is none inside a transaction, since a cache would miss its first parts.
     pub fn next_fetch(&mut self) -> Option<(FetchId, Fetch)> {
-        let (Shared { mark, views, empty, own_rows, summaries, plans, .. }, id) =
+        let (Shared { mark, views, empty, own_rows, summaries, tallies, plans, .. }, id) =
             (&mut self.shared, self.next_fetch);
         let directory = mark.is_whole().then(|| empty.directories.next_fetch(id, mark.position))?;
         let mut rows =
             || own_rows.next_fetch(id, plans).or_else(|| summaries.next_fetch(id, plans, (views, empty)));
-        let fetch = directory.or_else(|| rows().map(Fetch::Rows))?;
+        let fetch = directory
+            .or_else(|| rows().or_else(|| tallies.next_fetch(id, (views, empty))).map(Fetch::Rows))?;
         self.next_fetch.0 += 1;
         Some((id, fetch))
     }
 
     pub fn take_fetched(&mut self, id: FetchId, fetched: Fetched) {
-        let Shared { empty, own_rows, summaries, plans, .. } = &mut self.shared;
+        let Shared { empty, own_rows, summaries, tallies, plans, views, .. } = &mut self.shared;
         match fetched {
             Fetched::Directory(directory) => empty.directories.take(id, directory),
             Fetched::Rows(page) => {
                 summaries.take(id, plans, &page);
+                tallies.take(id, plans, views, &page);
                 own_rows.take(id, page)
             }
         }
@@ -178,8 +184,20 @@ impl Writer {
 
     /// Frees some of what is behind the horizon, or is no longer used. It is called at each tick.
     pub fn trim(&mut self, worker: &mut Worker, is_related: impl Fn(ViewId) -> bool) {
-        let Shared { tuning, tick, horizon, mark, views, plans, empty, own_rows, summaries, loads, .. } =
-            &mut self.shared;
+        let Shared {
+            tuning,
+            tick,
+            horizon,
+            mark,
+            views,
+            plans,
+            empty,
+            own_rows,
+            summaries,
+            tallies,
+            loads,
+            ..
+        } = &mut self.shared;
         let mut budget = Budget::new(tuning.compaction.get());
         views.compact(*horizon, &mut budget);
         tuning.compaction.count(budget.is_spent());
@@ -189,6 +207,7 @@ impl Writer {
             plans.is_used(views, view) || views.id_of(view.family, &view.key).is_some_and(&is_related)
         });
         summaries.tick(plans, views, (horizon.position, *mark));
+        tallies.tick(plans, views, empty);
         empty.shrink_to(tuning.limits.empty_group_bytes());
         empty.directories.tick();
         own_rows.tick(plans, tuning.limits.view_bytes.saturating_sub(views.bytes()));
@@ -228,7 +247,13 @@ impl Writer {
             Request::Summarise(plan, view) if shared.mark.is_whole() => {
                 shared.summaries.begin(&shared.plans, &shared.views, (plan, view))
             }
-            Request::Summarise(..) => {}
+            Request::Tally(plan, wanted) if shared.mark.is_whole() => {
+                let (params, scopes) = *wanted;
+                scopes
+                    .into_iter()
+                    .for_each(|it| shared.tallies.want(&shared.plans, &shared.views, (plan, &params), it));
+            }
+            Request::Summarise(..) | Request::Tally(..) => {}
             Request::Learn(answered) => self.learn(&answered.0, &answered.1),
         }
     }

@@ -10,6 +10,7 @@
 //! cache: given none, it reads what it needs. A new operator is a variant of the four enums here, and a module of its own.
 
 mod rows;
+mod sum;
 mod window;
 
 use std::sync::Arc;

@@ -6,23 +6,31 @@
 use std::time::Duration;
 
 use sv_model::{Cursor, Group, Item, Position, Row, Want};
-use sv_query::{EvalError, Fold};
+use sv_query::EvalError;
 
+use super::sum::Sum;
 use super::{Place, ResultPage};
-use crate::budget::{Budget, filter_units};
+use crate::budget::Budget;
 use crate::listing::Listing;
 use crate::probe::{Memo, Reader};
 use crate::reads::Answer;
 use crate::scan::Scan;
 use crate::shared::Shared;
 use crate::subset::{SubsetRead, cursor_after};
+use crate::tallies::counts;
 use crate::worker::Worker;
+
+/// A page that has used tallies must be the only one, or begin again without them. So it may take this many times as long.
+const TALLIED_PAGES: u32 = 4;
 
 /// It lists the subscription's groups, and then reads them.
 #[derive(Default)]
 pub struct RowsOpening {
     listing: Option<Listing>,
     reading: Option<Reading>,
+    /// It takes the place of the rows if the plan is an aggregate's.
+    sum: Option<Box<Sum>>,
+    shuns_tallies: bool,
 }
 
 struct Reading {
@@ -37,8 +45,6 @@ struct Reading {
     sought: Option<Cursor>,
     rows: Vec<Row>,
     bytes: usize,
-    /// It takes the place of `rows` if the plan is an aggregate's.
-    fold: Option<Fold>,
 }
 
 enum Filtered {
@@ -51,6 +57,33 @@ enum Filtered {
 
 impl RowsOpening {
     pub fn run(
+        &mut self,
+        shared: &Shared,
+        worker: &mut Worker,
+        place: &Place,
+        answer: Option<Answer>,
+        budget: &mut Budget,
+    ) -> Result<Option<ResultPage>, EvalError> {
+        let page = self.read(shared, worker, place, answer, budget);
+        let Some(sum) = &mut self.sum else { return page };
+        let request = sum.take_request(worker.reader(shared, place.subscription).expect("it exists"), place);
+        worker.requests.extend(request);
+        match page {
+            Ok(None) => Ok(None),
+            Ok(Some((_, more))) if more.is_none() || !sum.has_tallies() => {
+                Ok(self.sum.take().map(|sum| (sum.into_rows(), more)))
+            }
+            Err(error) if !sum.may_use_tallies() => Err(error),
+            // An error may be that of a row which the subscription does not have.
+            _ => {
+                *self = RowsOpening { shuns_tallies: true, ..RowsOpening::default() };
+                worker.scheduler.resume(place.asker.task);
+                Ok(None)
+            }
+        }
+    }
+
+    fn read(
         &mut self,
         shared: &Shared,
         worker: &mut Worker,
@@ -78,18 +111,25 @@ impl RowsOpening {
                     sought: None,
                     rows: Vec::new(),
                     bytes: 0,
-                    fold: shared.plans.get(task.plan).plan.aggregate.as_ref().map(|it| Fold::new(it.spare)),
                 })
             }
         };
         let reader = worker.reader(shared, place.subscription).expect("it was just seen");
-        let is_late = worker.now - reading.began > shared.tuning.limits.page_time();
+        let (limits, has_tallies) =
+            (&shared.tuning.limits, self.sum.as_ref().is_some_and(|it| it.has_tallies()));
+        let (time, bytes) = match has_tallies {
+            true => {
+                (TALLIED_PAGES * limits.page_time(), TALLIED_PAGES as usize * shared.tuning.tally_bytes.get())
+            }
+            false => (limits.page_time(), limits.page_bytes),
+        };
+        let is_late = worker.now - reading.began > time;
         let is_costly = |work| shared.tuning.costly_page.is_exceeded_by(work);
         let more = match reading.filter(
             reader,
-            place.subset.as_ref(),
+            (place.subset.as_ref(), self.sum.as_deref_mut()),
             at,
-            shared.tuning.limits.page_bytes,
+            bytes,
             budget,
         )? {
             // Otherwise it could take minutes over one of the store's pages, perhaps for a client that has gone.
@@ -110,9 +150,6 @@ impl RowsOpening {
                 return Ok(None);
             }
         };
-        reading
-            .rows
-            .extend(reading.fold.take().into_iter().flat_map(Fold::differences).map(|it| it.to_row()));
         Ok(Some((std::mem::take(&mut reading.rows), more)))
     }
 
@@ -129,7 +166,10 @@ impl RowsOpening {
         let reader = worker.reader(shared, place.subscription).expect("the subscription exists");
         let mut listing = match (self.listing.take(), subset.filter(|it| it.plan.uses_own_paths())) {
             (Some(listing), _) => listing,
-            (None, None) => Listing::of(reader, at, memo)?,
+            (None, None) => match Sum::new(reader, place.after.is_none() && !self.shuns_tallies) {
+                Some(sum) => self.sum.insert(sum).list(shared, (reader, place), memo, budget)?,
+                None => Listing::of(reader, at, memo)?,
+            },
             (None, Some(subset)) => {
                 let mut listing = Listing::new(at);
                 subset.plan.own_groups().for_each(|group| listing.add(group));
@@ -137,11 +177,17 @@ impl RowsOpening {
             }
         };
         let is_wanted = |group: &Group| {
-            !shared.empty.is_empty_from(group, at) && subset.is_none_or(|it| it.may_match(reader, group))
+            !shared.empty.is_empty_from(group, at)
+                && subset.is_none_or(|it| it.may_match(reader, group))
+                && self.sum.as_ref().is_none_or(|sum| sum.may_read(reader.views, &group.key, at))
         };
         let Some(groups) = listing.run_for(reader, memo, is_wanted, budget)? else {
             self.listing = Some(listing);
             return Ok(None);
+        };
+        let groups = match &mut self.sum {
+            Some(sum) => sum.choose(shared, (reader, place), groups, budget)?,
+            None => groups,
         };
         Ok(Some(match subset.and_then(|subset| Some((subset, subset.plan.seek()?))) {
             Some((subset, seek)) => {
@@ -167,7 +213,7 @@ impl Reading {
     fn filter(
         &mut self,
         reader: Reader<'_>,
-        subset: Option<&SubsetRead>,
+        (subset, mut sum): (Option<&SubsetRead>, Option<&mut Sum>),
         at: Position,
         limit: usize,
         budget: &mut Budget,
@@ -193,6 +239,9 @@ impl Reading {
             let probe = reader.at(at, &mut self.memo);
             let is_sent = match subset {
                 Some(subset) => subset.sends(probe, (group, row), (&reader.plan.plan.table, previous)),
+                None if sum.as_ref().is_some_and(|it| it.has_tallies()) => {
+                    counts(reader.plan, reader.params, row, budget)
+                }
                 None => probe.includes(row).and_then(|is_in| Ok(is_in && probe.sends_under(group, row)?)),
             };
             let work = reader.plan.cost(1, row.encoded().len())
@@ -200,11 +249,12 @@ impl Reading {
                 + self.memo.take_steps() / 2;
             budget.charge(work);
             self.work += work;
+            sum.iter_mut().for_each(|sum| sum.note(reader, &group.key));
             if is_sent? {
-                if let (Some(fold), Some(aggregate)) = (&mut self.fold, &reader.plan.plan.aggregate) {
-                    let work = 1 + filter_units(fold.add_row(aggregate, row, 1)?);
+                if let Some(sum) = &mut sum {
+                    let work = sum.add(reader, &group.key, row)?;
                     budget.charge(work);
-                    (self.work, self.bytes) = (self.work + work, fold.bytes());
+                    (self.work, self.bytes) = (self.work + work, sum.bytes());
                 } else {
                     self.rows.push(row.clone());
                     self.bytes += row.encoded().len();

@@ -331,6 +331,16 @@ tuning! {
         summary_fetches: fixed(4) >= 1,
         /// A page of catch-up uses no summary if a user has changed teams in more of its transactions than this.
         reopenings: fixed(8) >= 0,
+        /// The tallies of all aggregates together.
+        tallies: fixed(4096) >= 1,
+        all_tally_bytes: memory(64 << 20) >= 4096,
+        /// The groups of one tally, which every first sync that uses it copies.
+        tally_bytes: fixed(1 << 20) >= 2048,
+        /// A view of this many values has a tally, if it has several readers.
+        tallied_values: fixed(32) >= 0,
+        values_tallied_for_one: fixed(4096) >= 0,
+        /// A group of this many rows has a tally.
+        tallied_rows: fixed(512) >= 1,
 
         // Related rows
 
@@ -342,6 +352,10 @@ tuning! {
         spare_watches: fixed(64) >= 0,
     }
     milliseconds {
+        /// A tally answers for positions at least this old.
+        tally_lag: 1000,
+        /// A tally that no first sync has used for this long is dropped.
+        unused_tally: 120_000,
         /// Every view is checked for being in use once in this time.
         sweep: 20_000,
         /// The room for a large transaction lasts this long after its commit, so that clients can read it from their tails.

@@ -27,4 +27,7 @@ mod stories;
 mod storms;
 mod subsets;
 mod summaries;
+mod tallies;
 mod threads;
+#[path = "../../../../tools/testing/simulation/src/totals.rs"]
+mod totals;

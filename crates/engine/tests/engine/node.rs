@@ -10,7 +10,7 @@ use sv_engine::{
     Tuning,
 };
 use sv_model::{Batch, Item, Position, Want};
-use sv_query::{Query, Shape};
+use sv_query::{Grouping, Query, Shape};
 
 use crate::database::{Database, append, shape};
 
@@ -35,6 +35,8 @@ pub struct Node {
     pub effects: Vec<Effect>,
     /// How many turns of work it has taken.
     pub turns: usize,
+    /// If it is set, every subscription is this aggregate of its rows.
+    pub grouping: Option<Box<Grouping>>,
     requests: u64,
 }
 
@@ -45,8 +47,17 @@ impl Node {
 
     pub fn tuned(database: Database, tuning: Tuning) -> Node {
         let (now, log, reads, effects, turns, requests) = Default::default();
-        let mut node =
-            Node { database, engine: Engine::new(tuning), now, log, reads, effects, turns, requests };
+        let mut node = Node {
+            database,
+            engine: Engine::new(tuning),
+            now,
+            log,
+            reads,
+            effects,
+            turns,
+            grouping: None,
+            requests,
+        };
         node.step(Input::Start(node.database.checkpoint()));
         node
     }
@@ -159,7 +170,7 @@ impl Node {
     }
 
     pub fn subscribe_to(&mut self, shape: &Shape) -> SubscriptionId {
-        let query = Query::parse(shape).unwrap();
+        let query = Query::parse(&Shape { grouping: self.grouping.clone(), ..shape.clone() }).unwrap();
         self.arrange_for(&query);
         let (plan, params) = query.plan(self.engine.catalog(), &Default::default()).unwrap();
         self.step(Input::Subscribe { query: query.hash(), plan: plan.into(), params });

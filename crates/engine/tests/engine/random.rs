@@ -19,6 +19,7 @@ use crate::node::{LIMITS, Node};
 use crate::predicate::{self, COLUMNS, Inner, Predicate, TABLES, Window};
 use crate::relations::{self, Relation};
 use crate::threads::restart_on_threads;
+use crate::totals;
 
 type Rows = BTreeMap<i64, Values>;
 
@@ -38,7 +39,7 @@ enum Client {
     Syncing {
         at: Position,
         after: Option<Cursor>,
-        rows: Rows,
+        rows: Vec<Row>,
     },
     /// The rows are those at `progress.complete()`, and the events those of the transaction after it.
     Following {
@@ -169,6 +170,34 @@ impl Run {
             (tuning.sorted_apart, tuning.many_readers) = (Threshold::new(1), Threshold::new(0));
         });
         run.with_teams()
+    }
+
+    /// Every query is an aggregate. In most seeds, nearly every view and group has a tally.
+    fn of_aggregates(seed: u64) -> Run {
+        let tuned = || {
+            Run::tuned(seed, false, 11..24, |tuning| {
+                (tuning.tallied_values, tuning.tallied_rows) = (Threshold::new(1), Threshold::new(2));
+                tuning.values_tallied_for_one = Threshold::new(2);
+                tuning.unused_tally = Threshold::new(Duration::from_secs(5));
+            })
+        };
+        let mut run = match seed % 8 {
+            0 => Run::of_narrowings(seed / 8 * 3),
+            1 | 2 => tuned(),
+            _ => tuned().with_teams(),
+        };
+        for (_, predicate) in run.predicates.iter_mut().filter(|_| seed % 8 >= 6) {
+            let added = if seed % 16 < 8 {
+                Predicate::Above(3, 1)
+            } else {
+                Predicate::Not(Predicate::Equals(2, 0).into())
+            };
+            *predicate =
+                Predicate::And(std::mem::replace(predicate, Predicate::Among(0, 0)).into(), added.into());
+            run.is_narrowed = seed % 8 == 7;
+        }
+        run.node.grouping = Some(totals::grouping(1 + seed as usize % 3));
+        run
     }
 
     /// Gives every query the form of a user's teams' projects, so that users have overlapping needs.
@@ -352,7 +381,7 @@ impl Run {
             (self.rng.random_range(0..self.subscriptions.len()), self.node.engine.mark().frontier());
         let at = if self.rng.random() { frontier } else { Position(self.rng.random_range(1..=frontier.0)) };
         let client = match self.rng.random() {
-            true => Client::Syncing { at, after: None, rows: Rows::new() },
+            true => Client::Syncing { at, after: None, rows: Vec::new() },
             false => Client::Following {
                 progress: Progress::Through(at),
                 rows: self.expected(subscription, at),
@@ -438,6 +467,36 @@ impl Run {
         self.clients[number].1 = Client::Following { progress: reached, rows, unfinished };
     }
 
+    /// Returns the query's rows.
+    fn check_first_sync(&self, subscription: usize, at: Position, pages: &[Row]) -> Rows {
+        let (expected, sql, mut rows) =
+            (self.expected(subscription, at), self.sql(subscription), Rows::new());
+        if self.node.grouping.is_some() {
+            assert_eq!(
+                totals::check(pages, expected.values().map(Vec::as_slice)),
+                Ok(()),
+                "at {at} of {sql}"
+            );
+            return expected;
+        }
+        let unwrapped = |row: Row| if self.relations.is_empty() { (0, row) } else { Plan::unwrap_row(&row) };
+        for (relation, row) in pages.iter().cloned().map(unwrapped) {
+            let name = relations::name(relation, values(&row)[0].unwrap());
+            assert!(rows.insert(name, values(&row)).is_none(), "a row came twice");
+        }
+        assert_eq!(rows, expected, "first sync at {at} of {sql}");
+        rows
+    }
+
+    /// Tallies serve only first syncs, and only of recent positions.
+    fn sync_again(&mut self) {
+        let frontier = self.node.engine.mark().frontier().0;
+        if let Some((_, client, false)) = self.clients.choose_mut(&mut self.rng) {
+            let at = Position(frontier.saturating_sub(self.rng.random_range(0..3u64).pow(2)).max(1));
+            *client = Client::Syncing { at, after: None, rows: Vec::new() };
+        }
+    }
+
     fn answered(&mut self, request: RequestId) -> usize {
         let number = self.requests.remove(&request).expect("a request is answered once");
         self.clients[number].2 = false;
@@ -481,21 +540,11 @@ impl Run {
                     else {
                         unreachable!()
                     };
-                    let unwrapped =
-                        |row: Row| if self.relations.is_empty() { (0, row) } else { Plan::unwrap_row(&row) };
-                    for (relation, row) in page.into_iter().map(unwrapped) {
-                        let name = relations::name(relation, values(&row)[0].unwrap());
-                        assert!(rows.insert(name, values(&row)).is_none(), "a row came twice");
-                    }
+                    rows.extend(page);
                     *after = more;
                     if after.is_none() {
                         let (subscription, at, rows) = (*subscription, *at, std::mem::take(rows));
-                        assert_eq!(
-                            rows,
-                            self.expected(subscription, at),
-                            "first sync at {at} of {}",
-                            self.sql(subscription)
-                        );
+                        let rows = self.check_first_sync(subscription, at, &rows);
                         self.clients[number].1 = Client::Following {
                             progress: Progress::Through(at),
                             rows,
@@ -538,6 +587,9 @@ impl Run {
 
     fn act(&mut self, weights: &[u32; 8]) {
         self.fetch();
+        if self.node.grouping.is_some() && self.rng.random_ratio(1, 16) {
+            self.sync_again();
+        }
         let choice =
             *[0, 1, 2, 3, 4, 5, 6, 7].choose_weighted(&mut self.rng, |it: &usize| weights[*it]).unwrap();
         let read = (!self.node.reads.is_empty()).then(|| self.rng.random_range(0..self.node.reads.len()));
@@ -686,7 +738,19 @@ fn every_state_is_right_if_moves_are_answered_from_the_caches() {
     assert!(OF_OWN_ROWS.into_iter().all(is_reached), "{reached:?}");
 }
 
-/// The thresholds that only the test above must reach.
+#[test]
+fn every_aggregate_is_right_whichever_tallies_there_are() {
+    let reached = run_seeds(Run::of_aggregates);
+    let is_reached = |name| reached[name] > 0 || !cfg!(debug_assertions) || std::env::var("SEEDS").is_ok();
+    assert!(reached.keys().filter(|name| is_of_tallies(name)).all(is_reached), "{reached:?}");
+}
+
+/// Whether only the test above must reach a threshold.
+fn is_of_tallies(name: &str) -> bool {
+    name.contains("tally") || name.contains("tallie")
+}
+
+/// The thresholds that only the test of the caches must reach.
 const OF_OWN_ROWS: [&str; 6] = [
     "plans_with_own_rows",
     "own_row_bytes",
@@ -725,7 +789,9 @@ fn every_state_is_right_on_both_sides_of_every_threshold() {
     // The first needs a cohort of three parts with the same groups. The rest need subsets, arrays or a collation.
     let others = ["spare_groups", "first_subset_rows", "long_row_bytes", "many_candidates", "sorting_work"];
     let others = [&others[..], &OF_OWN_ROWS, &OF_RELATIONS].concat();
-    let unreached = reached.into_iter().filter(|(name, seeds)| *seeds == 0 && !others.contains(name));
+    let unreached = reached
+        .into_iter()
+        .filter(|(name, seeds)| *seeds == 0 && !others.contains(name) && !is_of_tallies(name));
     assert_eq!(Vec::from_iter(unreached), []);
 }
 

@@ -48,8 +48,10 @@ async fn run(name: &str, browser: Option<Command>) -> Result<()> {
         .flag("--jwt-secret", KEY)
         .flag("--shapes", package.join("test/live/shapes.toml").display())
         .flag("--ticket-lifetime", "5s");
+    let edge = usize::from(name == "aggregates");
     let cluster =
-        Cluster::start(&postgres.url(), ClusterOptions { store: 2, serve: 3, engine, ..small() }).await?;
+        Cluster::start(&postgres.url(), ClusterOptions { store: 2, serve: 3, edge, engine, ..small() })
+            .await?;
     cluster.wait_until_placed(2).await?;
     let balancer = Balancer::start(free_port()?, cluster.serve.iter().map(|node| node.port())).await?;
 
@@ -57,7 +59,7 @@ async fn run(name: &str, browser: Option<Command>) -> Result<()> {
         |nodes: &[Node]| Vec::from_iter(nodes.iter().map(|it| json!({ "url": it.url(), "pid": it.pid() })));
     let setting = json!({
         "url": balancer.url(), "databaseUrl": postgres.url(), "secret": SECRET, "key": KEY,
-        "serves": describe(&cluster.serve), "stores": describe(&cluster.store),
+        "serves": describe(&cluster.serve), "stores": describe(&cluster.store), "edges": describe(&cluster.edge),
         "browser": browser.as_ref().and_then(|browser| browser.get_program().to_str()),
     });
     let mut node = node(&package, name, &setting);
@@ -184,4 +186,9 @@ async fn tabs_render_and_save_only_what_postgres_had_while_tabs_and_nodes_die() 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_client_narrows_its_shapes_and_grows_its_windows() -> Result<()> {
     run("narrowing", None).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_aggregate_is_that_of_postgres_to_the_digit() -> Result<()> {
+    run("aggregates", None).await
 }

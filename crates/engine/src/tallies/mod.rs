@@ -1,0 +1,247 @@
+//! Folds of many rows, kept once for all the aggregates that count them: the tasks of team 7, by status.
+//!
+//! An aggregate's first sync adds up the *tallies* of its large views and groups, and reads only its other rows. Its
+//! stream needs none. A tally is filled by [fetches](crate::caches), which nobody waits for, and is dropped whenever keeping
+//! it would be costly. That affects only speed.
+
+mod tally;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sv_model::{Key, Page, Row};
+use sv_query::{EvalError, Keys, Params, Plan, SelectId, Subqueries};
+
+use self::tally::Loss;
+pub use self::tally::Tally;
+use crate::budget::{Budget, filter_units};
+use crate::empty_groups::EmptyGroups;
+use crate::event::Candidate;
+use crate::ids::{Map, PathId, PlanId, ViewId};
+use crate::interface::{FetchId, ReadFailure, ReadRequest};
+use crate::plan::SharedPlan;
+use crate::plans::Plans;
+use crate::routing::Router;
+use crate::views::Views;
+
+/// The rows that a tally is of.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Scope {
+    /// Those of all the groups that a view's values name.
+    View(ViewId),
+    Group(Key),
+}
+
+/// Those of a subscription's constants that decide which of a group's rows it counts.
+type Constants = Vec<Box<[Key]>>;
+/// It stands for some such constants for as long as some subscription has them, and so has the log sifted for their rows.
+type FilterId = u64;
+type Id = (PlanId, Scope, FilterId);
+
+#[derive(Default)]
+pub struct Tallies {
+    /// Each with the number of its subscriptions.
+    filters: Map<(PlanId, Constants), (FilterId, usize)>,
+    next_filter: FilterId,
+    all: BTreeMap<Id, Tally>,
+    /// Those that were too costly, each with the tick until which it is not tried again.
+    resting: BTreeMap<Id, u64>,
+    /// Those that may have a page to read.
+    due: BTreeSet<Id>,
+    fetches: BTreeMap<FetchId, Id>,
+    tick: u64,
+    bytes: usize,
+}
+
+/// The access path, if the plan can have tallies. Its keys must be all that its subqueries decide about a row, and a view
+/// must have the same values for all who read it.
+pub fn tallied_path(plan: &SharedPlan) -> Option<PathId> {
+    plan.plan.aggregate.as_ref().and(plan.only_index())?;
+    let path = &plan.outer().paths[0];
+    let gives_the_keys = |child| path.keys == Keys::Values(child) && plan.plan.selects[child].keyed;
+    plan.paths_of(Plan::OUTER).next().filter(|_| plan.children(Plan::OUTER).all(gives_the_keys))
+}
+
+fn constants(plan: &SharedPlan, params: &Params) -> Option<Constants> {
+    Some(match plan.routes()[0] == [tallied_path(plan)?] && plan.outer().keyed {
+        true => Vec::new(),
+        false => plan.plan.constants_outside(params, &Vec::from_iter(plan.children(Plan::OUTER))),
+    })
+}
+
+/// Whether a subscription counts a row, if it reaches the row's group.
+pub fn counts(plan: &SharedPlan, params: &Params, row: &Row, budget: &mut Budget) -> Result<bool, EvalError> {
+    struct Reached(std::cell::Cell<usize>);
+
+    impl Subqueries for Reached {
+        fn contains(&self, _: SelectId, _: &Key) -> Result<bool, EvalError> {
+            Ok(true)
+        }
+
+        fn any(&self, _: SelectId, _: &mut dyn FnMut(&Key) -> bool) -> Result<bool, EvalError> {
+            Ok(true)
+        }
+
+        fn charge(&self, steps: usize) {
+            self.0.update(|work| work + filter_units(steps));
+        }
+    }
+
+    let (outer, reached) = (plan.outer(), Reached(plan.cost(1, row.encoded().len()).into()));
+    let counts = if outer.keyed { Ok(outer.admits(row)) } else { outer.matches(row, params, &reached) };
+    budget.charge(reached.0.get());
+    counts
+}
+
+impl Tallies {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn add_subscriber(&mut self, id: PlanId, plan: &SharedPlan, params: &Params) {
+        let Some(constants) = constants(plan, params) else { return };
+        self.next_filter += 1;
+        self.filters.entry((id, constants)).or_insert((self.next_filter, 0)).1 += 1;
+    }
+
+    /// The tallies of a filter's last subscription can no longer be found, and go when they have not been used for a while.
+    pub fn remove_subscriber(&mut self, id: PlanId, plan: &SharedPlan, params: &Params) {
+        let Some(key) = constants(plan, params).map(|constants| (id, constants)) else { return };
+        let (_, subscriptions) = self.filters.get_mut(&key).expect("it has been added");
+        *subscriptions -= 1;
+        if *subscriptions == 0 {
+            self.filters.remove(&key);
+        }
+    }
+
+    /// Finds the tallies that a subscription can use.
+    pub fn of<'t>(
+        &'t self,
+        id: PlanId,
+        plan: &SharedPlan,
+        params: &Params,
+    ) -> Option<impl Fn(Scope) -> Option<&'t Tally> + use<'t>> {
+        let (filter, _) = *self.filters.get(&(id, constants(plan, params)?))?;
+        Some(move |scope| self.all.get(&(id, scope, filter)))
+    }
+
+    /// Notes that a subscription has wanted a tally, and begins it if there is room. The log must be between transactions.
+    /// A filter that only one subscription has gets none, or each user's own would add to the work of every change.
+    pub fn want(&mut self, plans: &Plans, views: &Views, (id, params): (PlanId, &Params), scope: Scope) {
+        let Some((plan, key)) = plans.find(id).and_then(|it| Some((it, (id, constants(it, params)?)))) else {
+            return;
+        };
+        let Some(&(filter, subscriptions)) = self.filters.get(&key) else { return };
+        let id = (id, scope, filter);
+        if let Some(tally) = self.all.get_mut(&id) {
+            tally.used_at = self.tick;
+        } else if (plan.outer().keyed || subscriptions > 1)
+            && !self.resting.contains_key(&id)
+            && !views.tuning.tallies.is_reached_by(self.all.len() + self.resting.len())
+            && !views.tuning.all_tally_bytes.is_reached_by(self.bytes / 3 * 4)
+        {
+            self.all.insert(id.clone(), Tally::new(views, plan, (id.1.clone(), params.clone()), self.tick));
+            self.due.insert(id);
+        }
+    }
+
+    /// Drops those that have been lost.
+    fn settle(&mut self, losses: Vec<(Id, Loss)>, views: &Views) {
+        for (id, loss) in losses {
+            self.bytes = self.bytes.saturating_sub(self.all.remove(&id).map_or(0, |it| it.bytes()));
+            if loss == Loss::Lasting {
+                self.resting.insert(id, self.tick + views.tuning.cache_rest.ticks());
+            }
+        }
+    }
+
+    /// Drops the tallies of groups that nobody reaches, since the next batch would not be sifted for those.
+    pub fn drop_unreached(&mut self, plans: &Plans, views: &Views) {
+        self.all.retain(|(plan, scope, _), _| match (plans.find(*plan), scope) {
+            (Some(found), Scope::Group(key)) => found
+                .paths_of(Plan::OUTER)
+                .all(|it| plans.router(views, *plan).may_concern(it, key.encoded())),
+            (found, _) => found.is_some(),
+        });
+    }
+
+    /// Takes in the rows that a batch has changed for a plan.
+    pub fn apply(&mut self, id: PlanId, router: Router<'_>, changes: &[std::sync::Arc<Candidate>]) {
+        let Router { views, plan, .. } = router;
+        if self.all.is_empty() || tallied_path(plan).is_none() {
+            return;
+        }
+        let budget = &mut Budget::new(views.tuning.summary_work.get());
+        for change in changes {
+            let (key, mut losses) = (&change.group.key, Vec::new());
+            let paths = plan.children(Plan::OUTER).flat_map(|child| plan.paths_of(child));
+            let holders = paths.flat_map(|path| router.holders(path, key)).map(|(id, _)| Scope::View(id));
+            // Two paths may read the same views.
+            for scope in BTreeSet::from_iter(holders.chain([Scope::Group(key.clone())])) {
+                for (id, tally) in self.all.range_mut((id, scope.clone(), 0)..=(id, scope, FilterId::MAX)) {
+                    match tally.follow(plan, change, budget) {
+                        Ok(bytes) if !views.tuning.all_tally_bytes.is_exceeded_by(self.bytes) => {
+                            self.bytes += bytes
+                        }
+                        outcome => losses.push((id.clone(), outcome.err().unwrap_or(Loss::Lasting))),
+                    }
+                }
+            }
+            self.settle(losses, views);
+        }
+    }
+
+    pub fn next_fetch(
+        &mut self,
+        fetch: FetchId,
+        (views, empty): (&Views, &EmptyGroups),
+    ) -> Option<ReadRequest> {
+        while let Some(id) = self.due.first().cloned()
+            && !views.tuning.summary_fetches.is_reached_by(self.fetches.len())
+        {
+            let read = match self.all.get_mut(&id) {
+                Some(tally) => tally.list(views, empty).then(|| tally.next_read(fetch, views))?,
+                None => None,
+            };
+            self.due.remove(&id);
+            if read.is_some() {
+                self.fetches.insert(fetch, id);
+                return read;
+            }
+        }
+        None
+    }
+
+    /// Takes in the answer to a fetch, if it is a tally's.
+    pub fn take(&mut self, fetch: FetchId, plans: &Plans, views: &Views, answer: &Result<Page, ReadFailure>) {
+        let Some(id) = self.fetches.remove(&fetch) else { return };
+        let Some((plan, tally)) = plans.find(id.0).zip(self.all.get_mut(&id)) else { return };
+        match tally.take_page(fetch, (plan, views), answer) {
+            Ok(()) => _ = self.due.insert(id),
+            Err(loss) => self.settle(vec![(id, loss)], views),
+        }
+    }
+
+    /// Moves the tallies on, and drops those that are not used. It must follow each trimming of the views.
+    pub fn tick(&mut self, plans: &Plans, views: &Views, empty: &EmptyGroups) {
+        (self.tick, self.bytes) = (self.tick + 1, 0);
+        self.resting.retain(|_, until| self.tick < *until);
+        let mut losses = Vec::new();
+        for (id, tally) in &mut self.all {
+            let is_unused = views
+                .tuning
+                .unused_tally
+                .count(self.tick > tally.used_at + views.tuning.unused_tally.ticks());
+            let plan = plans.find(id.0).filter(|_| !is_unused).ok_or(Loss::Passing);
+            let outcome = plan.and_then(|plan| tally.tick(plan, (views, empty), self.tick));
+            self.bytes += tally.bytes();
+            match outcome {
+                Err(loss) => losses.push((id.clone(), loss)),
+                Ok(_) if views.tuning.all_tally_bytes.is_exceeded_by(self.bytes) => {
+                    losses.push((id.clone(), Loss::Lasting))
+                }
+                Ok(must_read) => self.due.extend(must_read.then(|| id.clone())),
+            }
+        }
+        self.settle(losses, views);
+    }
+}
