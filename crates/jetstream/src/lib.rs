@@ -4,8 +4,10 @@
 
 mod connection;
 mod network;
+mod node_list;
 mod replicas;
 mod stream;
 
 pub use connection::{ConnectError, Nats, Options};
+pub use node_list::{LogReplica, NodeList};
 pub use replicas::drop_replica;

@@ -20,6 +20,10 @@ const SILENCE: Duration = Duration::from_secs(5);
 /// The level of JetStream's API in NATS 2.15. An older server could drop a good replica instead, so it must refuse.
 const API_LEVEL: &str = "5";
 
+pub(crate) fn is_heard(follower: &PeerInfo) -> bool {
+    !follower.offline && !follower.active.is_zero() && follower.active < SILENCE
+}
+
 /// A replica that is the only one behind.
 struct Laggard {
     name: String,
@@ -31,7 +35,6 @@ struct Laggard {
 impl Laggard {
     fn of(info: &Info) -> Option<Laggard> {
         let cluster = info.cluster.as_ref().filter(|_| info.config.num_replicas == 3)?;
-        let is_heard = |peer: &PeerInfo| !peer.offline && !peer.active.is_zero() && peer.active < SILENCE;
         let behind = match &cluster.replicas[..] {
             [good, behind] | [behind, good] if good.current && !behind.current => behind,
             _ => return None,

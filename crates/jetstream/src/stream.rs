@@ -19,6 +19,7 @@ use sv_ports::{Conflict, LogError, Outage, Register};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::max_message_bytes;
+use crate::node_list::LogReplica;
 use crate::replicas::{self, ReplicaWatch};
 
 /// JetStream never answers a request that is sent while it elects a leader, so every request needs a timeout.
@@ -78,6 +79,43 @@ impl StreamRecords {
         context.set_timeout(CREATION_TIMEOUT);
         let next_reconcile = Mutex::new(Instant::now());
         StreamRecords { client, context, config, subject, next_reconcile, replicas: Arc::default() }
+    }
+
+    /// Makes it a stream of the last value under each key, for use with [`StreamRecords::put`].
+    pub fn keyed(self, max_age: Duration) -> StreamRecords {
+        let subject = format!("{}.*", self.subject);
+        let config =
+            Config { subjects: vec![subject.clone()], max_messages_per_subject: 1, max_age, ..self.config };
+        StreamRecords { subject, config, ..self }
+    }
+
+    pub async fn put(&self, key: &str, value: Bytes) -> Result<(), LogError> {
+        let publish = async || {
+            let sent = self.context.publish(self.subject.replace('*', key), value.clone()).await;
+            sent.map_err(unavailable)?.await.map(drop).map_err(unavailable)
+        };
+        if within(REQUEST_TIMEOUT, publish()).await.is_err() {
+            within(CREATION_TIMEOUT, self.create()).await?;
+            within(REQUEST_TIMEOUT, publish()).await?;
+        }
+        self.reconcile_config();
+        Ok(())
+    }
+
+    pub async fn replicas(&self) -> Result<Vec<LogReplica>, LogError> {
+        let stream = async { self.context.get_stream(&self.config.name).await.map_err(unavailable) };
+        let cluster = within(REQUEST_TIMEOUT, stream).await?.cached_info().cluster.clone();
+        let Some(cluster) = cluster.filter(|cluster| cluster.name.is_some()) else {
+            return Ok(vec![LogReplica {
+                server: self.client.server_info().server_name,
+                is_reachable: true,
+            }]);
+        };
+        let server = cluster.leader.ok_or_else(|| unavailable("the stream has no leader"))?;
+        let followers = cluster.replicas.into_iter();
+        let followers =
+            followers.map(|it| LogReplica { is_reachable: replicas::is_heard(&it), server: it.name });
+        Ok(followers.chain([LogReplica { server, is_reachable: true }]).collect())
     }
 
     /// Creates the stream unless it exists, with as many replicas as the servers can give now.

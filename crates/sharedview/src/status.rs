@@ -1,5 +1,7 @@
 //! `sharedview status`: what each node says of itself, and the table that is made of it.
 
+mod findings;
+
 use std::io::Write;
 use std::time::Duration;
 
@@ -10,9 +12,10 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use sv_cluster::wire::Announcement;
 use sv_http::Health;
-use sv_ports::{Ingest, StoreCopy};
+use sv_ports::{Ingest, ShardSet, StoreCopy};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use self::findings::Findings;
 use crate::cluster::NatsArguments;
 use crate::process::resident_bytes;
 use crate::roles::Roles;
@@ -21,6 +24,8 @@ use crate::roles::Roles;
 const SAMPLE: Duration = Duration::from_millis(200);
 /// The survey ends when no node has answered for this long.
 const QUIET: Duration = Duration::from_millis(600);
+/// The state of a node that is in the list of nodes, and does not answer.
+const MISSING: &str = "missing";
 
 #[derive(Args)]
 pub struct StatusArguments {
@@ -39,6 +44,9 @@ pub struct StatusArguments {
     /// Print JSON instead of a table.
     #[arg(long)]
     json: bool,
+    /// Stop expecting the nodes that are missing now, as when they have been replaced.
+    #[arg(long, requires = "nats")]
+    forget_missing: bool,
 }
 
 /// One node's report. It is sent as JSON, so that nodes of any version can be listed.
@@ -49,7 +57,8 @@ pub struct NodeStatus {
     version: String,
     address: String,
     roles: Vec<String>,
-    /// `active`, `standby`, `leaving`, or what is wrong.
+    zone: Option<String>,
+    /// `active`, `standby`, `leaving`, `missing`, or what is wrong.
     state: String,
     leading: bool,
     epoch: Option<String>,
@@ -64,17 +73,46 @@ pub struct NodeStatus {
     subscriptions: Option<usize>,
     shards: Option<usize>,
     shards_complete: Option<usize>,
+    /// It is not printed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    complete_shards: Option<ShardSet>,
+    /// How many copies each shard should have.
+    copies: Option<usize>,
     stored_bytes: Option<u64>,
     memory_bytes: Option<u64>,
     cores: f64,
 }
 
 /// The report of a node of a cluster, which is known by what it announces.
-pub async fn of_member(roles: Roles, health: Result<Vec<String>, String>, own: Announcement) -> NodeStatus {
+pub async fn of_member(
+    roles: Roles,
+    health: Result<Vec<String>, String>,
+    own: Announcement,
+    copies: usize,
+) -> NodeStatus {
     let is_leaving = own.leaving && health.is_ok();
     let status = of(roles, health.map_or_else(Health::Waiting, Health::Active)).await;
     let state = if is_leaving { "leaving".into() } else { status.state };
-    NodeStatus { id: format!("{:016x}", own.id.0), address: own.address, state, ..status }
+    NodeStatus { state, copies: Some(copies), ..status }.named_as(own)
+}
+
+/// A node's key and entry in the list of nodes. The entry is the report that stands in for its own if it gives none.
+pub fn list_entry(roles: &Roles, own: Announcement) -> (String, Vec<u8>) {
+    let status = NodeStatus { state: MISSING.into(), ..NodeStatus::new(roles) }.named_as(own);
+    (status.id.clone(), serde_json::to_vec(&status).expect("plain data encodes"))
+}
+
+impl NodeStatus {
+    fn new(roles: &Roles) -> NodeStatus {
+        let front = roles.serve.as_ref().map(|(serve, _)| if serve.is_edge() { "edge" } else { "serve" });
+        let names = [roles.ingester.as_ref().map(|_| "ingest"), roles.store.as_ref().map(|_| "store"), front];
+        let roles = names.into_iter().flatten().map(Into::into).collect();
+        NodeStatus { version: env!("CARGO_PKG_VERSION").into(), roles, ..NodeStatus::default() }
+    }
+
+    fn named_as(self, Announcement { id, address, zone, .. }: Announcement) -> NodeStatus {
+        NodeStatus { id: format!("{:016x}", id.0), address, zone, ..self }
+    }
 }
 
 /// The report of any process, without an id or an address.
@@ -89,15 +127,7 @@ pub async fn of(roles: Roles, health: Health) -> NodeStatus {
         None => None,
     };
     sleep_until(began + SAMPLE).await;
-    let is_edge = roles.serve.as_ref().is_some_and(|(serve, _)| serve.is_edge());
-    let names = [
-        ("ingest", roles.ingester.is_some()),
-        ("store", store.is_some()),
-        (if is_edge { "edge" } else { "serve" }, serve.is_some()),
-    ];
     NodeStatus {
-        version: env!("CARGO_PKG_VERSION").to_owned(),
-        roles: names.iter().filter(|(_, runs)| *runs).map(|(name, _)| name.to_string()).collect(),
         state: match health {
             Health::Active(_) => "active".into(),
             Health::Standby(_) => "standby".into(),
@@ -111,10 +141,11 @@ pub async fn of(roles: Roles, health: Health) -> NodeStatus {
         subscriptions: serve.map(|serve| serve.subscriptions),
         shards: store.as_ref().map(|store| store.kept.len()),
         shards_complete: store.as_ref().map(|store| store.complete.len()),
+        complete_shards: store.as_ref().map(|store| store.complete),
         stored_bytes: store.map(|store| store.resident_bytes + store.history_bytes),
         memory_bytes: resident_bytes(),
         cores: (processor_time() - used) / began.elapsed().as_secs_f64(),
-        ..NodeStatus::default()
+        ..NodeStatus::new(&roles)
     }
 }
 
@@ -124,12 +155,37 @@ fn processor_time() -> f64 {
 }
 
 #[tokio::main(flavor = "current_thread")]
-async fn ask_cluster(StatusArguments { nats, name, .. }: &StatusArguments) -> Result<Vec<NodeStatus>> {
+async fn ask_cluster(
+    StatusArguments { nats, name, forget_missing, .. }: &StatusArguments,
+) -> Result<(Vec<NodeStatus>, Findings)> {
     let nats = nats.connect(name, false).await?;
-    let survey = sv_cluster::net::survey(&nats.client(), nats.prefix(), QUIET).await;
-    let nodes = survey.map_err(|error| anyhow!(error))?;
+    let (client, list) = (nats.client(), nats.node_list());
+    let (survey, listed, log) = tokio::join!(
+        sv_cluster::net::survey(&client, nats.prefix(), QUIET),
+        list.entries(),
+        nats.log_replicas()
+    );
+    let mut nodes: Vec<NodeStatus> = survey.map_err(|error| anyhow!(error))?;
+    for entry in listed.iter().flatten().filter_map(|entry| serde_json::from_slice::<NodeStatus>(entry).ok())
+    {
+        if nodes.iter().any(|node| node.id == entry.id) {
+            continue;
+        }
+        // A node that comes back with an empty disk has a new id at the old address.
+        let is_replaced =
+            nodes.iter().any(|node| (&node.address, &node.roles) == (&entry.address, &entry.roles));
+        if *forget_missing {
+            list.remove(&entry.id).await?;
+        } else if !is_replaced {
+            nodes.push(entry);
+        }
+    }
     ensure!(!nodes.is_empty(), "NATS is up, but no node named {name:?} answers");
-    Ok(nodes)
+    let mut findings = Findings::of_cluster(&nodes, log);
+    findings
+        .problems
+        .extend(listed.err().map(|error| format!("cannot tell which nodes are missing: {error}")));
+    Ok((nodes, findings))
 }
 
 fn ask_process(StatusArguments { listen, secret, .. }: &StatusArguments) -> Result<NodeStatus> {
@@ -140,12 +196,17 @@ fn ask_process(StatusArguments { listen, secret, .. }: &StatusArguments) -> Resu
 }
 
 pub fn print(arguments: &StatusArguments) -> Result<()> {
-    let mut nodes = match arguments.nats.nats {
+    let (mut nodes, Findings { problems, risks }) = match arguments.nats.nats {
         Some(_) => ask_cluster(arguments)?,
-        None => vec![ask_process(arguments)?],
+        None => {
+            let nodes = vec![ask_process(arguments)?];
+            let findings = Findings::of_nodes(&nodes);
+            (nodes, findings)
+        }
     };
     let head = nodes.iter().flat_map(|node| [node.head, node.position]).max().flatten();
     for node in &mut nodes {
+        node.complete_shards = None;
         node.lag_bytes = head.zip(node.position).map(|(head, position)| head - position);
     }
     let order = |role: &String| ["ingest", "store", "serve", "edge"].iter().position(|name| name == role);
@@ -154,7 +215,12 @@ pub fn print(arguments: &StatusArguments) -> Result<()> {
         true => serde_json::to_string_pretty(&nodes)? + "\n",
         false => table(&nodes) + &promotion(&nodes),
     };
-    Ok(std::io::stdout().write_all(text.as_bytes())?)
+    std::io::stdout().write_all(text.as_bytes())?;
+    if !risks.is_empty() {
+        eprintln!("\n{}", risks.join("\n"));
+    }
+    ensure!(problems.is_empty(), "{}", problems.join("\nerror: "));
+    Ok(())
 }
 
 fn promotion(nodes: &[NodeStatus]) -> String {
@@ -176,6 +242,7 @@ fn table(nodes: &[NodeStatus]) -> String {
         let cells = [
             Some(node.address.clone()),
             Some(node.roles.join(",").replace("ingest", if node.leading { "ingest*" } else { "ingest" })),
+            node.zone.clone(),
             // The position is written as Postgres writes an LSN.
             node.position.or(node.head).map(|lsn| format!("{:X}/{:X}", lsn >> 32, lsn as u32)),
             size(node.lag_bytes),
@@ -183,13 +250,13 @@ fn table(nodes: &[NodeStatus]) -> String {
             node.shards.zip(node.shards_complete).map(|(kept, complete)| format!("{complete}/{kept}")),
             size(node.stored_bytes),
             size(node.memory_bytes),
-            Some(format!("{:.2}", node.cores)),
+            (node.state != MISSING).then(|| format!("{:.2}", node.cores)),
             Some(node.version.clone()),
             Some(node.state.clone()),
         ];
         cells.map(|cell| cell.unwrap_or("-".into())).to_vec()
     };
-    let header = "ADDRESS ROLES POSITION LAG SUBSCRIPTIONS SHARDS STORED MEMORY CORES VERSION STATE";
+    let header = "ADDRESS ROLES ZONE POSITION LAG SUBSCRIPTIONS SHARDS STORED MEMORY CORES VERSION STATE";
     let rows: Vec<Vec<String>> =
         [header.split(' ').map(Into::into).collect()].into_iter().chain(nodes.iter().map(row)).collect();
     let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);

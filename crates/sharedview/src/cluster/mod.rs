@@ -13,10 +13,11 @@ use anyhow::{Context, Result, bail, ensure};
 use sv_cluster::net::{self, AnnouncementChannel, Credentials, Dialer, PeerTls};
 use sv_cluster::wire::Secret;
 use sv_cluster::{Cluster, ClusterNode, LocalIngester, Roster};
+use sv_jetstream::NodeList;
 use sv_ports::{Ingest, NodeId};
 use sv_serve::{Relay, Serve};
 use tokio::net::TcpListener;
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 
 pub use arguments::{ClusterArguments, NatsArguments, Role};
 
@@ -27,6 +28,8 @@ use crate::status;
 
 /// How long the other roles wait for ingest to check that the log on NATS belongs to this node's database.
 const INGEST_FIRST: Duration = Duration::from_secs(3);
+/// How long a node that is stopping tries to take itself off the list of nodes.
+const UNLIST_TIMEOUT: Duration = Duration::from_secs(1);
 const ID_FILE: &str = "node-id";
 
 /// This node's membership of the cluster, with the tasks that keep it up.
@@ -37,7 +40,29 @@ pub struct Membership {
     channel: Option<AnnouncementChannel>,
     credentials: Credentials,
     handover_timeout: Duration,
+    listing: Listing,
     _tasks: JoinSet<()>,
+}
+
+/// This node's entry in the list by which `sharedview status` knows what is missing.
+struct Listing {
+    list: Arc<NodeList>,
+    key: String,
+    renewal: AbortHandle,
+}
+
+impl Listing {
+    fn start(list: NodeList, (key, entry): (String, Vec<u8>), tasks: &mut JoinSet<()>) -> Listing {
+        let list = Arc::new(list);
+        let (listed, name) = (list.clone(), key.clone());
+        let renewal = tasks.spawn(async move { match listed.keep_listed(&name, entry.into()).await {} });
+        Listing { list, key, renewal }
+    }
+
+    async fn end(&self) {
+        self.renewal.abort();
+        _ = tokio::time::timeout(UNLIST_TIMEOUT, self.list.remove(&self.key)).await;
+    }
 }
 
 impl Membership {
@@ -63,6 +88,7 @@ impl Membership {
         if tokio::time::timeout(self.handover_timeout, self.node.leave()).await.is_err() {
             tracing::warn!("stopping with the only complete copy of some shards");
         }
+        self.listing.end().await;
     }
 }
 
@@ -124,18 +150,37 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck
         tasks.spawn(net::listen(listener, credentials.clone(), node.clone()));
         tasks.spawn(channel.clone().announce(node.clone()));
     }
-    let health =
-        HealthCheck::start(roles.clone(), log, Some(ClusterView { roster, nats }), cluster.clone(), cluster);
-    let (reported, checked, reporter) = (roles.clone(), health.clone(), node.clone());
-    tasks.spawn(
-        channel
-            .report(move || status::of_member(reported.clone(), checked.verdict(), reporter.announcement())),
+    let listing =
+        Listing::start(nats.node_list(), status::list_entry(&roles, node.announcement()), &mut tasks);
+    let health = HealthCheck::start(
+        roles.clone(),
+        log,
+        Some(ClusterView { roster: roster.clone(), nats }),
+        cluster.clone(),
+        cluster,
     );
+    let (reported, checked, reporter) = (roles.clone(), health.clone(), node.clone());
+    tasks.spawn(channel.report(move || {
+        status::of_member(
+            reported.clone(),
+            checked.verdict(),
+            reporter.announcement(),
+            roster.placement().copies,
+        )
+    }));
     let handover_timeout = flags.handover_timeout;
     Ok((
         roles,
         health,
-        Membership { node, relay, channel: announcing, credentials, handover_timeout, _tasks: tasks },
+        Membership {
+            node,
+            relay,
+            channel: announcing,
+            credentials,
+            handover_timeout,
+            listing,
+            _tasks: tasks,
+        },
     ))
 }
 

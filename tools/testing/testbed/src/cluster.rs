@@ -1,12 +1,11 @@
 //! A whole cluster on loopback: NATS, and engine nodes with one role each.
 
-use std::process::Command;
+use std::process::{Command, Output};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 
-use crate::process::run;
 use crate::{Engine, EngineOptions, Link, Nats, NatsOptions, Proxy, engine_binary, eventually, free_port};
 
 #[derive(Clone, Debug)]
@@ -160,11 +159,19 @@ impl Cluster {
 
     /// What `sharedview status --json` says: one object for each node that answers.
     pub async fn status(&self) -> Result<Vec<Value>> {
+        let Output { stdout, stderr, .. } = self.run_status(&["--json"]).await?;
+        let nodes = serde_json::from_slice::<Vec<Value>>(&stdout);
+        let nodes = nodes.with_context(|| String::from_utf8_lossy(&stderr).into_owned())?;
+        Ok(nodes.into_iter().filter(|node| node["state"] != "missing").collect())
+    }
+
+    pub async fn run_status(&self, flags: &[&str]) -> Result<Output> {
         let mut command = Command::new(self.options.engine.binary.clone().map_or_else(engine_binary, Ok)?);
         command
-            .args(["status", "--json", "--nats", &self.nats.url()])
+            .args(["status", "--nats", &self.nats.url()])
+            .args(flags)
             .envs(self.options.engine.environment.clone());
-        Ok(serde_json::from_str(&tokio::task::spawn_blocking(move || run(&mut command)).await??)?)
+        Ok(tokio::task::spawn_blocking(move || command.output()).await??)
     }
 
     /// The index in `ingest` of the one that leads.

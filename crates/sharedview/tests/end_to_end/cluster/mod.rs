@@ -8,6 +8,7 @@ mod edges;
 mod large;
 mod log;
 mod long_keys;
+mod machines;
 mod peers;
 mod serve;
 mod store;
