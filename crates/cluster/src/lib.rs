@@ -12,6 +12,7 @@ mod merge;
 pub mod net;
 mod node;
 mod relays;
+mod relief;
 mod remote_ingest;
 mod roster;
 mod sharded;
@@ -29,6 +30,7 @@ use sv_ports::{Health, NodeId, Outage, Peers, Priority, Shard};
 use tokio::sync::Semaphore;
 
 pub use node::{ClusterNode, LocalIngester};
+pub use relief::{Offers, Punctuality, Relief};
 pub use roster::{Placement, Roster, ShardHolders};
 pub use twins::until_displaced;
 use wire::{Announcement, NodeReply, NodeRequest};

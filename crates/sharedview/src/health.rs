@@ -11,7 +11,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sv_cluster::Roster;
+use sv_cluster::net::NatsOffers;
+use sv_cluster::{Punctuality, Relief, Roster};
 use sv_ingest::Status;
 use sv_jetstream::Nats;
 use sv_log::BatchLog;
@@ -28,6 +29,7 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 const TOLERANCE: Duration = Duration::from_secs(5);
 const CATCH_UP_INTERVAL: Duration = Duration::from_millis(50);
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
+const OUTDONE: &str = "this node is behind the others, and is giving up its clients";
 
 pub struct HealthCheck {
     roles: Roles,
@@ -37,6 +39,7 @@ pub struct HealthCheck {
     store: Mutex<Report>,
     own_store: Mutex<Report>,
     delay: Mutex<Delay>,
+    pub relief: Relief,
     /// Whether the store role has had all that was committed before this process started.
     has_store_caught_up: AtomicBool,
 }
@@ -85,6 +88,7 @@ impl HealthCheck {
             store: store_report,
             own_store,
             delay: Mutex::default(),
+            relief: Relief::default(),
             has_store_caught_up: AtomicBool::new(false),
         });
         let this = check.clone();
@@ -110,6 +114,7 @@ impl HealthCheck {
                 poll(&this.own_store, ask_own_store),
                 this.watch_store_catch_up(&*ingest),
                 this.watch_delay(),
+                this.trade_clients(),
                 this.log_changes(),
             )
         });
@@ -152,7 +157,8 @@ impl HealthCheck {
             // An overloaded node may also think that it is cut off, because it has no time to listen.
             let overload = serve.overload().map(|overload| overload.to_string());
             let refusal = overload.or_else(|| serve.health().err().map(|refusal| refusal.to_string()));
-            return refusal.or(lacks_shards.then(|| "waiting for store nodes".into()));
+            let outdone = self.relief.is_outdone().then(|| OUTDONE.into());
+            return refusal.or(outdone).or(lacks_shards.then(|| "waiting for store nodes".into()));
         }
         match self.roles.ingester.as_ref().map(|ingester| ingester.status()) {
             Some(Status::Failing(outage)) => Some(outage.to_string()),
@@ -197,6 +203,19 @@ impl HealthCheck {
             self.delay.lock().note(progress, served.or_else(stored));
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    async fn trade_clients(&self) {
+        let (Some((serve, _)), Some(ClusterView { nats, .. })) = (&self.roles.serve, &self.cluster) else {
+            return;
+        };
+        let offers =
+            NatsOffers::new(nats.client(), nats.prefix(), if serve.is_edge() { "edge" } else { "serve" });
+        let own = || {
+            let lag = serve.lag().unwrap_or_default().of_node().max(self.delay.lock().behind_leader);
+            Punctuality { lag, is_healthy: self.verdict().is_ok() }
+        };
+        self.relief.run(&offers, own).await;
     }
 
     fn is_ingest_only(&self) -> bool {

@@ -7,6 +7,7 @@ mod dialer;
 mod handshake;
 mod listener;
 mod nats;
+mod offers;
 
 use futures::{Stream, stream};
 use http_body_util::BodyExt;
@@ -17,6 +18,7 @@ pub use dialer::Dialer;
 pub use handshake::{Credentials, PeerTls};
 pub use listener::listen;
 pub use nats::{AnnouncementChannel, reachable, survey};
+pub use offers::NatsOffers;
 
 use crate::wire::Frames;
 

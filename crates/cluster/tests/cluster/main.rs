@@ -10,5 +10,6 @@ mod migrations;
 mod model;
 mod network;
 mod placement;
+mod relief;
 mod silent_nodes;
 mod zones;

@@ -15,6 +15,8 @@ const LIMIT: Duration = Duration::from_secs(5);
 pub struct Delay {
     until_broadcast: HeadAges,
     until_here: HeadAges,
+    since_broadcast: HeadAges,
+    pub behind_leader: Duration,
     of_leader: Duration,
     of_node: Duration,
 }
@@ -26,10 +28,13 @@ impl Delay {
         if let Some(LeaderProgress { head, broadcast }) = progress {
             self.until_broadcast.note(head);
             self.until_here.note(head);
+            self.since_broadcast.note(broadcast);
             self.of_leader = self.until_broadcast.lag(broadcast, Instant::now());
         }
         self.of_node =
             frontier.map_or(self.of_leader, |frontier| self.until_here.lag(frontier, Instant::now()));
+        self.behind_leader =
+            frontier.map_or(Duration::ZERO, |frontier| self.since_broadcast.lag(frontier, Instant::now()));
         metrics::gauge!("sharedview_delay_seconds").set(self.of_node);
     }
 

@@ -1,0 +1,39 @@
+//! Carries [`Offers`] as a queue group of NATS, which gives each question to one of its members.
+
+use std::convert::Infallible;
+
+use async_nats::Client;
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+
+use crate::Offers;
+
+pub struct NatsOffers {
+    client: Client,
+    subject: String,
+}
+
+impl NatsOffers {
+    pub fn new(client: Client, prefix: &str, role: &str) -> NatsOffers {
+        NatsOffers { client, subject: format!("{prefix}.offers.{role}") }
+    }
+}
+
+#[async_trait]
+impl Offers for NatsOffers {
+    async fn offer(&self, agrees: &mut (dyn FnMut() -> bool + Send)) -> Infallible {
+        let subscribed = self.client.queue_subscribe(self.subject.clone(), "offers".into()).await;
+        let mut questions = stream::iter(subscribed).flatten();
+        while let Some(question) = questions.next().await {
+            if let Some(reply) = question.reply {
+                _ = self.client.publish(reply, vec![agrees().into()].into()).await;
+            }
+        }
+        std::future::pending().await
+    }
+
+    async fn ask(&self) -> Option<bool> {
+        Some(self.client.request(self.subject.clone(), Bytes::new()).await.ok()?.payload[..] == [1])
+    }
+}

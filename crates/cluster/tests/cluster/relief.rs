@@ -1,0 +1,70 @@
+//! When a late node gives up its clients, and how fast.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use sv_cluster::{Offers, Punctuality, Relief};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep};
+
+use crate::placement::SECOND;
+
+#[derive(Default)]
+struct Board(Mutex<Vec<mpsc::UnboundedSender<oneshot::Sender<bool>>>>);
+
+#[async_trait]
+impl Offers for Board {
+    async fn offer(&self, agrees: &mut (dyn FnMut() -> bool + Send)) -> Infallible {
+        let (sender, mut questions) = mpsc::unbounded_channel();
+        self.0.lock().push(sender);
+        loop {
+            _ = questions.recv().await.unwrap().send(agrees());
+        }
+    }
+
+    async fn ask(&self) -> Option<bool> {
+        let (question, answer) = oneshot::channel();
+        self.0.lock().iter().find(|offer| !offer.is_closed())?.send(question).ok()?;
+        answer.await.ok()
+    }
+}
+
+type Lag = fn(Duration) -> Duration;
+const ON_TIME: Lag = |_| Duration::ZERO;
+const SLIPPING: Lag = |time| 6 * SECOND + time / 2;
+
+/// After 10 s: the shares that all the nodes have given up, and how many nodes know that they are outdone.
+async fn outcome(lags: &[Lag], is_healthy: bool) -> (usize, usize) {
+    let (board, began) = (Arc::new(Board::default()), Instant::now());
+    let start = |lag: &Lag| {
+        let (relief, board, lag) = (Arc::new(Relief::default()), board.clone(), *lag);
+        let running = relief.clone();
+        tokio::spawn(async move {
+            running.run(&*board, || Punctuality { lag: lag(began.elapsed()), is_healthy }).await
+        });
+        relief
+    };
+    let nodes = Vec::from_iter(lags.iter().map(start));
+    sleep(10 * SECOND + SECOND / 4).await;
+    (
+        nodes.iter().map(|node| node.take_shares_due()).sum(),
+        nodes.iter().filter(|node| node.is_outdone()).count(),
+    )
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_nodes_give_up_clients_only_as_fast_as_others_take_them() {
+    assert_eq!(outcome(&[SLIPPING, ON_TIME], true).await, (19, 1));
+    assert_eq!(outcome(&[SLIPPING, SLIPPING, SLIPPING, ON_TIME], true).await, (19, 3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_client_moves_unless_it_would_be_better_off() {
+    assert_eq!(outcome(&[SLIPPING, SLIPPING, |_| 2 * SECOND], true).await, (0, 0));
+    assert_eq!(outcome(&[SLIPPING, ON_TIME], false).await, (0, 0));
+    assert_eq!(outcome(&[|_| 4 * SECOND, ON_TIME], true).await, (0, 0));
+    assert_eq!(outcome(&[|time| (30 * SECOND).saturating_sub(time), ON_TIME], true).await, (0, 1));
+}

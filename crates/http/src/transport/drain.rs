@@ -1,0 +1,65 @@
+//! Draining a connection: its responses end between two transactions, and it then closes.
+//!
+//! Connections are dealt to a few groups in turn. A node that stops drains them all, and one that is behind the other
+//! nodes drains one group after another.
+
+use tokio::sync::watch;
+
+pub const DRAIN_GROUPS: usize = 32;
+
+/// Says when one group's connections must drain. The default never does.
+#[derive(Clone, Debug, Default)]
+pub struct Drain(watch::Sender<bool>);
+
+impl Drain {
+    pub fn has_begun(&self) -> bool {
+        *self.0.borrow()
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<bool> {
+        self.0.subscribe()
+    }
+
+    pub async fn begun(&self) {
+        _ = self.subscribe().wait_for(|has_begun| *has_begun).await;
+    }
+}
+
+impl PartialEq for Drain {
+    fn eq(&self, other: &Drain) -> bool {
+        self.0.same_channel(&other.0)
+    }
+}
+
+#[derive(Default)]
+pub struct DrainGroups {
+    groups: [Drain; DRAIN_GROUPS],
+    dealt: usize,
+    drained: usize,
+}
+
+impl DrainGroups {
+    pub fn deal(&mut self) -> Drain {
+        self.dealt += 1;
+        self.groups[self.dealt % DRAIN_GROUPS].clone()
+    }
+
+    /// Drains the groups that were drained least recently. Later connections get new groups in their places.
+    pub fn drain(&mut self, count: usize) {
+        for _ in 0..count.min(DRAIN_GROUPS) {
+            self.drained += 1;
+            std::mem::take(&mut self.groups[self.drained % DRAIN_GROUPS]).0.send_replace(true);
+        }
+    }
+}
+
+#[test]
+fn groups_drain_in_equal_shares_and_spare_later_connections() {
+    let mut groups = DrainGroups::default();
+    let connections = Vec::from_iter((0..10 * DRAIN_GROUPS).map(|_| groups.deal()));
+    for count in 1..=DRAIN_GROUPS {
+        groups.drain(1);
+        assert_eq!(connections.iter().filter(|drain| drain.has_begun()).count(), 10 * count);
+    }
+    assert!(!groups.deal().has_begun());
+}
