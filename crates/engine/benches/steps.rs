@@ -10,10 +10,12 @@ mod database;
 mod node;
 
 use std::hint::black_box;
+use std::time::Instant;
 
-use database::{Database, Write};
+use database::{Database, Write, shape};
 use node::{LIMITS, Node};
 use sv_engine::{Effect, Input, Progress, SubscriptionId};
+use sv_query::{Link, Related, Shape};
 
 const USERS: i64 = 2000;
 const TEAMS: i64 = 100;
@@ -46,9 +48,10 @@ fn end_phase(name: &str, node: &Node) {
 fn phase(name: &str, node: &mut Node, run: impl FnOnce(&mut Node)) {
     node.fill_caches();
     begin_phase(node);
+    let began = Instant::now();
     run(node);
     node.settle();
-    end_phase(name, node);
+    end_phase(&format!("{name}, {:.1?}", began.elapsed()), node);
 }
 
 /// Twenty users share a team of five projects. `order` makes their shapes windows.
@@ -130,7 +133,70 @@ fn measure_writer(plans: usize) {
     });
 }
 
+/// All users are in one team, and have its newest 50 tasks. If `includes`, those have an assignee and two labels each.
+fn measure_related(includes: bool) {
+    let tables: [(&str, &[&str]); 6] = [
+        ("tasks", &["id", "project", "assignee"]),
+        ("team_projects", &["id", "team", "project"]),
+        ("members", &["id", "team", "person"]),
+        ("people", &["id", "name", "picture"]),
+        ("taggings", &["id", "task", "label"]),
+        ("labels", &["id", "name", "colour"]),
+    ];
+    let node = &mut Node::new(Database::new(&tables), LIMITS);
+    let task = |id| {
+        [
+            put(0, id, id % PROJECTS, id % USERS),
+            put(4, 2 * id, id, id % 7),
+            put(4, 2 * id + 1, id, 7 + id % 13),
+        ]
+    };
+    commit(node, (0..TASKS).flat_map(task).chain((0..20).map(|id| put(5, id, 0, 0))));
+    commit(node, (0..PROJECTS).map(|id| put(1, id, 0, id)));
+    commit(node, (0..USERS).flat_map(|id| [put(2, id, 0, id), put(3, id, 0, 0)]));
+    let open = |node: &mut Node, user| {
+        let teams = format!("team IN (SELECT team FROM members WHERE person = {user})");
+        let visible = format!("project IN (SELECT project FROM team_projects WHERE {teams})");
+        let relations = [
+            ("people", 0, ("assignee", "id"), format!("id IN (SELECT person FROM members WHERE {teams})")),
+            ("taggings", 0, ("id", "task"), format!("task IN (SELECT id FROM tasks WHERE {visible})")),
+            ("labels", 2, ("label", "id"), "true".into()),
+        ];
+        let relations =
+            relations.into_iter().filter(|_| includes).map(|(name, parent, (ours, theirs), filter)| {
+                let on = vec![(ours.into(), theirs.into())];
+                let link = Link { name: name.into(), shape: name.into(), parent, on, is_one: false };
+                Related { link, shape: shape(name, &filter) }
+            });
+        let tasks = shape("tasks", &format!("{visible} ORDER BY id DESC LIMIT 50"));
+        let subscription = node.subscribe_to(&Shape { relations: relations.collect(), ..tasks });
+        let (request, at) = (node.new_request(), node.engine.mark().frontier());
+        node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+        node.settle();
+    };
+    (0..100).for_each(|user| open(node, user));
+    let kind = if includes { "with relations" } else { "without relations" };
+    phase(&format!("{kind}, planning and first syncs"), node, |node| {
+        (100..USERS).for_each(|user| open(node, user))
+    });
+    let mut commits = |name: &str, count, writes: &dyn Fn(i64) -> Vec<Write>| {
+        phase(&format!("{kind}, {count} times {name}"), node, |node| {
+            for number in 1..=count {
+                commit(node, writes(number));
+                node.follow_all();
+                node.settle();
+            }
+        })
+    };
+    commits("a task changes", 50, &|n| vec![put(0, TASKS - n, n, (TASKS - n) % USERS)]);
+    commits("an assignee changes", 50, &|n| vec![put(3, USERS - n, n, 0)]);
+    commits("a label changes", 50, &|n| vec![put(5, n % 20, n, 0)]);
+    commits("a task is added", 50, &|n| task(TASKS + n).into());
+    commits("all are replaced", 2, &|n| (0..50).flat_map(|id| task(TASKS + 100 * n + id)).collect());
+}
+
 fn main() {
+    [false, true].into_iter().for_each(measure_related);
     [1, 16].into_iter().for_each(measure_writer);
     measure("rows", "");
     measure("windows", " ORDER BY rank DESC LIMIT 20");

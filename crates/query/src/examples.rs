@@ -29,6 +29,6 @@ pub(crate) fn example(ty: &Ty) -> String {
 impl QueryError {
     /// Whether real values might pass where examples have failed, as in `split_part($1, '|', 2)::int`.
     pub fn may_be_due_to_examples(&self) -> bool {
-        self.message.starts_with(NO_VALUE) || self.message.contains(UNGIVEN)
+        self.message.contains(NO_VALUE) || self.message.contains(UNGIVEN)
     }
 }

@@ -42,7 +42,7 @@ pub use paths::client_keys::Charge;
 pub use permission::Permission;
 pub use plan::{AccessPath, Index, Keys, Plan, Select, Term};
 pub use query::{HOW_TO_PAGE, KeyChoice, Query, QueryError, ReplicaMode, Shape, Window};
-pub use relations::{Link, MAX_RELATIONS, Related, RelationPlan};
+pub use relations::{Link, MAX_RELATIONS, Related, RelationPlan, RowsPassed};
 pub use screen::Screen;
 pub use seek::Seek;
 pub use subset::{Subset, SubsetPlan};

@@ -3,6 +3,8 @@
 //! A relation's shape is planned as if it were a query by itself, so its filter and its client's filter follow the usual
 //! rules. Its plan then gets one access path in place of its own: the columns that link it to its parent.
 
+mod implied;
+
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -11,6 +13,7 @@ use sv_model::{
     Table,
 };
 
+use self::implied::is_implied;
 use crate::value::Ty;
 use crate::{
     AccessPath, Charge, Collations, Index, Keys, Params, Plan, Query, QueryError, Select, SelectId, Shape,
@@ -50,12 +53,15 @@ pub struct RelationPlan {
     /// The subqueries whose one access path is the primary key that they select. They are asked about one value at a
     /// time, so `issue_id IN (SELECT id FROM issues …)` reads one issue and not all that the user sees.
     pub looked_up: Vec<SelectId>,
+    /// The subqueries that have the value of every row that has a parent. They and those inside them have no access paths.
+    pub implied: Vec<SelectId>,
 }
 
 impl RelationPlan {
     pub(crate) fn is_same_as(&self, other: &RelationPlan) -> bool {
-        let RelationPlan { link, parent_key, plan, looked_up } = self;
-        (link, parent_key, looked_up) == (&other.link, &other.parent_key, &other.looked_up)
+        let RelationPlan { link, parent_key, plan, looked_up, implied } = self;
+        (link, parent_key, looked_up, implied)
+            == (&other.link, &other.parent_key, &other.looked_up, &other.implied)
             && plan.is_same_as(&other.plan)
     }
 
@@ -83,23 +89,34 @@ impl Plan {
         Row::new([Some(&[relation as u8][..]), Some(row.encoded())])
     }
 
-    /// The cursor of such a first sync once it has passed so many of the query's own rows, and all their related rows.
-    pub fn cursor_after_rows(position: Position, rows: usize) -> Cursor {
-        let group = Group { arrangement: ArrangementId(rows as u64), key: Key::default() };
-        Cursor { position, group, primary_key: Key::default() }
-    }
-
-    /// The inverse of [`Plan::cursor_after_rows`]. The cursor that follows every group is after every row.
-    pub fn rows_before(cursor: &Cursor) -> usize {
-        cursor.group.arrangement.0.try_into().unwrap_or(usize::MAX)
-    }
-
     /// The inverse of [`Plan::wrap_row`].
     pub fn unwrap_row(wrapped: &Row) -> (usize, Row) {
         let (Some(&[relation]), Some(row)) = (wrapped.cell(0), wrapped.cell(1)) else {
             panic!("the row is not from the first sync of a plan with relations")
         };
         (relation.into(), Row::from_encoded(row.to_vec().into()))
+    }
+}
+
+/// A place in the first sync of a plan with relations.
+#[derive(Clone, Copy, Default)]
+pub struct RowsPassed {
+    /// So many of the query's own rows have been sent, with all that is related to them.
+    pub own: usize,
+    /// And then so many more, of any relation.
+    pub further: usize,
+}
+
+impl RowsPassed {
+    pub fn cursor(self, position: Position) -> Cursor {
+        let group = Group { arrangement: ArrangementId(self.own as u64), key: Key::default() };
+        Cursor { position, group, primary_key: Key::from_encoded(&(self.further as u32).to_be_bytes()) }
+    }
+
+    /// The cursor that follows every group is after every row.
+    pub fn of(Cursor { group, primary_key, .. }: &Cursor) -> RowsPassed {
+        let further = primary_key.encoded().try_into().map_or(0, u32::from_be_bytes) as usize;
+        RowsPassed { own: group.arrangement.0.try_into().unwrap_or(usize::MAX), further }
     }
 }
 
@@ -124,7 +141,7 @@ pub(crate) fn parse(relations: &[Related]) -> Result<Vec<(Link, Query)>, QueryEr
 
 /// Adds the relations to the plan and the constants of the query's own rows.
 pub(crate) fn plan(
-    (mut outer, params): (Plan, Params),
+    (mut outer, own_params): (Plan, Params),
     relations: &[(Link, Query)],
     catalog: &Catalog,
     collations: &Collations,
@@ -138,13 +155,24 @@ pub(crate) fn plan(
             let advice = "add a unique index, give it an `order_by`, or take out `one = true`";
             return Err(invalid(link, format!("several rows of {} may match: {advice}", plan.table.name)));
         }
+        let of_parent = link.parent.checked_sub(1).map_or(&own_params, |index| &constants[index]);
+        let sides = [(outer.of_relation(link.parent), of_parent), (&plan, &params)];
+        let subqueries = 1..plan.selects.len();
+        let implied =
+            Vec::from_iter(subqueries.clone().filter(|id| is_implied(*id, sides, [&parent_key, &by])));
+        for id in subqueries.clone() {
+            let parent = plan.selects[id].term.as_ref().expect("a subquery has a term").parent;
+            if implied.contains(&id) || plan.selects[parent].paths.is_empty() {
+                plan.selects[id].paths.clear();
+            }
+        }
         // The new access paths get their keys from rows, so they name a list that is empty. A limit stays last.
         let mut lists = Vec::from_iter(params.all().iter().map(|list| list.to_vec()));
         let empty = lists.len() - usize::from(plan.window.is_some());
         lists.insert(empty, Vec::new());
         constants.push(Params::new(lists));
         let no_keys = Keys::Constant(empty);
-        let looked_up = Vec::from_iter((1..plan.selects.len()).filter(|it| is_looked_up(&plan, *it, &outer)));
+        let looked_up = Vec::from_iter(subqueries.filter(|it| is_looked_up(&plan, *it, &outer)));
         for &id in &looked_up {
             let Select { output, reads, .. } = plan.selects[id].clone();
             keep_rows(&mut plan, id, (output, no_keys), reads);
@@ -160,15 +188,21 @@ pub(crate) fn plan(
 
         let paths = Vec::from_iter(plan.selects.iter().flat_map(|it| &it.paths).map(|path| &path.index));
         let keys = (&parent_key, paths[0]);
-        outer.digest = digest(&(outer.digest, plan.digest, link, keys, &paths, &looked_up));
+        outer.digest = digest(&(outer.digest, plan.digest, link, keys, &paths, &looked_up, &implied));
         outer.unlabelled_digest = digest(&(outer.unlabelled_digest, plan.unlabelled_digest, keys, &paths));
         outer.version = digest(&(outer.version, plan.version, keys));
         outer.format = digest(&(outer.format, plan.format));
         outer.since = outer.since.max(plan.since);
         outer.uses_collation_report |= plan.uses_collation_report;
-        outer.relations.push(RelationPlan { link: link.clone(), parent_key, plan: plan.into(), looked_up });
+        outer.relations.push(RelationPlan {
+            link: link.clone(),
+            parent_key,
+            plan: plan.into(),
+            looked_up,
+            implied,
+        });
     }
-    Ok((outer, params.with_relations(constants)))
+    Ok((outer, own_params.with_relations(constants)))
 }
 
 /// The key columns of the parent and of the related rows.
@@ -235,6 +269,7 @@ fn is_looked_up(plan: &Plan, id: SelectId, outer: &Plan) -> bool {
     let lists_keys = || plan.selects[term.parent].paths.iter().any(|path| path.keys == Keys::Values(id));
     matches!(output.0[..], [(slot, _)] if plan.tables[id].primary_key == [slot])
         && output.is_plain()
+        && !paths.is_empty()
         && term.ignores_nulls()
         && !(plan.charge == Charge::Nothing && paths.iter().all(is_shared))
         && (term.parent == Plan::OUTER || !lists_keys() || is_looked_up(plan, term.parent, outer))

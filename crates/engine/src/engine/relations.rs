@@ -10,7 +10,7 @@ use super::Engine;
 use crate::ids::{Map, PlanId, RequestId, SubscriptionId, ViewId, WorkerId};
 use crate::interface::{Effect, Input};
 use crate::progress::{Progress, Span};
-use crate::related::Goal;
+use crate::related::{Goal, Page};
 
 #[derive(Default)]
 pub struct Relations {
@@ -57,7 +57,7 @@ impl Engine {
         let Some(&worker) = self.relations.subscriptions.get(subscription) else { return Some(input) };
         let frontier = self.shared().frontier();
         let (goal, at) = match &mut input {
-            Input::FirstSync { at, after, .. } => (Goal::page_after(after.take()), *at),
+            Input::FirstSync { at, after, .. } => (Goal::Page(Page::after(after.as_ref()).into()), *at),
             Input::CatchUp { from, .. } | Input::NextPage { from, .. } => {
                 let at = from.complete();
                 (Goal::CatchUp(std::mem::replace(from, Progress::Through(at))), at)

@@ -9,19 +9,21 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use sv_model::{Cursor, Key, Position, Priority, Row, Xid};
-use sv_query::Plan;
 
 use super::events::Candidates;
 use super::groups::SortedGroups;
 use super::lookup::Trace;
+use super::pages::{Page, cut};
 use super::references::{Causes, Outcome, References};
 use super::watches::{Watch, Watchers};
 use crate::budget::{Budget, Turn};
-use crate::event::{Event, Operation};
+use crate::event::{Candidate, Event, Operation};
 use crate::ids::{FamilyId, RequestId, Set, SubscriptionId, ViewId};
 use crate::interface::{Effect, Input, Reason};
+use crate::plan::SharedPlan;
 use crate::probe::Reader;
 use crate::progress::{Progress, Span};
+use crate::tuning::Limits;
 use crate::views::Views;
 
 /// A result may have this many rows in all its relations together, which bounds what a follower counts.
@@ -47,12 +49,7 @@ pub struct Common {
 }
 
 pub enum Goal {
-    /// A page of a first sync, which leaves out so many of the query's rows and all that is related to them.
-    Page {
-        skip: usize,
-        rows: Vec<Row>,
-        bytes: usize,
-    },
+    Page(Box<Page>),
     CatchUp(Progress),
     Live,
 }
@@ -108,11 +105,9 @@ pub struct Follower {
     wanted: Option<Box<Wanted>>,
 }
 
-impl Goal {
-    pub fn page_after(cursor: Option<Cursor>) -> Goal {
-        let skip = cursor.as_ref().map_or(0, Plan::rows_before);
-        Goal::Page { skip, rows: Vec::new(), bytes: 0 }
-    }
+/// Each page of a catch-up opens afresh, so they are larger than others.
+fn catch_up_bytes(limits: &Limits) -> usize {
+    limits.page_bytes.max(limits.buffer_bytes / 32)
 }
 
 fn sides(Event { operation, candidate, .. }: &Event) -> [Option<&Row>; 2] {
@@ -223,6 +218,10 @@ impl Follower {
         wanted.chain((!self.is_live()).then(|| self.references.views().chain(watched)).into_iter().flatten())
     }
 
+    pub fn has(&self, watch: Watch) -> bool {
+        self.watches.contains(&watch)
+    }
+
     pub fn stop_watching(&self, watchers: &mut Watchers) {
         let all = self.references.views().map(Watch::Rows).chain(self.watches.iter().copied());
         all.for_each(|watch| watchers.remove(watch, self.id));
@@ -236,8 +235,12 @@ impl Follower {
         budget: &mut Budget,
     ) -> Result<(Turn, Option<Missing>), Reason> {
         let (request, subscription) = (self.id, self.subscription);
+        let limits = &reader.plan.tuning.limits;
         let outcome = loop {
-            if let Some(opening) = &mut self.opening {
+            if self.is_full(limits) {
+                self.through = self.at;
+                break (Turn::Finished, None);
+            } else if let Some(opening) = &mut self.opening {
                 if !opening.has_all_rows && opening.rows.len() < OPENING_ROWS {
                     if !std::mem::replace(&mut self.is_asking, true) {
                         let (at, after) = (self.at, opening.after.take());
@@ -257,30 +260,26 @@ impl Follower {
             let Some(position) = self.opening.as_ref().map(|_| self.at).or(next) else {
                 break (Turn::Finished, None);
             };
-            if self.is_full(reader.plan.tuning.limits.page_bytes) {
-                self.through = self.at;
-                break (Turn::Finished, None);
-            } else if budget.is_spent() {
+            if budget.is_spent() {
                 break (Turn::Paused, None);
             } else if let Some(missing) = self.step(reader, position, common, budget)? {
                 break (Turn::Waiting, Some(missing));
             }
         };
-        self.report(outcome.0 == Turn::Finished, common);
+        self.report(outcome.0 == Turn::Finished, limits, common);
         Ok(outcome)
     }
 
-    fn is_full(&self, page_bytes: usize) -> bool {
+    /// Whether it has enough for a page. A catch-up's may have far more, and is then cut.
+    fn is_full(&self, limits: &Limits) -> bool {
         match &self.goal {
-            Goal::Page { bytes, .. } => *bytes >= page_bytes,
-            Goal::CatchUp(_) => {
-                !self.events.is_empty() && self.events.len() * size_of::<Cursor>() >= page_bytes
-            }
+            Goal::Page(page) => page.end.is_some(),
+            Goal::CatchUp(_) => self.events.len() * size_of::<Candidate>() > catch_up_bytes(limits),
             Goal::Live => false,
         }
     }
 
-    fn report(&mut self, is_finished: bool, common: &mut Common) {
+    fn report(&mut self, is_finished: bool, limits: &Limits, common: &mut Common) {
         let (request, subscription) = (self.id, self.subscription);
         let through = self.held_at().filter(|_| !is_finished).unwrap_or(self.through);
         let effect = match &mut self.goal {
@@ -300,13 +299,12 @@ impl Follower {
             }
             _ if !is_finished => return,
             Goal::CatchUp(from) => {
-                let events = self.events.drain(..).filter(|event| !event.is_within(from)).collect();
-                Effect::CaughtUp { request, events, reached: Progress::Through(through) }
+                let reached = cut(&mut self.events, (from, through), catch_up_bytes(limits));
+                Effect::CaughtUp { request, events: std::mem::take(&mut self.events).into(), reached }
             }
-            Goal::Page { rows, .. } => {
-                let more =
-                    self.opening.as_ref().map(|opening| Plan::cursor_after_rows(self.at, opening.passed));
-                Effect::Synced { request, rows: std::mem::take(rows), more }
+            Goal::Page(page) => {
+                let more = page.end.map(|end| end.cursor(self.at));
+                Effect::Synced { request, rows: std::mem::take(&mut page.rows), more }
             }
         };
         common.effects.push(effect);
@@ -335,7 +333,7 @@ impl Follower {
     ) -> Result<Option<Missing>, Reason> {
         let (tuning, trace) = (&reader.plan.tuning, RefCell::default());
         let to_skip = match (&self.goal, &self.opening) {
-            (Goal::Page { skip, .. }, Some(opening)) => skip.saturating_sub(opening.passed),
+            (Goal::Page(page), Some(opening)) => page.rows_to_skip(opening.passed),
             _ => 0,
         };
         let mut causes =
@@ -363,7 +361,7 @@ impl Follower {
         }
         next_flip.into_iter().for_each(|flip| self.note_change(flip, None));
         self.wanted.iter_mut().for_each(|wanted| wanted.waits = 0);
-        self.give(&reader.plan.plan, (position, taken), &outcome, &mut common.candidates);
+        self.give(reader.plan, (position, taken), &outcome, &mut common.candidates);
         Ok(None)
     }
 
@@ -428,7 +426,7 @@ impl Follower {
     /// Passes on so many of the query's own rows or events, and then the related ones.
     fn give(
         &mut self,
-        plan: &Plan,
+        SharedPlan { plan, tuning, .. }: &SharedPlan,
         (position, taken): (Position, usize),
         Outcome { changes, .. }: &Outcome<'_>,
         candidates: &mut Candidates,
@@ -441,19 +439,12 @@ impl Follower {
             self.events.extend(changes.iter().map(|change| candidates.event(plan, transaction, change)));
             return self.at = position;
         };
-        let own = opening.rows.drain(..taken);
-        if let Goal::Page { skip, rows, bytes } = &mut self.goal
-            && opening.passed >= *skip
-        {
-            let mut add = |relation: usize, row: &Row| {
-                rows.push(Plan::wrap_row(relation, &row.keep(&plan.of_relation(relation).columns)));
-                *bytes += rows[rows.len() - 1].encoded().len();
-            };
-            own.for_each(|row| add(0, &row));
-            for change in changes {
-                add(usize::from(change.index) + 1, change.rows[1].expect("rows only enter while it opens"));
-            }
+        if let Goal::Page(page) = &mut self.goal {
+            let own = opening.rows.range(..taken).map(|row| (0, row));
+            let related = changes.iter().filter_map(|it| Some((usize::from(it.index) + 1, &**it.rows[1]?)));
+            page.add(plan, opening.passed, own.chain(related), tuning.limits.page_bytes);
         }
+        opening.rows.drain(..taken);
         opening.passed += taken;
     }
 }

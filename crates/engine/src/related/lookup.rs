@@ -7,6 +7,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use sv_model::value::TOO_MUCH_WORK;
 use sv_model::{Key, Position, Row, Xid};
 use sv_query::{EvalError, Keys, Params, Plan, RelationPlan, SelectId, Subqueries};
@@ -50,9 +51,10 @@ pub struct Lookup<'a> {
     trace: &'a RefCell<Trace>,
     /// Whether its answers will be relied on after the position.
     is_watched: bool,
+    /// Those that took long to find.
     answers: RefCell<Map<(SelectId, Key), bool>>,
     /// The views that each path of a subquery reads, in order.
-    reached: RefCell<Map<Path, Rc<[ViewId]>>>,
+    reached: RefCell<Vec<(Path, Rc<[ViewId]>)>>,
 }
 
 /// The row that a view has for a primary key at a position.
@@ -133,7 +135,7 @@ impl<'a> Lookup<'a> {
     }
 
     fn reached(&self, select: SelectId, place: usize) -> Result<Rc<[ViewId]>, EvalError> {
-        if let Some(known) = self.reached.borrow().get(&(select, place)) {
+        if let Some((_, known)) = self.reached.borrow().iter().find(|(path, _)| *path == (select, place)) {
             return Ok(known.clone());
         }
         let mut ids = Vec::new();
@@ -148,16 +150,18 @@ impl<'a> Lookup<'a> {
         ids.sort_unstable();
         ids.dedup();
         ids.iter().for_each(|id| self.watch(Watch::Use(*id)));
-        Ok(self.reached.borrow_mut().entry((select, place)).or_insert(ids.into()).clone())
+        let ids = Rc::<[_]>::from(ids);
+        self.reached.borrow_mut().push(((select, place), ids.clone()));
+        Ok(ids)
     }
 
     /// The subquery's views that may have the value at some retained position.
-    fn holders(&self, select: SelectId, value: &Key) -> Result<Vec<ViewId>, EvalError> {
+    fn holders(&self, select: SelectId, value: &Key) -> Result<SmallVec<[ViewId; 8]>, EvalError> {
         if self.relation.looked_up.contains(&select) {
             let id = self.view(self.families[select][0], value).map(|(id, _)| id);
-            return Ok(Vec::from_iter(id.inspect(|id| self.watch(Watch::Values(*id)))));
+            return Ok(SmallVec::from_iter(id.inspect(|id| self.watch(Watch::Values(*id)))));
         }
-        let mut found = Vec::new();
+        let mut found = SmallVec::new();
         for (place, family) in self.families[select].iter().enumerate() {
             let (reached, all) = (self.reached(select, place)?, self.views.holders(*family));
             self.watch(Watch::of_value(*family, value));
@@ -165,7 +169,7 @@ impl<'a> Lookup<'a> {
                 && all.count(value.encoded()) < reached.len()
             {
                 true => found.extend(all.get(value.encoded()).filter(|id| reached.binary_search(id).is_ok())),
-                false => found.extend(&*reached),
+                false => found.extend_from_slice(&reached),
             }
         }
         Ok(found)
@@ -196,10 +200,14 @@ impl Subqueries for Lookup<'_> {
     }
 
     fn contains(&self, select: SelectId, value: &Key) -> Result<bool, EvalError> {
-        let question = (select, value.clone());
-        if let Some(known) = self.answers.borrow().get(&question) {
+        let (question, began) = (|| (select, value.clone()), self.trace.borrow().work);
+        if self.relation.implied.contains(&select) {
+            return Ok(true);
+        } else if !self.answers.borrow().is_empty()
+            && let Some(known) = self.answers.borrow().get(&question())
+        {
             return Ok(*known);
-        } else if value.has_null() && self.relation.looked_up.contains(&select) {
+        } else if self.relation.looked_up.contains(&select) && value.has_null() {
             return Ok(false);
         }
         let (needs_two, mut first) = (self.relation.plan.selects[select].needs_two_rows, None);
@@ -213,7 +221,9 @@ impl Subqueries for Lookup<'_> {
                 break;
             }
         }
-        self.answers.borrow_mut().insert(question, is_found);
+        if self.views.tuning.few_steps.is_exceeded_by((self.trace.borrow().work - began) / 4) {
+            self.answers.borrow_mut().insert(question(), is_found);
+        }
         Ok(is_found)
     }
 

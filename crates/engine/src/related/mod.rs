@@ -16,6 +16,7 @@ mod events;
 mod follower;
 mod groups;
 mod lookup;
+mod pages;
 mod references;
 mod watches;
 
@@ -25,6 +26,7 @@ use sv_model::Position;
 
 pub use self::follower::Goal;
 use self::follower::{Common, Follower};
+pub use self::pages::Page;
 use self::watches::Watch;
 use crate::budget::{Budget, Turn};
 use crate::ids::{Map, PlanId, RequestId, Set, SubscriptionId, ViewId};
@@ -170,8 +172,10 @@ impl Followers {
                 let mut tell = |watch, group| {
                     for follower in watchers.of(watch) {
                         let entry = self.entries.get_mut(&follower).expect("it is watching");
-                        entry.follower.note_change((delta.position, delta.xid), group);
-                        concerned.push(follower);
+                        if !matches!(watch, Watch::Value(..)) || entry.follower.has(Watch::Use(id)) {
+                            entry.follower.note_change((delta.position, delta.xid), group);
+                            concerned.push(follower);
+                        }
                     }
                 };
                 if last.replace(delta.position) != Some(delta.position) {

@@ -16,6 +16,7 @@ mod node;
 #[path = "../../../../tools/testing/simulation/src/predicate.rs"]
 mod predicate;
 mod random;
+mod related_rows;
 #[path = "../../../../tools/testing/simulation/src/relations.rs"]
 mod relations;
 mod resumed_windows;

@@ -66,22 +66,16 @@ fn add_included(
 ) -> Result<(), Problem> {
     let parent = all.len();
     for (name, wanted) in include {
-        let Some(relation @ Relation { shape, on, one }) = named.relations().get(name) else {
+        let Some(relation) = named.relations().get(name) else {
             let known = Vec::from_iter(named.relations().keys());
             return Err(invalid(format!("`{name:.60}` is not among the shape's relations, {known:?}")).into());
         };
         if all.len() == MAX_RELATIONS {
             return Err(invalid(format!("a query can include {MAX_RELATIONS} relations: use two")).into());
         }
-        let related = &shapes[shape];
+        let related = &shapes[&relation.shape];
         let added = wanted.narrowing(relation).map_err(|error| invalid(format!("{name}: {error}")))?;
-        let link = Link {
-            name: name.clone(),
-            shape: shape.clone(),
-            parent,
-            on: on.clone().into_iter().collect(),
-            is_one: *one,
-        };
+        let link = relation.link(name, parent);
         all.push(Related { link, shape: related.narrowed(related.whole(claims, parameters)?, added)? });
         add_included(shapes, (related, &wanted.include), (claims, parameters), all)?;
     }
@@ -89,6 +83,18 @@ fn add_included(
 }
 
 impl Relation {
+    /// The parent's [example](NamedShape::example) with this relation included. A client may order a relation that is
+    /// `one`, so that is left out.
+    pub fn example(&self, name: &str, parent: &NamedShape, shapes: &Shapes) -> Shape {
+        let (link, shape) = (Link { is_one: false, ..self.link(name, 0) }, shapes[&self.shape].example());
+        Shape { relations: vec![Related { link, shape }], ..parent.example() }
+    }
+
+    fn link(&self, name: &str, parent: usize) -> Link {
+        let on = self.on.clone().into_iter().collect();
+        Link { name: name.into(), shape: self.shape.clone(), parent, on, is_one: self.one }
+    }
+
     /// Finds the mistakes that need no database.
     pub(crate) fn check(&self, parent: &NamedShape, shapes: &Shapes) -> Result<(), String> {
         let name = &self.shape;

@@ -68,6 +68,12 @@ impl ShapeRequest {
         if subset.is_some() && shape.grouping.is_some() {
             return Err(Problem::invalid("subset", "an aggregate has no subsets: narrow it with `where`"));
         }
+        if subset.is_some() && !shape.relations.is_empty() {
+            return Err(Problem::invalid(
+                "subset",
+                "a query with `include` has no subsets: narrow it with `where`",
+            ));
+        }
         if subset.is_some() && !gate.config.electric_subsets {
             return Err(Problem::invalid("subset", SUBSETS_ARE_OFF));
         }

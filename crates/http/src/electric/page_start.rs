@@ -12,7 +12,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sv_model::{Cursor, Position, SourceHistory};
-use sv_query::Plan;
+use sv_query::RowsPassed;
 use sv_serve::{Identity, Refusal};
 
 use crate::access::cipher::{Cipher, Purpose};
@@ -48,7 +48,7 @@ impl PageStart {
     /// For a client that has the first so many rows, or all if there are fewer.
     pub fn after_first(rows: u32, reader: &PageReader) -> PageStart {
         if !reader.subscription.plan().relations.is_empty() {
-            return PageStart::after(Plan::cursor_after_rows(reader.at, rows as usize));
+            return PageStart::after(RowsPassed { own: rows as usize, further: 0 }.cursor(reader.at));
         }
         PageStart { sent: rows.into(), may_be_short: true, ..PageStart::default() }
     }

@@ -56,8 +56,8 @@ impl Plan {
 
     fn of_outline(outline: PlanOutline) -> (Plan, Vec<Arrangement>) {
         let relation = |(link, outline)| {
-            let (parent_key, looked_up) = Default::default();
-            RelationPlan { link, parent_key, plan: Plan::of_outline(outline).0.into(), looked_up }
+            let (parent_key, looked_up, implied) = Default::default();
+            RelationPlan { link, parent_key, plan: Plan::of_outline(outline).0.into(), looked_up, implied }
         };
         let PlanOutline { since, tables, columns, window, replica, charge, uses_collation_report, .. } =
             outline;

@@ -53,6 +53,33 @@ pub async fn check(file: &ShapesFile, rules: &Rules, schema: &mut Schema) -> Res
         };
         findings.push(Finding { verdict, message: one_line(&file.about(name, key, &message)) });
     }
+    // Otherwise each relation would repeat the mistakes of its shapes.
+    if findings.iter().all(|it| it.verdict != Verdict::Refused) {
+        findings.extend(check_relations(file, schema).await?);
+    }
+    Ok(findings)
+}
+
+async fn check_relations(file: &ShapesFile, schema: &mut Schema) -> Result<Vec<Finding>> {
+    let mut findings = Vec::new();
+    for (shape, named) in &file.shapes {
+        for (name, relation) in named.relations() {
+            let (verdict, message) = match schema.plan(&relation.example(name, named, &file.shapes)).await {
+                Ok((plan, _)) => match &*plan.of_relation(1).missing_indexes().join(" ") {
+                    "" => continue,
+                    fix => (
+                        Verdict::Costly,
+                        format!("{name}: Postgres scans a table for each new key. Fix: {fix}"),
+                    ),
+                },
+                Err(error) => match error.downcast::<QueryError>()? {
+                    error if error.may_be_due_to_examples() => continue,
+                    error => (Verdict::Refused, error.message),
+                },
+            };
+            findings.push(Finding { verdict, message: one_line(&file.about(shape, "relations", &message)) });
+        }
+    }
     Ok(findings)
 }
 

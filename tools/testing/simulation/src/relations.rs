@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use rand::Rng;
+use rand::prelude::*;
 use sv_query::{Link, Narrowing, Related, Shape};
 
 use crate::predicate::{COLUMNS, Database, Inner, Predicate, TABLES, Values, Window};
@@ -14,6 +14,8 @@ pub struct Relation {
     /// A column of the parent, and one of this table.
     pub on: Vec<(usize, usize)>,
     pub filter: Predicate,
+    /// It gives the filter again, or the last part of it.
+    seed: u64,
     pub of_client: Option<Predicate>,
     window: Option<Window>,
     /// How many of the first columns it returns.
@@ -25,6 +27,18 @@ pub fn name(relation: usize, id: i64) -> i64 {
     1_000_000 * relation as i64 + id
 }
 
+fn filter_of(seed: u64) -> Predicate {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    match rng.random_range(0..6) {
+        0 => Predicate::Not(Predicate::Among(1, 0).into()),
+        1 | 2 => Predicate::Or(Predicate::random(rng, 3).into(), Predicate::random(rng, 2).into()),
+        depth => (2..depth).fold(Predicate::random(rng, 0), |filter, _| {
+            let inner = Inner::random(rng, 1, filter);
+            Predicate::In(if rng.random() { Inner { output: vec![0], ..inner } } else { inner })
+        }),
+    }
+}
+
 /// Some relations of a query that returns so many of its first columns.
 pub fn random(rng: &mut impl Rng, listed: usize) -> Vec<Relation> {
     let mut relations = Vec::<Relation>::new();
@@ -34,14 +48,22 @@ pub fn random(rng: &mut impl Rng, listed: usize) -> Vec<Relation> {
         let listed = rng.random_range(3..=4);
         let mut on = vec![(rng.random_range(0..of_parent), rng.random_range(0..listed - 1))];
         on.extend(rng.random_ratio(1, 8).then(|| (rng.random_range(0..of_parent), listed - 1)));
-        let filter = match rng.random_range(0..6) {
-            0 => Predicate::Not(Predicate::Among(1, 0).into()),
-            1 | 2 => Predicate::Or(Predicate::random(rng, 3).into(), Predicate::random(rng, 2).into()),
-            depth => (2..depth).fold(Predicate::random(rng, 0), |filter, _| {
-                let inner = Inner::random(rng, 1, filter);
-                Predicate::In(if rng.random() { Inner { output: vec![0], ..inner } } else { inner })
-            }),
-        };
+        let seed = rng.random();
+        let mut filter = filter_of(seed);
+        // A row is often visible if its parent is. Sometimes the subquery differs from that in one respect.
+        if let Some(parent) = parent.checked_sub(1).map(|index| &relations[index]).filter(|_| rng.random()) {
+            let (output, left) = on.iter().copied().unzip();
+            let mut inner =
+                Inner { left, table: parent.table, output, filter: filter_of(parent.seed).into() };
+            match rng.random_range(0..8) {
+                0 => inner.left[0] = rng.random_range(0..4),
+                1 => inner.output[0] = rng.random_range(0..4),
+                2 => inner.table = rng.random_range(0..3),
+                3 => inner.filter = Predicate::And(inner.filter, Predicate::random(rng, 0).into()).into(),
+                _ => {}
+            }
+            filter = Predicate::And(Predicate::In(inner).into(), filter.into());
+        }
         let of_client = rng.random_ratio(1, 4).then(|| Predicate::random(rng, 0));
         let window = rng.random_ratio(1, 2).then(|| Window::first_few(rng, listed));
         relations.push(Relation {
@@ -49,6 +71,7 @@ pub fn random(rng: &mut impl Rng, listed: usize) -> Vec<Relation> {
             table: rng.random_range(0..3),
             on,
             filter,
+            seed,
             of_client,
             window,
             listed,

@@ -192,3 +192,8 @@ async fn a_client_narrows_its_shapes_and_grows_its_windows() -> Result<()> {
 async fn every_aggregate_is_that_of_postgres_to_the_digit() -> Result<()> {
     run("aggregates", None).await
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_client_includes_related_rows() -> Result<()> {
+    run("related", None).await
+}

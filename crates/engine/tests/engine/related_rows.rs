@@ -1,0 +1,119 @@
+//! What related rows cost, in reads and in work, and where they end.
+
+use sv_engine::{Effect, Input, Reason, SubscriptionId};
+use sv_query::{Link, Related, Shape};
+
+use crate::database::{Database, Write, shape};
+use crate::moves::row;
+use crate::node::{LIMITS, Node};
+use crate::stories::{TABLES, VISIBLE};
+
+const PROJECTS: i64 = 5000;
+const COMMENTS: u32 = 3;
+
+/// Users 0 to 199 are in team 0. Each project has one task, and each of the first hundred tasks has a comment.
+fn team() -> Node {
+    let tables = [&TABLES[..], &[("comments", &["id", "task", "likes"])]].concat();
+    let mut node = Node::new(Database::new(&tables), LIMITS);
+    let projects = (0..PROJECTS).flat_map(|id| [row(0, id, [id, id]), row(1, id, [0, id])]);
+    let comments = (0..100).map(|id| row(COMMENTS, id, [id, 0]));
+    commit(&mut node, projects.chain(comments).chain((0..200).map(|user| row(2, user, [0, user]))));
+    node
+}
+
+/// Returns how much work the transaction took.
+fn commit(node: &mut Node, writes: impl IntoIterator<Item = Write>) -> u64 {
+    let before = node.engine.work_done();
+    node.effects.clear();
+    node.log.extend(node.database.commit(writes, usize::MAX));
+    node.follow_all();
+    node.settle();
+    node.engine.work_done() - before
+}
+
+/// The user's first ten tasks, each with its three newest comments. A comment is visible if its task is.
+fn open(node: &mut Node, user: i64) -> SubscriptionId {
+    let visible = VISIBLE.replace('?', &user.to_string());
+    let comments = format!("task IN (SELECT id FROM tasks WHERE {visible}) ORDER BY id DESC LIMIT 3");
+    let on = vec![("id".into(), "task".into())];
+    let link = Link { name: "comments".into(), shape: "comments".into(), parent: 0, on, is_one: false };
+    let relations = vec![Related { link, shape: shape("comments", &comments) }];
+    let tasks = shape("tasks", &format!("{visible} ORDER BY assignee, id LIMIT 10"));
+    let subscription = node.subscribe_to(&Shape { relations, ..tasks });
+    first_sync(node, subscription);
+    subscription
+}
+
+fn first_sync(node: &mut Node, subscription: SubscriptionId) {
+    let (request, at) = (node.new_request(), node.engine.mark().frontier());
+    node.effects.clear();
+    node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+    node.settle();
+}
+
+/// How many groups have been read, and how many rows or events given.
+fn read_and_given(node: &Node) -> (usize, usize) {
+    let counts = node.effects.iter().map(|effect| match effect {
+        Effect::Read { request, .. } => (request.groups.len(), 0),
+        Effect::Deliver { events, .. } => (0, events.len()),
+        Effect::Synced { rows, .. } => (0, rows.len()),
+        _ => (0, 0),
+    });
+    counts.fold((0, 0), |sum, count| (sum.0 + count.0, sum.1 + count.1))
+}
+
+#[test]
+fn a_team_reads_each_related_group_once_and_keeps_none_that_it_has_left() {
+    let node = &mut team();
+    let mut all = vec![open(node, 0)];
+    node.fill_caches();
+    for user in 1..100 {
+        all.push(open(node, user));
+        assert_eq!(read_and_given(node), (1, 20), "it reads only the user's teams");
+    }
+    let views = node.engine.statistics().views;
+    assert!(views < 100 + 25, "the comments' filter has loaded {views} views");
+
+    commit(node, [row(COMMENTS, 3, [3, 1])]);
+    assert_eq!(read_and_given(node), (0, 100));
+    assert_eq!(commit(node, [row(COMMENTS, 50, [50, 1])]), 0, "a comment of another task visits nobody");
+    commit(node, [row(0, 50, [50, -1])]);
+    assert_eq!(read_and_given(node), (1, 400), "only the task's comments are read");
+
+    all.into_iter().for_each(|id| node.step(Input::Unsubscribe(id)));
+    (0..2 * views).for_each(|_| node.step(Input::Tick));
+    assert_eq!(node.engine.statistics().views, 0);
+}
+
+#[test]
+fn a_change_to_a_large_group_costs_no_more_than_to_a_small_one() {
+    let node = &mut team();
+    commit(node, (1000..21_000).map(|id| row(COMMENTS, id, [1, 0])));
+    open(node, 0);
+    let work = commit(node, [row(COMMENTS, 30_000, [1, 0])]);
+    assert!(read_and_given(node) == (0, 2) && work < 200, "it took {work} units of work");
+}
+
+#[test]
+fn a_result_that_outgrows_the_limit_is_refused_until_it_fits_again() {
+    let node = &mut team();
+    let link = Link {
+        name: "all".into(),
+        shape: "all".into(),
+        parent: 0,
+        on: vec![("id".into(), "task".into())],
+        is_one: false,
+    };
+    let relations = vec![Related { link, shape: shape("comments", "likes > 0") }];
+    let subscription = node.subscribe_to(&Shape { relations, ..shape("tasks", "id = 1") });
+    first_sync(node, subscription);
+    commit(node, (1000..101_000).map(|id| row(COMMENTS, id, [1, 1])));
+    assert!(matches!(node.effects[..], [Effect::FellBehind { .. }]));
+    first_sync(node, subscription);
+    let is_refusal = |it: &Effect| matches!(it, Effect::Refused { reason: Reason::TooManyRelatedRows, .. });
+    assert!(node.effects.iter().any(is_refusal));
+    // Rows that the relation's shape hides do not count.
+    commit(node, [row(COMMENTS, 1000, [1, 0])]);
+    first_sync(node, subscription);
+    assert!(read_and_given(node).1 > 0 && !node.effects.iter().any(is_refusal));
+}
