@@ -136,13 +136,23 @@ impl Worker {
 
     /// Asks for a scan's next page of the outer table. Returns false if the scan is finished.
     pub fn read_next(&mut self, shared: &Shared, asker: Asker, scan: &Scan) -> bool {
+        self.read_next_with(shared, asker, scan, None)
+    }
+
+    pub fn read_next_with(
+        &mut self,
+        shared: &Shared,
+        asker: Asker,
+        scan: &Scan,
+        filter: Option<Arc<sv_query::Filter>>,
+    ) -> bool {
         let Asker { task, priority, subscription } = asker;
         let Some((groups, after)) = scan.next_read() else { return false };
         self.requests.push(Request::Watch(groups.clone()));
         let (want, limit_bytes) = (scan.want(), scan.page_bytes(&shared.tuning));
         self.read(
             task,
-            ReadRequest { groups, want, after, limit_bytes, priority, asker: subscription, filter: None },
+            ReadRequest { groups, want, after, limit_bytes, priority, asker: subscription, filter },
         );
         true
     }

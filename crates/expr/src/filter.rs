@@ -3,7 +3,7 @@
 use std::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
-use sv_model::{Key, Row, Slot};
+use sv_model::{Key, KeyForm, Row, Slot};
 
 use crate::{Expr, Function, NoSubqueries, Op, Params, passes};
 
@@ -38,6 +38,17 @@ impl Filter {
         };
         let params = params.only(&Vec::from_iter((0..params.all().len()).filter(is_used)));
         (conjunction != Expr::all([])).then(|| Filter { conjunction, reads: reads.to_vec(), params })
+    }
+
+    /// Some columns, each with the only texts that a row can have there and not be rejected.
+    pub fn lists(&self) -> impl Iterator<Item = (Slot, impl Iterator<Item = &[u8]>)> {
+        let all = &self.conjunction;
+        let conjuncts = if all.op == Op::And { &all.arguments } else { std::slice::from_ref(all) };
+        conjuncts.iter().filter_map(|it| {
+            let Op::Member(_, list) = it.op else { return None };
+            let (slot, KeyForm::Verbatim) = it.arguments[0].key_column()? else { return None };
+            Some((slot, self.params.all()[list].iter().filter_map(|key| key.cells().next()?)))
+        })
     }
 
     /// A row on which the filter raises an error is not rejected, since only the reader knows whether that matters.

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use sv_expr::{Evaluator, Expr, Op};
+use sv_expr::{Evaluator, Expr, Filter, Op};
 use sv_model::{Row, Slot, Table};
 
 use crate::parse::{self, Node};
@@ -21,6 +21,7 @@ const STEPS_PER_ROW: usize = 1 << 20;
 const STEPS_PER_BYTE: usize = 64;
 /// Smaller rows all count as this large, so that they need not be measured.
 const SMALL_ROW_BYTES: usize = 4096;
+const MOST_SIMPLE: usize = 8;
 
 /// What a client has added to a named shape. Its order and limit are the shape's [`Window`](crate::Window).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -65,7 +66,21 @@ pub(crate) fn among(conjuncts: &[Expr]) -> Option<&Expr> {
     conjuncts.iter().rfind(|it| matches!(it.op, Op::Narrowing)).map(|it| &it.arguments[0])
 }
 
+/// Whether it tests one column against constants, which cannot fail and takes a few steps.
+fn is_simple(Expr { op, arguments, .. }: &Expr) -> bool {
+    matches!(op, Op::Compare(..) | Op::Member(..) | Op::IsNull)
+        && arguments.iter().all(|it| matches!(it.op, Op::Column { .. } | Op::Constant(..) | Op::Literal(..)))
+}
+
 impl Select {
+    /// The simplest conditions of the client's filter, for whoever reads the rows to test first. There are none unless
+    /// the shape admits every row that is read, since the time that a read takes would tell about the others.
+    pub fn narrowing_filter(&self, params: &Params) -> Option<Filter> {
+        let filter = among(conjuncts(&self.varying)).filter(|_| !self.reaches_hidden_rows);
+        let simple = filter.into_iter().flat_map(conjuncts).filter(|it| is_simple(it));
+        Filter::of(simple.take(MOST_SIMPLE).cloned(), &self.reads, params)
+    }
+
     /// Whether the client's filter, if there is one, is true of a row that the shape has admitted.
     pub(crate) fn passes_narrowing(
         &self,

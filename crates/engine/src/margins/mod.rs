@@ -1,7 +1,7 @@
 //! All that a node remembers for its windows, within one bound in bytes.
 //!
-//! The members of a team have mostly the same rows in their margins, and are sent mostly the same events. Each row and
-//! each event is therefore kept once for a plan. At the bound every margin is trimmed, so that windows read the store
+//! The members of a team have mostly the same rows in their margins, and are sent mostly the same events. Each row is
+//! therefore kept once for an order, and each event once for a plan. At the bound every margin is trimmed, so that windows read the store
 //! more often, and in the end keep only their fences.
 
 pub mod margin;
@@ -9,8 +9,9 @@ pub mod pages;
 
 use std::sync::{Arc, Weak};
 
-use slotmap::SecondaryMap;
-use sv_model::{ArrangementId, Cursor, Group, Key, Position, Row, Slot, SortKey, Xid};
+use slotmap::{DefaultKey, SecondaryMap, SlotMap};
+use sv_model::{ArrangementId, Cursor, Group, Key, Order, Position, Row, Slot, SortKey, TableId, Xid};
+use sv_query::Plan;
 
 use self::margin::{Crossings, Margin, SortedRow};
 use self::pages::Pages;
@@ -23,7 +24,7 @@ use crate::tuning::Tuning;
 
 /// No margin is deeper than would let this many rows, at 256 bytes each, fit in the bound.
 const BYTES_PER_DEPTH: usize = 16 * 256;
-/// What a cached row takes besides its text and its keys, in its own allocations and in [`PlanCache::rows`].
+/// What a cached row takes besides its text and its keys, in its own allocations and in [`RowCache::rows`].
 const ROW_OVERHEAD: usize = 176;
 
 /// How many rows a window with this limit would like to have beyond its fence.
@@ -36,13 +37,19 @@ pub fn cursor(position: Position, primary_key: Key) -> Cursor {
     Cursor { position, group: Group { arrangement: ArrangementId(0), key: Key::default() }, primary_key }
 }
 
-#[derive(Default)]
-struct PlanCache {
+/// The rows of all the plans that put one table in one order. A named shape has a plan for each form of filter.
+struct RowCache {
+    of: (TableId, Order),
     /// The version of each row that was cached last, by primary key.
     rows: KeyMap<Weak<SortedRow>>,
     /// How many entries `rows` had after its last sweep, and how many have been made since.
     kept: usize,
     added: usize,
+}
+
+#[derive(Default)]
+struct PlanCache {
+    rows: Option<DefaultKey>,
     /// The events of this tick. A candidate is encoded once, however many windows it goes to.
     candidates: Map<(Position, Key, Operation), Arc<Candidate>>,
     /// This tick's too, by the number of their crossings and the [ends](Crossings::ends) of those.
@@ -61,6 +68,7 @@ pub struct Windows {
     /// The margins with which catch-ups have lately ended, by the position at which they did. The newer come first.
     between_pages: [Map<(SubscriptionId, Position), Box<Margin>>; 2],
     plans: Map<PlanId, PlanCache>,
+    rows: SlotMap<DefaultKey, RowCache>,
     pub pages: Pages,
     /// It counts rows and pages.
     pub meter: Meter,
@@ -83,6 +91,7 @@ impl Windows {
             margins,
             between_pages,
             plans,
+            rows: SlotMap::new(),
             pages,
             meter,
             margin_bytes,
@@ -131,9 +140,22 @@ impl Windows {
         margin.trim(self.depth, self.depth_outside(margin.limit()));
     }
 
-    /// Returns the plan's one copy of a row.
-    pub fn share_row(&mut self, plan: PlanId, key: &SortKey, primary_key: &Key, row: &Row) -> Arc<SortedRow> {
-        let cache = self.plans.entry(plan).or_default();
+    /// Returns the one copy of a row.
+    pub fn share_row(
+        &mut self,
+        (id, plan): (PlanId, &Plan),
+        key: &SortKey,
+        primary_key: &Key,
+        row: &Row,
+    ) -> Arc<SortedRow> {
+        let place = *self.plans.entry(id).or_default().rows.get_or_insert_with(|| {
+            let of = (plan.table.id, plan.window.clone().expect("the plan is a window's"));
+            let known = self.rows.iter().find(|(_, it)| it.of == of).map(|(place, _)| place);
+            known.unwrap_or_else(|| {
+                self.rows.insert(RowCache { of, rows: KeyMap::default(), kept: 0, added: 0 })
+            })
+        });
+        let cache = &mut self.rows[place];
         let known = cache.rows.entry(primary_key.clone()).or_insert_with(|| {
             cache.added += 1;
             Weak::new()
@@ -196,7 +218,10 @@ impl Windows {
     }
 
     pub fn close(&mut self, plan: PlanId) {
-        self.plans.remove(&plan);
+        let rows = self.plans.remove(&plan).and_then(|it| it.rows);
+        if let Some(rows) = rows.filter(|_| self.plans.values().all(|other| other.rows != rows)) {
+            self.rows.remove(rows);
+        }
     }
 
     pub fn tick(&mut self, tick: u64) {
@@ -208,6 +233,8 @@ impl Windows {
         }
         for cache in self.plans.values_mut() {
             (cache.candidates, cache.differences) = Default::default();
+        }
+        for cache in self.rows.values_mut() {
             if cache.added > cache.kept {
                 cache.rows.retain(|_, row| row.strong_count() > 0);
                 (cache.kept, cache.added) = (cache.rows.iter().count(), 0);

@@ -129,8 +129,17 @@ impl<'p> Operator<'p> {
         Ok(match self {
             Operator::Rows => Advance::Rows(subscription, Evaluation::new(from, bundles)),
             Operator::Window(_) => {
+                let bundles = Vec::from_iter(bundles);
+                // A window that live delivery has a margin for need not be read to learn that it can be.
+                if bundles.is_empty()
+                    && state.is_none()
+                    && ceiling.is_none()
+                    && worker.windows.margin(subscription).is_some()
+                {
+                    return Ok(Advance::Rows(subscription, Evaluation::new(from, std::iter::empty())));
+                }
                 let start = (Span { after: from.complete(), through }, state.map(|State::Window(it)| it));
-                let bundles = (bundles.collect(), ceiling);
+                let bundles = (bundles, ceiling);
                 Advance::Window(
                     WindowStage::new(shared, worker, (asker, subscription), start, bundles)?.into(),
                 )

@@ -146,7 +146,10 @@ impl RowsOpening {
             Filtered::All if reading.scan.is_finished() => None,
             Filtered::All if is_late && let Some(cursor) = reading.resume_point() => Some(cursor),
             Filtered::All => {
-                worker.read_next(shared, place.asker, &reading.scan);
+                // A subset may have access paths of its own, which reach hidden rows.
+                let filter =
+                    reader.plan.outer().narrowing_filter(reader.params).filter(|_| place.subset.is_none());
+                worker.read_next_with(shared, place.asker, &reading.scan, filter.map(Into::into));
                 return Ok(None);
             }
         };

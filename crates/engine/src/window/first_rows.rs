@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use sv_model::{Edge, Group, OrderedRange, Page, Position, SortKey, Want};
-use sv_query::{EvalError, Keys, Plan};
+use sv_query::{EvalError, Filter, Keys, Plan};
 
 use crate::budget::{Budget, Turn};
 use crate::empty_groups::EmptyGroups;
@@ -57,6 +57,8 @@ pub struct FirstRows {
     streams: Vec<Stream>,
     /// Whether the filter is nothing but the choice of groups, apart from what it is for everybody.
     is_keyed: bool,
+    /// What is tested of the client's filter as the rows are read.
+    narrowing: Option<Arc<Filter>>,
     memo: Memo,
     rows: Vec<Arc<SortedRow>>,
     bytes: usize,
@@ -92,6 +94,7 @@ impl FirstRows {
             others,
             streams,
             is_keyed: reader.plan.plan.selects.iter().all(|select| select.keyed),
+            narrowing: reader.plan.outer().narrowing_filter(reader.params).map(Arc::new),
             memo,
             rows,
             bytes,
@@ -117,7 +120,7 @@ impl FirstRows {
                 groups: groups.clone(),
                 at: self.at,
                 range,
-                filter: None,
+                filter: self.narrowing.clone(),
             };
             let page = self.ask(shared, worker, &request, 0, budget)?;
             let stream = Stream { request, page, taken: 0, pages_read: 0 };
@@ -362,6 +365,7 @@ impl FirstRows {
                 let is_rare = shared.tuning.unfiltered_pages.is_reached_by(*pages_read as usize + 1);
                 let filter =
                     is_rare.then(|| reader.plan.outer().store_filter(reader.params)).flatten().map(Arc::new);
+                let filter = self.narrowing.clone().or(filter);
                 let (request, pages_read) =
                     (PageRequest { range: range.into(), filter, ..request.clone() }, pages_read + 1);
                 let page = self.ask(shared, worker, &request, pages_read, budget)?;
@@ -398,9 +402,9 @@ impl FirstRows {
                 self.ranges[0].order.check(row)?;
                 // A margin compares its keys without a pause.
                 key.prepare();
-                let primary_key = reader.plan.plan.table.primary_key_of(row);
-                for_margins
-                    .get_or_init(|| worker.windows.share_row(self.asker.task.plan, key, &primary_key, row));
+                let (id, plan) = (self.asker.task.plan, &shared.plans.get(self.asker.task.plan).plan);
+                let primary_key = plan.table.primary_key_of(row);
+                for_margins.get_or_init(|| worker.windows.share_row((id, plan), key, &primary_key, row));
             }
             self.rows.extend(for_margins.get().cloned());
             self.bytes += row.encoded().len();

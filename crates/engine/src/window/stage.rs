@@ -255,7 +255,7 @@ impl WindowStage {
         worker: &mut Worker,
         budget: &mut Budget,
     ) -> Result<bool, Reason> {
-        let order = shared.plans.get(self.asker.task.plan).order();
+        let (id, plan) = (self.asker.task.plan, shared.plans.get(self.asker.task.plan));
         let (events, steps) = self.applying.as_mut().expect("a transaction is being applied");
         let (_, crossings) = self.unsettled.as_mut().expect("the fence settles afterwards");
         // All removals come first, since one row may take the key that another has just given up.
@@ -266,9 +266,9 @@ impl WindowStage {
             if *operation == if is_removal { Operation::Insert } else { Operation::Delete } {
                 continue;
             }
-            let (key, row) = side(candidate, order, usize::from(!is_removal))?;
+            let (key, row) = side(candidate, plan.order(), usize::from(!is_removal))?;
             let mut shared_row =
-                || worker.windows.share_row(self.asker.task.plan, &key, &candidate.primary_key, row);
+                || worker.windows.share_row((id, &plan.plan), &key, &candidate.primary_key, row);
             if is_removal {
                 self.margin.remove(&key, shared_row, crossings)?;
             } else if self.margin.watched().contains(&&*key) {
