@@ -21,6 +21,8 @@ pub struct Config {
     pub buffer_bytes: usize,
     /// The rows that windows cache near their fences. With less, they read the store more often.
     pub window_bytes: usize,
+    /// The small groups that are kept for new queries. With less, those read the store more often.
+    pub hot_group_bytes: usize,
     /// The greatest limit that a window may have.
     pub max_window_rows: u32,
     pub max_subscriptions: usize,
@@ -66,6 +68,7 @@ impl Default for Config {
             view_bytes,
             buffer_bytes,
             window_bytes,
+            hot_group_bytes: 1 << 30,
             max_window_rows: 1000,
             max_subscriptions,
             recent_commits: 1 << 20,
