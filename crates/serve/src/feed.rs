@@ -168,7 +168,16 @@ impl Feed {
     }
 
     pub(crate) fn is_open(&self) -> bool {
-        self.client.shared.is_open().is_ok()
+        // An ending counts as a change.
+        self.idle_lane().is_some() || self.client.shared.is_open().is_ok()
+    }
+
+    /// Its lane, if its tail has not changed since [`Feed::take_live`] last found the end of it.
+    pub(crate) fn idle_lane(&self) -> Option<&Lane> {
+        self.drained_at
+            .as_ref()
+            .filter(|(changes, _)| *changes == self.client.shared.changes())
+            .map(|it| &*it.1)
     }
 
     pub(crate) fn listen(&self, wakeup: &Arc<Wakeup>) -> Listener {

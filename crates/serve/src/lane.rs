@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
+use std::task::Waker;
 
+use parking_lot::Mutex;
 use sv_model::Position;
 
 /// A position that one thread publishes. A reader sees all that the thread did beforehand.
 #[derive(Default)]
-pub(crate) struct Frontier(AtomicU64);
+pub(crate) struct Frontier(AtomicU64, Mutex<Vec<Waker>>);
 
 impl Frontier {
     pub fn get(&self) -> Position {
@@ -16,7 +18,16 @@ impl Frontier {
     }
 
     pub fn set(&self, position: Position) {
-        self.0.store(position.0, Release);
+        if self.0.swap(position.0, Release) != position.0 {
+            let waiting = std::mem::take(&mut *self.1.lock());
+            waiting.into_iter().for_each(Waker::wake);
+        }
+    }
+
+    /// Wakes a channel once, when it is no longer at the position.
+    pub fn wake_after(&self, position: Position, channel: Waker) {
+        let mut waiting = self.1.lock();
+        if self.get() == position { waiting.push(channel) } else { channel.wake() }
     }
 }
 
@@ -31,7 +42,7 @@ pub(crate) struct Lane {
 
 impl Lane {
     pub fn new(number: u64, writer: Arc<Frontier>) -> Lane {
-        Lane { number, writer, held_at: Frontier(u64::MAX.into()) }
+        Lane { number, writer, held_at: Frontier(u64::MAX.into(), Mutex::default()) }
     }
 
     /// One that stays at the start of the log until it is held elsewhere, or released.
@@ -44,6 +55,11 @@ impl Lane {
         // The writer holds a lane back before it moves on, so the two are read in the other order.
         let writer = self.writer.get();
         writer.min(self.held_at.get())
+    }
+
+    /// The writer's frontier, if that is at the position and nothing else holds the lane back.
+    pub fn writer_at(&self, position: Position) -> Option<&Arc<Frontier>> {
+        (self.held_at.get().0 == u64::MAX && self.writer.get() == position).then_some(&self.writer)
     }
 
     /// Keeps the lane at a position, or where it is if that is later. Call it before the writer's frontier passes there.

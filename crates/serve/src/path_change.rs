@@ -32,6 +32,10 @@ enum Stage {
 }
 
 impl PathChange {
+    pub(crate) fn is_idle(&self) -> bool {
+        self.0.is_none()
+    }
+
     /// Takes the next step without waiting, and so should be called at every heartbeat. Returns true if it has given
     /// the feed other paths, which it has then written into the handle. That is never the one that the client has
     /// named as `expired`.

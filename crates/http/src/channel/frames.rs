@@ -42,6 +42,9 @@ pub enum ClientFrame {
         /// Whether another `open` follows, with shapes that did not fit in this one.
         #[serde(default)]
         more: bool,
+        /// Whether the client would rather refetch a window than be sent many more changes than it has rows.
+        #[serde(default)]
+        refetch_windows: bool,
     },
     Add(ShapeEntry),
     Remove {

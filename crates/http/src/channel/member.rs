@@ -24,7 +24,8 @@ use crate::transport::problem::Problem;
 
 pub struct Member {
     admission: Arc<Admission>,
-    shape: Shape,
+    /// Its [`Shape`], which takes a quarter of the memory when it is encoded.
+    shape: Box<[u8]>,
     /// It is `None` for a shape that the secret opened.
     grant: Option<Arc<Grant>>,
     holder: Option<Holder>,
@@ -39,6 +40,7 @@ pub struct Member {
     /// It is set while the client waits for its first rows.
     pub first_page: Option<Arc<FirstPage>>,
     pub has_joined: bool,
+    refetches_window: bool,
 }
 
 impl Member {
@@ -73,7 +75,7 @@ impl Member {
         let grant = grant.map(Arc::new);
         Ok(Member {
             admission: admission.clone(),
-            shape,
+            shape: postcard::to_stdvec(&shape).expect("plain data encodes")[..].into(),
             grant,
             holder,
             named_url,
@@ -82,7 +84,12 @@ impl Member {
             framer: None,
             first_page: None,
             has_joined: false,
+            refetches_window: false,
         })
+    }
+
+    pub fn refetching(self, refetches_window: bool) -> Member {
+        Member { refetches_window, ..self }
     }
 
     pub fn expiry(&self) -> Option<Instant> {
@@ -113,10 +120,14 @@ impl ChannelShape for Member {
     type Error = Problem;
 
     fn admit(&self, client: Resumption) -> BoxFuture<'static, Result<Admitted, Problem>> {
-        let (admission, shape, grant) = (self.admission.clone(), self.shape.clone(), self.grant.clone());
+        let (admission, grant) = (self.admission.clone(), self.grant.clone());
+        let shape: Shape = postcard::from_bytes(&self.shape).expect("this node encoded it");
         // It may be admitted again when it has gone further.
         let witness = self.witness.filter(|(position, _)| client.received.position() == Some(*position));
         let holder = self.holder;
+        // Related rows can be any number.
+        let may_refetch = self.refetches_window && !self.has_joined && shape.relations.is_empty();
+        let limit = shape.window.as_ref().filter(|_| may_refetch).map(|window| window.limit.get() as usize);
         let not_before = self.not_before.clone().filter(|_| !self.has_joined);
         let first_page = self.first_page.clone().filter(|_| client.received == Received::Nothing);
         Box::pin(async move {
@@ -140,7 +151,7 @@ impl ChannelShape for Member {
                     &admission,
                     &shape,
                     client,
-                    witness.map(|it| it.1),
+                    (witness.map(|it| it.1), limit),
                     (holder.as_ref(), grant.as_deref()),
                 )
             };
@@ -149,12 +160,12 @@ impl ChannelShape for Member {
     }
 }
 
-/// Admits a shape by the rules of a live request.
+/// Admits a shape by the rules of a live request. With a window's limit, it may be told to refetch because that is cheaper.
 async fn admit_once(
     admission: &Admission,
     shape: &Shape,
     client: Resumption,
-    witness: Option<Witness>,
+    (witness, limit): (Option<Witness>, Option<usize>),
     (holder, grant): (Option<&Holder>, Option<&Grant>),
 ) -> Result<Admitted, Problem> {
     let offset = client.received.position().unwrap_or_default();
@@ -164,7 +175,11 @@ async fn admit_once(
     let respond = |subscription: Subscription, handle| async move {
         let handle = admission.check_offset(&subscription, (handle, offset), None, (holder, grant)).await?;
         subscription.confirm(offset, witness).await?;
-        Ok(Admitted::new(subscription, shape, handle, offset).await?.joining_from(offset))
+        let admitted = Admitted::new(subscription, shape, handle, offset).await?.joining_from(offset);
+        match limit {
+            Some(limit) => Box::pin(admitted.unless_missed(2 * limit)).await,
+            None => Ok(admitted),
+        }
     };
     Ok(admit(&admission.serve, shape, &client, respond).await?)
 }

@@ -55,6 +55,7 @@ pub struct Session {
     channel: Channel<Member>,
     /// Whether the last `open` has come. Nothing is sent before that, since a checkpoint might lack a member.
     is_open: bool,
+    refetches_windows: bool,
     /// The token of the shapes that are added without one.
     token: Option<Box<str>>,
     /// Where the client was on an earlier connection, until this one has had a checkpoint.
@@ -87,6 +88,7 @@ impl Session {
             stranger,
             channel,
             is_open,
+            refetches_windows: false,
             token,
             last_checkpoint,
             forgiven_at: now,
@@ -143,7 +145,19 @@ impl Session {
 
     async fn carry_out(&mut self, frame: ClientFrame) -> Result<(), Close> {
         match (frame, self.is_open) {
-            (ClientFrame::Open { token, cursor, cursor_handle, cursor_check, shapes, more }, false) => {
+            (
+                ClientFrame::Open {
+                    token,
+                    cursor,
+                    cursor_handle,
+                    cursor_check,
+                    shapes,
+                    more,
+                    refetch_windows,
+                },
+                false,
+            ) => {
+                self.refetches_windows = refetch_windows;
                 self.last_checkpoint = LastCheckpoint::parse(cursor.as_deref(), cursor_handle.as_deref());
                 (self.token, self.is_open) = (token.map(Box::from), !more);
                 self.add(shapes, cursor.as_deref(), cursor_check.and_then(Witness::from_number)).await?;
@@ -180,6 +194,7 @@ impl Session {
             let needs_token = url.is_none_or(|url| url.starts_with(NAMED_SHAPES));
             let member = Member::authorize(&self.admission, &self.caller, url, token);
             let member = tokens.unless_refused(token.filter(|_| needs_token), member).await;
+            let member = member.map(|member| member.refetching(self.refetches_windows));
             match member.and_then(|member| Ok((member, entry.resumption(cursor)?))) {
                 Ok((mut member, client)) if entry.offset.is_none() => {
                     member.witness = client.received.position().zip(cursor_witness);

@@ -108,7 +108,10 @@ fn encode(frames: &[NodeFrame], deflates: bool) -> Vec<u8> {
                 return write_frame(&mut out, header, parts);
             }
             let mut deflated = Vec::new();
-            parts.iter().for_each(|part| gzip::write_blocks(&mut deflated, part));
+            // A page has its shape's id and offset, so nobody else is sent the same text.
+            let write =
+                if let NodeFrame::Text(_) = frame { gzip::write_unshared } else { gzip::write_blocks };
+            parts.iter().for_each(|part| write(&mut deflated, part));
             // A message ends with an empty block, of which the receiver supplies all but the first byte.
             deflated.extend(is_final.then_some(0));
             write_frame(&mut out, FrameHeader { rsv1: is_first, ..header }, &[&deflated]);

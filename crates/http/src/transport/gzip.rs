@@ -153,7 +153,8 @@ fn large_transactions(text: &[u8]) -> impl Iterator<Item = std::ops::Range<usize
         .filter(|transaction| transaction.len() >= WORTH_COMPRESSING_BYTES)
 }
 
-fn write_unshared(out: &mut Vec<u8>, text: &[u8]) {
+/// The same for a text that no other client is sent.
+pub fn write_unshared(out: &mut Vec<u8>, text: &[u8]) {
     if text.len() >= WORTH_COMPRESSING_BYTES {
         out.extend_from_slice(&deflate(text, Level::Fast));
     } else if !text.is_empty() {

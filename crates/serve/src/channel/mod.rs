@@ -15,8 +15,8 @@
 mod slot;
 
 use std::future::poll_fn;
-use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, Wake};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, MaybeDone, maybe_done};
@@ -27,6 +27,7 @@ use sv_model::{Position, SourceHistory, Witness, planted};
 pub use self::slot::{Admitted, Changes, ChannelShape, ShapeId};
 use self::slot::{Slot, Standing};
 use crate::admission::{Handle, Received, Resumption};
+use crate::lane::Frontier;
 use crate::refusal::Refusal;
 use crate::serve::Serve;
 use crate::shared::Wakeup;
@@ -66,6 +67,10 @@ pub struct Channel<S: ChannelShape> {
     slots: Vec<Slot<S>>,
     /// It is set whenever a shape may have advanced.
     wakeup: Arc<Wakeup>,
+    /// The writers that will set it when they leave these positions.
+    awaited: Vec<(Weak<Frontier>, Position)>,
+    /// Where the catalog began under which every shape was last found to have the best access paths.
+    paths_checked: Option<Position>,
     /// The client has been sent something at this position, so no checkpoint may be earlier.
     floor: Position,
     /// The client's last checkpoint on an earlier connection. None may be earlier, unless a restore has undone it.
@@ -78,6 +83,12 @@ pub struct Channel<S: ChannelShape> {
     was_behind: bool,
 }
 
+impl Wake for Wakeup {
+    fn wake(self: Arc<Self>) {
+        self.set();
+    }
+}
+
 type WitnessRead = BoxFuture<'static, Result<Option<Witness>, Refusal>>;
 
 impl<S: ChannelShape> Channel<S> {
@@ -88,6 +99,8 @@ impl<S: ChannelShape> Channel<S> {
         let (cursor, reaching_cursor, was_behind) = Default::default();
         Ok(Channel {
             starts: serve.front().witnesses.starts(),
+            awaited: Vec::new(),
+            paths_checked: None,
             old_witness: None,
             last_witness: None,
             serve,
@@ -175,7 +188,11 @@ impl<S: ChannelShape> Channel<S> {
 
     /// Should be called at every heartbeat, to move shapes to better access paths. The client notices only a new handle.
     pub fn advance_path_changes(&mut self) {
-        self.slots.iter_mut().for_each(|slot| slot.advance_path_change(&self.serve, &self.wakeup));
+        let catalog = Some(self.serve.front().registry.read().catalog_since);
+        if self.paths_checked != catalog {
+            self.slots.iter_mut().for_each(|slot| slot.advance_path_change(&self.serve, &self.wakeup));
+            self.paths_checked = catalog.filter(|_| self.slots.iter().all(Slot::has_best_paths));
+        }
     }
 
     /// A pause between the slices of a long update, during which other clients' changes go first.
@@ -196,7 +213,10 @@ impl<S: ChannelShape> Channel<S> {
             for index in 0..self.slots.len() {
                 match self.slots[index].poll(&self.serve, context, &self.wakeup) {
                     Poll::Pending => {}
-                    Poll::Ready(Ok(())) => has_advanced = true,
+                    Poll::Ready(Ok(())) => {
+                        self.paths_checked.take_if(|_| !self.slots[index].has_best_paths());
+                        has_advanced = true;
+                    }
                     Poll::Ready(Err(error)) => return Poll::Ready(self.end(index, error)),
                 }
             }
@@ -359,12 +379,31 @@ impl<S: ChannelShape> Channel<S> {
         self.owes_checkpoint || self.was_behind || self.slots.iter().any(Slot::is_waiting_for_others)
     }
 
-    /// Has the engine report when the shapes that are held up have advanced, even if that brings them no events.
-    fn watch_shapes_short_of(&self, frontier: Position) {
-        let mut held_up = self.slots.iter().filter_map(|slot| slot.live_short_of(frontier)).peekable();
-        if held_up.peek().is_some() {
+    /// Has the channel woken when the shapes that are held up have advanced, even if that brings them no events.
+    ///
+    /// On an edge, one serve node is nearly always a moment behind another. The channel waits for that node once, and
+    /// asks about a shape only if something else holds it back.
+    fn watch_shapes_short_of(&mut self, frontier: Position) {
+        self.awaited.retain(|(writer, position)| writer.upgrade().is_some_and(|it| it.get() == *position));
+        let mut has_asked = false;
+        for feed in self.slots.iter().filter_map(|slot| slot.live_short_of(frontier)) {
+            let position = feed.progress().complete();
+            match feed.idle_lane().and_then(|lane| lane.writer_at(position)) {
+                Some(writer)
+                    if self
+                        .awaited
+                        .iter()
+                        .any(|it| (it.0.as_ptr(), it.1) == (Arc::as_ptr(writer), position)) => {}
+                Some(writer) => {
+                    writer.wake_after(position, self.wakeup.clone().into());
+                    has_asked = true;
+                    self.awaited.push((Arc::downgrade(writer), position));
+                }
+                None => has_asked |= feed.await_frontier(),
+            }
+        }
+        if has_asked {
             metrics::counter!("sharedview_channel_waits_total").increment(1);
-            held_up.for_each(|feed| _ = feed.await_frontier());
         }
     }
 }

@@ -51,6 +51,26 @@ impl Admitted {
         Ok(Admitted { handle, first: feed.next().await?, feed, earliest: offset })
     }
 
+    /// Orders a refetch if the client has been away for [`Config::resume_grace`](crate::config::Config::resume_grace), and has
+    /// missed more changes than this. It reads no further than it must, and a failure leaves the client to resume.
+    pub async fn unless_missed(self, most: usize) -> Result<Admitted, Refusal> {
+        let (mut feed, mut chunk, mut missed) = (self.feed.fork(), self.first.clone(), 0);
+        let is_old = |position| self.feed.client().front.recent.is_old(position);
+        while missed > 0
+            || is_old(chunk.events.first().map_or(feed.progress().complete(), |it| it.candidate.position))
+        {
+            missed += chunk.events.len();
+            if missed > most {
+                return Err(Refusal::Refetch("too_far_behind"));
+            } else if chunk.current {
+                break;
+            }
+            let Ok(next) = feed.next().await else { break };
+            chunk = next;
+        }
+        Ok(self)
+    }
+
     /// Keeps the shape from joining before a position. Its client may have subsets that were read there.
     pub fn joining_from(self, position: Position) -> Admitted {
         Admitted { earliest: self.earliest.max(position), ..self }
@@ -208,6 +228,11 @@ impl<S: ChannelShape> Slot<S> {
             self.note_new_handle();
             wakeup.set();
         }
+    }
+
+    pub fn has_best_paths(&self) -> bool {
+        self.path_change.is_idle()
+            && matches!(&self.source, Source::Feed(feed) if !feed.client().is_outdated())
     }
 
     /// The handle's access paths may have no history from before where the shape is, and the channel can be behind that.

@@ -1,5 +1,6 @@
 mod channels;
 mod edges;
+mod hot_groups;
 mod incarnations;
 mod omissions;
 mod outages;
