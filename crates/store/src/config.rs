@@ -58,7 +58,7 @@ impl Default for Config {
             sorted_key_bytes: 512 << 20,
             cached_row_bytes: 3 << 29,
             cached_group_bytes: 512 << 10,
-            row_writes_per_second: 4000,
+            row_writes_per_second: 2000,
             directory_bytes: 128 << 20,
             chunk_bytes: 1 << 20,
             save_interval: Duration::from_secs(1),

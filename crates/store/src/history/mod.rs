@@ -25,7 +25,7 @@ use files::SegmentFiles;
 use known::RecordFinder;
 pub use merge::{HistoryQuery, MergedChanges};
 use parking_lot::{Mutex, RwLock};
-pub use record::{ChangeRecord, IndexedGroup, IndexedRecord, RecordOrder, each_group};
+pub use record::{ChangeRecord, IndexedGroup, IndexedRecord, RecordOrder, USUAL_GROUPS, each_group};
 use segment::{Block, Extent, Segment};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;

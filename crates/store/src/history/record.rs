@@ -14,6 +14,9 @@ pub struct ChangeRecord {
     pub change: Change,
 }
 
+/// Few changes are in more groups than this.
+pub const USUAL_GROUPS: usize = 12;
+
 /// The order of the records in a segment. Within one group, it is also the order of cursors.
 pub type RecordOrder = (Position, TableId, Key);
 
@@ -21,7 +24,7 @@ pub type RecordOrder = (Position, TableId, Key);
 pub struct IndexedRecord {
     pub record: ChangeRecord,
     pub order: RecordOrder,
-    pub groups: SmallVec<[IndexedGroup; 12]>,
+    pub groups: SmallVec<[IndexedGroup; USUAL_GROUPS]>,
 }
 
 #[derive(Clone, Copy)]
@@ -68,7 +71,11 @@ pub fn each_group(catalog: &Catalog, change: &Change, mut visit: impl FnMut(Grou
     for (id, (arrangement, _)) in catalog.arrangements.iter().filter(|(_, (a, _))| a.table == change.table) {
         let (by, group) = (&arrangement.by, |key: &Key| Group { arrangement: *id, key: key.clone() });
         if let Some((_, row)) = old.zip(new).filter(|(old, new)| by.is_same_in(old, new)) {
-            by.keys(row).iter().for_each(|key| visit(group(key), [old, new]));
+            let mut visit = |key| visit(Group { arrangement: *id, key }, [old, new]);
+            match by.is_multivalued() {
+                true => by.keys(row).into_iter().for_each(visit),
+                false => by.each_key(row, |key| visit(Key::from_encoded(key))),
+            }
             continue;
         }
         let [from, to] = [old, new].map(|row| row.map(|row| by.keys(row)).unwrap_or_default());

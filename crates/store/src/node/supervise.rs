@@ -5,7 +5,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream::{BoxStream, Peekable};
+use futures::stream::{BoxStream, FuturesUnordered, Peekable};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use sv_model::{Checkpoint, Mark};
@@ -176,21 +176,26 @@ impl Supervisor {
         handover::gain(&session).await;
         *self.disk_error.lock() = None;
         self.current.send_replace(Some(session.clone()));
+        // Each batch wakes this task, which then polls only those of the chores that have been woken too.
+        let mut chores = FuturesUnordered::from_iter([
+            handover::run(&session).boxed(),
+            handover::catch_up(&session).boxed(),
+            fill::run(&session).boxed(),
+            directories::run(&session).boxed(),
+            backfill::run(&session).boxed(),
+            mirror::run(&session).boxed(),
+            save(&session).boxed(),
+            sweep(&session).boxed(),
+            repeat_wide_reads(&session).boxed(),
+        ]);
         let ending = tokio::select! {
             biased;
             error = session.failed() => SessionEnd::Failed(error),
             ending = self.stopped() => ending,
             ending = follow(&session, events) => ending,
-            never = handover::run(&session) => match never {},
-            never = handover::catch_up(&session) => match never {},
-            never = fill::run(&session) => match never {},
-            never = directories::run(&session) => match never {},
-            never = backfill::run(&session) => match never {},
-            never = mirror::run(&session) => match never {},
-            never = save(&session) => match never {},
-            never = sweep(&session) => match never {},
-            never = repeat_wide_reads(&session) => match never {},
+            Some(never) = chores.next() => match never {},
         };
+        drop(chores);
         // Unless the cluster has assigned shards, the next session keeps the same ones as this, even in a new epoch.
         let kept = session.status().kept;
         self.context.shards.send_modify(|shards| _ = shards.get_or_insert(kept));

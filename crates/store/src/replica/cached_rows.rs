@@ -23,7 +23,7 @@ const KEPT_FRACTION: usize = 4;
 /// A group may take one part in this many of the cache.
 const GROUP_FRACTION: usize = 16;
 /// The allowance is saved up for this many seconds, so that a burst of writes or fills reaches the disk whole.
-const SAVED_SECONDS: i64 = 60;
+const SAVED_SECONDS: i64 = 120;
 /// A row counts as one more write for each time that it has this size.
 const WRITE_BYTES: usize = 512;
 

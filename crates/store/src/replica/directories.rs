@@ -58,7 +58,15 @@ impl Directories {
     pub(super) fn add(&self, changes: &[Change]) {
         self.0.lock().retain(|_, (arrangement, keys)| match keys {
             Keys::Complete(directory) => {
-                changes.iter().for_each(|change| directory.add(arrangement, change));
+                // A row that keeps its key is in the directory already.
+                let keeps_key = |change: &Change| {
+                    change
+                        .old
+                        .as_ref()
+                        .zip(change.new.as_ref())
+                        .is_some_and(|it| arrangement.by.is_same_in(it.0, it.1))
+                };
+                changes.iter().filter(|it| !keeps_key(it)).for_each(|it| directory.add(arrangement, it));
                 true
             }
             Keys::Collecting { hashes, most } => {

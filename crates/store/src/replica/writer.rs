@@ -17,7 +17,9 @@ use super::saved::RowsMark;
 use super::shared::Placer;
 use super::space::check_length;
 use crate::disk::{DiskError, WriteBatch};
-use crate::history::{ChangeRecord, IndexedGroup, IndexedRecord, RecordOrder, RecordOrigin, each_group};
+use crate::history::{
+    ChangeRecord, IndexedGroup, IndexedRecord, RecordOrder, RecordOrigin, USUAL_GROUPS, each_group,
+};
 
 /// Each sorted run of a transaction becomes a segment of history. To keep those few, the parts of a large
 /// transaction are gathered up to this many chunks before they are applied. Applying them takes about six times
@@ -57,7 +59,7 @@ impl RowsVersion {
 #[derive(Default)]
 struct PendingWrites {
     records: Vec<IndexedRecord>,
-    /// A group that may be resident, the index of a record, and whether its old and new rows are in the group.
+    /// Each group of each record, with the record's index, and whether its old and new rows are in the group.
     placements: Vec<(Group, usize, [bool; 2])>,
     /// The memory of the lists of groups.
     bytes: usize,
@@ -103,6 +105,10 @@ impl<'a> Writer<'a> {
         }
         let (transactions, mark) = self.gather(batch.after(self.received.mark).transactions, batch.to);
         let (mut pending, mut coverage) = (PendingWrites::default(), self.replica.coverage());
+        pending.records.reserve(transactions.len());
+        pending
+            .placements
+            .reserve(transactions.len() * coverage.catalog.arrangements.len().min(USUAL_GROUPS));
         let last = transactions.last().map(Anchor::of).or(coverage.last);
         self.replica.commits.note(transactions.iter().map(CommitTime::of));
         for transaction in transactions {
@@ -204,12 +210,9 @@ impl<'a> Writer<'a> {
         each_group(&coverage.catalog, &record.change, |group, rows| {
             let hash = group_hash(&group);
             if coverage.range(Shard::of_hash(hash)).is_some() {
-                let is_resident = self.replica.resident.may_contain(hash);
-                groups.push(IndexedGroup { hash, is_resident });
-                if is_resident {
-                    pending.bytes += size_of::<Group>() + group.key.encoded().len();
-                    pending.placements.push((group, pending.records.len(), rows.map(|row| row.is_some())));
-                }
+                groups.push(IndexedGroup { hash, is_resident: false });
+                pending.bytes += size_of::<Group>() + group.key.encoded().len();
+                pending.placements.push((group, pending.records.len(), rows.map(|row| row.is_some())));
             }
         });
         if !groups.is_empty() {
@@ -219,9 +222,14 @@ impl<'a> Writer<'a> {
     }
 
     /// Appends the records to the history, and then places their rows in the resident groups.
-    fn write(&mut self, pending: PendingWrites, mark: Mark) -> Result<(), DiskError> {
+    fn write(&mut self, mut pending: PendingWrites, mark: Mark) -> Result<(), DiskError> {
         metrics::counter!("sharedview_store_changes_total").increment(pending.records.len() as u64);
         let (resident, coverage) = (&self.replica.resident, self.replica.coverage());
+        // Nothing in this loop depends on an answer, so the lookups wait for memory together.
+        let groups = pending.records.iter_mut().flat_map(|record| &mut record.groups);
+        groups.for_each(|group| group.is_resident = resident.may_contain(group.hash));
+        let mut groups = pending.records.iter().flat_map(|record| &record.groups);
+        pending.placements.retain(|_| groups.next().is_some_and(|group| group.is_resident));
         self.replica.history.append(RecordOrigin::Log, coverage.kept(), &pending.records)?;
         let (mut writes, mut unstorable) = (RowWrites::default(), BTreeSet::new());
         for placements in pending.placements.chunk_by(|one, next| one.1 == next.1) {

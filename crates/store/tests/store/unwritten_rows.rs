@@ -14,7 +14,7 @@ use crate::sort_memory::by_payload;
 const SECOND: Duration = Duration::from_secs(1);
 
 fn rationed() -> Config {
-    Config { row_writes_per_second: 10, ..Config::default() }
+    Config { row_writes_per_second: 5, ..Config::default() }
 }
 
 /// Leaves group 1 with 20 rows that are on disk, and group 2 with 90 that are not.
@@ -30,7 +30,7 @@ async fn use_up_the_allowance(cluster: &Cluster) {
 
 #[tokio::test(start_paused = true)]
 async fn a_crash_costs_a_fill_of_only_the_groups_that_had_not_been_written() {
-    for (quiet_time, fills) in [(Duration::ZERO, 2), (60 * SECOND, 1)] {
+    for (quiet_time, fills) in [(Duration::ZERO, 2), (120 * SECOND, 1)] {
         let (cluster, disk) = alone(rationed()).await;
         use_up_the_allowance(&cluster).await;
         sleep(quiet_time).await;

@@ -191,7 +191,8 @@ impl<'a> OrderedRead<'a> {
         mut count: usize,
         mut visit: impl FnMut(&SortKey, &Key),
     ) -> Result<usize, Stop> {
-        if location.bytes as usize <= self.replica.config.cached_group_bytes / UNSORTED_FRACTION
+        if (count == 1
+            || location.bytes as usize <= self.replica.config.cached_group_bytes / UNSORTED_FRACTION)
             && let Some(mut found) = self.cached_keys(group, keys)?
         {
             found.sort_unstable();
@@ -237,19 +238,28 @@ impl<'a> OrderedRead<'a> {
         Ok(visited + count)
     }
 
-    /// The group's keys that are in a range, each with its primary key, if memory has its rows at the read's position.
+    /// The group's keys that are in a range, each with its primary key, if its rows are cached.
     fn cached_keys(
         &mut self,
         group: usize,
         keys: &Range<SortKey>,
     ) -> Result<Option<Vec<(SortKey, Key)>>, Stop> {
-        let cached = self.replica.resident.cached(&self.read.groups[group], Versions::clone);
-        let Some(cached) = cached.filter(|cached| cached.reaches(self.at)) else { return Ok(None) };
-        let mut found = Vec::new();
-        for (primary_key, row) in cached.rows_at(self.at) {
+        let group = &self.read.groups[group];
+        let Some(cached) = self.replica.resident.cached(group, Versions::clone) else { return Ok(None) };
+        let (mut found, table) = (Vec::new(), self.table_of(group).clone());
+        let rows = match cached.reaches(self.at) {
+            true => Vec::from_iter(cached.rows_at(self.at).into_iter().map(|(_, row)| row)),
+            false => match PageBuilder::new(self.replica, &self.scan_of(group), self.may_be_slow).run()? {
+                ReadOutcome::Page(Page { items, more: None, .. }) => {
+                    items.into_iter().flat_map(|it| it.new).collect()
+                }
+                _ => return Ok(None),
+            },
+        };
+        for row in rows {
             self.count_scanned(row.encoded().len())?;
             let key = self.range.order.key_or_reserved(&row).map_err(unsortable)?;
-            found.extend(keys.contains(&key).then_some((key, primary_key)));
+            found.extend(keys.contains(&key).then(|| (key, table.primary_key_of(&row))));
         }
         Ok(Some(found))
     }
@@ -354,16 +364,7 @@ impl<'a> OrderedRead<'a> {
     fn sort(&mut self, group: &Group, from: &SortKey, count: usize) -> Result<SortedRun, Stop> {
         let (replica, mut run) = (self.replica, SortedRun::new(self.at));
         let (table, mut sorting) = (self.table_of(group).clone(), replica.sorted_keys.begin_sort());
-        let mut scan = Read {
-            groups: vec![group.clone()],
-            want: Want::Rows { at: self.at },
-            after: None,
-            limit_bytes: replica.config.chunk_bytes,
-            tab: None,
-            filter: None,
-            columns: None,
-            ..*self.read
-        };
+        let mut scan = self.scan_of(group);
         metrics::counter!("sharedview_store_sorts_total").increment(1);
         loop {
             let page = match PageBuilder::new(replica, &scan, self.may_be_slow).run()? {
@@ -382,6 +383,19 @@ impl<'a> OrderedRead<'a> {
             if scan.after.is_none() {
                 return Ok(run);
             }
+        }
+    }
+
+    fn scan_of(&self, group: &Group) -> Read {
+        Read {
+            groups: vec![group.clone()],
+            want: Want::Rows { at: self.at },
+            after: None,
+            limit_bytes: self.replica.config.chunk_bytes,
+            tab: None,
+            filter: None,
+            columns: None,
+            ..*self.read
         }
     }
 
