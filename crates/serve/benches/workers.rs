@@ -1,7 +1,8 @@
 //! How many pairs of a row and a subscription one process delivers in a second, by the number of its workers.
 //!
 //! Each commit reaches 16,000 users through two subqueries, and the next is made once all their tails have it. One
-//! client in a hundred checks its events. There are no sockets.
+//! client in a hundred checks its events. There are no sockets. A row is decided once for all, unless the filter also has
+//! a condition of each user's own.
 
 #[path = "../tests/serve/world.rs"]
 #[expect(dead_code, unused_imports, reason = "the tests use the rest")]
@@ -23,7 +24,7 @@ fn cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap()
 }
 
-async fn measure_with(config: Config) {
+async fn measure_with(config: Config, has_own_condition: bool) {
     let world = World::new(&[
         ("tasks", &["id", "project", "version"]),
         ("team_projects", &["id", "team", "project"]),
@@ -35,7 +36,8 @@ async fn measure_with(config: Config) {
     let (mut feeds, mut version) = (Vec::new(), 0);
     for user in 0..USERS {
         let teams = format!("SELECT team FROM members WHERE person = {user}");
-        let filter = format!("project IN (SELECT project FROM team_projects WHERE team IN ({teams}))");
+        let own = if has_own_condition { format!(" AND version <> {}", -1 - user) } else { String::new() };
+        let filter = format!("project IN (SELECT project FROM team_projects WHERE team IN ({teams})){own}");
         let subscription = serve.subscribe(&shape("tasks", &filter)).await.unwrap();
         let feed: &mut Feed = feeds.push_mut(subscription.follow(subscription.head()));
         while !feed.next().await.unwrap().current {}
@@ -62,11 +64,15 @@ async fn measure_with(config: Config) {
 /// Any numbers among the arguments are the counts of workers.
 fn main() {
     let counts = Vec::from_iter(std::env::args().filter_map(|argument| argument.parse().ok()));
-    for workers in if counts.is_empty() { vec![1, 2, 4, 8] } else { counts } {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
-        runtime.block_on(measure_with(Config {
-            silence: Duration::MAX,
-            ..Config::default().with_workers(workers)
-        }));
+    let counts = if counts.is_empty() { vec![1, 2, 4, 8] } else { counts };
+    for (has_own_condition, title) in [(false, "decided once"), (true, "decided for each")] {
+        println!("{title}");
+        for &workers in &counts {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+            runtime.block_on(measure_with(
+                Config { silence: Duration::MAX, ..Config::default().with_workers(workers) },
+                has_own_condition,
+            ));
+        }
     }
 }
