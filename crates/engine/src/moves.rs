@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use sv_model::{Group, Key, Position, SortKey, Xid};
+use sv_model::{Group, Key, Position, SortKey, Xid, planted};
 use sv_query::{EvalError, Params, Plan, SelectId};
 
 use crate::budget::{Budget, cheaper_of};
@@ -108,6 +108,25 @@ impl Unlisted {
         };
         self.0.into_iter().map(cuts).collect()
     }
+}
+
+/// Whether all the values that a view has gained or lost in a span name empty groups of the outer table, and can affect no
+/// other row. Most changes to a large view do, and its readers then need not even be looked for.
+pub fn names_only_empty_groups(
+    router: Router<'_>,
+    empty: &EmptyGroups,
+    (path, key): &ViewKey,
+    span: Span,
+) -> bool {
+    let (Router { views, plan, .. }, select) = (router, router.plan.select_of(*path));
+    let names_groups = |(term, _): &(SelectId, _)| {
+        *term == select && (plan.term(select).ignores_nulls() || planted!("negated-flip-taken-as-empty"))
+    };
+    let Some((_, index)) = plan.outer_term(select).filter(names_groups) else { return false };
+    let is_empty = |Delta { position, value, .. }: &Delta| {
+        empty.is_empty_from(&Group { arrangement: index.arrangement, key: value.clone() }, *position)
+    };
+    views.find(plan.family(*path), key).is_some_and(|view| view.deltas_in(span).all(is_empty))
 }
 
 /// A changed view, and those of its deltas that name no rows by themselves.

@@ -38,7 +38,7 @@ use crate::loads::Asker;
 use crate::local_moves;
 use crate::meter::{HeldRows, Meter};
 use crate::moved_rows::{MovedRows, Writes};
-use crate::moves::{Failures, Locator};
+use crate::moves::{Failures, Locator, names_only_empty_groups};
 use crate::operator::Operator;
 use crate::progress::{Progress, Span};
 use crate::reach::{Reach, ViewKey};
@@ -166,8 +166,14 @@ impl Pipeline {
         views: Vec<ViewKey>,
     ) {
         let span = Span { after: batch.from.frontier(), through: batch.to.frontier() };
-        let (changes, views) = self.commit(shared, workers, span, changes, views);
+        let (changes, mut views) = self.commit(shared, span, changes, views);
         workers.follow_views(shared, (self.plan, span), &views);
+        let (router, is_awaiting) =
+            (shared.router(self.plan), |id| workers.awaiting(id, span.through).is_some());
+        views.retain(|view @ (path, key)| {
+            !names_only_empty_groups(router, &shared.empty, view, span)
+                && router.any_reader((*path, key), is_awaiting)
+        });
         if self.unlocated.is_empty() && views.is_empty() {
             return self.route_changed(shared, workers, span, &changes);
         }
@@ -189,11 +195,10 @@ impl Pipeline {
     }
 
     /// Keeps the rows of a transaction whose last part is still to come. Returns the rows of those that are whole,
-    /// and the changed views that somebody is reading.
+    /// and the views that they changed.
     fn commit(
         &mut self,
         shared: &Shared,
-        workers: &Workers,
         span: Span,
         mut changes: Vec<Arc<Candidate>>,
         views: Vec<ViewKey>,
@@ -214,10 +219,7 @@ impl Pipeline {
         }
         whole.extend(changes);
         changed_views.extend(views.into_iter().filter(|_| span.after < span.through));
-        let (router, is_awaiting) =
-            (shared.router(self.plan), |id| workers.awaiting(id, span.through).is_some());
-        let is_read = |(path, key): &ViewKey| router.any_reader((*path, key), is_awaiting);
-        (whole, changed_views.into_iter().filter(is_read).collect())
+        (whole, changed_views.into_iter().collect())
     }
 
     fn route_changed(
