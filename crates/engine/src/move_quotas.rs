@@ -5,11 +5,14 @@
 //! reaches its readers as a [`Cut`](crate::bundle::Cut) at the last key that was read. To nearly all of them that is
 //! beyond the fence, or so near the front that the rows before it fill the window.
 //!
+//! One project among 50,000 seldom has a row that any window shows. If the team has a [summary](crate::summaries), a live
+//! move therefore reads one row first, and is cut there if that is beyond the summary's end.
+//!
 //! A page of catch-up can span hundreds of transactions, and their quotas together would cover every moved row. So it
 //! first *skims*: each move gets the quota of only a few transactions. Where it stops is a ceiling for its readers, as the
 //! end of a summary is. A window that reaches that tries the page again, with the whole quotas.
 
-use sv_model::{Edge, Order, OrderedRange};
+use sv_model::{Edge, Order, OrderedRange, SortKey};
 
 use crate::margins::rows_outside;
 use crate::plan::SharedPlan;
@@ -17,6 +20,8 @@ use crate::plan::SharedPlan;
 pub struct MoveQuotas {
     /// The rows that are still wanted for each of the moves that share a read.
     rows: Vec<usize>,
+    /// For each of them, a key from which no window is likely to want a row.
+    ends: Vec<Option<SortKey>>,
     are_skimming: bool,
 }
 
@@ -28,6 +33,7 @@ impl MoveQuotas {
             |count: &usize| if may_skim { plan.tuning.skimmed_transactions.cap(*count) } else { *count };
         MoveQuotas {
             rows: transactions.iter().map(|count| skimmed(count).saturating_mul(rows)).collect(),
+            ends: vec![None; transactions.len()],
             are_skimming: transactions.iter().any(|count| skimmed(count) < *count),
         }
     }
@@ -38,12 +44,31 @@ impl MoveQuotas {
 
     /// The range of the first read.
     pub fn range(&self, order: &Order) -> OrderedRange {
-        OrderedRange::new(order.clone(), Edge::outermost(), self.rows.iter().sum())
+        OrderedRange::new(order.clone(), Edge::outermost(), self.next_rows())
+    }
+
+    /// How many rows the next page should have.
+    pub fn next_rows(&self) -> usize {
+        self.rows.iter().zip(&self.ends).map(|(rows, end)| if end.is_some() { 1 } else { *rows }).sum()
+    }
+
+    /// Notes that a move is of one part in `parts` of a view, whose summary ends at the key.
+    pub fn expect_none_before(&mut self, cause: usize, parts: usize, end: &SortKey) {
+        self.ends[cause] = (self.rows[cause] <= parts).then(|| end.clone());
+    }
+
+    /// Notes that a page has had all the rows before a key.
+    pub fn reach(&mut self, key: &SortKey) {
+        for (rows, end) in self.rows.iter_mut().zip(&mut self.ends) {
+            if end.take().is_some_and(|end| end <= *key) {
+                *rows = 0;
+            }
+        }
     }
 
     /// Keeps the first moves, and returns the quotas of the others.
     pub fn split_off(&mut self, first_other: usize) -> MoveQuotas {
-        MoveQuotas { rows: self.rows.split_off(first_other), ..*self }
+        MoveQuotas { rows: self.rows.split_off(first_other), ends: self.ends.split_off(first_other), ..*self }
     }
 
     pub fn count_row(&mut self, cause: usize) {

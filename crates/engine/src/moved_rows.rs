@@ -15,7 +15,7 @@ use sv_model::{Cursor, Group, Key, Page, Position, Row, SortKey, Xid, planted};
 use crate::budget::Budget;
 use crate::bundle::{Bundle, Cut};
 use crate::event::Candidate;
-use crate::ids::Map;
+use crate::ids::{Map, PlanId};
 use crate::meter::Meter;
 use crate::move_quotas::MoveQuotas;
 use crate::moves::{Located, Need};
@@ -24,6 +24,7 @@ use crate::progress::{Progress, Span};
 use crate::reach::ViewKey;
 use crate::routing::{Posts, Router};
 use crate::scan::Scan;
+use crate::shared::Shared;
 use crate::trail::Trail;
 
 /// When each row was written during the span, by primary key. It need only know of the changes that were routed,
@@ -127,6 +128,23 @@ impl MovedRows {
         }
         moved.drop_groups_past_end(router);
         moved
+    }
+
+    /// Has the first read be [short](crate::move_quotas) for the moves that are a small part of a summarised view.
+    pub fn probe_first(&mut self, shared: &Shared, plan: PlanId) {
+        let (Some(quotas), router) = (&mut self.quotas, shared.router(plan)) else { return };
+        let mut groups = vec![0; self.readers.len()];
+        self.needs.iter().for_each(|(_, cause)| groups[*cause] += 1);
+        for (cause, lists) in self.readers.iter().enumerate() {
+            let (path, key) = &self.views[lists.start][0];
+            if let Some(id) = shared.views.id_of(router.plan.family(*path), key)
+                && let Some(summary) = shared.summaries.get(router, (plan, id), shared.frontier())
+                && let Some(view) = shared.views.get(id).filter(|_| !summary.has_all_rows())
+            {
+                quotas.expect_none_before(cause, view.values.len() / groups[cause].max(1), summary.end());
+            }
+        }
+        self.scan.change_rows(|_| quotas.next_rows());
     }
 
     /// Gives half of the moves that share the read a read of their own, unless there is only one. No read may be under way.
@@ -254,6 +272,8 @@ impl MovedRows {
         // If the row has no key, the windows are cut before every row, and their own reads report the error.
         let last = rows.last().and_then(|(_, row)| order.key(row).ok());
         let key = last.map_or(SortKey::all().start, SortKey::just_after);
+        quotas.reach(&key);
+        self.scan.change_rows(|rows| rows.max(quotas.next_rows()));
         let span = Span { after: self.start.complete(), through: self.end.begun() };
         let mut met = Vec::from_iter(self.needs.extract_if(.., |(_, cause)| quotas.is_met(*cause)));
         met.sort_by_key(|(_, cause)| *cause);

@@ -54,6 +54,13 @@ impl Scan {
         Scan { later, ..self }
     }
 
+    /// Changes the number of rows in an ordered scan's next page.
+    pub fn change_rows(&mut self, change: impl FnOnce(usize) -> usize) {
+        if let Some(range) = &mut self.range {
+            Arc::make_mut(range).rows = change(range.rows);
+        }
+    }
+
     pub fn is_finished(&self) -> bool {
         self.groups.is_empty()
     }

@@ -383,13 +383,14 @@ impl Pipeline {
         while !located.is_empty() {
             let own = located.split_off(located.len().saturating_sub(share));
             let ends = (Progress::Through(span.after), Progress::Through(span.through));
-            let rows = MovedRows::new(
+            let mut rows = MovedRows::new(
                 router,
                 ends,
                 own,
                 (changes, writes.clone()),
                 (shared.tuning.limits.buffer_bytes, false),
             );
+            rows.probe_first(shared, self.plan);
             rows.views().iter().for_each(|view| workers.raise(self.plan, view, span.after));
             started.push(self.moves.insert((span, rows)));
         }

@@ -36,6 +36,8 @@ pub struct Summary {
     /// The groups that have entered the view, and may have rows that the log has not shown.
     unread: BTreeSet<Key>,
     listing: Option<Box<Listing>>,
+    /// The place at which a read was last cut short. The list ends there or earlier, so no later read need go further.
+    last_read: Option<Edge>,
     /// The read that is under way, with its position and groups.
     pub(super) fetch: Option<(FetchId, Position, Arc<[Group]>)>,
 }
@@ -78,7 +80,16 @@ impl Summary {
         let mut listing = Box::new(Listing::new(since));
         listing.add_view(views, view, plan.outer().paths[0].index.arrangement, Plan::OUTER);
         let (loaded, unread, fetch) = Default::default();
-        Summary { since, list: List::new(), depth, loaded, unread, listing: Some(listing), fetch }
+        Summary {
+            since,
+            list: List::new(),
+            depth,
+            loaded,
+            unread,
+            listing: Some(listing),
+            last_read: None,
+            fetch,
+        }
     }
 
     pub(super) fn is_loaded(&self) -> bool {
@@ -156,7 +167,9 @@ impl Summary {
             return None;
         }
         self.fetch = Some((id, at, groups.clone()));
-        let range = OrderedRange::new(plan.order().clone(), Edge::outermost(), self.depth.max(1)).into();
+        let [first, last] = Edge::outermost();
+        let edges = [first, self.last_read.clone().unwrap_or(last)];
+        let range = OrderedRange::new(plan.order().clone(), edges, self.depth.max(1)).into();
         let (want, limit_bytes) = (Want::Ordered { at, range }, plan.tuning.fetch_bytes.get());
         Some(ReadRequest {
             groups,
@@ -185,6 +198,9 @@ impl Summary {
         }
         if page.more.is_some() {
             self.list.end_at(last);
+            let (columns, slots) = (plan.order().columns.len(), plan.order().slots());
+            self.last_read =
+                page.last_row().map(|row| Edge { row: row.keep(&slots), columns, is_after: true });
         }
         // The first read has only groups that were there from the start.
         groups.iter().take_while(|_| self.loaded.is_some()).for_each(|it| _ = self.unread.remove(&it.key));

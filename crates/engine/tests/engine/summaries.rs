@@ -84,6 +84,25 @@ fn joining_the_team_reads_none_of_its_groups() {
 }
 
 #[test]
+fn a_project_whose_rows_are_all_far_down_is_read_only_as_far_as_its_first() {
+    let node = &mut warm_team();
+    let member = follow(node, &window(1));
+    commit(node, (0..100).flat_map(|id| [row(0, 7000 + id, [7000, 4000]), row(0, 8000 + id, [8000, -1])]));
+    commit(node, [row(1, 7000, [0, 7000])]);
+    node.work_until_idle();
+    assert!(matches!(&node.reads[0].1.want, sv_model::Want::Ordered { range, .. } if range.rows == 1));
+    node.answer(0);
+    assert_eq!(with_no_read(node, member, 0..10), Vec::from_iter(0..10));
+
+    commit(node, [row(1, 8000, [0, 8000])]);
+    for _ in 0..2 {
+        node.work_until_idle();
+        node.answer(0);
+    }
+    assert_eq!(with_no_read(node, member, 0..10), Vec::from_iter(8000..8010));
+}
+
+#[test]
 fn a_failover_reads_only_the_users_memberships() {
     let node = &mut warm_team();
     let from = Progress::Through(node.engine.mark().frontier());
