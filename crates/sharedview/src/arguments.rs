@@ -305,6 +305,9 @@ pub struct LimitArguments {
     /// The most rows of one key, or of one scan. A query that needs more is refused.
     #[arg(long, env = "SHAREDVIEW_GROUP_BYTES", value_name = "SIZE", default_value = "2GiB", value_parser = size)]
     pub group_bytes: usize,
+    /// Memory in which a store node keeps rows, compressed, so that neither reading nor changing them takes the disk.
+    #[arg(long, env = "SHAREDVIEW_ROW_CACHE_BYTES", value_name = "SIZE", default_value = "1536MiB", value_parser = size)]
+    pub row_cache_bytes: usize,
     /// Memory in which a store node keeps rows' sort keys, so that the first rows in an order take no scan.
     #[arg(long, env = "SHAREDVIEW_SORT_BYTES", value_name = "SIZE", default_value = "512MiB", value_parser = size)]
     pub sort_bytes: usize,

@@ -98,6 +98,7 @@ pub async fn start_store(
         max_resident_bytes: limits.resident_bytes as u64,
         max_group_bytes: limits.group_bytes as u64,
         sorted_key_bytes: limits.sort_bytes,
+        cached_row_bytes: limits.row_cache_bytes,
         ..sv_store::Config::default()
     };
     let disk = Arc::new(

@@ -331,6 +331,7 @@ impl Replica {
             leaving.iter().flatten().try_for_each(|group| self.writer().write_back(group, true))?;
             self.write_back(shard, || cache.has_writes_to_spare())?;
         }
+        metrics::gauge!("sharedview_store_cached_row_bytes").set(cache.bytes() as f64);
         Ok(())
     }
 
