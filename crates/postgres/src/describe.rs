@@ -47,25 +47,36 @@ impl Describer {
         Ok(Describer(connection))
     }
 
+    /// A session that only reads, from one snapshot, and cannot describe. Names mean what they do in a filter.
+    pub async fn read_only(config: &Config) -> Result<Describer, IngestError> {
+        let mut connection = config.validate()?.connect().await?;
+        let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT set_config('search_path', concat_ws(', ', 'pg_catalog',
+            'public', (SELECT string_agg(DISTINCT extnamespace::regnamespace::text, ', ') FROM pg_extension)), true)";
+        connection.script(begin).await?;
+        Ok(Describer(connection))
+    }
+
     pub async fn table(&mut self, name: &TableName) -> Result<Table, IngestError> {
         table(&mut self.0, "pg_temp", name).await?.map_err(IngestError::Invalid)
     }
 
     /// Runs a statement whose one value is JSON. If Postgres refuses it, the session can still be used.
     pub async fn json<T: DeserializeOwned>(&mut self, sql: &str, values: &[&str]) -> Result<T, IngestError> {
-        self.json_after("", sql, values).await
+        self.json_after(&[], sql, values).await
     }
 
-    /// The same after some commands, whose settings last only for this statement.
+    /// The same after some commands, which are then undone. Postgres refuses one that is several statements.
     pub async fn json_after<T: DeserializeOwned>(
         &mut self,
-        commands: &str,
+        commands: &[String],
         sql: &str,
         values: &[&str],
     ) -> Result<T, IngestError> {
         self.0.script("SAVEPOINT asking").await?;
         let answer = async {
-            self.0.script(commands).await?;
+            for command in commands {
+                self.0.execute(command, &[]).await?;
+            }
             self.0.json(sql, values).await
         };
         let answer = answer.await;

@@ -44,6 +44,8 @@ pub struct Shape {
     pub narrowing: Option<Box<Narrowing>>,
     /// The columns by which a client's values may look rows up, even other users'. They affect only cost.
     pub lookup_columns: Option<Box<str>>,
+    /// The named shape that it was made from. Its streams end if that changes. It is no part of [`Query::hash`].
+    pub name: Option<Arc<sv_model::ShapeName>>,
     /// The related rows that it includes.
     pub relations: Vec<Related>,
 }

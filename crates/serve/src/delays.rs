@@ -43,12 +43,17 @@ impl Delays {
     pub fn handed_over(&mut self, position: Position) {
         self.hand_overs += 1;
         self.uncounted += 1;
-        if self.hand_overs.is_multiple_of(self.stride + 1) {
-            let place = self.commits.partition_point(|(commit, _)| *commit <= position).saturating_sub(1);
-            if let Some((_, committed_at)) = self.commits.get(place) {
-                metrics::histogram!("sharedview_delivery_seconds").record(seconds_since(*committed_at));
-            }
+        if self.hand_overs.is_multiple_of(self.stride + 1)
+            && let Some(seconds) = self.age_of(position)
+        {
+            metrics::histogram!("sharedview_delivery_seconds").record(seconds);
         }
+    }
+
+    /// How many seconds ago the transaction at this position was committed.
+    pub fn age_of(&self, position: Position) -> Option<f64> {
+        let place = self.commits.partition_point(|(commit, _)| *commit <= position).saturating_sub(1);
+        self.commits.get(place).map(|(_, committed_at)| seconds_since(*committed_at))
     }
 
     pub fn report(&mut self, now: Instant) {

@@ -20,6 +20,7 @@ use crate::hearing::Hearing;
 use crate::held_pages::HeldPages;
 use crate::kept_shape::Dictionaries;
 use crate::lane::{Frontier, Lane};
+use crate::named_shapes::NamedShapes;
 use crate::outbox::{Outbox, Outboxes};
 use crate::recent::RecentFrontiers;
 use crate::refusal::Refusal;
@@ -65,6 +66,7 @@ pub(crate) struct Front {
     /// The turns of clients that stay connected, and are being moved to better access paths.
     pub path_changes: Semaphore,
     pub dictionaries: Dictionaries,
+    pub named_shapes: NamedShapes,
     encoders: Arc<Semaphore>,
     lanes: AtomicU64,
 }
@@ -93,6 +95,7 @@ impl Front {
             frontier: Frontier::default(),
             at_ticks: Default::default(),
             dictionaries: Dictionaries::default(),
+            named_shapes: NamedShapes::default(),
             path_changes: Semaphore::new(CONCURRENT_PATH_CHANGES),
             encoders: Arc::new(Semaphore::new(CONCURRENT_ENCODERS)),
             lanes: AtomicU64::new(0),

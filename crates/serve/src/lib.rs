@@ -37,6 +37,7 @@ mod intake;
 mod kept_shape;
 mod lag;
 mod lane;
+mod named_shapes;
 mod node;
 mod outbox;
 mod path_change;

@@ -244,6 +244,7 @@ impl Serve {
         if let Paths::Best = paths {
             self.health()?;
         }
+        self.front.refuse_withdrawn(shape)?;
         let known = match &self.source {
             Source::Engine(..) => self.front.registry.read().find_on(name_of(shape), &paths),
             Source::Edge(edge) => edge.known(name_of(shape), &paths),
@@ -252,6 +253,7 @@ impl Serve {
             None => Box::pin(self.front.hearing.unless_let_go(self.make(shape, paths))).await?,
             known => known,
         };
+        shared.iter().try_for_each(|shared| self.front.note_name(shared, shape))?;
         Ok(shared.map(|shared| Subscription::new(Client::new(self.front.clone(), shared))))
     }
 

@@ -8,12 +8,13 @@ use std::task::Context;
 
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
-use sv_engine::{Ending, Identity, SubscriptionId};
+use sv_engine::{Identity, SubscriptionId};
 use sv_model::{Arrangement, Catalog, Lineage, Position};
 use sv_query::Plan;
 use tokio::sync::Notify;
 
 use crate::kept_shape::KeptShape;
+use crate::named_shapes::Named;
 use crate::outbox::{Key, Outbox};
 use crate::refusal::Refusal;
 use crate::requests::{Inbox, Request};
@@ -64,6 +65,8 @@ pub(crate) struct Shared {
     pub rows_weight: Mutex<RowsWeight>,
     /// It is set once a client has stayed connected.
     pub shape: OnceLock<KeptShape>,
+    /// It is set by the first client of a named shape.
+    pub named: OnceLock<Arc<Named>>,
     /// It is boxed, since few subscriptions have one.
     pub changes_weight: Mutex<Option<Box<ChangesWeight>>>,
 }
@@ -127,14 +130,15 @@ impl Shared {
             source_bytes,
             rows_weight,
             shape: OnceLock::new(),
+            named: OnceLock::new(),
             changes_weight: Mutex::default(),
         }
     }
 
     /// Sends the clients away for a new handle, and returns what they will find when they come back. The engine's
     /// subscription goes on, and so does the tail, which then has all that they have missed.
-    pub fn hand_over(&self, lineage: Arc<Lineage>) -> Arc<Shared> {
-        self.ended.get_or_init(|| Box::new(Ending::NewIncarnation.into()));
+    pub fn hand_over(&self, lineage: Arc<Lineage>, reason: Refusal) -> Arc<Shared> {
+        self.ended.get_or_init(|| Box::new(reason));
         let place = (self.id, self.requests.clone());
         let mut next = Shared::new(place, self.identity, lineage, self.plan.clone(), self.paths);
         *next.tail.get_mut() = self.change_tail(std::mem::take);

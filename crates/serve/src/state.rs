@@ -27,6 +27,7 @@ use crate::delays::Delays;
 use crate::front::Front;
 use crate::intake::Backlog;
 use crate::lag;
+use crate::named_shapes::PlanTimes;
 use crate::reads::Order;
 use crate::refusal::Refusal;
 use crate::requests::SyncPage;
@@ -62,6 +63,7 @@ pub(crate) struct State {
     tabs: BTreeMap<(SubscriptionId, RequestId), Tab>,
     pub delays: Delays,
     pub scans: ScanCosts,
+    pub plan_times: PlanTimes,
     scan_limits: ScanLimits,
     /// Reads that the driver has yet to start or cancel.
     pub orders: Vec<Order>,
@@ -100,6 +102,7 @@ impl State {
             tabs: BTreeMap::new(),
             delays,
             scans: ScanCosts::default(),
+            plan_times: PlanTimes::default(),
             scan_limits: ScanLimits::default(),
             orders,
             to_renew,
@@ -283,7 +286,11 @@ impl State {
         if let Some(first) = events.first() {
             self.events_delivered += events.len() as u64;
             self.delays.handed_over(first.candidate.position);
-            self.woken += self.tails[id].clients.load(Relaxed) * (WRITE_COST + events.len());
+            let shared = &self.tails[id];
+            self.woken += shared.clients.load(Relaxed) * (WRITE_COST + events.len());
+            if let Some(named) = shared.named.get() {
+                named.count_delivery(events.len(), || self.delays.age_of(first.candidate.position));
+            }
         }
         self.tails.deliver(id, through, events, now);
     }

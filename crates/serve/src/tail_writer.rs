@@ -9,13 +9,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use slotmap::SecondaryMap;
-use sv_engine::{Event, Progress, SubscriptionId};
+use sv_engine::{Ending, Event, Progress, SubscriptionId};
 use sv_model::{Catalog, Epoch, Position};
 use sv_query::Digest;
 use tokio::time::Instant;
 
 use crate::front::Front;
 use crate::lane::Lane;
+use crate::named_shapes::WITHDRAWN;
 use crate::refusal::Refusal;
 use crate::registry::Registry;
 use crate::requests::CaughtUp;
@@ -149,9 +150,17 @@ impl TailWriter {
     ) {
         let front = self.front.clone();
         let registry = &mut *front.registry.write();
-        if epoch == registry.epoch && catalog.lineage.current() != registry.catalog.lineage.current() {
+        let is_new_incarnation = catalog.lineage.current() != registry.catalog.lineage.current();
+        if epoch == registry.epoch
+            && (is_new_incarnation || catalog.named_shapes != registry.catalog.named_shapes)
+        {
             for Entry { name, shared, .. } in self.subscriptions.values_mut() {
-                let former = std::mem::replace(shared, shared.hand_over(catalog.lineage.clone()));
+                let reason = match shared.named.get() {
+                    Some(named) if catalog.has_withdrawn(&named.name) => WITHDRAWN,
+                    _ if is_new_incarnation => Ending::NewIncarnation.into(),
+                    _ => continue,
+                };
+                let former = std::mem::replace(shared, shared.hand_over(catalog.lineage.clone(), reason));
                 registry.add(*name, shared.clone());
                 registry.remove(*name, &former);
                 self.to_wake.push(former);

@@ -54,6 +54,7 @@ impl Upkeep {
         node.tick(lag.overload().is_none());
         state.delays.report(now);
         state.scans.report();
+        state.plan_times.report(&node.named_shapes, now);
         self.report(state, &statistics);
     }
 

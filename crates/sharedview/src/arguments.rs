@@ -13,7 +13,7 @@ use sv_query::{Query, Shape};
 use sv_serve::{ScanPolicy, TextOrderPolicy};
 
 use crate::cluster::{ClusterArguments, NatsArguments};
-use crate::shapes::arguments::{ExplainArguments, ShapesCommand};
+use crate::shapes::arguments::{ExplainArguments, ShapesCommand, WhyArguments};
 use crate::status::StatusArguments;
 
 /// Keeps live, filtered subsets of Postgres rows flowing to Electric clients.
@@ -36,6 +36,8 @@ pub enum Command {
     Doctor(DoctorArguments),
     /// Show how a query is routed, which views it shares, and which indexes the source lacks for it.
     Explain(ExplainArguments),
+    /// Say why a user does or does not get a row.
+    Why(WhyArguments),
     /// Work on a file of named shapes.
     #[command(subcommand)]
     Shapes(ShapesCommand),

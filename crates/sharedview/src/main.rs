@@ -47,6 +47,7 @@ fn run() -> anyhow::Result<()> {
         Command::Status(arguments) => status::print(&arguments),
         Command::Doctor(arguments) => database::doctor(&arguments),
         Command::Explain(arguments) => shapes::explain(&arguments),
+        Command::Why(arguments) => shapes::why::why(&arguments),
         Command::Shapes(command) => shapes::run(&command),
         Command::Uninstall(source) => database::uninstall(&source),
     }

@@ -21,6 +21,7 @@ use crate::cluster::{self, Membership};
 use crate::health::HealthCheck;
 use crate::process::DirectoryLock;
 use crate::roles::Roles;
+use crate::shapes::keeper::{self, Keeper};
 use crate::{data_directory, dev, environment, process, standby, status, telemetry};
 
 pub fn run(arguments: &ServeArguments) -> Result<()> {
@@ -37,7 +38,7 @@ pub fn run(arguments: &ServeArguments) -> Result<()> {
 
 async fn serve(arguments: &ServeArguments) -> Result<()> {
     let ServeArguments { listen, http, .. } = arguments;
-    let access = access(arguments)?;
+    let (access, shapes) = access(arguments)?;
     data_directory::claim(&arguments.data_dir)?;
     let lock = DirectoryLock::open(&arguments.data_dir)?;
     let is_standby = !lock.try_acquire()?;
@@ -58,7 +59,15 @@ async fn serve(arguments: &ServeArguments) -> Result<()> {
     let metrics = telemetry::start_metrics()?;
 
     let before_start = Mutex::new(Health::Waiting("starting".into()));
-    let node = Arc::new(Node { running: OnceLock::new(), before_start, metrics });
+    let node = Arc::new(Node { running: OnceLock::new(), before_start, metrics, shapes });
+    match &node.shapes {
+        Some(shapes) => {
+            shapes.check_at_start(arguments).await?;
+            shapes.clone().spawn(node.clone(), arguments.is_dev)?;
+        }
+        None if is_standby => {}
+        None => keeper::note_absence(&arguments.data_dir),
+    }
     let mut start = pin!(node.start(arguments, is_standby.then_some(&lock)));
     let bind = || sv_http::listen(address, http.lease).with_context(|| format!("cannot listen on {listen}"));
     let listener = match is_standby.then(|| sv_http::listen(address, http.lease)) {
@@ -139,7 +148,9 @@ fn http_config(
     })
 }
 
-fn access(ServeArguments { access: arguments, is_dev, .. }: &ServeArguments) -> Result<Access> {
+fn access(
+    all @ ServeArguments { access: arguments, is_dev, .. }: &ServeArguments,
+) -> Result<(Access, Option<Arc<Keeper>>)> {
     let mut access = match (&arguments.secret, arguments.insecure) {
         (None, false) => bail!("give --secret, or --insecure to let anyone who can connect sync any table"),
         (Some(_), true) => bail!("give --secret or --insecure, not both"),
@@ -157,7 +168,7 @@ fn access(ServeArguments { access: arguments, is_dev, .. }: &ServeArguments) -> 
     }
     let Some(path) = &arguments.shapes else {
         ensure!(!arguments.named_shapes_only, "--named-shapes-only needs --shapes");
-        return Ok(access);
+        return Ok((access, None));
     };
     let keys = match &arguments.jwks_url {
         Some(url) => Keys::jwks(url)?,
@@ -165,7 +176,8 @@ fn access(ServeArguments { access: arguments, is_dev, .. }: &ServeArguments) -> 
     };
     let tokens =
         Tokens { keys, issuer: arguments.jwt_issuer.clone(), audience: arguments.jwt_audience.clone() };
-    Ok(access.with_named_shapes(Arc::new(crate::shapes::read(path)?), tokens))
+    let shapes = Arc::new(Keeper::open(path, all)?);
+    Ok((access.with_named_shapes(&shapes.own.file, shapes.in_force.clone(), tokens), Some(shapes)))
 }
 
 struct Node {
@@ -173,6 +185,7 @@ struct Node {
     running: OnceLock<Running>,
     before_start: Mutex<Health>,
     metrics: PrometheusHandle,
+    shapes: Option<Arc<Keeper>>,
 }
 
 impl Node {
@@ -196,7 +209,11 @@ impl sv_http::Node for Node {
     }
 
     fn health(&self) -> Health {
-        self.running.get().map_or_else(|| self.before_start.lock().clone(), Running::health)
+        let mut health = self.running.get().map_or_else(|| self.before_start.lock().clone(), Running::health);
+        if let (Health::Active(warnings), Some(shapes)) = (&mut health, &self.shapes) {
+            warnings.extend(shapes.warnings());
+        }
+        health
     }
 
     fn status(&self) -> BoxFuture<'static, serde_json::Value> {

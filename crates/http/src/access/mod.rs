@@ -4,6 +4,7 @@ pub mod cipher;
 pub mod error;
 pub mod gate;
 pub mod holder;
+pub mod in_force;
 pub mod misspellings;
 pub mod named;
 pub mod offset_age;

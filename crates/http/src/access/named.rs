@@ -92,6 +92,11 @@ impl NamedShape {
         Ok(())
     }
 
+    /// It compares the filters with their subqueries written out.
+    pub(crate) fn has_filter_of(&self, NamedShape { definition: other, .. }: &NamedShape) -> bool {
+        (&self.definition.filter, &self.definition.params) == (&other.filter, &other.params)
+    }
+
     /// The shape without its values. It is planned with examples in their place.
     pub fn example(&self) -> Shape {
         let origin = |param: &Param| if let Param::Claim(_) = param { Origin::Claim } else { Origin::Client };
@@ -221,6 +226,7 @@ impl NamedShape {
             permission: self.permission(),
             grouping: None,
             narrowing: None,
+            name: None,
             lookup_columns: self.definition.lookup_columns.as_deref().map(Box::from),
             relations: Vec::new(),
         }

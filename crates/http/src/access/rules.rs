@@ -16,6 +16,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
 use super::holder::Holder;
+use super::in_force::{CountedClient, ShapesInForce};
 use super::parameters::Parameters;
 use super::quota::{Quotas, ShapeId, User};
 use super::relations;
@@ -40,7 +41,8 @@ pub struct Access {
 
 struct Named {
     tokens: Tokens,
-    file: Arc<ShapesFile>,
+    shapes: Arc<ShapesInForce>,
+    max_offset_age: Option<Duration>,
 }
 
 /// What a valid token or ticket has given one request.
@@ -57,6 +59,7 @@ pub struct Grant {
     pub metered: Option<ShapeId>,
     /// Counts the request towards its user's limit and its shape's, until the response has been sent.
     permits: SmallVec<[OwnedSemaphorePermit; 2]>,
+    counted: Option<CountedClient>,
 }
 
 impl Access {
@@ -83,14 +86,15 @@ impl Access {
         Access { tables: Some(AllowedTables::new(tables)), ..self }
     }
 
-    /// Opens the shapes in a TOML file to the holders of tokens.
-    pub fn with_named_shapes(self, file: Arc<ShapesFile>, tokens: Tokens) -> Access {
-        Access { quotas: Quotas::new(file.limits), named: Some(Named { tokens, file }), ..self }
+    /// Opens named shapes to the holders of tokens. The limits are those in the node's `own` file.
+    pub fn with_named_shapes(self, own: &ShapesFile, shapes: Arc<ShapesInForce>, tokens: Tokens) -> Access {
+        let named = Named { tokens, shapes, max_offset_age: own.limits.max_offset_age };
+        Access { quotas: Quotas::new(own.limits), named: Some(named), ..self }
     }
 
     /// How far back a token may read, if the file of named shapes says.
     pub fn max_offset_age(&self) -> Option<Duration> {
-        self.named.as_ref()?.file.limits.max_offset_age
+        self.named.as_ref()?.max_offset_age
     }
 
     pub(crate) fn check_tables(&self, shape: &Shape) -> Result<(), Problem> {
@@ -111,13 +115,14 @@ impl Access {
         token: Token,
         parameters: &Parameters<'_>,
     ) -> Result<(Shape, Grant), Problem> {
-        let file = &self.named.as_ref().ok_or_else(no_such_shape)?.file;
-        let named = file.shapes.get(name).ok_or_else(no_such_shape)?;
-        let mut shape = named.shape(&token.claims, parameters)?;
-        shape.relations = relations::included(&file.shapes, named, (&token.claims, parameters))?;
+        let shapes = self.named.as_ref().ok_or_else(no_such_shape)?.shapes.having(name).await?;
+        let (named, shape_name) = shapes.get(name).ok_or_else(no_such_shape)?;
+        let mut shape = Shape { name: Some(shape_name.clone()), ..named.shape(&token.claims, parameters)? };
+        shape.relations = relations::included(&shapes.file.shapes, named, (&token.claims, parameters))?;
         let holder = Holder::of_token(&self.cipher, &shape, &token.user);
         let mut grant = self.grant(&token.user, holder, &shape, token.expiry).await?;
         grant.permits.push(named.enter().await?);
+        grant.counted = Some(CountedClient::of(name));
         grant.claims = Some(self.quotas.claims_id(&token.claims));
         grant.queryable_columns = named.queryable_columns();
         Ok((shape, grant))
@@ -156,7 +161,17 @@ impl Access {
         let has_filter = shape.narrowing.as_ref().is_some_and(|it| it.filter.is_some());
         let metered =
             (has_filter || shape.origins.values().any(|origin| *origin == Origin::Client)).then_some(id);
-        Ok(Grant { expiry, holder, user, claims: None, shape: id, queryable_columns: None, metered, permits })
+        Ok(Grant {
+            expiry,
+            holder,
+            user,
+            claims: None,
+            shape: id,
+            queryable_columns: None,
+            metered,
+            permits,
+            counted: None,
+        })
     }
 }
 

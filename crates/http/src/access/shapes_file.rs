@@ -1,9 +1,10 @@
 //! Reads the TOML file of named shapes. Each mistake is reported with its line.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::Deserialize;
+use sv_query::Shape;
 use toml::de::{DeTable, DeValue};
 
 use super::error::AccessError;
@@ -26,6 +27,8 @@ struct Contents {
 pub struct ShapesFile {
     pub(crate) limits: Limits,
     pub shapes: BTreeMap<String, Arc<NamedShape>>,
+    /// The file as it was written, without its comments and layout.
+    written: toml::Table,
     /// The line of each key, by its path.
     lines: BTreeMap<Vec<String>, usize>,
 }
@@ -34,7 +37,8 @@ impl ShapesFile {
     pub fn parse(text: &str) -> Result<ShapesFile, AccessError> {
         let malformed = |error: toml::de::Error| AccessError(error.to_string());
         let Contents { limits, subqueries, shapes } = toml::from_str(text).map_err(malformed)?;
-        let mut file = ShapesFile { limits, shapes: BTreeMap::new(), lines: BTreeMap::new() };
+        let written = toml::from_str(text).map_err(malformed)?;
+        let mut file = ShapesFile { limits, written, shapes: BTreeMap::new(), lines: BTreeMap::new() };
         let line_ends = Vec::from_iter(text.match_indices('\n').map(|(at, _)| at));
         file.note_lines(&[], DeTable::parse(text).map_err(malformed)?.get_ref(), &line_ends);
         let subqueries = Subqueries(subqueries);
@@ -61,9 +65,38 @@ impl ShapesFile {
         Ok(self.shapes.get(name).ok_or_else(|| AccessError(format!("{name}: no shape has that name")))?)
     }
 
+    /// The [example](NamedShape::example) of one of its shapes, and then the same with each of that shape's relations.
+    pub fn examples(&self, name: &str) -> Vec<Shape> {
+        let named = &self.shapes[name];
+        let including = named.relations().iter().map(|(name, it)| it.example(name, named, &self.shapes));
+        [named.example()].into_iter().chain(including).collect()
+    }
+
+    pub fn has_limits_of(&self, other: &ShapesFile) -> bool {
+        self.written.get("limits") == other.written.get("limits")
+    }
+
+    /// Whether both files have the shape, and it means the same in them. So must every shape that its relations lead to.
+    pub(crate) fn defines_alike(&self, name: &str, other: &ShapesFile) -> bool {
+        let (mut seen, mut left) = (BTreeSet::from([name]), vec![name]);
+        while let Some(name) = left.pop() {
+            let [ours, theirs] = [self, other].map(|file| file.written["shapes"].get(name));
+            let Some(shape) =
+                ours.filter(|_| ours == theirs && self.shapes[name].has_filter_of(&other.shapes[name]))
+            else {
+                return false;
+            };
+            let relations = shape.get("relations").and_then(toml::Value::as_table).into_iter().flatten();
+            left.extend(
+                relations.filter_map(|(_, it)| it.get("shape")?.as_str()).filter(|it| seen.insert(it)),
+            );
+        }
+        true
+    }
+
     /// Puts the shape's name, and the line of one of its keys, before a message.
     pub fn about(&self, shape: &str, key: &str, message: &str) -> String {
-        self.at(["shapes", shape, key], message)
+        self.at(["shapes", shape, if key == "include" { "relations" } else { key }], message)
     }
 
     fn at(&self, path: [&str; 3], message: &str) -> String {

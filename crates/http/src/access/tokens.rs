@@ -76,6 +76,12 @@ impl Keys {
         if spellings(secret).any(|it| it.len() < MIN_SECRET_BYTES) {
             return Err(AccessError(format!("a JWT secret needs {MIN_SECRET_BYTES} bytes or more")));
         }
+        // Whoever has the public key could then sign tokens.
+        if secret.contains("-----BEGIN") && !secret.contains("PRIVATE KEY") {
+            return Err(AccessError(
+                "--jwt-secret is a public key or a certificate: give --jwks-url for those".into(),
+            ));
+        }
         let key = |text: &str| {
             Some(VerifyingKey { id: None, key: DecodingKey::from_secret(text.as_bytes()).ok()? })
         };

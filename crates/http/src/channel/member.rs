@@ -21,6 +21,7 @@ use crate::stream::handle;
 use crate::stream::offset::Offset;
 use crate::transport::callers::Caller;
 use crate::transport::problem::Problem;
+use crate::transport::request_log;
 
 pub struct Member {
     admission: Arc<Admission>,
@@ -92,6 +93,10 @@ impl Member {
         Member { refetches_window, ..self }
     }
 
+    fn shape(&self) -> Shape {
+        postcard::from_bytes(&self.shape).expect("this node encoded it")
+    }
+
     pub fn expiry(&self) -> Option<Instant> {
         self.grant.as_ref().map(|grant| grant.expiry)
     }
@@ -119,9 +124,13 @@ impl Member {
 impl ChannelShape for Member {
     type Error = Problem;
 
+    fn note_end(&self, problem: &Problem) {
+        request_log::refused(request_log::Subject::Shape(&self.shape()), problem);
+    }
+
     fn admit(&self, client: Resumption) -> BoxFuture<'static, Result<Admitted, Problem>> {
         let (admission, grant) = (self.admission.clone(), self.grant.clone());
-        let shape: Shape = postcard::from_bytes(&self.shape).expect("this node encoded it");
+        let shape = self.shape();
         // It may be admitted again when it has gone further.
         let witness = self.witness.filter(|(position, _)| client.received.position() == Some(*position));
         let holder = self.holder;
@@ -140,7 +149,10 @@ impl ChannelShape for Member {
                 let reading = AbortOnDropHandle::new(tokio::spawn(async move {
                     let read =
                         || page.read(&admission, (&shape, &client), (holder.as_ref(), grant.as_deref()));
-                    admission.serve.replanning(read).await
+                    let began = Instant::now();
+                    let admitted = admission.serve.replanning(read).await;
+                    request_log::answered(&shape, began.elapsed());
+                    admitted
                 }));
                 let admitted =
                     reading.await.unwrap_or(Err(Problem::Unavailable("this node is shutting down")));

@@ -12,7 +12,7 @@ use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
 use hyper::StatusCode;
 use sv_model::Witness;
-use sv_serve::{Changes, Channel, Checkpoint, Received, ShapeId, Update};
+use sv_serve::{Changes, Channel, ChannelShape, Checkpoint, Received, ShapeId, Update};
 use tokio::time::{Instant, sleep_until};
 
 use super::first_page::{FirstPage, MOST_OPENING, use_http};
@@ -24,6 +24,7 @@ use crate::stream::framer::{Format, Framer, PIECE_BYTES};
 use crate::stream::offset;
 use crate::transport::callers::Caller;
 use crate::transport::problem::Problem;
+use crate::transport::request_log::{self, Subject};
 
 /// What an anonymous connection is charged for each channel that it asks for.
 pub const SESSION_BYTES: usize = 6 << 10;
@@ -211,7 +212,10 @@ impl Session {
                     member.not_before = self.last_checkpoint.clone();
                     self.channel.add(entry.id, member, client);
                 }
-                Err(problem) => self.end(entry.id, problem),
+                Err(problem) => {
+                    request_log::refused(Subject::Url(url.unwrap_or_default()), &problem);
+                    self.end(entry.id, problem);
+                }
             }
             self.stranger.take_if(|_| self.channel.shapes().len() > 0);
         }
@@ -243,6 +247,9 @@ impl Session {
     }
 
     fn end(&mut self, id: ShapeId, problem: Problem) {
+        if let Some(member) = self.channel.shape_mut(id) {
+            member.note_end(&problem);
+        }
         self.channel.remove(id);
         let frame = NodeFrame::ended(id, problem);
         self.caller.charge(frame.bytes());

@@ -10,7 +10,7 @@ use hyper::{Method, StatusCode, Uri};
 use sv_ports::Ingest;
 use sv_query::{Query, Shape};
 use sv_serve::Serve;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::reply::{Preferences, TICKET};
 use super::request::{Continuation, Mode};
@@ -23,6 +23,7 @@ use crate::access::rules::Grant;
 use crate::stream::handle;
 use crate::transport::body::Body;
 use crate::transport::problem::Problem;
+use crate::transport::request_log::{self, Subject};
 use crate::transport::response::{self, Response};
 
 const SUBSETS_ARE_OFF: &str = "subsets are off, because Electric's client can miss changes or keep deleted rows when it \
@@ -91,7 +92,14 @@ impl ShapeRequest {
 
     /// The response keeps the request's grant until it has been sent.
     pub async fn answer(mut self: Box<Self>, shapes: &Shapes) -> Response {
-        let mut response = self.reply(shapes).await.unwrap_or_else(Problem::into_response);
+        let began = Instant::now();
+        let mut response = self.reply(shapes).await.unwrap_or_else(|problem| {
+            request_log::refused(Subject::Shape(&self.shape), &problem);
+            problem.into_response()
+        });
+        if !self.is_live() {
+            request_log::answered(&self.shape, began.elapsed());
+        }
         if let Some(ticket) = self.ticket.take().filter(|_| response.status().is_success()) {
             response.headers_mut().insert(TICKET, ticket);
         }

@@ -31,6 +31,7 @@ use crate::transport::body::Body;
 use crate::transport::browsers;
 use crate::transport::callers::Caller;
 use crate::transport::problem::Problem;
+use crate::transport::request_log::{self, Subject};
 use crate::transport::response::{self, Response};
 
 const METHODS: HeaderValue = HeaderValue::from_static("GET, POST, HEAD, DELETE, OPTIONS");
@@ -150,11 +151,14 @@ impl Api {
     }
 
     pub async fn route(self: &Arc<Self>, request: Request) -> Routed {
-        let caller = request.caller.clone();
+        let (caller, url) = (request.caller.clone(), request_log::keep_url(&request.uri));
         let response = match self.dispatch(request).await {
             Ok(Routed::Answered(response)) => finish(Ok(response)),
             Ok(request) => return request,
-            Err(problem) => finish(Err(problem)),
+            Err(problem) => {
+                url.iter().for_each(|url| request_log::refused(Subject::Url(url), &problem));
+                finish(Err(problem))
+            }
         };
         Routed::Answered(response.map(|body| match &body {
             Body::Whole(bytes) if caller.is_anonymous() => {
@@ -305,14 +309,14 @@ fn document(content_type: &'static str, text: String) -> Response {
     response
 }
 
-fn finish(outcome: Result<Response, Problem>) -> Response {
+pub fn finish(outcome: Result<Response, Problem>) -> Response {
     let mut response = outcome.unwrap_or_else(Problem::into_response);
     response.headers_mut().insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
     response.headers_mut().insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, EXPOSED);
     response
 }
 
-fn preflight(wanted: Option<&HeaderValue>) -> Response {
+pub fn preflight(wanted: Option<&HeaderValue>) -> Response {
     let mut response = response::uncached(StatusCode::NO_CONTENT, Body::default());
     let headers = response.headers_mut();
     headers.insert(header::ACCESS_CONTROL_ALLOW_METHODS, METHODS);

@@ -7,5 +7,6 @@ pub mod gzip;
 pub mod jitter;
 pub mod outlet;
 pub mod problem;
+pub mod request_log;
 pub mod response;
 pub mod socket;

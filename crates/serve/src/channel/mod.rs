@@ -297,6 +297,7 @@ impl<S: ChannelShape> Channel<S> {
         // Otherwise the shape might be told to refetch for a position that only this channel had reached.
         self.check_node()?;
         let id = self.slots[index].id;
+        self.slots[index].shape.note_end(&error);
         self.remove(id);
         Ok(Update::Ended(id, error))
     }

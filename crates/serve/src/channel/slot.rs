@@ -29,6 +29,9 @@ pub trait ChannelShape {
     /// Passes the client through [`admit`](crate::admission::admit), as for any live request, and answers with [`Admitted::new`].
     /// It is called again if the subscription ends, to find either another or the reason for a refetch.
     fn admit(&self, client: Resumption) -> BoxFuture<'static, Result<Admitted, Self::Error>>;
+
+    /// The channel is about to drop the shape for this reason.
+    fn note_end(&self, _: &Self::Error) {}
 }
 
 pub struct Admitted {

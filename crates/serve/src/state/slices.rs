@@ -21,9 +21,9 @@ const SLICE_TURNS: usize = 256;
 /// Other threads are woken after the work of this many full turns.
 const TURNS_ALONE: u64 = 2;
 
-/// A turn that is for a plan that scans a table, and when it began.
-fn begin_scan(plan: Option<&Arc<Plan>>) -> Option<(Arc<Plan>, Instant)> {
-    plan.filter(|plan| plan.scanned_tables().next().is_some()).map(|plan| (plan.clone(), Instant::now()))
+/// A turn that is for a plan, and when it began.
+fn begin_turn(plan: Option<&Arc<Plan>>) -> Option<(Arc<Plan>, Instant)> {
+    plan.map(|plan| (plan.clone(), Instant::now()))
 }
 
 /// The writing that an effect causes, in rows, if it has one client.
@@ -46,10 +46,10 @@ impl State {
             } else if self.work_counted >= alone_until && self.engine.busy_workers() > 1 {
                 return self.work_together();
             }
-            let scan = begin_scan(self.engine.next_plan());
+            let turn = begin_turn(self.engine.next_plan());
             self.step(Input::Work);
             self.count_work();
-            self.count_turn(scan.map(|(plan, began)| (plan, began.elapsed())));
+            self.count_turn(turn.map(|(plan, began)| (plan, began.elapsed())));
         }
     }
 
@@ -74,10 +74,10 @@ impl State {
                 && rows < SLICE_ROWS
                 && unaware.load(Relaxed) > 0
             {
-                let (scan, known) = (begin_scan(worker.next_plan()), worker.effects().len());
+                let (turn, known) = (begin_turn(worker.next_plan()), worker.effects().len());
                 worker.take_one();
                 rows += worker.effects()[known..].iter().map(rows_of).sum::<usize>();
-                own.push(scan.map(|(plan, began)| (plan, began.elapsed())));
+                own.push(turn.map(|(plan, began)| (plan, began.elapsed())));
                 if now.elapsed() >= SLICE_TIME && !std::mem::replace(&mut is_aware, true) {
                     unaware.fetch_sub(1, Relaxed);
                 }
@@ -89,7 +89,7 @@ impl State {
         // The simulation's clock moves only here, so the turns that fit in the time are learnt from the last slice.
         let fits = if now.elapsed() > SLICE_TIME { most_turns / 2 } else { most_turns + 1 };
         self.turns_together = fits.clamp(1, SLICE_TURNS / 8);
-        turns.into_inner().into_iter().for_each(|scan| self.count_turn(scan));
+        turns.into_inner().into_iter().for_each(|turn| self.count_turn(turn));
         let now = Instant::now();
         effects.into_iter().for_each(|effect| self.carry_out(effect, now, None));
     }
@@ -99,8 +99,12 @@ impl State {
         self.work_done.increment(done - std::mem::replace(&mut self.work_counted, done));
     }
 
-    fn count_turn(&mut self, scan: Option<(Arc<Plan>, Duration)>) {
-        self.scan_limits.count_turn(scan.is_some());
-        scan.into_iter().for_each(|(plan, time)| self.scans.charge(&plan, time));
+    fn count_turn(&mut self, turn: Option<(Arc<Plan>, Duration)>) {
+        self.scan_limits
+            .count_turn(turn.as_ref().is_some_and(|(plan, _)| plan.scanned_tables().next().is_some()));
+        if let Some((plan, time)) = turn {
+            self.scans.charge(&plan, time);
+            self.plan_times.charge(&plan, time);
+        }
     }
 }

@@ -13,6 +13,43 @@ use crate::arguments::{SourceArguments, TableArguments, TextOrderArgument};
 pub enum ShapesCommand {
     /// Check a file of named shapes against the database, and say which of them scan a table.
     Check(CheckArguments),
+    /// Print named shapes that give a role's users the rows that its row-level security policies do.
+    ImportRls(ImportArguments),
+}
+
+#[derive(Args)]
+pub struct RoleArguments {
+    /// The database role to which the policies apply.
+    #[arg(long, default_value = "authenticated")]
+    pub role: String,
+    /// A setting that the policies read, and the claim that has its value, as in app.user_id=sub.
+    #[arg(long, value_name = "NAME=CLAIM", value_parser = assignment)]
+    pub setting: Vec<(String, String)>,
+}
+
+#[derive(Args)]
+pub struct ImportArguments {
+    #[command(flatten)]
+    pub policies: RoleArguments,
+    /// The claim that must name that role.
+    #[arg(long, value_name = "CLAIM", default_value = "role")]
+    pub role_claim: String,
+    /// Every token that the engine accepts is for that role, so require no such claim.
+    #[arg(long, conflicts_with = "role_claim")]
+    pub any_token: bool,
+    #[command(flatten)]
+    pub text_order: TextOrderArgument,
+    #[command(flatten)]
+    pub source: SourceArguments,
+}
+
+#[derive(Args)]
+pub struct WhyArguments {
+    /// A condition that finds the one row, such as 'id = 7'.
+    #[arg(long, value_name = "SQL")]
+    pub row: String,
+    #[command(flatten)]
+    pub query: ExplainArguments,
 }
 
 #[derive(Args)]
@@ -23,6 +60,17 @@ pub struct CheckArguments {
     /// The TOML file of named shapes.
     #[arg(long, env = "SHAREDVIEW_SHAPES", value_name = "FILE")]
     pub shapes: Option<PathBuf>,
+    /// Also compare the shapes' rows with those that row-level security gives each user in --claims.
+    #[arg(long, requires = "claims")]
+    pub against_rls: bool,
+    /// The claims of a sample user's token, such as '{"sub": "42"}'. Give it again for each other user.
+    #[arg(long, value_name = "JSON", value_parser = claims, requires = "against_rls")]
+    pub claims: Vec<Value>,
+    /// A value for the `request` parameters of this name.
+    #[arg(long, value_name = "NAME=VALUE", value_parser = assignment, requires = "against_rls")]
+    pub request: Vec<(String, String)>,
+    #[command(flatten)]
+    pub policies: RoleArguments,
     /// The greatest `limit` that a window may have.
     #[arg(long, env = "SHAREDVIEW_MAX_WINDOW_ROWS", value_name = "COUNT", default_value_t = 1000)]
     pub max_window_rows: u32,

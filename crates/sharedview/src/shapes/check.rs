@@ -8,7 +8,7 @@ use sv_model::{TableName, one_line};
 use sv_query::{Params, Plan, Query, QueryError, Shape};
 use sv_serve::ScanPolicy;
 
-use super::schema::Schema;
+use super::schema::{Database, Schema};
 
 /// The flags of a node that can get a shape refused.
 pub struct Rules {
@@ -27,63 +27,64 @@ pub enum Verdict {
 }
 
 pub struct Finding {
+    pub shape: String,
     pub verdict: Verdict,
     /// It names the line and the shape.
     pub message: String,
 }
 
 /// It fails only if the database cannot be asked.
-pub async fn check(file: &ShapesFile, rules: &Rules, schema: &mut Schema) -> Result<Vec<Finding>> {
+pub async fn check(
+    file: &ShapesFile,
+    rules: &Rules,
+    schema: &mut Schema<impl Database>,
+) -> Result<Vec<Finding>> {
     let mut findings = Vec::new();
-    for (name, named) in &file.shapes {
-        let shape = named.example();
-        let (verdict, key, message) = match plan(&shape, rules, schema).await {
-            Ok((plan, params)) => match cost(&plan, &params) {
-                Some(cost) => (Verdict::Costly, "where", cost),
-                None => continue,
-            },
-            Err(error) => match error.downcast::<QueryError>()? {
-                error if error.may_be_due_to_examples() && !shape.origins.is_empty() => {
-                    let advice =
-                        "it cannot be checked without real values: give some to `sharedview explain`";
-                    (Verdict::Unchecked, error.parameter, advice.into())
-                }
-                error => (Verdict::Refused, error.parameter, error.message),
-            },
-        };
-        findings.push(Finding { verdict, message: one_line(&file.about(name, key, &message)) });
-    }
-    // Otherwise each relation would repeat the mistakes of its shapes.
-    if findings.iter().all(|it| it.verdict != Verdict::Refused) {
-        findings.extend(check_relations(file, schema).await?);
-    }
-    Ok(findings)
-}
-
-async fn check_relations(file: &ShapesFile, schema: &mut Schema) -> Result<Vec<Finding>> {
-    let mut findings = Vec::new();
-    for (shape, named) in &file.shapes {
-        for (name, relation) in named.relations() {
-            let (verdict, message) = match schema.plan(&relation.example(name, named, &file.shapes)).await {
-                Ok((plan, _)) => match &*plan.of_relation(1).missing_indexes().join(" ") {
-                    "" => continue,
-                    fix => (
-                        Verdict::Costly,
-                        format!("{name}: Postgres scans a table for each new key. Fix: {fix}"),
-                    ),
-                },
-                Err(error) => match error.downcast::<QueryError>()? {
-                    error if error.may_be_due_to_examples() => continue,
-                    error => (Verdict::Refused, error.message),
-                },
-            };
-            findings.push(Finding { verdict, message: one_line(&file.about(shape, "relations", &message)) });
+    for name in file.shapes.keys() {
+        let mut said = BTreeSet::new();
+        for shape in file.examples(name) {
+            let Some((verdict, key, message)) = judge(&shape, rules, schema).await? else { continue };
+            if said.insert(message.clone()) {
+                let key = if shape.relations.is_empty() { key } else { "relations" };
+                findings.push(Finding {
+                    shape: name.clone(),
+                    verdict,
+                    message: one_line(&file.about(name, key, &message)),
+                });
+            }
+            if verdict == Verdict::Refused {
+                break;
+            }
         }
     }
     Ok(findings)
 }
 
-async fn plan(shape: &Shape, rules: &Rules, schema: &mut Schema) -> Result<(Plan, Params)> {
+/// What is wrong with the shape, if anything, and the key that is to blame.
+async fn judge(
+    shape: &Shape,
+    rules: &Rules,
+    schema: &mut Schema<impl Database>,
+) -> Result<Option<(Verdict, &'static str, String)>> {
+    Ok(match plan(shape, rules, schema).await {
+        Ok((plan, params)) => {
+            let cost = match shape.relations.is_empty() {
+                true => cost(&plan, plan.tables_scanned_for(&params).collect()),
+                false => cost(plan.of_relation(1), BTreeSet::new()),
+            };
+            cost.map(|cost| (Verdict::Costly, "where", cost))
+        }
+        Err(error) => Some(match error.downcast::<QueryError>()? {
+            error if error.may_be_due_to_examples() => {
+                let advice = "it cannot be checked without real values: give some to `sharedview explain`";
+                (Verdict::Unchecked, error.parameter, advice.into())
+            }
+            error => (Verdict::Refused, error.parameter, error.message),
+        }),
+    })
+}
+
+async fn plan(shape: &Shape, rules: &Rules, schema: &mut Schema<impl Database>) -> Result<(Plan, Params)> {
     let refuse = |parameter, message| Err(QueryError { parameter, message }.into());
     let is_forbidden =
         |table: &&TableName| rules.tables.as_ref().is_some_and(|allowed| !allowed.contains(table));
@@ -98,9 +99,9 @@ async fn plan(shape: &Shape, rules: &Rules, schema: &mut Schema) -> Result<(Plan
     Ok((plan, params))
 }
 
-fn cost(plan: &Plan, params: &Params) -> Option<String> {
-    let scanned = BTreeSet::from_iter(plan.tables_scanned_for(params).map(TableName::to_string));
-    let (scanned, indexes) = (Vec::from_iter(scanned).join(" and "), plan.missing_indexes().join(" "));
+fn cost(plan: &Plan, scanned: BTreeSet<&TableName>) -> Option<String> {
+    let scanned = Vec::from_iter(scanned.into_iter().map(TableName::to_string)).join(" and ");
+    let indexes = plan.missing_indexes().join(" ");
     match (&*scanned, &*indexes) {
         ("", "") => None,
         ("", _) => Some(format!("Postgres scans a table for each new key. Fix: {indexes}")),

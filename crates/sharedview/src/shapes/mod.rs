@@ -2,7 +2,12 @@
 
 pub mod arguments;
 mod check;
+pub mod keeper;
+mod rls;
 pub mod schema;
+mod sql;
+mod typos;
+pub mod why;
 
 use std::path::Path;
 
@@ -22,6 +27,7 @@ pub fn read(path: &Path) -> Result<ShapesFile> {
 pub async fn run(command: &ShapesCommand) -> Result<()> {
     match command {
         ShapesCommand::Check(arguments) => print_check(arguments).await,
+        ShapesCommand::ImportRls(arguments) => rls::import(arguments).await,
     }
 }
 
@@ -44,6 +50,12 @@ async fn print_check(arguments: &CheckArguments) -> Result<()> {
         (findings.iter().filter(|it| it.verdict == Verdict::Refused).count(), file.shapes.len());
     ensure!(failed == 0, "{failed} of {all} shapes failed the check");
     println!("{all} of {all} shapes can be served.");
+    if arguments.against_rls {
+        let differences = rls::compare::differences(&file, arguments, schema).await?;
+        differences.iter().for_each(|it| println!("error: {}, {}", path.display(), sv_model::one_line(it)));
+        ensure!(differences.is_empty(), "the shapes and the policies differ");
+        println!("They give each of these users the rows that the policies do.");
+    }
     Ok(())
 }
 

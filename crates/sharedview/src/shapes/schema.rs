@@ -4,14 +4,48 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Result;
-use sv_model::{Catalog, TableName};
-use sv_ports::IngestError;
+use sv_model::collation::{CollationId, CollationReport};
+use sv_model::{Catalog, SourceHistory, Table, TableName};
+use sv_ports::{Ingest, IngestError};
 use sv_postgres::{Config, Describer};
 use sv_query::{CollationChoice, Collations, KnownCollations, Params, Plan, Query, QueryError, Shape};
-use sv_serve::TextOrderPolicy;
+use sv_serve::{Serve, TextOrderPolicy};
 
-pub struct Schema {
-    pub database: Describer,
+/// What can be asked about the database: a connection to it, or the leading ingester.
+pub trait Database: Send {
+    fn table(&mut self, name: &TableName) -> impl Future<Output = Result<Table, IngestError>> + Send;
+    fn collation(
+        &mut self,
+        id: &CollationId,
+    ) -> impl Future<Output = Result<CollationReport, IngestError>> + Send;
+}
+
+impl Database for Describer {
+    async fn table(&mut self, name: &TableName) -> Result<Table, IngestError> {
+        Describer::table(self, name).await
+    }
+
+    async fn collation(&mut self, id: &CollationId) -> Result<CollationReport, IngestError> {
+        Describer::collation(self, id).await
+    }
+}
+
+/// [`sv_http::Node::serving`].
+pub type Serving = (Serve, Arc<dyn Ingest>);
+
+impl Database for (Serve, Arc<dyn Ingest + '_>) {
+    async fn table(&mut self, name: &TableName) -> Result<Table, IngestError> {
+        self.1.describe(name.clone()).await
+    }
+
+    async fn collation(&mut self, id: &CollationId) -> Result<CollationReport, IngestError> {
+        let (epoch, incarnation) = (self.0.epoch().unwrap_or_default(), self.0.catalog().lineage.current());
+        self.1.collation(SourceHistory { epoch, incarnation }, id.clone()).await
+    }
+}
+
+pub struct Schema<D = Describer> {
+    pub database: D,
     text_order: TextOrderPolicy,
     /// The tables that have been asked about so far, and why any of them cannot be synced.
     catalog: Catalog,
@@ -21,9 +55,14 @@ pub struct Schema {
 
 impl Schema {
     pub async fn open(config: &Config, text_order: TextOrderPolicy) -> Result<Schema> {
+        Ok(Schema::of(Describer::open(config).await?, text_order))
+    }
+}
+
+impl<D: Database> Schema<D> {
+    pub fn of(database: D, text_order: TextOrderPolicy) -> Schema<D> {
         let (catalog, refused) = Default::default();
-        let (database, collations) = (Describer::open(config).await?, sv_serve::unicode_collation());
-        Ok(Schema { database, text_order, catalog, refused, collations })
+        Schema { database, text_order, catalog, refused, collations: sv_serve::unicode_collation() }
     }
 
     /// If the shape is at fault, the error is a [`QueryError`].
@@ -45,7 +84,12 @@ impl Schema {
                 };
                 id
             };
-            let found = self.text_order.apply(self.database.collation(&id).await?);
+            let found = match self.database.collation(&id).await {
+                Err(IngestError::Invalid(message)) => {
+                    return Err(QueryError { parameter: "where", message }.into());
+                }
+                report => self.text_order.apply(report?),
+            };
             Arc::make_mut(&mut self.collations).insert(CollationChoice::Source(id), found);
         }
     }

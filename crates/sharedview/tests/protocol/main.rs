@@ -21,6 +21,7 @@ mod provisional;
 mod proxies;
 mod relays;
 mod scans;
+mod shape_changes;
 mod shape_tools;
 mod snapshots;
 mod streams;

@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use jsonwebtoken::{EncodingKey, Header, get_current_timestamp};
 use serde_json::json;
 use sv_testbed::{Engine, PgBouncer, Postgres, eventually};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::client::{Client, PATIENCE};
 use crate::program::run;
@@ -87,6 +88,30 @@ async fn a_browser_that_goes_live_over_http_1_is_warned_of_once() {
         browser.events("/v1/shape?table=tasks", &first).await;
     }
     assert_eq!(warnings(), 1);
+}
+
+#[tokio::test]
+async fn a_browser_can_read_the_refusal_of_a_long_url() -> Result<()> {
+    let world = World::new(TASKS, &[]).await;
+    for (method, url, header, status, body) in [
+        ("GET", 70_000, 0, "414", "under 64 KiB"),
+        ("GET", 900_000, 0, "414", "under 64 KiB"),
+        ("GET", 1, 200_000, "431", "96 KiB"),
+        ("OPTIONS", 70_000, 0, "204", "access-control-allow-headers: authorization"),
+    ] {
+        let (url, header) = ("x".repeat(url), "x".repeat(header));
+        let mut socket = tokio::net::TcpStream::connect(("127.0.0.1", world.client.port)).await?;
+        socket
+            .write_all(
+                format!("{method} /v1/shape?{url} HTTP/1.1\r\nhost: a\r\nx: {header}\r\n\r\n").as_bytes(),
+            )
+            .await?;
+        let mut answer = String::new();
+        socket.read_to_string(&mut answer).await?;
+        let is_readable = answer.contains("access-control-allow-origin: *") && answer.contains(body);
+        assert!(answer.starts_with(&format!("HTTP/1.1 {status}")) && is_readable, "{answer}");
+    }
+    Ok(())
 }
 
 #[tokio::test]

@@ -28,6 +28,17 @@ async fn it_says_why_it_will_not_start() {
         (&["serve", "--insecure"], "--database-url"),
         (&["serve", "--insecure", "--shapes", "file", "--jwt-secret", "key"], "--shapes needs --secret"),
         (&["serve", "--secret", SECRET, "--shapes", "file", "--jwt-secret", "short"], "32 bytes"),
+        (
+            &[
+                "serve",
+                "--secret",
+                SECRET,
+                "--shapes",
+                "file",
+                "--jwt-secret=-----BEGIN PUBLIC KEY-----\nMFkwEwYH",
+            ],
+            "--jwks-url",
+        ),
         (&["serve", "--secret", SECRET, "--shapes", "file", "--jwks-url", "http://example.com"], "https"),
         (
             &["serve", "--insecure", "--nats", "nats://127.0.0.1:1", "--data-dir", taken.to_str().unwrap()],

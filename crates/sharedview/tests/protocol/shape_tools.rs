@@ -27,6 +27,105 @@ fn with_file(postgres: &Postgres, shapes: &str, command: &[&str]) -> (bool, Stri
     run(&[command, &["--database-url", &postgres.url(), "--shapes", file.path().to_str().unwrap()]].concat())
 }
 
+const ANN: &str = "00000000-0000-0000-0000-000000000001";
+
+#[tokio::test]
+async fn why_tests_each_condition_on_the_row() {
+    let postgres = Postgres::start().await.unwrap();
+    let rows = format!(
+        "INSERT INTO members VALUES ('{ANN}', 1), ('{ANN}', 2);
+        INSERT INTO issues VALUES (1, 1, 'a', 'calm', '2020-01-01', 1), (2, 3, 'b', 'calm', NULL, 2), (3, 2, 'c', 'calm', '2020-01-01', 3)"
+    );
+    postgres.execute(&format!("{SCHEMA}; {rows}")).await.unwrap();
+    let claims = format!(r#"{{"sub": "{ANN}", "moods": ["calm"]}}"#);
+    let why = |more: &[&str]| {
+        let command = ["why", "--shape", "mine", "--claims", &claims, "--request", "day=2021-01-01", "--row"];
+        with_file(&postgres, GOOD, &[&command, more].concat()).1
+    };
+    let expected = format!(
+        r#"The row is not in the shape.
+  false  all of
+    false  team IN (SELECT team FROM members WHERE person = '{ANN}')
+             team is '3'
+             the subquery gives (1) (2)
+    true   mood = ANY ('{{"calm"}}')
+             mood is 'calm'
+    NULL   due < '2021-01-01'
+             due is NULL
+"#
+    );
+    assert_eq!(why(&["id = 2"]), expected);
+    assert!(why(&["id = 3"]).starts_with("The row is in the shape."));
+    let said = why(&[
+        "id = 3",
+        "--where",
+        "points BETWEEN 1 AND $1",
+        "--param",
+        "5",
+        "--order-by",
+        "points",
+        "--limit",
+        "1",
+    ]);
+    assert!(
+        said.contains("true   points BETWEEN 1 AND '5'") && said.contains("false  it is number 2"),
+        "{said}"
+    );
+    assert!(why(&["id = 9"]).contains("finds 0"));
+}
+
+#[tokio::test]
+async fn imported_policies_give_each_user_the_same_rows_and_drift_is_noticed() {
+    let postgres = Postgres::start().await.unwrap();
+    postgres.execute(include_str!("policies.sql")).await.unwrap();
+    let (succeeded, said) =
+        run(&["shapes", "import-rls", "--setting", "app.org=/app/org", "--database-url", &postgres.url()]);
+    assert!(succeeded, "{said}");
+    let (shapes, _) = said.split_once("Wrote shapes").unwrap();
+    println!("{shapes}");
+    let left_out = Vec::from_iter(shapes.lines().filter_map(|line| line.strip_prefix(r#"# "public"."#)));
+    let reasons = [
+        ("counted", "aggregate"),
+        ("looping", "lead back to themselves"),
+        ("outer_joined", "inner joins"),
+        ("procedural", "not one SELECT"),
+        ("rounded", "converted to integer"),
+        ("sealed", "no policy lets"),
+    ];
+    assert_eq!(left_out.len(), reasons.len());
+    assert!(
+        left_out
+            .iter()
+            .zip(reasons)
+            .all(|(line, (table, reason))| line.contains(table) && line.contains(reason))
+    );
+
+    let users = (1..=4).map(|n| {
+        let sub = ANN.replace('1', &n.to_string());
+        format!(r#"--claims={{"sub": "{sub}", "role": "authenticated", "app": {{"org": {n}, "team": "{sub}"}}, "regions": ["r{n}", "r0"]}}"#)
+    });
+    let command = Vec::from_iter(
+        ["shapes", "check", "--against-rls", "--setting=app.org=/app/org"]
+            .map(String::from)
+            .into_iter()
+            .chain(users),
+    );
+    let compare = || with_file(&postgres, shapes, &Vec::from_iter(command.iter().map(String::as_str)));
+    let (succeeded, said) = compare();
+    assert!(succeeded && !said.contains("none of the users"), "{said}");
+    let drift = "DROP POLICY team ON documents; CREATE POLICY more ON notes USING (id = 2); REVOKE SELECT (name) ON profiles FROM authenticated";
+    postgres.execute(drift).await.unwrap();
+    let (succeeded, said) = compare();
+    for difference in [
+        "documents: it gives",
+        "comments: it gives",
+        "notes: the policies give",
+        "permission denied for table profiles",
+    ] {
+        assert!(!succeeded && said.contains(difference), "{difference}: {said}");
+    }
+}
+
 #[tokio::test]
 async fn the_check_names_the_line_of_each_mistake_and_each_scan() {
     let postgres = Postgres::start().await.unwrap();
@@ -52,7 +151,11 @@ async fn the_check_names_the_line_of_each_mistake_and_each_scan() {
         [shapes.d]
         table = "issues"
         order_by = "id"
-        limit = 1001"#;
+        limit = 1001
+        [shapes.e]
+        table = "issues"
+        where = "id = 1"
+        relations.others = { shape = "pointed", on = { id = "parnet" } }"#;
     let (succeeded, said) =
         with_file(&postgres, &format!("{GOOD}{bad}"), &["shapes", "check", "--refuse-scans"]);
     for error in [
@@ -61,7 +164,8 @@ async fn the_check_names_the_line_of_each_mistake_and_each_scan() {
         r#"line 14: b: column "teem" does not exist"#,
         "line 17: c: the columns must include the primary key",
         "line 21: d: its limit is over 1000",
-        "5 of 8 shapes",
+        "line 25: e: others: ",
+        "6 of 9 shapes",
     ] {
         assert!(!succeeded && said.contains(error), "{error}: {said}");
     }

@@ -23,6 +23,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use super::oversized::{self, Intercepted};
 use super::shared::{BUFFER_BYTES, Transport, await_request, draining};
 use crate::channel::websocket::Upgrade;
 use crate::electric::endpoint::ShapeRequest;
@@ -62,9 +63,9 @@ async fn until_live<T: Transport>(api: &Arc<Api>, transport: T) -> Option<(RawCo
         .timer(TokioTimer::new())
         .header_read_timeout(api.gate.config.request_timeout)
         .max_buf_size(BUFFER_BYTES)
-        .serve_connection(TokioIo::new(transport), service);
+        .serve_connection(TokioIo::new(Intercepted { transport, has_refused: false }), service);
     let mut draining = pin!(draining(api).fuse());
-    let Handover { request, close, version } = poll_fn(|cx| {
+    let handover = poll_fn(|cx| {
         if draining.poll_unpin(cx).is_ready() {
             Pin::new(&mut connection).graceful_shutdown();
         }
@@ -73,10 +74,18 @@ async fn until_live<T: Transport>(api: &Arc<Api>, transport: T) -> Option<(RawCo
             Poll::Pending => live.lock().take().map_or(Poll::Pending, |live| Poll::Ready(Some(live))),
         }
     })
-    .await?;
+    .await;
     let parts = connection.into_parts();
+    let Intercepted { transport, has_refused } = parts.io.into_inner();
+    if has_refused {
+        let mut raw = RawConnection { outlet: Outlet::new(transport), version: Version::HTTP_11, last: true };
+        Box::pin(raw.send(oversized::answer(&parts.read_buf))).await.ok()?;
+        raw.outlet.shutdown().await.ok()?;
+        Box::pin(oversized::discard_input(&mut raw.outlet)).await;
+        return None;
+    }
+    let Handover { request, close, version } = handover?;
     let last = close || version == Version::HTTP_10 || !parts.read_buf.is_empty();
-    let transport = parts.io.into_inner();
     // A blocked socket means that the client pipelines, and that hyper had not written all of an earlier
     // response. That part is lost, so the connection is closed.
     (!transport.socket().is_blocked())

@@ -3,6 +3,7 @@
 mod frames;
 mod http1;
 mod http2;
+mod oversized;
 mod shared;
 mod tls;
 

@@ -1,0 +1,101 @@
+//! Row-level security: `shapes import-rls` writes a role's policies as named shapes, and `shapes check --against-rls`
+//! compares the two.
+
+mod catalog;
+pub mod compare;
+mod session;
+mod translate;
+
+use anyhow::{Result, bail, ensure};
+use serde_json::json;
+use sv_http::ShapesFile;
+use sv_model::{TableName, one_line};
+use sv_ports::IngestError;
+
+use self::translate::{Translator, tidied};
+use super::arguments::{ImportArguments, RoleArguments};
+use super::schema::Schema;
+use super::sql::{bare, parse, print};
+
+const RESTRICTED_TABLES: &str =
+    "SELECT to_json(ARRAY(SELECT ARRAY[nspname::text, relname::text, quote_ident(relname)]
+    FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE relrowsecurity AND NOT relispartition ORDER BY nspname <> 'public', nspname, relname))";
+
+pub async fn import(arguments: &ImportArguments) -> Result<()> {
+    let role = &arguments.policies.role;
+    let mut schema = Schema::open(&arguments.source.config()?, arguments.text_order.policy()).await?;
+    let tables: Vec<[String; 3]> = schema.database.json(RESTRICTED_TABLES, &[]).await?;
+    let (mut names, count) = (Vec::new(), tables.len());
+    for [schema_name, name, written] in tables {
+        let table = TableName { schema: schema_name, name };
+        let rights = catalog::rights(&mut schema.database, &table, role).await?;
+        let mut name = if table.schema == "public" {
+            table.name.clone()
+        } else {
+            format!("{}_{}", table.schema, table.name)
+        }
+        .replace(|it: char| !it.is_ascii_alphanumeric(), "_");
+        while names.contains(&name) {
+            name.push('_');
+        }
+        match shape_of(&name, (&table, &written), &rights, arguments, &mut schema).await {
+            Ok(shape) => {
+                println!("{shape}");
+                names.push(name);
+            }
+            Err(error) if matches!(error.downcast_ref(), Some(IngestError::Unavailable(_))) => {
+                return Err(error);
+            }
+            Err(error) => println!("# {}\n", one_line(&format!("{table} is left out: {error:#}"))),
+        }
+    }
+    ensure!(!names.is_empty(), "{count} tables have row-level security, and none gives {role} a shape");
+    eprintln!("Wrote shapes for {} of the {count} tables that have row-level security.", names.len());
+    Ok(())
+}
+
+/// The table's entry in a file of shapes, which has been planned.
+async fn shape_of(
+    name: &str,
+    (table, written): (&TableName, &str),
+    rights: &catalog::Rights,
+    ImportArguments { policies: RoleArguments { role, setting }, role_claim, any_token, .. }: &ImportArguments,
+    schema: &mut Schema,
+) -> Result<String> {
+    ensure!(rights.may_use_schema, "{role} may not use its schema");
+    ensure!(rights.is_restricted, "its policies do not apply to {role}, which owns it or may bypass them");
+    ensure!(rights.policies.iter().any(|it| it.is_permissive), "no policy lets {role} read it");
+    let mut translator = Translator::new(&mut schema.database, setting);
+    let filter = translator.filter(table, parse(written)?.remove(0), role).await?;
+
+    let policies = Vec::from_iter(rights.policies.iter().map(|it| one_line(&it.name))).join(", ");
+    let table_name = if table.schema == "public" { written.into() } else { table.to_string() };
+    let mut lines = vec![
+        format!("# Policies: {policies}"),
+        format!("[shapes.{name}]"),
+        format!("table = {}", json!(table_name)),
+    ];
+    lines.extend(rights.columns.iter().map(|columns| format!("columns = {}", json!(columns.join(",")))));
+    lines.extend(filter.iter().map(|filter| format!("where = {}", json!(print(&tidied(bare(filter)))))));
+    let claims =
+        Vec::from_iter(translator.claims.iter().map(|claim| format!("{{ claim = {} }}", json!(claim))));
+    lines.push(if claims.is_empty() {
+        "public = true".into()
+    } else {
+        format!("params = [{}]", claims.join(", "))
+    });
+    lines.extend((!any_token).then(|| format!("require = {{ {} = {} }}", json!(role_claim), json!(role))));
+    let entry = lines.join("\n") + "\n";
+    let file = match ShapesFile::parse(&entry) {
+        Ok(file) => file,
+        // The line and the name would mean nothing to the reader.
+        Err(error) => bail!("{}", error.to_string().splitn(3, ": ").last().unwrap_or_default()),
+    };
+    match schema.plan(&file.get(name)?.example()).await {
+        Err(error) if !error.downcast_ref().is_some_and(sv_query::QueryError::may_be_due_to_examples) => {
+            Err(error)
+        }
+        _ => Ok(entry),
+    }
+}

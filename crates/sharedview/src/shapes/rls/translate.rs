@@ -1,0 +1,343 @@
+//! Turns a table's policies into one filter. Whatever it does not know it leaves as it is, for the planner to refuse.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, bail, ensure};
+use sv_model::TableName;
+use sv_postgres::Describer;
+use sv_query::Lexeme;
+
+use super::super::sql::{Item, bare, is_select, parse, print};
+use super::catalog::{self, FUNCTION, Function};
+use super::session::{self, SessionValue, claim_name, selected};
+
+/// The planner allows far fewer. This bound ends policies and functions that lead back to themselves.
+const MAX_EXPANSIONS: usize = 40;
+
+/// What names mean where an expression stands.
+#[derive(Clone, Default)]
+struct Scope {
+    /// Whose policies apply.
+    role: String,
+    /// The name that each table had, and the one that it has in the filter. The innermost is last.
+    tables: Vec<(String, Item)>,
+    /// The parameters of the function that is being written out, with their translated values.
+    arguments: Vec<(String, Item)>,
+}
+
+pub struct Translator<'a> {
+    database: &'a mut Describer,
+    settings: &'a [(String, String)],
+    /// The claims of `$1`, `$2` and so on.
+    pub claims: Vec<String>,
+    /// No two tables of the filter have one name, so nothing that is moved into a subquery can be captured there.
+    aliases: BTreeSet<String>,
+    expansions: usize,
+}
+
+fn enclosed(items: &[Item]) -> Item {
+    match bare(items) {
+        [only] => only.clone(),
+        several => Item::Parentheses(several.to_vec()),
+    }
+}
+
+fn joined(terms: &[Vec<Item>], junction: &str) -> Result<Vec<Item>> {
+    parse(&Vec::from_iter(terms.iter().map(|term| print(&[enclosed(term)]))).join(junction))
+}
+
+/// Takes the parentheses off each column and claim. A claim that is read as text and then cast gets only that cast.
+pub fn tidied(items: &[Item]) -> Vec<Item> {
+    let mut done: Vec<Item> = Vec::new();
+    for (at, item) in items.iter().enumerate() {
+        let Item::Parentheses(inner) = item else {
+            done.push(item.clone());
+            continue;
+        };
+        let are_syntax = done.last().is_some_and(|it| it.name().is_some() && !it.is_any("and or not where"));
+        let is_cast = items.get(at + 1).is_some_and(|it| it.is("::"));
+        match &tidied(inner)[..] {
+            [claim @ Item::Token(Lexeme::Param(_), _), _, ty] if !are_syntax && is_cast && ty.is("text") => {
+                done.push(claim.clone())
+            }
+            simple @ [Item::Token(..), mark, _]
+                if !are_syntax
+                    && mark.is_any(". ::")
+                    && !items.get(at + 1).is_some_and(|it| it.is_any(". [")) =>
+            {
+                done.extend_from_slice(simple);
+            }
+            inner => done.push(Item::Parentheses(inner.to_vec())),
+        }
+    }
+    done
+}
+
+impl<'a> Translator<'a> {
+    pub fn new(database: &'a mut Describer, settings: &'a [(String, String)]) -> Translator<'a> {
+        Translator { database, settings, claims: Vec::new(), aliases: BTreeSet::new(), expansions: 0 }
+    }
+
+    /// It is `None` if the role may read every row.
+    pub async fn filter(&mut self, table: &TableName, alias: Item, role: &str) -> Result<Option<Vec<Item>>> {
+        self.aliases.extend(alias.name().map(String::from));
+        let rights = catalog::rights(self.database, table, role).await?;
+        ensure!(rights.columns.is_none_or(|it| !it.is_empty()), "{role} may not read {table}");
+        if !rights.is_restricted {
+            return Ok(None);
+        }
+        self.count_expansion()?;
+        let scope =
+            Scope { role: role.into(), tables: vec![(table.name.clone(), alias)], ..Scope::default() };
+        let (mut permissive, mut all) = (Vec::new(), Vec::new());
+        for policy in &rights.policies {
+            let condition = policy.parsed(self.database, table).await?;
+            let terms = if policy.is_permissive { &mut permissive } else { &mut all };
+            terms.push(self.expression(&condition, &scope).await?);
+        }
+        all.insert(0, if permissive.is_empty() { parse("false")? } else { joined(&permissive, " OR ")? });
+        all.retain(|term| !matches!(&term[..], [only] if only.is("true")));
+        (!all.is_empty()).then(|| joined(&all, " AND ")).transpose()
+    }
+
+    fn count_expansion(&mut self) -> Result<()> {
+        self.expansions += 1;
+        ensure!(
+            self.expansions <= MAX_EXPANSIONS,
+            "its policies and functions lead back to themselves, or are too many"
+        );
+        Ok(())
+    }
+
+    fn claim(&mut self, path: &[String], ty: &str) -> Result<Vec<Item>> {
+        let name = claim_name(path);
+        let index = self.claims.iter().position(|it| *it == name).unwrap_or_else(|| {
+            self.claims.push(name);
+            self.claims.len() - 1
+        });
+        parse(&format!("${}::{ty}", index + 1))
+    }
+
+    async fn expression(&mut self, mut rest: &[Item], scope: &Scope) -> Result<Vec<Item>> {
+        let mut done = Vec::new();
+        while !rest.is_empty() {
+            let taken = Box::pin(self.next_part(rest, scope, &mut done)).await?;
+            rest = &rest[taken..];
+        }
+        Ok(done)
+    }
+
+    /// Translates the first few items, and returns their number.
+    async fn next_part(&mut self, items: &[Item], scope: &Scope, done: &mut Vec<Item>) -> Result<usize> {
+        let follows = |words| done.last().is_some_and(|it| it.is_any(words));
+        let wants_rows = follows("in any all exists array");
+        // The parentheses of a call or a list must stay, so those are opened before they are looked at.
+        let is_call =
+            |length: &usize| items.get(length - 1).is_some_and(|it| matches!(it, Item::Parentheses(_)));
+        for length in
+            [2, 4].into_iter().filter(is_call).chain([items.len()]).filter(|it| *it > 1 && !follows("."))
+        {
+            if let Some(SessionValue::Claim(path, ty @ ("text" | "uuid"))) =
+                session::recognise(&items[..length], self.settings)
+            {
+                done.extend(self.claim(&path, ty)?);
+                return Ok(length);
+            }
+        }
+        let find = |all: &[(String, Item)], name: &Item| {
+            Some(all.iter().rfind(|it| Some(&*it.0) == name.name())?.1.clone())
+        };
+        let (taken, translated) = match items {
+            [Item::Parentheses(select), ..]
+                if let Some(value) = selected(select).or(selected_from_call(select)) =>
+            {
+                match (session::recognise(value, self.settings), wants_rows) {
+                    (Some(SessionValue::Claim(path, ty @ "text[]")), _) if follows("in") => {
+                        done.splice(done.len() - 1.., parse("= ANY")?);
+                        (1, Item::Parentheses(self.claim(&path, ty)?))
+                    }
+                    (_, true) if let Some(rows) = self.call(value, scope, true).await? => (1, rows),
+                    (_, true) if !follows("in") => bail!("`({})` is not supported here", print(select)),
+                    _ => {
+                        if wants_rows {
+                            done.splice(done.len() - 1.., parse("=")?);
+                        }
+                        (1, enclosed(&self.expression(value, scope).await?))
+                    }
+                }
+            }
+            [Item::Parentheses(inner), ..] if is_select(inner) => {
+                (1, Item::Parentheses(self.query(inner, scope).await?))
+            }
+            [Item::Parentheses(inner), ..] => match bare(&self.expression(inner, scope).await?) {
+                [array, rows @ Item::Parentheses(_)] if array.is("array") && follows("any all") => {
+                    (1, rows.clone())
+                }
+                // `ANY ((SELECT …))` would be about the subquery's rows, and not about the array that it gives.
+                [Item::Parentheses(_)] if wants_rows => {
+                    bail!("`{}` is not supported in a list", print(inner))
+                }
+                row if row.iter().any(|it| it.is(",")) && inner.len() == 1 => {
+                    (1, Item::Parentheses(vec![enclosed(row)]))
+                }
+                inner => (1, Item::Parentheses(inner.to_vec())),
+            },
+            [_, dot, _, Item::Parentheses(_), ..] if dot.is(".") && !follows("::") => {
+                let value = self.call(&items[..4], scope, false).await?;
+                (
+                    4,
+                    value.with_context(|| {
+                        format!("{} returns rows where one value is wanted", print(&items[..4]))
+                    })?,
+                )
+            }
+            [function, dot, name, ..] if function.is(FUNCTION) && dot.is(".") => {
+                (3, find(&scope.arguments, name).context("a function has an unknown parameter")?)
+            }
+            [Item::Token(Lexeme::Param(number), _), ..] => {
+                (1, scope.arguments[*number as usize - 1].1.clone())
+            }
+            [table, dot, ..] if dot.is(".") && !follows(":: collate .") => {
+                (1, find(&scope.tables, table).unwrap_or(table.clone()))
+            }
+            [name, rest @ ..]
+                if scope.tables.is_empty()
+                    && !follows(":: collate . as")
+                    && !matches!(rest, [Item::Parentheses(_), ..]) =>
+            {
+                (1, find(&scope.arguments, name).unwrap_or(name.clone()))
+            }
+            _ => (1, items[0].clone()),
+        };
+        done.push(translated);
+        Ok(taken)
+    }
+
+    /// Writes out a call of the application's function. It is `None` unless that returns rows just if they are wanted.
+    async fn call(&mut self, call: &[Item], scope: &Scope, wants_rows: bool) -> Result<Option<Item>> {
+        let [schema, _, name, Item::Parentheses(arguments)] = call else { return Ok(None) };
+        let Some((schema, name)) = schema.name().zip(name.name()) else { return Ok(None) };
+        let arguments = Vec::from_iter(arguments.split(|it| it.is(",")).filter(|it| !it.is_empty()));
+        let failed = || format!("{schema}.{name}() cannot be written out");
+        let function =
+            Function::find(self.database, schema, name, arguments.len()).await.with_context(failed)?;
+        if function.returns_rows != wants_rows {
+            return Ok(None);
+        }
+        ensure!(
+            session::recognise(call, self.settings).is_none(),
+            "it uses the token other than by `->>` and a claim's name"
+        );
+        self.count_expansion()?;
+        let select = function.select(self.database).await.with_context(failed)?;
+        let mut inner = Scope { role: function.definer.unwrap_or(scope.role.clone()), ..Scope::default() };
+        for ((name, _), argument) in function.parameters.into_iter().zip(arguments) {
+            ensure!(
+                !argument.iter().any(|it| it.is_any("=> [")),
+                "{}: it has a named argument, or an array",
+                failed()
+            );
+            inner.arguments.push((name, enclosed(&self.expression(argument, scope).await?)));
+        }
+        Ok(Some(match selected(&select) {
+            Some(value) if !wants_rows => enclosed(&self.expression(value, &inner).await?),
+            _ => Item::Parentheses(self.query(&select, &inner).await?),
+        }))
+    }
+
+    /// Gives each table of a subquery its own name, and adds that table's policies to the `WHERE`.
+    async fn query(&mut self, query: &[Item], outer: &Scope) -> Result<Vec<Item>> {
+        if let Some(at) = query.iter().position(|it| it.is("union")) {
+            let (first, rest) = query.split_at(at);
+            let (union, second) = rest.split_at(1 + usize::from(rest[1].is("all")));
+            let first = Box::pin(self.query(first, outer)).await?;
+            return Ok([first, union.to_vec(), Box::pin(self.query(second, outer)).await?].concat());
+        }
+        let is_from = |pair: &[Item]| pair[1].is("from") && !pair[0].is("distinct");
+        let Some(from) = query.windows(2).position(is_from).map(|at| at + 2) else {
+            return self.expression(query, outer).await;
+        };
+        let next = |words| {
+            query.iter().skip(from).position(|it| it.is_any(words)).map_or(query.len(), |at| from + at)
+        };
+        let end = next("group having window order limit offset fetch for except intersect");
+        let filter = next("where").min(end);
+        let (mut scope, mut conditions) = (outer.clone(), Vec::new());
+        let mut tables = self.tables(&query[from..filter], &mut scope, &mut conditions).await?;
+        for item in tables.iter_mut().filter(|it| matches!(it, Item::Parentheses(_))) {
+            *item = enclosed(&self.expression(std::slice::from_ref(item), &scope).await?);
+        }
+        if filter < end {
+            conditions.insert(0, self.expression(&query[filter + 1..end], &scope).await?);
+        }
+        let keyword = parse(if conditions.is_empty() { "" } else { "WHERE" })?;
+        let (output, condition) =
+            (self.expression(&query[..from], &scope).await?, joined(&conditions, " AND ")?);
+        Ok([
+            output,
+            tables,
+            keyword,
+            bare(&condition).to_vec(),
+            self.expression(&query[end..], &scope).await?,
+        ]
+        .concat())
+    }
+
+    /// Renames the tables of a `FROM`, and finds their policies. The conditions of joins are left as they are.
+    async fn tables(
+        &mut self,
+        from: &[Item],
+        scope: &mut Scope,
+        policies: &mut Vec<Vec<Item>>,
+    ) -> Result<Vec<Item>> {
+        let mut done = Vec::new();
+        for part in from.split_inclusive(|it| it.is_any(", join")) {
+            let (table, rest) =
+                part.split_at(part.iter().position(|it| it.is_any(", join on")).unwrap_or(part.len()));
+            let is_plain_join =
+                rest.iter().all(|it| it.is_any(", join on") || matches!(it, Item::Parentheses(_)));
+            match table {
+                [Item::Parentheses(join)]
+                    if is_plain_join && !done.last().is_some_and(|it: &Item| it.is("join")) =>
+                {
+                    done.extend(Box::pin(self.tables(join, scope, policies)).await?);
+                }
+                [schema, dot, name, alias @ ..]
+                    if is_plain_join
+                        && dot.is(".")
+                        && alias.len() < 2
+                        && !alias.iter().any(|it| it.is_any("left right full cross"))
+                        && let (Some(schema_name), Some(table_name)) = (schema.name(), name.name())
+                        && let Some(known_as) = alias.last().unwrap_or(name).name() =>
+                {
+                    let mut new = alias.last().unwrap_or(name).clone();
+                    for number in 1.. {
+                        if !self.aliases.contains(new.name().unwrap_or_default()) {
+                            break;
+                        }
+                        new = Item::named(&format!("{known_as:.12}_{number}"));
+                    }
+                    let found = TableName { schema: schema_name.into(), name: table_name.into() };
+                    policies.extend(Box::pin(self.filter(&found, new.clone(), &scope.role)).await?);
+                    done.extend(
+                        table[..3].iter().chain(Some(&new).filter(|it| it.name() != name.name())).cloned(),
+                    );
+                    scope.tables.push((known_as.into(), new));
+                }
+                _ => bail!("`FROM {}` has more than tables and inner joins", print(from)),
+            }
+            done.extend_from_slice(rest);
+        }
+        Ok(done)
+    }
+}
+
+/// The call in `SELECT * FROM f()`, which Postgres prints as `SELECT f.f FROM schema.f() f(f)`.
+fn selected_from_call(select: &[Item]) -> Option<&[Item]> {
+    let [first, table, _, _, from, call @ .., alias, Item::Parentheses(columns)] = select else {
+        return None;
+    };
+    let is_plain =
+        first.is("select") && from.is("from") && table.name() == alias.name() && columns.len() == 1;
+    (is_plain && matches!(call, [_, _, _, Item::Parentheses(_)])).then_some(call)
+}

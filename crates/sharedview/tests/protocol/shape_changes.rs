@@ -1,0 +1,222 @@
+//! A running node's named shapes: how they are checked, changed and measured.
+
+use std::fs;
+
+use anyhow::{Result, ensure};
+use jsonwebtoken::{EncodingKey, Header, get_current_timestamp};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+use sv_testbed::{Cluster, ClusterOptions, Engine, EngineOptions, Postgres, eventually};
+use tempfile::NamedTempFile;
+
+use crate::channel::{Channel, Transport};
+use crate::client::{Client, PATIENCE};
+use crate::mistakes::KEY;
+use crate::{TASKS, ids, options};
+
+const LOOSE: &str = r#"
+subqueries.visible = { sql = "owner >= $1", params = [{ claim = "sub" }] }
+shapes.mine = { table = "tasks", where = "visible()" }
+shapes.kept = { table = "tasks" }
+shapes.retired = { table = "tasks" }
+"#;
+
+fn tight() -> String {
+    LOOSE.replace(">=", "=").replace("retired", "added")
+}
+
+fn file_of(shapes: &str) -> Result<(NamedTempFile, EngineOptions)> {
+    let file = NamedTempFile::new()?;
+    fs::write(&file, shapes)?;
+    let flags = options(&["--secret", "sixteen-bytes-long", "--jwt-secret", KEY])
+        .flag("--shapes", file.path().display());
+    Ok((file, flags.flag("--peer-secret", "the-secret-of-the-peers")))
+}
+
+fn token() -> String {
+    let claims = json!({ "sub": "1", "exp": get_current_timestamp() + 3600 });
+    jsonwebtoken::encode(&Header::default(), &claims, &EncodingKey::from_secret(KEY.as_bytes()).unwrap())
+        .unwrap()
+}
+
+fn user(engine: &Engine) -> Client {
+    Client::new(engine.port()).with("authorization", format!("Bearer {}", token()))
+}
+
+async fn rows(engine: &Engine, shape: &str) -> Result<Vec<u32>> {
+    let page = user(engine).get(&format!("/v1/shapes/{shape}?offset=-1")).await;
+    ensure!(page.status == 200, "{}", page.status);
+    Ok(ids(&page.messages()))
+}
+
+/// Saves the file and signals the node.
+fn change(engine: &Engine, file: &NamedTempFile, shapes: &str) -> Result<()> {
+    fs::write(file, shapes)?;
+    Ok(kill_process(Pid::from_raw(engine.pid().unwrap() as i32).unwrap(), Signal::HUP)?)
+}
+
+async fn logs(engine: &Engine, text: &str) -> Result<()> {
+    eventually(text, PATIENCE, async || {
+        ensure!(engine.log().contains(text));
+        Ok(())
+    })
+    .await
+}
+
+async fn warns(engine: &Engine, text: &str) -> Result<()> {
+    eventually(text, PATIENCE, async || {
+        let (status, body) = engine.get("/v1/health").await?;
+        ensure!(status == 200 && body.contains(text), "{body}");
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_change_reaches_every_node_that_has_the_file_and_ends_only_the_streams_that_it_concerns()
+-> Result<()> {
+    let postgres = Postgres::start().await?;
+    postgres.execute(TASKS).await?;
+    let (file, engine) = file_of(LOOSE)?;
+    let size = ClusterOptions {
+        nats_servers: 1,
+        ingest: 1,
+        store: 1,
+        serve: 1,
+        edge: 1,
+        engine,
+        ..Default::default()
+    };
+    let cluster = Cluster::start(&postgres.url(), size).await?;
+    let (_other_file, other) = file_of(&format!("# For staff{LOOSE}"))?;
+    let mut unrelated = cluster.spawn_with("edge", other)?;
+    let (nodes, mut streams) = ([&cluster.serve[0], &cluster.edge[0]], Vec::new());
+    for node in nodes {
+        let (client, urls) = (user(node), ["/v1/shapes/mine?", "/v1/shapes/kept?", "/v1/shapes/retired?"]);
+        let first = client.get("/v1/shapes/mine?offset=-1").await;
+        assert_eq!(ids(&first.messages()), [1, 2]);
+        let channel =
+            Channel::of(&Client::new(node.port()), Transport::WebSocket, Some(&token()), &urls).await;
+        streams.push((client.events(urls[0], &first).await, channel, first));
+    }
+
+    change(nodes[1], &file, &tight().replace("owner", "onwer"))?;
+    warns(nodes[1], r#"line 3: mine: column \"onwer\" does not exist"#).await?;
+    assert_eq!(rows(nodes[1], "retired").await?, [1, 2]);
+
+    change(nodes[1], &file, &tight())?;
+    logs(nodes[1], "a new file of shapes is in force").await?;
+    postgres.execute("INSERT INTO tasks VALUES (3, 2, 'theirs')").await?;
+    for (node, (mut events, mut channel, first)) in nodes.into_iter().zip(streams) {
+        assert_eq!(events.rest().await, [0; 0]);
+        for id in [0, 2] {
+            assert_eq!(channel.end_of(id).await["status"], 503);
+        }
+        assert_eq!(user(node).get(&format!("/v1/shapes/mine?{}", first.place())).await.status, 409);
+        assert_eq!(channel.changes().await.rows(), [(1, vec![3])]);
+        assert_eq!((rows(node, "mine").await?, rows(node, "added").await?), (vec![1], vec![1, 2, 3]));
+        assert_eq!(rows(node, "retired").await.unwrap_err().to_string(), "404");
+    }
+    unrelated.wait_until_healthy().await?;
+    assert_eq!(rows(&unrelated, "mine").await?, [1, 2, 3]);
+
+    let (_old_file, old) = file_of(LOOSE)?;
+    let mut stale = cluster.spawn_with("edge", old)?;
+    stale.wait_until_healthy().await?;
+    assert_eq!(rows(&stale, "mine").await?, [1]);
+    warns(&stale, "is not in force").await
+}
+
+#[tokio::test]
+async fn a_typo_in_a_new_file_stops_a_start_and_nothing_else_does() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    postgres.execute(TASKS).await?;
+    let (file, flags) = file_of(&LOOSE.replacen("tasks", "tsaks", 1))?;
+    let without_postgres = Engine::spawn(
+        flags
+            .clone()
+            .flag("--database-url", format!("postgres://nobody@127.0.0.1:{}/db", sv_testbed::free_port()?)),
+    )?;
+    logs(&without_postgres, "listening").await?;
+    let mut engine = Engine::spawn(flags.flag("--database-url", postgres.url()))?;
+    assert!(engine.wait_until_healthy().await.is_err());
+    logs(&engine, r#"line 3: mine: the table public.tsaks does not exist: did you mean "tasks"?"#).await?;
+
+    fs::write(&file, format!("{LOOSE}shapes.later = {{ table = 'labels' }}"))?;
+    engine.restart().await?;
+    warns(&engine, "line 6: later: the table public.labels does not exist").await?;
+    change(&engine, &file, &tight())?;
+    logs(&engine, "a new file of shapes is in force").await?;
+    assert_eq!(rows(&engine, "mine").await?, [1]);
+    // A restart with another file is a change too, even back to one that has been replaced.
+    for (shapes, expected) in [(LOOSE.into(), vec![1, 2]), (tight(), vec![1]), (LOOSE.into(), vec![1, 2])] {
+        engine.stop().await?;
+        fs::write(&file, shapes)?;
+        engine.restart().await?;
+        assert_eq!(eventually("rows", PATIENCE, || rows(&engine, "mine")).await?, expected);
+    }
+
+    postgres.execute("ALTER TABLE tasks DROP owner").await?;
+    for wipes in [false, true] {
+        if wipes {
+            engine.wipe()?;
+        }
+        engine.restart().await?;
+        warns(&engine, "line 3: mine: column").await?;
+        assert_eq!(rows(&engine, "kept").await?, [1, 2]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn metrics_and_logs_name_the_shape_and_show_no_secret() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    postgres.execute(TASKS).await?;
+    let (_file, flags) = file_of(&tight())?;
+    let engine =
+        Engine::start_with(flags.flag("--database-url", postgres.url()).flag("--log", "debug")).await?;
+    let client = user(&engine);
+    let first = client.get("/v1/shapes/mine?offset=-1").await;
+    let mut events = client.events("/v1/shapes/mine?", &first).await;
+    for metric in ["clients", "changes_total", "work_microseconds_total", "lag_seconds"] {
+        let is_counted = async || {
+            postgres.execute("UPDATE tasks SET title = random()").await?;
+            ensure!(engine.metric(&format!("sharedview_shape_{metric}{{shape=\"mine\"}}")).await? > 0.0);
+            Ok(())
+        };
+        eventually(metric, PATIENCE, is_counted).await?;
+    }
+    events.changes().await;
+    drop(events);
+    let has_no_clients = async || {
+        ensure!(engine.metric("sharedview_shape_clients").await? == 0.0);
+        Ok(())
+    };
+    eventually("no clients", PATIENCE, has_no_clients).await?;
+
+    for (path, line) in [
+        (
+            "/v1/shapes/mine?offset=-1&where=id=$1&params[1]=private".into(),
+            "shape=mine answer=400: where: … is not a valid int4",
+        ),
+        ("/v1/shape?table=tasks?secret=private".into(), "shape=tasks answer=401"),
+        (format!("/v1/shapes/kept?{}", first.place()), "shape=kept answer=409"),
+    ] {
+        client.get(&path).await;
+        logs(&engine, line).await?;
+    }
+    let locker = postgres.connect().await?;
+    locker.batch_execute("BEGIN; LOCK tasks").await?;
+    let release = async {
+        let is_waiting = async || {
+            ensure!(engine.metric("sharedview_shape_clients{shape=\"kept\"}").await? > 0.0);
+            Ok(())
+        };
+        eventually("the request", PATIENCE, is_waiting).await?;
+        anyhow::Ok(locker.batch_execute("SELECT pg_sleep(1.5); COMMIT").await?)
+    };
+    tokio::join!(client.get("/v1/shapes/kept?offset=-1"), release).1?;
+    logs(&engine, "a request was slow shape=kept").await?;
+    assert!(!engine.log().contains("private"));
+    Ok(())
+}
