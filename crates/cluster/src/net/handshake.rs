@@ -42,12 +42,21 @@ impl PeerTls {
     /// Loads PEM files. A node's certificate must name the host that it advertises.
     pub fn load(certificate: &Path, key: &Path, authority: &Path) -> io::Result<PeerTls> {
         let unreadable =
-            |path: &Path, error| Error::other(format!("cannot read {}: {error}", path.display()));
+            |path: &Path, error: String| Error::other(format!("cannot read {}: {error}", path.display()));
         let certificates = |path: &Path| {
             let all = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-            all.map_err(|error| unreadable(path, error))
+            let all =
+                Some(all.map_err(|error| unreadable(path, error.to_string()))?).filter(|all| !all.is_empty());
+            all.ok_or_else(|| {
+                unreadable(path, "it holds no certificate in PEM: convert it with `openssl x509`".into())
+            })
         };
-        let key = PrivateKeyDer::from_pem_file(key).map_err(|error| unreadable(key, error))?;
+        let key = PrivateKeyDer::from_pem_file(key).map_err(|error| {
+            unreadable(
+                key,
+                format!("{error}. It must be in PEM with no password: convert it with `openssl pkey`"),
+            )
+        })?;
         let mut roots = RootCertStore::empty();
         if roots.add_parsable_certificates(certificates(authority)?).0 == 0 {
             return Err(Error::other(format!("{} holds no certificate", authority.display())));

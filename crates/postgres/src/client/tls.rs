@@ -141,8 +141,14 @@ fn load_roots(path: &str) -> Result<Vec<CertificateDer<'static>>> {
     if path == "system" {
         return Ok(rustls_native_certs::load_native_certs().certs);
     }
-    let certificates = CertificateDer::pem_file_iter(path).and_then(Iterator::collect);
-    certificates.map_err(|error| Error::Misconfigured(format!("sslrootcert {path} cannot be read: {error}")))
+    let problem = match CertificateDer::pem_file_iter(path)
+        .and_then(Iterator::collect::<std::result::Result<Vec<_>, _>>)
+    {
+        Ok(roots) if !roots.is_empty() => return Ok(roots),
+        Ok(_) => "it has no certificate in PEM: convert it with `openssl x509`".into(),
+        Err(error) => error.to_string(),
+    };
+    Err(Error::Misconfigured(format!("sslrootcert {path} cannot be read: {problem}")))
 }
 
 #[derive(Debug)]

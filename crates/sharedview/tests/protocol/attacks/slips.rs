@@ -149,6 +149,9 @@ fn a_certificate_or_a_key_that_is_not_in_pem_is_named_with_its_cure() {
         folder.path().join(name).display().to_string()
     };
     let (pem, der) = (file("cert.pem", made.cert.pem().as_bytes()), file("cert.der", made.cert.der()));
+    let (succeeded, said) =
+        run(&["doctor", "--database-url", &format!("postgres://me@127.0.0.1:1/db?sslrootcert={der}")]);
+    assert!(!succeeded && said.contains("cert.der") && said.contains("openssl x509"), "{said}");
     for (certificate, cure) in [(&der, "openssl x509"), (&pem, "openssl pkey")] {
         let (succeeded, said) =
             run(&["serve", "--insecure", "--tls-certificate", certificate, "--tls-key", &der]);
