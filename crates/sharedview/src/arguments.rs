@@ -14,6 +14,7 @@ use sv_serve::{ScanPolicy, TextOrderPolicy};
 
 use crate::cluster::{ClusterArguments, NatsArguments};
 use crate::shapes::arguments::{ExplainArguments, ShapesCommand, WhyArguments};
+use crate::shapes::types::TypesArguments;
 use crate::status::StatusArguments;
 
 /// Keeps live, filtered subsets of Postgres rows flowing to Electric clients.
@@ -41,6 +42,8 @@ pub enum Command {
     /// Work on a file of named shapes.
     #[command(subcommand)]
     Shapes(ShapesCommand),
+    /// Print TypeScript's types for the rows of the named shapes.
+    Types(TypesArguments),
     /// Remove the engine's slot, publication and triggers from a database.
     Uninstall(SourceArguments),
 }

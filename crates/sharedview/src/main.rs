@@ -49,6 +49,7 @@ fn run() -> anyhow::Result<()> {
         Command::Explain(arguments) => shapes::explain(&arguments),
         Command::Why(arguments) => shapes::why::why(&arguments),
         Command::Shapes(command) => shapes::run(&command),
+        Command::Types(arguments) => shapes::types::print(&arguments),
         Command::Uninstall(source) => database::uninstall(&source),
     }
 }

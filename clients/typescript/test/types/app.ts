@@ -34,6 +34,13 @@ rowsOf(useQuery("issues", { groupBy: ["team"], select })).are<{
 }>(true)
 rowsOf(client.query("issues", { select: { n: "count(*)" } })).are<{ n: bigint }>(true)
 
+const [member] = client.query("members", { include: { issue: { limit: 1, include: { members: true } } } }).rows
+rowsOf({ rows: member!.issue!.members }).are<RowOf<"members">>(true)
+// @ts-expect-error: there may be no such row.
+member!.issue.id
+// @ts-expect-error: it has no such relation.
+client.query("members", { include: { isue: true } })
+
 // @ts-expect-error: no shape has that name.
 client.query("isues")
 // @ts-expect-error: it needs `params`.

@@ -2,6 +2,8 @@
 
 import type * as sharedview from "@sharedview/client"
 
+export type Value = sharedview.Value
+
 declare module "@sharedview/client" {
   interface Shapes {
     "by mood": {
@@ -10,7 +12,9 @@ declare module "@sharedview/client" {
         readonly mood: "calm" | "very cross" | null
       }
       key: "id"
-      params: { mood: sharedview.Value }
+      params: {
+        mood: Value
+      }
     }
     issues: {
       row: {
@@ -27,6 +31,9 @@ declare module "@sharedview/client" {
         readonly details: unknown
       }
       key: "id"
+      relations: {
+        members: { shape: "members"; one: false }
+      }
     }
     members: {
       row: {
@@ -34,6 +41,9 @@ declare module "@sharedview/client" {
         readonly team: bigint
       }
       key: "person" | "team"
+      relations: {
+        issue: { shape: "issues"; one: true }
+      }
     }
   }
 }

@@ -153,6 +153,6 @@ fn claims(text: &str) -> Result<Value, &'static str> {
         .ok_or(r#"give a JSON object, such as '{"sub": "42"}'"#)
 }
 
-fn assignment(text: &str) -> Result<(String, String), &'static str> {
+pub fn assignment(text: &str) -> Result<(String, String), &'static str> {
     text.split_once('=').map(|(name, value)| (name.into(), value.into())).ok_or("write it as NAME=VALUE")
 }

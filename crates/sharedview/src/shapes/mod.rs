@@ -6,6 +6,7 @@ pub mod keeper;
 mod rls;
 pub mod schema;
 mod sql;
+pub mod types;
 mod typos;
 pub mod why;
 

@@ -170,3 +170,26 @@ async fn the_check_names_the_line_of_each_mistake_and_each_scan() {
         assert!(!succeeded && said.contains(error), "{error}: {said}");
     }
 }
+
+/// The client's own tests compile an app against that file.
+#[tokio::test]
+async fn the_types_are_those_that_the_client_is_tested_with() {
+    let postgres = Postgres::start().await.unwrap();
+    let schema = r#"CREATE TYPE mood AS ENUM ('calm', 'very cross');
+        CREATE DOMAIN points AS int2;
+        CREATE TABLE members (person uuid, team int8, PRIMARY KEY (person, team));
+        CREATE TABLE issues (id int PRIMARY KEY, team int8 NOT NULL, title text NOT NULL, mood mood, due date,
+            points points, cost numeric, "is done" bool, grid float8[][], boxes box[], details jsonb)"#;
+    postgres.execute(schema).await.unwrap();
+    let shapes = r#"
+        shapes."by mood" = { table = "issues", columns = "id,mood", where = "mood = $1", params = [{ request = "mood" }] }
+        shapes.members = { table = "members", relations.issue = { shape = "issues", on.team = "team", one = true } }
+        shapes.issues = { table = "issues", relations.members = { shape = "members", on.team = "team" } }"#;
+    let expected = include_str!("../../../../clients/typescript/test/types/shapes.ts");
+    assert_eq!(with_file(&postgres, shapes, &["types", "--parser", "date=Date"]), (true, expected.into()));
+
+    let (succeeded, said) = with_file(&postgres, shapes, &["types", "--parser", "integer=number"]);
+    assert!(!succeeded && said.contains("no column has the type integer") && said.contains("int4"), "{said}");
+    let (succeeded, said) = with_file(&postgres, &format!("{shapes}\nshapes.z.table = 'isues'"), &["types"]);
+    assert!(!succeeded && said.contains("line 5: z: ") && !said.contains("interface"), "{said}");
+}
