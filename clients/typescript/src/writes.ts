@@ -2,7 +2,7 @@
 //
 //   writes/pending.ts                        which writes are pending, and whose they are
 //   writes/outbox.ts, sender.ts              keeping them, and getting them to the API
-//   writes/draft.ts, placing.ts, sql.ts      what they would do to each query
+//   writes/draft.ts, placing.ts, totals.ts   what they would do to each query
 //   server.ts                                the API's side
 
 import type { Client } from "./api.js"

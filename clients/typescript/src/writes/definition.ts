@@ -1,9 +1,8 @@
 // What a query's key says about the rows that belong in its result.
 
-import type { QueryKey } from "../delta.js"
+import type { QueryKey, Relation } from "../delta.js"
 import { isProxied, limitOf, urlOf } from "../keys.js"
-import { isRelationKey } from "../related.js"
-import type { Result } from "../state.js"
+import type { Result, State } from "../state.js"
 import { type Filter, filterOf, type Order, orderOf } from "./sql.js"
 
 export interface Definition {
@@ -15,32 +14,57 @@ export interface Definition {
   readonly primaryKey: readonly string[]
   readonly order?: Order
   readonly limit?: number
-  readonly grouping?: { groupBy: string; select: string }
+  readonly grouping?: { select?: string }
+  /** The result that has a relation's parents. Its `limit` is for each of them. */
+  readonly parents?: { key: QueryKey; on: Relation["on"] }
+}
+
+/** What a query asks of its own rows or of a relation's, as the parameter `include` spells it. */
+interface Choice {
+  where?: string
+  params?: string[]
+  order_by?: string
+  limit?: number
+  include?: Record<string, Choice>
 }
 
 const NARROWING = /^(table|where|params\[\d+\]|columns|order_by|limit|group_by|select|include)$/
 const known = new WeakMap<Result["saved"], Definition>()
 
-export function definitionOf(key: QueryKey, { saved }: Result): Definition {
+/** The key is that of a published result, which may be one of a query's relations. */
+export function definitionOf(key: QueryKey, { results }: State): Definition {
+  const { saved } = results.get(key)!
   if (known.has(saved)) return known.get(saved)!
-  // A relation's key has its query's filter and order, which say nothing of its own rows.
-  const [path = "", search] = isRelationKey(key) ? [encodeURIComponent(key)] : urlOf(key).split("?")
+  const [query = "", number = 0] = key.split("#")
+  const [path = "", search] = urlOf(query).split("?")
   const all = new URLSearchParams(search)
   const given = (name: string) => (isProxied(key) ? undefined : (all.get(name) ?? undefined))
-  const name = isProxied(key) ? path : (given("table") ?? decodeURIComponent(path.split("/").at(-1)!))
-  const values = [...all].flatMap(([name, value]) => (name.startsWith("params[") ? value : []))
-  const keyed = saved.columns.filter(({ keyIndex }) => keyIndex !== undefined)
-  const primaryKey = keyed.sort((a, b) => a.keyIndex! - b.keyIndex!).map((column) => column.name)
-  const [orderBy, groupBy = "", select = ""] = ["order_by", "group_by", "select"].map(given)
-  const params = [...all].filter(([name]) => isProxied(key) || !NARROWING.test(name))
+  const relations = [undefined, ...(results.get(query)!.saved.relations ?? [])]
+  const choiceOf = (relation?: Relation): Choice =>
+    relation
+      ? choiceOf(relations[relation.parent]).include![relation.name]!
+      : {
+          where: given("where"),
+          params: [...all].flatMap(([name, value]) => (name.startsWith("params[") ? value : [])),
+          order_by: given("order_by") ?? given("group_by"),
+          limit: limitOf(query),
+          include: JSON.parse(given("include") ?? "{}"),
+        }
+  const relation = relations[Number(number)]
+  const { where, params = [], order_by, limit } = choiceOf(relation)
+  const name =
+    relation?.shape ?? (isProxied(key) ? path : (given("table") ?? decodeURIComponent(path.split("/").at(-1)!)))
+  const keyed = saved.columns.filter(({ keyIndex, aggregate }) => keyIndex !== undefined || aggregate === "group")
+  const primaryKey = keyed.sort((a, b) => (a.keyIndex ?? 0) - (b.keyIndex ?? 0)).map((column) => column.name)
   const definition = {
     name,
-    scope: scopeOf(name, params),
-    filter: filterOf(given("where"), values),
+    scope: scopeOf(name, relation ? [] : [...all].filter(([name]) => isProxied(key) || !NARROWING.test(name))),
+    filter: filterOf(where, params),
     primaryKey,
-    order: orderBy || groupBy ? orderOf(orderBy || groupBy, primaryKey) : undefined,
-    limit: limitOf(key),
-    grouping: groupBy || select ? { groupBy, select } : undefined,
+    order: order_by ? orderOf(order_by, primaryKey) : undefined,
+    limit,
+    grouping: saved.columns.some(({ aggregate }) => aggregate) ? { select: given("select") } : undefined,
+    parents: relation && { key: relation.parent ? `${query}#${relation.parent}` : query, on: relation.on },
   }
   known.set(saved, definition)
   return definition

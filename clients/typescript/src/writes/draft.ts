@@ -16,6 +16,9 @@ export interface GuessedRow {
   readonly scopes: Set<string>
 }
 
+/** How a result differs from the engine's. A row that is `undefined` has left it. */
+export type Differences = Map<RowKey, { table: Table; text: TextRow } | undefined>
+
 export class Draft {
   readonly rows = new Map<RowKey, GuessedRow>()
   readonly #tables = new Map<string, { table: Table; columns: Columns }>()
@@ -29,7 +32,7 @@ export class Draft {
     /** With none, `get` gives Postgres's text. */
     private readonly parsers: Parsers | undefined,
   ) {
-    for (const [key, result] of state.results) this.#scopes.set(result, definitionOf(key, result).scope)
+    for (const [key, result] of state.results) this.#scopes.set(result, definitionOf(key, state).scope)
   }
 
   /** The calls that follow are the guess of the write with this id. */
@@ -92,7 +95,7 @@ export class Draft {
   #tableOf(name: string) {
     if (this.#tables.has(name)) return this.#tables.get(name)!
     const results = Array.from(this.state.results, ([key, result]) => ({
-      ...definitionOf(key, result),
+      ...definitionOf(key, this.state),
       columns: result.saved.columns,
       table: this.state.rows.get(result.members.keys().next().value!)?.table,
     })).filter(({ grouping }) => !grouping)

@@ -1,13 +1,12 @@
 // Puts guessed rows where they belong in a query's result, as far as the client can tell.
 
-import type { QueryKey, RowKey, Table, TextRow } from "../delta.js"
+import type { QueryKey, RowKey, TextRow } from "../delta.js"
+import { linkOf } from "../related.js"
 import type { Results, Rows } from "../results.js"
 import { isSame, type Result, type SharedRow, type State } from "../state.js"
 import { type Definition, definitionOf } from "./definition.js"
-import type { Draft } from "./draft.js"
-
-/** How a result differs from the engine's. A row that is `undefined` has left it. */
-export type Differences = Map<RowKey, { table: Table; text: TextRow } | undefined>
+import type { Differences, Draft } from "./draft.js"
+import { totalsOf } from "./totals.js"
 
 type Sources = ReadonlyMap<RowKey, SharedRow | undefined>
 
@@ -24,8 +23,8 @@ export class Placing {
   /** `confirmed` is the query's published result. */
   rowsOf(key: QueryKey, isRaw: boolean, confirmed: Rows, draft: Draft): Rows {
     const result = this.state.results.get(key)!
-    const definition = definitionOf(key, result)
-    const sources = this.#sourcesOf(result, definition, draft)
+    const definition = definitionOf(key, this.state)
+    const sources = this.#sourcesOf(key, draft)
     if (sources.size === 0) return confirmed
     if (this.#lists.get(confirmed)?.sources !== sources) {
       this.#lists.set(confirmed, { sources, rows: this.#placed(result, definition, isRaw, confirmed, sources) })
@@ -33,11 +32,15 @@ export class Placing {
     return this.#lists.get(confirmed)!.rows
   }
 
-  #sourcesOf(result: Result, definition: Definition, draft: Draft): Sources {
+  #sourcesOf(query: QueryKey, draft: Draft): Sources {
+    const [result, definition] = [this.state.results.get(query)!, definitionOf(query, this.state)]
     const former = this.#sources.get(result)
     if (former?.draft === draft) return former.sources
     const fresh = new Map<RowKey, SharedRow | undefined>()
-    for (const [key, row] of definition.grouping ? [] : differencesOf(result, definition, draft)) {
+    const differences = definition.grouping
+      ? totalsOf(query, result, definition, draft, this.state)
+      : [...differencesOf(result, definition, draft), ...this.#borrowed(result, definition, draft)]
+    for (const [key, row] of differences) {
       const known = former?.sources.get(key)
       fresh.set(key, row && (known && isSame(known.text, row.text) ? known : { ...row, holders: [] }))
     }
@@ -47,15 +50,48 @@ export class Placing {
     return sources
   }
 
-  #placed({ members, saved }: Result, { order, limit }: Definition, isRaw: boolean, confirmed: Rows, guessed: Sources) {
+  /** A parent that is new, or has a new link, has related rows that the engine has not sent. Other queries may hold them. */
+  #borrowed({ members, saved }: Result, { parents, scope, filter }: Definition, draft: Draft): Differences {
+    const borrowed: Differences = new Map()
+    if (!parents) return borrowed
+    const [theirs, ours, links] = [Object.keys(parents.on), Object.values(parents.on), new Set<string | undefined>()]
+    for (const [key, parent] of this.#sourcesOf(parents.key, draft)) {
+      const before = this.state.results.get(parents.key)!.members.has(key) && this.state.rows.get(key)!.text
+      const link = parent && linkOf(parent.text, theirs)
+      if (link !== undefined && link !== (before && linkOf(before, theirs))) links.add(link)
+    }
+    const columns = new Map(saved.columns.map((column) => [column.name, column]))
+    for (const [query, other] of links.size > 0 ? this.state.results : []) {
+      const lender = definitionOf(query, this.state)
+      if (lender.scope !== scope || lender.grouping) continue
+      for (const key of other.members.keys()) {
+        const { table, text } = this.state.rows.get(key)!
+        const isWanted = links.has(linkOf(text, ours)) && !members.has(key) && !draft.rows.has(key)
+        if (isWanted && filter(text, columns)) borrowed.set(key, { table, text })
+      }
+    }
+    return borrowed
+  }
+
+  #placed(
+    { members, saved }: Result,
+    { order, limit, parents }: Definition,
+    isRaw: boolean,
+    confirmed: Rows,
+    guessed: Sources,
+  ) {
     const [rows, keys, sources] = [confirmed.rows.slice(), confirmed.keys.slice(), confirmed.sources.slice()]
     const columns = new Map(saved.columns.map((column) => [column.name, column]))
     const read = (source: SharedRow) => this.results.read(source, saved.columns, isRaw)
+    const windowOf = ({ text }: SharedRow) => linkOf(text, Object.values(parents?.on ?? {}))
+    const ranks = (counts = new Map<string | undefined, number>()) =>
+      Array.from(limit ? sources : [], windowOf).map((it) => counts.set(it, (counts.get(it) ?? 0) + 1).get(it)!)
     // The client does not know what follows the last row of a full window.
-    const last = rows.length === limit ? sources.at(-1)!.text : undefined
+    const lasts = new Map<string | undefined, TextRow>()
+    for (const [at, rank] of ranks().entries()) if (rank === limit) lasts.set(windowOf(sources[at]!), sources[at]!.text)
     const placeFor = (text: TextRow) => {
       // A named shape can have an order of its own, which the client is not told.
-      if (!order) return members.values().next().value ? undefined : rows.length
+      if (!order) return !parents && members.values().next().value ? undefined : rows.length
       let [low, high] = [0, rows.length]
       while (low < high) {
         const middle = (low + high) >> 1
@@ -72,14 +108,17 @@ export class Placing {
       if (held) for (const list of [rows, keys, sources]) list.splice(former!, 1)
       if (!source) continue
       const hasMoved = !held || (order && order(held.text, source.text, columns) !== 0)
-      if (hasMoved && last && (order?.(source.text, last, columns) ?? 0) > 0) continue
+      const last = lasts.get(windowOf(source))
+      if (last && (order?.(source.text, last, columns) ?? 0) > 0) continue
       const at = hasMoved ? (placeFor(source.text) ?? former) : former
       if (at === undefined) continue
       rows.splice(at, 0, read(source))
       keys.splice(at, 0, key)
       sources.splice(at, 0, source)
     }
-    for (const list of [rows, keys, sources]) list.splice(limit ?? Infinity)
+    for (const [at, rank] of [...ranks().entries()].reverse()) {
+      if (rank > limit!) for (const list of [rows, keys, sources]) list.splice(at, 1)
+    }
     return { rows, keys, sources }
   }
 }

@@ -17,6 +17,14 @@ await source.query(`${WRITERS};
     PRIMARY KEY (part, id));
   CREATE TABLE boards (id int PRIMARY KEY, owner text);
   CREATE TABLE cards (id int PRIMARY KEY, board int REFERENCES boards DEFERRABLE INITIALLY DEFERRED, title text);
+  CREATE TABLE members (person text, team int, PRIMARY KEY (person, team));
+  CREATE TABLE people (id text PRIMARY KEY, name text);
+  CREATE TABLE issues (id int PRIMARY KEY, team int, assignee_id text, stage int);
+  CREATE TABLE comments (id int PRIMARY KEY, issue int, author_id text, is_draft bool);
+  INSERT INTO members VALUES ('ada', 1), ('ben', 1), ('cy', 1);
+  INSERT INTO people SELECT person, initcap(person) FROM members;
+  INSERT INTO issues VALUES (1, 1, 'ada', 0), (2, 1, NULL, 1);
+  INSERT INTO comments VALUES (1, 1, 'ada', false), (2, 1, 'ada', false), (3, 2, 'cy', false);
   INSERT INTO boards VALUES (1, 'ada'), (2, 'ada')`)
 
 const handlers: Record<string, Handler> = {
@@ -73,9 +81,11 @@ const NARROWINGS: Omit<TableQuery, "table">[] = [
   { orderBy: 'n DESC, id COLLATE "C"', limit: 100 },
   { orderBy: '"Is it" NULLS FIRST, name COLLATE "C" DESC NULLS LAST, id COLLATE "C"', limit: 100 },
   { where: "mood != 'cross'", orderBy: 'at, cost DESC, id COLLATE "C"', limit: 3 },
+  { select: { all: "count(*)", named: "count(name)", sum: "sum(n)" } },
+  { where: '"Is it"', groupBy: ["n", "Is it"], select: { "How many": "COUNT(*)", sum: "sum(part)" } },
 ]
 
-test("random writes are guessed as Postgres then has them, through filters and orders", async () => {
+test("random writes are guessed as Postgres then has them, through filters, orders and counts", async () => {
   const random = seeded(Number(process.env.SEED ?? 1))
   const queries = NARROWINGS.map((narrowing) => client.query({ table: "things", ...narrowing }))
   await Promise.all(queries.map(({ ready }) => ready))
@@ -121,6 +131,29 @@ test("a row enters only the queries that the client knows it to belong in", asyn
   assert.deepEqual(titles(), ["Old", "Old", "", "Old", "Old"])
   await updated.confirmed
   assert.deepEqual(titles(), ["Old", "Old", "", "", "Old"])
+})
+
+test("related rows are guessed as Postgres then has them, also from other queries' rows", async () => {
+  const include = { assignee: true, comments: { orderBy: "id DESC", limit: 2, include: { author: true } } }
+  const queries = [0, 1].map((stage) =>
+    client.query("issues", { where: `stage = ${stage}`, orderBy: "id", limit: 9, include }),
+  )
+  await Promise.all([...queries, client.query("people")].map(({ ready }) => ready))
+  const look = () => queries.map(({ rows }) => rows)
+  for (const [kind, table, row] of [
+    ["update", "issues", { id: 1, assignee_id: "ben" }],
+    ["insert", "comments", { id: 4, issue: 1, author_id: "ben", is_draft: false }],
+    ["update", "people", { id: "ben", name: "Benjamin" }],
+    ["update", "issues", { id: 2, stage: 0 }],
+    ["update", "comments", { id: 3, issue: 1 }],
+    ["insert", "issues", { id: 0, team: 1, assignee_id: "cy", stage: 1 }],
+    ["delete", "people", { id: "cy" }],
+  ] as const) {
+    const [before, { confirmed }, guessed] = [look(), writes.run(kind, { table, row }), look()]
+    await confirmed
+    assert.notDeepEqual(guessed, before)
+    assert.deepEqual([row, guessed], [row, look()])
+  }
 })
 
 test("the API applies a write once, in order, and records a refusal in its place", async () => {

@@ -1,0 +1,78 @@
+// What guessed rows do to an aggregate. Counts, and sums of whole numbers, follow at once. Others wait for the engine.
+
+import { NO_NAME } from "../aggregates.js"
+import type { QueryKey, TextRow } from "../delta.js"
+import type { Sum } from "../protocol.js"
+import type { Result, State } from "../state.js"
+import type { Definition } from "./definition.js"
+import type { Differences, Draft } from "./draft.js"
+import { nameIn, split, tokensOf } from "./sql.js"
+
+/** A row that is added to a group, or taken from it. */
+type Term = [row: TextRow, sign: number]
+
+export function totalsOf(
+  key: QueryKey,
+  result: Result,
+  definition: Definition,
+  draft: Draft,
+  state: State,
+): Differences {
+  const { primaryKey, grouping } = definition
+  const measures = grouping!.select ? split(tokensOf(grouping!.select), ",") : []
+  const differences: Differences = new Map()
+  for (const [group, terms] of termsOf(definition, draft)) {
+    const own = `${key} ${group}`
+    const known = result.members.has(own) ? state.rows.get(own)!.text : undefined
+    const [count = 0, ...totals] = JSON.parse(known?.[NO_NAME] ?? "[]")
+    if (primaryKey.length > 0 && count + signsOf(terms) <= 0) {
+      if (known) differences.set(own, undefined)
+      continue
+    }
+    const text = { ...Object.fromEntries(primaryKey.map((name) => [name, terms[0]![0][name]])), ...known }
+    const names = result.saved.columns.flatMap(({ name, aggregate }) => (aggregate === "group" ? [] : name))
+    for (const tokens of measures) {
+      const name = nameIn(tokens.at(-1))!
+      const measured = measure(tokens, terms, totals[names.indexOf(name)])
+      text[name] = measured === undefined ? known?.[name] : measured
+    }
+    const values = Object.entries(text)
+    if (values.some(([, value]) => value === undefined) || values.every(([name, it]) => known?.[name] === it)) continue
+    differences.set(own, { table: { schema: NO_NAME, name: NO_NAME, primaryKey }, text: text as TextRow })
+  }
+  return differences
+}
+
+/** By group. A row counts only if the client can tell where it counted before, and where it does now. */
+function termsOf({ scope, filter, primaryKey }: Definition, draft: Draft): Map<string, Term[]> {
+  const groups = new Map<string, Term[]>()
+  for (const { before, after, columns, scopes } of draft.rows.values()) {
+    const terms = [
+      [before, -1],
+      [after, 1],
+    ].filter(([row]) => row) as Term[]
+    const isKnown = ([row]: Term) => filter(row, columns) !== undefined && primaryKey.every((name) => name in row)
+    if (!scopes.has(scope) || !terms.every(isKnown)) continue
+    for (const term of terms.filter(([row]) => filter(row, columns))) {
+      const group = JSON.stringify(primaryKey.map((name) => term[0][name]))
+      if (!groups.get(group)?.push(term)) groups.set(group, [term])
+    }
+  }
+  return groups
+}
+
+const signsOf = (terms: Term[]) => terms.reduce((sum, [, sign]) => sum + sign, 0)
+
+/** Takes the tokens of `call(argument) AS name`. Returns `undefined` if only the engine can tell. */
+function measure([call, , argument, end]: string[], terms: Term[], total?: number | Sum): string | null | undefined {
+  const inputOf = ([row]: Term) => (argument === "*" ? "" : row[nameIn(argument)!])
+  if (end !== ")" || terms.some((term) => inputOf(term) === undefined)) return
+  const inputs = terms.filter((term) => inputOf(term) !== null)
+  if (call === "count") return `${Number(total ?? 0) + signsOf(inputs)}`
+  if (call !== "sum") return
+  const { sum = "0", counts = {} } = (total ?? {}) as Partial<Sum>
+  const isWhole = [sum, ...inputs.map(inputOf)].every((text) => /^-?\d+$/.test(text!))
+  if (!isWhole || Object.keys(counts).some((scale) => scale !== "0")) return
+  if ((counts[0] ?? 0) + signsOf(inputs) === 0) return null
+  return `${inputs.reduce((all, term) => all + BigInt(inputOf(term)!) * BigInt(term[1]), BigInt(sum))}`
+}
