@@ -26,6 +26,8 @@ export interface Page {
   schema: Schema
   messages: Message[]
   isUpToDate: boolean
+  /** It takes the place of the messages in the answer to a comparison, which the core is never given. */
+  comparison?: { table: string; more: boolean }
 }
 
 type Refusal = Omit<EndedFrame, "type">

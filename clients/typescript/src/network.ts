@@ -1,6 +1,7 @@
 // Carries out the core's effects on the network, and adds the credentials, which the core never sees.
 
 import type { ClientOptions, Transport } from "./api.js"
+import { compare, heldBy } from "./comparison.js"
 import { Connection } from "./connection.js"
 import type { Core, Effect, Entry, Event } from "./core.js"
 import type { QueryKey } from "./delta.js"
@@ -195,7 +196,8 @@ export class Network {
   }
 
   async #fetchPage({ failures, handle, offset, growsFrom, spare, ...entry }: Extract<Effect, { type: "fetch" }>) {
-    const life = this.#requestsOf(entry)
+    const isFirst = offset === "-1" && !this.#lives.has(entry.id)
+    const [life, held] = [this.#requestsOf(entry), isFirst && heldBy(entry.query, this.#core.state)]
     if (failures > 0) await sleep((life.retryAfter ?? 0) + backOff(failures), life.ended.signal)
     // A cache may hold a stale first page, or one that was cut short.
     const buster = failures > 1 && offset === "-1" ? Math.random().toString(36).slice(2) : undefined
@@ -206,8 +208,16 @@ export class Network {
       spare_values: spare?.toString(),
       "cache-buster": buster,
     }
+    if (held) {
+      const page = await compare(held, async (body, after) => {
+        const next = after ? { offset: after.offset, handle: after.handle } : place
+        const event = (await this.#ask(life, next, { method: "POST", body }))?.event
+        return event?.type === "page" ? event.page : undefined
+      }).catch(() => {})
+      if (page) return this.#dispatch({ type: "page", id: life.id, page })
+    }
     const askHttp = async (divert?: () => boolean) => {
-      const answer = await this.#ask(life, place, failures > 0, divert)
+      const answer = await this.#ask(life, place, failures > 0 ? { cache: "reload" } : {}, divert)
       if (answer) this.#dispatch(answer.event)
     }
     await askHttp(() => failures === 0 && !handle && !spare && this.#openOnChannel(life, () => void askHttp()))
@@ -226,11 +236,10 @@ export class Network {
   async #ask(
     life: Requests,
     place: Record<string, string | undefined>,
-    isRetry: boolean,
+    init: RequestInit,
     divert?: () => boolean,
   ): Promise<Answer | undefined> {
     const { id, query, patience, ended, refreshes } = life
-    const init: RequestInit = isRetry ? { cache: "reload" } : {}
     if (isPersonal(query)) {
       const waiting = new AbortController()
       const tooSlow = sleep(patience, waiting.signal).then(() => ({ error: "it has not answered" }))
@@ -265,7 +274,7 @@ export class Network {
   /** Asks the proxy for no rows, and so only for a ticket. The node tells if that is for another shape. */
   #renew(life: Requests, failures = 0): Promise<void> {
     life.renewAt = 0
-    life.renewal ??= this.#ask(life, { offset: "now" }, false).then((answer) => {
+    life.renewal ??= this.#ask(life, { offset: "now" }, {}).then((answer) => {
       if (!answer || life.ended.signal.aborted) return
       life.renewal = undefined
       const { event, ticket } = answer

@@ -76,9 +76,10 @@ function interpret(id: number, query: QueryKey, { status, headers }: Response, t
     return refusal(id, 400, `no ticket came: set --ticket-lifetime, and have the proxy add ticket_for. ${hint}`)
   }
   // A proxy may end a body cleanly although the node did not, and then only its syntax shows that.
-  const messages = JSON.parse(text)
+  const body = JSON.parse(text)
+  const [messages, comparison] = typeof body.table === "string" ? [[], body] : [body]
   const isUpToDate = messages.at(-1)?.headers.control === "up-to-date"
-  const page = { handle, offset, schema: JSON.parse(schema), messages, isUpToDate }
+  const page = { handle, offset, schema: JSON.parse(schema), messages, isUpToDate, comparison }
   return { event: { type: "page", id, page }, ticket }
 }
 

@@ -107,6 +107,11 @@ impl BufferedRows {
         self.rows.len()
     }
 
+    /// Their memory stays reserved until this is dropped.
+    pub fn drain(&mut self) -> impl Iterator<Item = Row> {
+        self.rows.by_ref()
+    }
+
     /// Returns whether all the rows have gone into the framer without filling its piece.
     pub fn encode_if_few(mut self, framer: &mut Framer) -> bool {
         framer.describe_relations();

@@ -3,6 +3,8 @@ import { type AddressInfo, connect, createServer, type Socket } from "node:net"
 
 /** A device's network, which can be taken away. */
 export class Network {
+  /** In both directions. */
+  bytes = 0
   #isUp = true
   readonly #sockets = new Set<Socket>()
 
@@ -12,6 +14,7 @@ export class Network {
       if (!this.#isUp) return void near.destroy()
       const far = connect(Number(new URL(url).port), "127.0.0.1")
       this.#sockets.add(near.unref())
+      for (const end of [near, far]) end.on("data", ({ length }) => Object.assign(this, { bytes: this.bytes + length }))
       near.pipe(far.unref()).pipe(near)
       near.on("error", () => {}).on("close", () => this.#sockets.delete(near) && far.destroy())
       far.on("error", () => {}).on("close", () => near.destroy())

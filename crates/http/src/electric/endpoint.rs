@@ -12,6 +12,7 @@ use sv_query::{Query, Shape};
 use sv_serve::Serve;
 use tokio::time::{Instant, timeout};
 
+use super::comparison::Comparison;
 use super::reply::{Preferences, TICKET};
 use super::request::{Continuation, Mode};
 use super::shapes::Shapes;
@@ -65,6 +66,8 @@ impl ShapeRequest {
             Some(grant) => grant.queryable_columns.take(),
             None => parameters.queryable_columns(),
         };
+        continuation.comparison = Comparison::read(&body, &shape, &continuation)?;
+        let body = if continuation.comparison.is_some() { Bytes::new() } else { body };
         let subset = parameters.into_subset(&body, queryable_columns)?;
         if subset.is_some() && shape.grouping.is_some() {
             return Err(Problem::invalid("subset", "an aggregate has no subsets: narrow it with `where`"));

@@ -6,6 +6,7 @@
 //! `subsets` asks it for some of the rows, with the help of `subset_request` and `start`. **Those three are frozen,** and
 //! run only under `--electric-subsets`. No rule on the server covers the races in Electric's client, so add none.
 
+mod comparison;
 pub mod endpoint;
 pub mod events;
 #[cfg(test)]

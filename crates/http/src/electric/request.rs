@@ -7,6 +7,7 @@ use sv_serve::{Handle, Resumption};
 
 use crate::access::holder::Holder;
 use crate::access::parameters::{Parameters, Text};
+use crate::electric::comparison::Comparison;
 use crate::electric::start::{NO_START, Start, Step};
 use crate::electric::subset_request::{SubsetParts, SubsetRequest};
 use crate::stream::cursor;
@@ -56,6 +57,8 @@ pub struct Continuation {
     pub expired_handle: Option<Handle>,
     /// If it is set, the handle and the offset are those of the same window with this smaller limit.
     pub grows_from: Option<std::num::NonZeroU32>,
+    /// It comes from the body of a POST.
+    pub comparison: Option<Box<Comparison>>,
     pub mode: Mode,
     /// Whether the response may be compressed. It comes from the request's headers.
     pub may_gzip: bool,
@@ -165,6 +168,7 @@ impl Parameters<'_> {
             handle,
             holder: None,
             has_no_start,
+            comparison: None,
             grows_from: (self.grows_from.as_deref().map(str::parse).transpose())
                 .map_err(|_| Problem::invalid("grows_from", "it must be the smaller window's `limit`"))?,
             // The client compares handles as text, and no 200 has one with a start.

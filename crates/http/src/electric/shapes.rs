@@ -20,6 +20,7 @@ use crate::access::holder::{Holder, sealed};
 use crate::access::quota::Meter;
 use crate::access::rules::Grant;
 use crate::admission::{Admission, check_expiry};
+use crate::electric::comparison::ComparisonMemory;
 use crate::electric::events::events;
 use crate::electric::growth::SmallerWindow;
 use crate::electric::page_start::{FoundPage, KnownCursors, PageStart};
@@ -28,7 +29,7 @@ use crate::electric::reply::Reply;
 use crate::electric::request::{Continuation, Due, Mode};
 use crate::electric::start::Start;
 use crate::pages::PageReader;
-use crate::stream::framer::{Dialect, Format, Framer};
+use crate::stream::framer::{Format, Framer};
 use crate::stream::handle;
 use crate::stream::lift::Lift;
 use crate::stream::offset::{Offset, PageToken};
@@ -44,6 +45,7 @@ pub struct Shapes {
     /// How far back a start is offered, if another stream may disturb the choice.
     pub rewind: Duration,
     known_cursors: KnownCursors,
+    comparisons: ComparisonMemory,
     cipher: Cipher,
     relays: Arc<Relays>,
 }
@@ -60,6 +62,7 @@ impl Shapes {
                 .max_offset_age()
                 .map_or(config.subset_rewind, |age| config.subset_rewind.min(age / 2)),
             known_cursors: KnownCursors::default(),
+            comparisons: ComparisonMemory::default(),
             cipher: access.cipher.clone(),
             relays: Arc::default(),
             admission,
@@ -123,7 +126,7 @@ impl Shapes {
             let reader = self.admission.page_reader(&larger, smaller.at, grant);
             let start = PageStart::after_first(smaller.limit.get(), &reader);
             let (offset, up_to_date, body) =
-                self.page(handle, reader, Some(start), None, Dialect::default(), meter.clone()).await?;
+                self.page(handle, reader, Some(start), None, continuation, meter.clone()).await?;
             let (plan, witness) = (larger.plan().clone(), larger.witness(smaller.at).await?);
             Ok(Reply { plan, handle, is_due: false, offset, witness, up_to_date, body })
         };
@@ -236,12 +239,13 @@ impl Shapes {
                 Box::pin(self.serve.between_transactions()).await?;
                 let (at, snapshot) = subscription.start_with_snapshot(earliest);
                 handle = sealed(continuation.holder.as_ref(), handle, at);
-                Box::pin(self.page(handle, reader(at), None, snapshot, dialect, meter.clone())).await?
+                Box::pin(self.page(handle, reader(at), None, snapshot, continuation, meter.clone())).await?
             }
             Offset::Within(at, page) => {
                 let start = PageStart::decrypt(&self.cipher, &page.after)
                     .ok_or(Refusal::Refetch("unknown_handle"))?;
-                Box::pin(self.page(handle, reader(*at), Some(start), None, dialect, meter.clone())).await?
+                Box::pin(self.page(handle, reader(*at), Some(start), None, continuation, meter.clone()))
+                    .await?
             }
             Offset::Foreign => unreachable!("an offset of another engine is never admitted"),
             Offset::Now => {
@@ -272,18 +276,25 @@ impl Shapes {
         mut reader: PageReader,
         start: Option<PageStart>,
         snapshot: Option<Snapshot>,
-        dialect: Dialect,
+        continuation: &Continuation,
         meter: Option<Arc<Meter>>,
     ) -> Result<Answer, Refusal> {
-        let is_first = start.is_none();
-        let FoundPage { rows, skip, next } =
-            start.unwrap_or_default().read(&mut reader, &self.known_cursors, meter).await?;
-        let (subscription, at) = (&reader.subscription, reader.at);
-        let up_to_date = is_first && reader.after.is_none() && next.is_none();
-        let offset = match next.map(|next| next.encrypt(&self.cipher)) {
+        let (at, dialect) = (reader.at, continuation.dialect());
+        let offset_of = |next: Option<PageStart>| match next.map(|next| next.encrypt(&self.cipher)) {
             Some(after) => Offset::Within(at, Box::new(PageToken { order: handle.order(), after })),
             None => Offset::Through(at),
         };
+        if let Some(comparison) = &continuation.comparison {
+            let shared = (&self.known_cursors, &self.comparisons);
+            let (next, body) = comparison.answer((reader, start.unwrap_or_default()), shared, meter).await?;
+            return Ok((offset_of(next), false, body.until(Instant::now() + self.page_timeout)));
+        }
+        let is_first = start.is_none();
+        let FoundPage { rows, skip, next } =
+            start.unwrap_or_default().read(&mut reader, &self.known_cursors, meter).await?;
+        let subscription = &reader.subscription;
+        let up_to_date = is_first && reader.after.is_none() && next.is_none();
+        let offset = offset_of(next);
         let framer = Framer::new(subscription.plan(), Format::Array).speaking(dialect);
         let body = reader.send(rows, skip, framer, move |mut framer| {
             if is_first {

@@ -154,6 +154,11 @@ async fn react_has_lists_mutations_and_pages_from_a_server() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_refetch_downloads_only_the_rows_that_differ() -> Result<()> {
+    run("comparison", None).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_guess_is_what_postgres_then_has() -> Result<()> {
     run("guesses", None).await
 }

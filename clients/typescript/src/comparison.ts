@@ -1,0 +1,90 @@
+// A refetch that downloads only the rows which differ. The core is given one page with all the rows, as if they had been sent.
+//
+// It does not matter how old the client's rows are, or whose: one is kept only if the engine has a row with the same hash.
+// Whatever goes wrong, the client makes a plain first sync instead.
+
+import type { Page } from "./core.js"
+import type { QueryKey, RowKey, Table, TextRow } from "./delta.js"
+import { type Hash, hasher, peel, toggle } from "./hashes.js"
+import { isProxied } from "./keys.js"
+import type { Message } from "./protocol.js"
+import type { State } from "./state.js"
+
+/** Fewer rows arrive sooner than two more round trips would take. */
+const FEWEST_ROWS = 1000
+/** A row that has changed needs about 2.5 cells. So the first table will do if 1.5% have, and the second if 10% have. */
+const CELLS_PER_ROW = [0.04, 0.25]
+const [FEWEST_CELLS, MOST_CELLS] = [150, 3 << 15]
+/** So many fit in the body of one request. */
+const MOST_WANTED = 20_000
+
+/** A copy, since the rows may be withdrawn meanwhile. */
+export interface Held {
+  table: Table
+  names: string[]
+  keys: RowKey[]
+  texts: TextRow[]
+}
+
+/** Posts a body with the handle and the offset of the response before. It gives nothing if that is refused. */
+export type Post = (body: string, after?: Page) => Promise<Page | undefined>
+
+/** Returns nothing unless a comparison is possible, and worth its while. */
+export function heldBy(query: QueryKey, { results, rows }: State): Held | undefined {
+  const result = results.get(query)
+  const isPlain = !isProxied(query) && !/[?&](group_by|select|include)=/.test(query)
+  if (!result || !isPlain || result.members.size < FEWEST_ROWS || result.members.values().next().value) return
+  const keys = [...result.members.keys()]
+  const names = result.saved.columns.map(({ name }) => name).sort()
+  return { table: rows.get(keys[0]!)!.table, names, keys, texts: keys.map((key) => rows.get(key)!.text) }
+}
+
+export async function compare({ table, names, keys, texts }: Held, post: Post): Promise<Page | undefined> {
+  const seed = [0, 1].map(() => Math.floor(Math.random() * 2 ** 32))
+  const ask = (step: object, after?: Page) => post(JSON.stringify({ compare: { seed, ...step } }), after)
+  const hash = hasher(hasher([seed[0]! | 0, seed[1]! | 0])([table.schema, table.name, ...table.primaryKey, ...names]))
+  const hashOf = (text: TextRow) => hash(names.map((name) => text[name]))
+  let [page, own, different]: [Page?, Hash[]?, Hash[]?] = []
+  const sizes = CELLS_PER_ROW.map((it) => Math.min(FEWEST_CELLS + 3 * Math.ceil((it * keys.length) / 3), MOST_CELLS))
+  for (const cells of new Set(sizes)) {
+    const sum = new Int32Array(3 * cells)
+    do {
+      page = await ask({ cells }, page)
+      if (!page?.comparison || `${Object.keys(page.schema).sort()}` !== `${names}`) return
+      const part = new Int32Array(Uint8Array.from(atob(page.comparison.table), (it) => it.charCodeAt(0)).buffer)
+      for (let at = 0; at < sum.length; at++) sum[at]! ^= part[at]!
+    } while (page.comparison.more)
+    own ??= texts.map(hashOf)
+    for (const [low, high] of own) toggle(sum, low, high)
+    different = peel(sum)
+    if (different) break
+  }
+  if (!different) return
+
+  const wanted = new Map(different.map((it) => [`${it}`, it]))
+  const lows = new Set(different.map(([low]) => low))
+  const headers: Message["headers"] = { operation: "insert", relation: [table.schema, table.name] }
+  const messages: Message[] = []
+  for (const [at, text] of texts.entries()) {
+    if (lows.has(own![at]![0]) && wanted.delete(`${own![at]}`)) continue
+    // Another query's columns have not been compared.
+    const isOwn = Object.keys(text).length === names.length
+    const value = isOwn ? text : Object.fromEntries(names.map((name) => [name, text[name] ?? null]))
+    messages.push({ key: keys[at], value, headers })
+  }
+
+  // Each request for rows reads on from the beginning of the first sync, until the last of its rows.
+  const [start, all] = [page, [...wanted.values()]]
+  do {
+    let batch = all.splice(0, MOST_WANTED)
+    page = start
+    do {
+      const bytes = Array.from(new Uint8Array(new Int32Array(batch.flat()).buffer), (it) => String.fromCharCode(it))
+      page = await ask({ wanted: btoa(bytes.join("")) }, page)
+      if (!page?.messages.every(({ value }) => value && wanted.delete(`${hashOf(value)}`))) return
+      for (const message of page.messages) messages.push(message)
+      batch = batch.filter((it) => wanted.has(`${it}`))
+    } while (batch.length > 0)
+  } while (all.length > 0)
+  return { ...page, messages }
+}
