@@ -21,6 +21,8 @@ export interface Rows {
 
 /** `indexOf` is much faster than a lookup for each row of a result, but is needed once for each row that has changed. */
 const MAX_SEARCHES = 64
+/** Each splice moves half of a list, on average. With more, it is cheaper to copy the list twice. */
+const MAX_SPLICES = 8
 
 export class Results {
   readonly #state: State
@@ -43,7 +45,7 @@ export class Results {
     return project(source, this.#projection(columns, isRaw))
   }
 
-  /** `former` is what it last returned for the query, which spares it most of the work after a small change. */
+  /** `former` is what it last returned for the query. That spares it most of the work, and its `sources` are used up. */
   rowsOf({ members, saved, revision, patch }: Result, isRaw: boolean, former?: Rows): Rows {
     const projection = this.#projection(saved.columns, isRaw)
     const isOrdered = Boolean(members.values().next().value)
@@ -104,6 +106,14 @@ function patched(former: Rows, patch: Patch, read: (source: SharedRow) => Row, o
     ...places.map((at) => ({ at, count: 1, source: hasMoved(at) ? undefined : former.sources[at] })),
   ].sort((a, b) => a.at - b.at)
   function spliced<Item>(list: readonly Item[], itemOf: (source: SharedRow) => Item): Item[] {
+    if (splices.length <= MAX_SPLICES) {
+      // The app never sees the sources. Any other list is copied once, with room for what enters.
+      const own = list === former.sources ? (list as Item[]) : list.concat(entering as Item[])
+      own.length = list.length
+      for (const { at, count, source } of [...splices].reverse())
+        own.splice(at, count, ...(source ? [itemOf(source)] : []))
+      return own
+    }
     const runs: Item[][] = []
     let from = 0
     for (const { at, count, source } of splices) {

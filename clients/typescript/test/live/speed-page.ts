@@ -5,8 +5,8 @@ import { indexedDbStore } from "../../src/indexeddb.js"
 
 const { url, secret, count, store } = Object.fromEntries(new URLSearchParams(location.search))
 
-/** How many milliseconds the client has spent on each change, from its frame to the end of the listener. */
-const changes: number[] = []
+/** It is told how many milliseconds the client has spent on a change, from its frame to the end of the listener. */
+let changed = (_: number) => {}
 let spent = 0
 
 class TimedSocket extends WebSocket {
@@ -16,7 +16,7 @@ class TimedSocket extends WebSocket {
       take(event)
       spent += performance.now() - start
       if (query.rows === rows) return
-      changes.push(spent)
+      changed(spent)
       spent = 0
     }
   }
@@ -41,6 +41,10 @@ const shown = query.ready.then(async () => {
   return { ready, painted: performance.now() }
 })
 
-const app = { client, query, shown, changes }
+const nextChange = () =>
+  new Promise<number>((resolve) => {
+    changed = resolve
+  })
+const app = { shown, rows: () => query.rows, saved: () => client.saved(), nextChange }
 export type SpeedPage = typeof app
 Object.assign(window, { app })

@@ -2,9 +2,14 @@
 //
 // The test clusters have tiny pages, so start an engine on an empty database, and run this from a scratch folder with
 // SETTING='{"url":…,"databaseUrl":…,"secret":…,"browser":…}'. It leaves the browser's `profile` there.
+//
+// To time Zero instead, run `npm ci` in a copy of tools/benchmarks/peer/zero, and set ZERO to that folder and PORT to a free port.
 
 import assert from "node:assert/strict"
-import { test } from "node:test"
+import { spawn } from "node:child_process"
+import { once } from "node:events"
+import { type TestContext, test } from "node:test"
+import { build } from "esbuild"
 import { chromium, type Page } from "playwright-core"
 import { seeded } from "../helpers.js"
 import { serve } from "./site.js"
@@ -19,13 +24,29 @@ function summary(times: number[]): string {
   return `median ${sorted[times.length >> 1]!.toFixed(1)}, mean ${mean.toFixed(2)}, worst ${sorted.at(-1)!.toFixed(1)} ms`
 }
 
+async function serveZero(t: TestContext, folder: string): Promise<string> {
+  const env = { ...process.env, DATABASE_URL: setting.databaseUrl }
+  const site = spawn(`${folder}/node_modules/.bin/node`, [`${folder}/site.mts`], { env, stdio: ["pipe", "pipe", 2] })
+  t.after(() => site.kill())
+  const page = await build({
+    entryPoints: [`${folder}/page.mts`],
+    bundle: true,
+    minify: true,
+    format: "esm",
+    write: false,
+  })
+  site.stdin!.end(page.outputFiles[0]!.text)
+  return `${await once(site.stdout!, "data")}`.trim()
+}
+
 test("reloads, changes, first syncs and memory", async (t) => {
   await source.query(`
     CREATE TABLE tasks (id int PRIMARY KEY, part int, title text, status text, assignee int, updated_at timestamptz);
     INSERT INTO tasks SELECT id, id / 10000 + 1, left(repeat(md5(id::text) || ' ', 6), 12 + (180 * random() ^ 4)::int),
       (ARRAY['open', 'doing', 'done'])[1 + floor(3 * random() ^ 2)], 500 * random() ^ 3, now() - random() * interval '1y'
     FROM generate_series(0, 99999) id`)
-  const [site, random, { url, secret }] = [await serve("speed-page.ts"), seeded(1), setting]
+  const site = await (process.env.ZERO ? serveZero(t, process.env.ZERO) : serve("speed-page.ts"))
+  const [random, { url, secret }] = [seeded(1), setting]
   const context = await chromium.launchPersistentContext("profile", { executablePath: setting.browser })
   t.after(() => context.close())
 
@@ -33,14 +54,13 @@ test("reloads, changes, first syncs and memory", async (t) => {
     const page = await context.newPage()
     await page.goto(`${site}/?${new URLSearchParams({ url, secret, count: `${count}`, store })}`)
     const { painted } = await page.evaluate(() => app.shown)
-    await page.evaluate(() => app.client.saved())
     await check(page, count)
     return { page, painted }
   }
   async function check(page: Page, count: number) {
     const { rows } = await source.query(`SELECT id || title AS text FROM tasks WHERE id < ${count}`)
     const shown = await page.evaluate(() =>
-      Array.from(app.query.rows, (row) => `${row.id}${row.title}`)
+      Array.from(app.rows(), (row) => `${row.id}${row.title}`)
         .sort()
         .join(),
     )
@@ -62,7 +82,9 @@ test("reloads, changes, first syncs and memory", async (t) => {
   }
 
   for (const count of [10_000, 100_000]) {
-    await (await open(count, `${count}`)).page.close()
+    const first = (await open(count, `${count}`)).page
+    await first.evaluate(() => app.saved())
+    await first.close()
     await time("a first sync", count, (run) => `${count} ${run}`)
     await time("a new tab from the store", count, () => `${count}`)
     const { page } = await open(count, `${count}`)
@@ -77,6 +99,9 @@ test("reloads, changes, first syncs and memory", async (t) => {
     console.log(
       `the heap, ${count} rows: ${((await session.send("Runtime.getHeapUsage")).usedSize / 1e6).toFixed(1)} MB`,
     )
+    await session.send("Performance.enable")
+    const busy = async () =>
+      1000 * (await session.send("Performance.getMetrics")).metrics.find(({ name }) => name === "TaskDuration")!.value
     const ids = [...new Set(Array.from({ length: 100 }, () => random(count)))]
     const kinds = {
       "an update": "UPDATE tasks SET title = md5(title) WHERE id = $1",
@@ -84,11 +109,14 @@ test("reloads, changes, first syncs and memory", async (t) => {
       "an insert": "INSERT INTO tasks VALUES ($1, $1 / 10000 + 1, 'new')",
     }
     for (const [kind, sql] of Object.entries(kinds)) {
-      for (const [index, id] of ids.entries()) {
+      const [times, before] = [[] as number[], await busy()]
+      for (const id of ids) {
+        const next = await page.evaluateHandle(() => [app.nextChange()] as const)
         await source.query(sql, [id])
-        await page.waitForFunction((index) => app.changes.length > index, index)
+        times.push(await next.evaluate(([change]) => change))
       }
-      console.log(`${kind}, ${count} rows: ${summary(await page.evaluate(() => app.changes.splice(0)))}`)
+      const all = (((await busy()) - before) / ids.length).toFixed(2)
+      console.log(`${kind}, ${count} rows: ${summary(times)}, and ${all} ms of the thread with saving and this test`)
     }
     await check(page, count)
     await time("a second tab", count, () => `${count}`)
