@@ -5,10 +5,11 @@ test: lint deny
 	cd clients/typescript && npm test
 	cargo test --workspace --locked --no-fail-fast
 
-lint: clients/typescript/node_modules
+lint: clients/typescript/node_modules examples/boards/node_modules
 	cd clients/typescript && npm run --silent lint
 	clients/typescript/node_modules/.bin/biome lint --error-on-warnings --skip=a11y \
-		examples/boards/*.mjs examples/boards/public/*.js examples/todos/*.js examples/todos/web/*.js*
+		examples/boards/*.ts examples/boards/*/*.ts* examples/todos/*.js examples/todos/web/*.js* tools/benchmarks/peer/zero/*.mts
+	clients/typescript/node_modules/.bin/tsc -p examples/boards
 	@cargo clippy --version >/dev/null 2>&1 && cargo fmt --version >/dev/null 2>&1 || rustup component add clippy rustfmt
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
@@ -57,7 +58,7 @@ $(ZIG_ROOT)/bin/cargo-zigbuild:
 # Kestrel Boards on a throwaway Postgres, until Ctrl-C: make demo PORT=8080
 # `demo-test` uses it in Chromium while a cluster's nodes are killed, as `make test` does: make demo-test SCREENSHOT=/tmp/demo.png
 .PHONY: demo demo-test
-demo: examples/boards/node_modules clients/typescript/dist
+demo: examples/boards/node_modules
 	cargo build --release --locked -p sharedview -p sv-testbed --bin sharedview --bin demo
 	@exec $(RELEASE)/demo examples/boards $(if $(PORT),--port $(PORT))
 

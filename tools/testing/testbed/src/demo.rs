@@ -42,14 +42,15 @@ impl Demo {
     /// One of the app's scripts, with the variables that they all read.
     pub fn script(&self, name: &str, port: u16) -> Command {
         let mut node = Command::new("node");
-        node.arg(self.app.join(name)).env("PORT", port.to_string()).env("DATABASE_URL", &self.database_url);
+        node.current_dir(&self.app).args(["--import", "tsx", name]);
+        node.env("PORT", port.to_string()).env("DATABASE_URL", &self.database_url);
         node
     }
 
     /// Returns once the app's server answers.
     pub async fn serve(&self, port: u16, engine_url: &str) -> Result<Process> {
-        let mut node = self.script("server.mjs", port);
-        node.env("SYNC_URL", engine_url).env("STATUS_URL", format!("{engine_url}/status"));
+        let mut node = self.script("server.ts", port);
+        node.env("SYNC_URL", engine_url);
         let server = Process::spawn(node.env("JWT_SECRET", &self.jwt_secret), &self.scratch.join("log"))?;
         let answers = eventually("the app", Duration::from_secs(120), || http_get(port, "/"));
         answers.await.with_context(|| self.log())?;

@@ -1,4 +1,4 @@
-//! The demo in Chromium, on a cluster behind HAProxy. `examples/boards/check.mjs` uses it, and judges what it shows.
+//! The demo in Chromium, on a cluster behind HAProxy. `examples/boards/check` uses it, and judges what it shows.
 
 use std::fs;
 use std::os::unix::fs::symlink;
@@ -15,12 +15,11 @@ use tokio::time::sleep;
 use super::channels::copy_package;
 use crate::scene::PATIENCE;
 
-/// Lays the app and the built client out as they are in the repository, and returns the app's folder.
+/// Lays the app and the client out as they are in the repository, and returns the app's folder.
 fn install_app(folder: &Path) -> Result<PathBuf> {
     let (clients, app) = (folder.join("clients"), folder.join("examples/boards"));
     fs::create_dir(&clients)?;
     let package = copy_package(&clients)?;
-    ensure!(Command::new("npm").args(["run", "--silent", "build"]).current_dir(&package).status()?.success());
     fs::rename(package, clients.join("typescript"))?;
 
     let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/boards");
@@ -29,8 +28,17 @@ fn install_app(folder: &Path) -> Result<PathBuf> {
     let files = [("package.json", &manifest?[..]), ("package-lock.json", &lock?[..])];
     let installed = install::built(&files, "npm ci --ignore-scripts --no-audit")?;
     fs::create_dir_all(&app)?;
-    let parts =
-        ["check.mjs", "server.mjs", "schema.sql", "shapes.toml", "public"].map(|name| source.join(name));
+    let parts = [
+        "check",
+        "web",
+        "server.ts",
+        "colleagues.ts",
+        "schema.sql",
+        "shapes.toml",
+        "package.json",
+        "tsconfig.json",
+    ]
+    .map(|name| source.join(name));
     ensure!(Command::new("cp").arg("-R").args(parts).arg(&app).status()?.success());
     symlink(installed.join("node_modules"), app.join("node_modules"))?;
     Ok(app)
@@ -65,7 +73,7 @@ async fn the_demo_shows_only_what_postgres_had_while_every_node_is_killed() -> R
     let _server = demo.serve(port, &balancer.url()).await?;
 
     let (browser, faults, log) = (install::chromium()?, folder.join("faults"), folder.join("log"));
-    let mut node = demo.script("check.mjs", port);
+    let mut node = demo.script("check/main.ts", port);
     node.envs(browser.get_envs().filter_map(|(name, value)| Some((name, value?))));
     node.env("CHROMIUM", browser.get_program()).env("FAULTS", &faults);
     node.env("SERVE_URLS", cluster.serve_urls().join(",")).env("STATUS_PASSWORD", &demo.secret);

@@ -39,7 +39,7 @@ async fn run(Options { app, port }: Options) -> Result<()> {
 
     let (status_url, secret) = (format!("{}/status", engine.url()), &demo.secret);
     println!("\nDatabase  {}\nStatus    {status_url}  (any name, password {secret})", postgres.url());
-    println!("Rows      curl '{}/v1/shape?table=cards&offset=-1&secret={secret}'", engine.url());
+    println!("Rows      curl '{}/v1/shape?table=users&offset=-1&secret={secret}'", engine.url());
     println!("\nOpen http://127.0.0.1:{port}  (Ctrl-C stops everything)");
     while server.exit_status().is_none() {
         tokio::time::sleep(Duration::from_millis(500)).await;

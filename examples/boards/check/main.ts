@@ -1,0 +1,147 @@
+// Uses the demo in Chromium, as a person would, while the nodes of a cluster are killed: `make demo-test`. The nodes are
+// killed for as long as the file $FAULTS exists, and $SCREENSHOT names a file for a picture.
+
+import assert from "node:assert/strict"
+import { existsSync, writeFileSync } from "node:fs"
+import { setTimeout as sleep } from "node:timers/promises"
+import pg from "pg"
+import { chromium, type Page } from "playwright-core"
+import { type State, startJudge, watch } from "./judge"
+
+const { DATABASE_URL, PORT, SERVE_URLS = "", STATUS_PASSWORD = "", CHROMIUM, FAULTS = "", SCREENSHOT } = process.env
+const database = new pg.Client(DATABASE_URL)
+await database.connect()
+const judge = await startJudge(database)
+const browser = await chromium.launch({ executablePath: CHROMIUM })
+const errors: Error[] = []
+
+async function signIn(name: string) {
+  const page = await browser.newPage({ viewport: { width: 1360, height: 720 } })
+  const user = { name, page, states: [] as State[], sockets: 0, firstSyncs: 0 }
+  const isFirstSync = (text: string) => /shapes\/members\b.*offset(=|":")-1/.test(text)
+  page.setDefaultTimeout(60_000)
+  page.on("pageerror", (error) => errors.push(error))
+  page.on("console", (message) => message.type() === "info" && user.states.push(JSON.parse(message.text())))
+  page.on("response", (response) => response.ok() && isFirstSync(response.url()) && user.firstSyncs++)
+  page.on("websocket", (socket) => {
+    user.sockets++
+    socket.on("framesent", ({ payload }) => isFirstSync(`${payload}`) && user.firstSyncs++)
+  })
+  // tsx wraps each named function in a call of `__name`.
+  await page.addInitScript(`window.__name = (it) => it; (${watch})()`)
+  await page.goto(`http://127.0.0.1:${PORT}/?user=${name}`)
+  await loaded(page)
+  return user
+}
+
+const loaded = (page: Page) => page.waitForFunction("document.querySelector('data') && !document.querySelector('[aria-busy=true]')")
+const says = (page: Page, text: string) => page.locator("output").getByText(text, { exact: true }).waitFor()
+const card = (page: Page, status: string, text: string) => page.locator(`#${status} li`, { hasText: text })
+
+async function enter(page: Page, label: string, text: string) {
+  await page.getByPlaceholder(label).fill(text)
+  await page.keyboard.press("Enter")
+}
+
+/** Colleagues keep moving the cards, so a real pointer could pick up another. */
+async function drag(page: Page, text: string, from: string, to: string) {
+  const dataTransfer = await page.evaluateHandle("new DataTransfer()")
+  await card(page, from, text).first().dispatchEvent("dragstart", { dataTransfer })
+  await page.locator(`#${to} h2`).dispatchEvent("drop", { dataTransfer })
+}
+
+/** Scrolls the backlog by a screen in each frame, and returns the rank of every task that it had at the top on the way. */
+const scroll = (page: Page, direction: number, screens: number) =>
+  page.locator("#backlog ol").evaluate(async (list, { direction, screens }) => {
+    const tops: number[] = []
+    for (const end = Date.now() + 60_000; tops.length < screens; await new Promise(requestAnimationFrame)) {
+      const top = Number([...list.querySelectorAll("li")].find((it) => it.offsetTop >= list.scrollTop)?.dataset.rank)
+      if (top !== tops.at(-1)) tops.push(top)
+      if (list.children.length > 120 || Date.now() > end) throw new Error("the list has kept its old rows, or is stuck")
+      list.scrollTop += direction * list.clientHeight
+    }
+    return tops
+  }, { direction, screens })
+
+const users = [await signIn("ada"), await signIn("ben")] as const
+const [{ page: ada }, { page: ben }] = users
+
+for (const [direction, screens] of [[1, 30], [-1, 20]] as const) {
+  const tops = await scroll(ada, direction, screens)
+  assert.deepEqual(tops, tops.toSorted((a, b) => direction * (b - a)), "the list jumped back")
+}
+await card(ada, "done", "").last().scrollIntoViewIfNeeded()
+await card(ada, "done", "").nth(49).waitFor({ state: "attached" })
+
+// Ada works on a new task while she is offline, and reloads. Ben has joined her team, and gets it all when she is back.
+await ben.click("nav [data-team=Design]")
+await enter(ada, "Add a task", "Draw the logo")
+await card(ben, "todo", "Draw the logo").waitFor()
+await card(ada, "todo", "Draw the logo").locator("a").dispatchEvent("click")
+await ada.getByPlaceholder("Title").waitFor()
+await says(ada, "live")
+await ada.getByLabel("Go offline").check()
+await says(ada, "behind")
+const doing = async () => Number((await ada.locator("#doing data").innerText()).replaceAll(",", ""))
+const before = await doing()
+await drag(ada, "Draw the logo", "todo", "doing")
+await enter(ada, "Title", "Redraw the logo")
+await ada.locator("aside select").selectOption("dev")
+await ada.locator("aside .urgent").click()
+await enter(ada, "Add a comment", "Sketched on the train.")
+await sleep(1000)
+for (const isReloaded of [false, true]) {
+  if (isReloaded) await ada.reload()
+  await says(ada, "behind, 5 to send")
+  assert.match(`${await card(ada, "doing", "Redraw the logo").textContent()}`, /urgentD$/)
+  assert.deepEqual([await doing(), await ada.locator("blockquote").textContent()], [before + 1, "ASketched on the train."])
+}
+if (SCREENSHOT) await ada.screenshot({ path: SCREENSHOT })
+await ada.getByLabel("Go offline").uncheck()
+await card(ben, "doing", "Redraw the logo").filter({ hasText: /urgentD$/ }).waitFor()
+await says(ada, "live")
+
+// She loses access while she is offline, so her next write is undone.
+await ada.getByLabel("Go offline").check()
+await drag(ada, "Redraw the logo", "doing", "done")
+await database.query("DELETE FROM members WHERE (user_id, team_id) = ('ada', 'Design')")
+await ada.getByLabel("Go offline").uncheck()
+await ada.getByText("Undone: You are not in that task's team.").click()
+await ada.getByText("This task is not in one of your teams.").waitFor()
+
+await enter(ben, "Search", "the LOGO")
+await ben.waitForFunction("Array.from(document.querySelectorAll('data, li b'), (it) => it.textContent).join() === '0,0,1,Redraw the logo,0'")
+await enter(ben, "Search", "")
+await ben.locator("nav select").selectOption("cleo")
+await loaded(ben)
+
+const status = await browser.newPage({ httpCredentials: { username: "demo", password: STATUS_PASSWORD } })
+let queries = 0
+for (const url of SERVE_URLS.split(",")) {
+  await status.goto(`${url}/status`)
+  const output = status.locator("figure", { hasText: "Subscriptions" }).locator("output", { hasText: /queries \d/ })
+  queries += Number((await output.textContent())?.match(/queries (\d+)/)?.[1])
+}
+assert(queries >= 16, `the status pages show ${queries} queries`)
+await status.close()
+
+// Both keep working, and stay in the team that they share, while every node is killed in turn.
+const socketsBefore = users[0].sockets + users[1].sockets
+writeFileSync(FAULTS, "")
+for (let round = 0; existsSync(FAULTS); round++) {
+  const page = round % 2 ? ben : ada
+  await page.click(`nav [data-team=${["Design", "Mobile", "Growth"][round % 3]}]`)
+  await drag(page, "", "todo", "doing")
+  await page.locator("#backlog ol").evaluate((list, screens) => list.scrollBy(0, screens * list.clientHeight), round % 4 < 2 ? 3 : -3)
+  await says(page, "live")
+}
+await database.query("INSERT INTO tasks VALUES ('last', 'Platform', 'The last task', 'todo', 'cleo', 1e15)")
+for (const { name, page, states, firstSyncs } of users) {
+  await card(page, "todo", "The last task").waitFor()
+  await judge(name, [...states])
+  assert.equal(firstSyncs, 1, `${name}'s teams were downloaded again`)
+}
+assert(users[0].sockets + users[1].sockets >= socketsBefore + 2, "no kill reached the clients")
+assert.deepEqual(errors, [])
+await Promise.all([browser.close(), database.end()])
+console.log("The demo works.")
