@@ -1,5 +1,6 @@
 // The client as an app sees it. docs/client.md is the manual.
 
+import type { Comparer } from "./comparison.js"
 import type { Delta, QueryKey, RowKey, Store } from "./delta.js"
 import type { DeviceStore } from "./device/attachment.js"
 import type { KnownName, OptionsOf, OtherName, PlainName, ResultOf, RowOf } from "./shapes.js"
@@ -31,6 +32,8 @@ export interface ClientOptions {
   /** The engine's secret, for queries that name a table. It must never reach a browser. */
   secret?: string
   store?: Store | DeviceStore
+  /** With `compareRows`, a refetch downloads only the rows that differ. Each of our stores implies it. */
+  compare?: Comparer
   /**
    * Says at once who is signed in, for a store on the device. It must differ whenever the same query would give other
    * rows. Without it the token's claims say that, so saved rows wait for the token.

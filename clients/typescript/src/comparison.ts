@@ -5,21 +5,21 @@
 
 import type { Page } from "./core.js"
 import type { QueryKey, RowKey, Table, TextRow } from "./delta.js"
-import { type Hash, hasher, peel, toggle } from "./hashes.js"
+import { type Hash, hasher, PARTS, peel, toggle } from "./hashes.js"
 import { isProxied } from "./keys.js"
 import type { Message } from "./protocol.js"
 import type { State } from "./state.js"
 
 /** Fewer rows arrive sooner than two more round trips would take. */
 const FEWEST_ROWS = 1000
-/** A row that has changed needs about 2.5 cells. So the first table will do if 1.5% have, and the second if 10% have. */
+/** A row that has changed needs about 2.6 cells. So the first table will do if 1.5% have, and the second if 9% have. */
 const CELLS_PER_ROW = [0.04, 0.25]
-const [FEWEST_CELLS, MOST_CELLS] = [150, 3 << 15]
+const [FEWEST_CELLS, MOST_CELLS] = [160, PARTS << 15]
 /** So many fit in the body of one request. */
 const MOST_WANTED = 20_000
 
 /** A copy, since the rows may be withdrawn meanwhile. */
-export interface Held {
+interface Held {
   table: Table
   names: string[]
   keys: RowKey[]
@@ -29,23 +29,30 @@ export interface Held {
 /** Posts a body with the handle and the offset of the response before. It gives nothing if that is refused. */
 export type Post = (body: string, after?: Page) => Promise<Page | undefined>
 
-/** Returns nothing unless a comparison is possible, and worth its while. */
-export function heldBy(query: QueryKey, { results, rows }: State): Held | undefined {
+export type Comparer = typeof compareRows
+
+/**
+ * Our stores bring it along, and a client without one takes it as `compare`, so that the core need not include it.
+ * It returns nothing unless a comparison is possible, and worth its while.
+ */
+export async function compareRows(query: QueryKey, { results, rows }: State, post: Post): Promise<Page | undefined> {
   const result = results.get(query)
   const isPlain = !isProxied(query) && !/[?&](group_by|select|include)=/.test(query)
   if (!result || !isPlain || result.members.size < FEWEST_ROWS || result.members.values().next().value) return
   const keys = [...result.members.keys()]
   const names = result.saved.columns.map(({ name }) => name).sort()
-  return { table: rows.get(keys[0]!)!.table, names, keys, texts: keys.map((key) => rows.get(key)!.text) }
+  return compare({ table: rows.get(keys[0]!)!.table, names, keys, texts: keys.map((key) => rows.get(key)!.text) }, post)
 }
 
-export async function compare({ table, names, keys, texts }: Held, post: Post): Promise<Page | undefined> {
+async function compare({ table, names, keys, texts }: Held, post: Post): Promise<Page | undefined> {
   const seed = [0, 1].map(() => Math.floor(Math.random() * 2 ** 32))
   const ask = (step: object, after?: Page) => post(JSON.stringify({ compare: { seed, ...step } }), after)
   const hash = hasher(hasher([seed[0]! | 0, seed[1]! | 0])([table.schema, table.name, ...table.primaryKey, ...names]))
   const hashOf = (text: TextRow) => hash(names.map((name) => text[name]))
   let [page, own, different]: [Page?, Hash[]?, Hash[]?] = []
-  const sizes = CELLS_PER_ROW.map((it) => Math.min(FEWEST_CELLS + 3 * Math.ceil((it * keys.length) / 3), MOST_CELLS))
+  const sizes = CELLS_PER_ROW.map((it) =>
+    Math.min(FEWEST_CELLS + PARTS * Math.ceil((it * keys.length) / PARTS), MOST_CELLS),
+  )
   for (const cells of new Set(sizes)) {
     const sum = new Int32Array(3 * cells)
     do {

@@ -1,6 +1,8 @@
 // What leaves the client: rows and the place from which to resume, as one value. It is plain data, which
 // `structuredClone` can copy.
 
+import type { Comparer } from "./comparison.js"
+
 /** Names a row among those of all tables. It is opaque. */
 export type RowKey = string
 
@@ -96,6 +98,8 @@ export interface Store {
   readonly patience?: number
   /** Only a device's store keeps pending writes. */
   readonly device?: undefined
+  /** The default of the client's `compare`. */
+  readonly compare?: Comparer
   /** Returns the sum of all that was written, as a delta whose `after` is 0, or nothing if the store is empty. */
   load(): Promise<Delta | undefined>
   /**

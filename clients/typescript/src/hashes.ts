@@ -3,7 +3,7 @@
 /** Two words of 32 bits, which are signed here. */
 export type Hash = readonly [number, number]
 
-const PARTS = 3
+export const PARTS = 4
 const rotated = (word: number, bits: number) => (word << bits) | (word >>> (32 - bits))
 
 /** Makes a function that hashes a list of texts with HalfSipHash-1-3, to 64 bits. */

@@ -1,7 +1,7 @@
 // Carries out the core's effects on the network, and adds the credentials, which the core never sees.
 
 import type { ClientOptions, Transport } from "./api.js"
-import { compare, heldBy } from "./comparison.js"
+import type { Comparer } from "./comparison.js"
 import { Connection } from "./connection.js"
 import type { Core, Effect, Entry, Event } from "./core.js"
 import type { QueryKey } from "./delta.js"
@@ -37,6 +37,7 @@ export class Network {
   readonly token: Token
   readonly #url: string
   readonly #secret?: string
+  readonly #compare?: Comparer
   readonly #fetch: Fetch
   /** The app's own `fetch` may take a relative URL where there is no page. */
   readonly #hasOwnFetch: boolean
@@ -63,6 +64,7 @@ export class Network {
     const transports: Transport[] = transport ? [transport] : WebSocket ? ["websocket", "sse"] : ["sse"]
     this.#url = engineUrl(options.url)
     this.#secret = options.secret
+    this.#compare = options.compare ?? options.store?.compare
     // A browser's `fetch` refuses to be called as a method of anything else.
     this.#fetch = (url, init) => fetch(url, init)
     this.#hasOwnFetch = options.fetch !== undefined
@@ -196,8 +198,8 @@ export class Network {
   }
 
   async #fetchPage({ failures, handle, offset, growsFrom, spare, ...entry }: Extract<Effect, { type: "fetch" }>) {
-    const isFirst = offset === "-1" && !this.#lives.has(entry.id)
-    const [life, held] = [this.#requestsOf(entry), isFirst && heldBy(entry.query, this.#core.state)]
+    const isRefetch = offset === "-1" && !this.#lives.has(entry.id) && this.#core.state.results.has(entry.query)
+    const life = this.#requestsOf(entry)
     if (failures > 0) await sleep((life.retryAfter ?? 0) + backOff(failures), life.ended.signal)
     // A cache may hold a stale first page, or one that was cut short.
     const buster = failures > 1 && offset === "-1" ? Math.random().toString(36).slice(2) : undefined
@@ -208,8 +210,8 @@ export class Network {
       spare_values: spare?.toString(),
       "cache-buster": buster,
     }
-    if (held) {
-      const page = await compare(held, async (body, after) => {
+    if (isRefetch && this.#compare) {
+      const page = await this.#compare(entry.query, this.#core.state, async (body, after) => {
         const next = after ? { offset: after.offset, handle: after.handle } : place
         const event = (await this.#ask(life, next, { method: "POST", body }))?.event
         return event?.type === "page" ? event.page : undefined

@@ -4,6 +4,7 @@
 // the client's state in tables of its own, and writes both in one transaction.
 
 import type { PGliteInterface, Transaction } from "@electric-sql/pglite"
+import { compareRows } from "./comparison.js"
 import type { Delta, RowChange, Store, Table } from "./delta.js"
 import { Mirror, quote } from "./pglite/mirror.js"
 import { SavedState } from "./pglite/saved-state.js"
@@ -39,6 +40,7 @@ export function pgliteStore(
   return {
     // SQL cannot tell a table that is loading from one that is empty.
     patience: Number.POSITIVE_INFINITY,
+    compare: compareRows,
 
     load: () =>
       database.transaction(async (transaction) => {

@@ -40,7 +40,7 @@ export type OptionsOf<Name> = QueryOptions &
   Narrowing &
   (string extends keyof ParamsOf<Name> ? { params?: Record<string, never> } : { params: ParamsOf<Name> }) & {
     include?: IncludeOf<Name>
-    groupBy?: readonly (keyof RowOf<Name> & string)[]
+    groupBy?: readonly ((keyof RowOf<Name> & string) | `"${keyof RowOf<Name> & string}"` | Aliased<string>)[]
     select?: Readonly<Record<string, string>>
   }
 
@@ -74,8 +74,13 @@ type Related<Relation, Choice, Options> = Choice extends false | undefined
     ? Nested<Target<Relation>, Choice, Options> | null
     : readonly Nested<Target<Relation>, Choice, Options>[]
 
+type Aliased<Name extends string> = `${string} ${"AS" | "as"} ${Name}`
+type Unquoted<Sql> = Sql extends `"${infer Name}"` ? Name : Sql
+
 type Group<Columns, Options> = (Options extends { groupBy: readonly (infer Key)[] }
-  ? Pick<Columns, Key & keyof Columns>
+  ? Pick<Columns, Unquoted<Key> & keyof Columns> & {
+      [Item in Key & string as Item extends Aliased<infer As> ? Unquoted<As> : never]: unknown
+    }
   : unknown) &
   (Options extends { select: infer Select } ? { [Key in keyof Select]: Measure<Columns, Select[Key]> } : unknown)
 
@@ -83,9 +88,9 @@ type Group<Columns, Options> = (Options extends { groupBy: readonly (infer Key)[
 type Measure<Columns, Sql> = Sql extends `${infer Call}(${infer Argument})`
   ? Lowercase<Call> extends "count"
     ? bigint
-    : Argument extends keyof Columns
+    : Unquoted<Argument> extends infer Input extends keyof Columns
       ? Lowercase<Call> extends "min" | "max"
-        ? Columns[Argument] | null
-        : ([Lowercase<Call>, NonNullable<Columns[Argument]>] extends ["sum", number] ? bigint : string) | null
+        ? Columns[Input] | null
+        : ([Lowercase<Call>, NonNullable<Columns[Input]>] extends ["sum", number] ? bigint : string) | null
       : unknown
   : unknown

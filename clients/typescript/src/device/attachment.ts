@@ -14,6 +14,7 @@ export type Publication = Extract<Effect, { type: "publish" }>
 export interface DeviceStore {
   readonly patience?: undefined
   readonly device: Device
+  readonly compare: ClientOptions["compare"]
   attach(client: ClientParts): Attachment
 }
 

@@ -2,6 +2,7 @@
 // session ends before the core hears of another user, so nothing of theirs can reach the former's store or tabs.
 
 import { NewClaims } from "../claims.js"
+import { compareRows } from "../comparison.js"
 import type { QueryKey } from "../delta.js"
 import { isProxied, urlOf } from "../keys.js"
 import { backOff, type Timer } from "../timing.js"
@@ -19,7 +20,7 @@ export function keep(records: Records, options: DeviceStoreOptions, tabs?: Devic
   const { maxSize = 50_000_000 } = options
   if (!(maxSize >= 0)) throw new TypeError("`maxSize` must be a number of characters")
   const device = { records: withTimeLimits(records), maxSize, tabs }
-  return { device, attach: (client) => new Keeper(client, device) }
+  return { device, compare: compareRows, attach: (client) => new Keeper(client, device) }
 }
 
 class Keeper implements Attachment {

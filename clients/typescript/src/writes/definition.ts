@@ -14,7 +14,7 @@ export interface Definition {
   readonly primaryKey: readonly string[]
   readonly order?: Order
   readonly limit?: number
-  readonly grouping?: { select?: string }
+  readonly grouping?: { groupBy?: string; select?: string }
   /** The result that has a relation's parents. Its `limit` is for each of them. */
   readonly parents?: { key: QueryKey; on: Relation["on"] }
 }
@@ -63,7 +63,9 @@ export function definitionOf(key: QueryKey, { results }: State): Definition {
     primaryKey,
     order: order_by ? orderOf(order_by, primaryKey) : undefined,
     limit,
-    grouping: saved.columns.some(({ aggregate }) => aggregate) ? { select: given("select") } : undefined,
+    grouping: saved.columns.some(({ aggregate }) => aggregate)
+      ? { groupBy: given("group_by"), select: given("select") }
+      : undefined,
     parents: relation && { key: relation.parent ? `${query}#${relation.parent}` : query, on: relation.on },
   }
   known.set(saved, definition)

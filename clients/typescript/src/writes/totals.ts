@@ -21,6 +21,8 @@ export function totalsOf(
   const { primaryKey, grouping } = definition
   const measures = grouping!.select ? split(tokensOf(grouping!.select), ",") : []
   const differences: Differences = new Map()
+  // A group that is an expression may have been given the name of a column.
+  if (tokensOf(grouping!.groupBy ?? "").includes("as")) return differences
   for (const [group, terms] of termsOf(definition, draft)) {
     const own = `${key} ${group}`
     const known = result.members.has(own) ? state.rows.get(own)!.text : undefined

@@ -3,11 +3,13 @@
 import assert from "node:assert/strict"
 import { after, test } from "node:test"
 import WebSocket from "ws"
+import { deviceStore } from "../../src/device.js"
 import { createClient } from "../../src/index.js"
+import { MemoryRecords } from "../model/records.js"
 import { Network } from "./network.js"
 import { setting, source, textOf, token, until } from "./support.js"
 
-const ROWS = Number(process.env.ROWS ?? 3000)
+const ROWS = Number(process.env.ROWS ?? 20_000)
 await source.query(`
   CREATE TABLE boards (id int PRIMARY KEY, owner text);
   CREATE TABLE cards (id int PRIMARY KEY, board int, title text, "Größe" text, at timestamptz);
@@ -21,6 +23,7 @@ const client = createClient({
   url: await network.to(setting.url),
   token: token("ada"),
   raw: true,
+  store: deviceStore(new MemoryRecords()),
   WebSocket,
   async fetch(url, init) {
     const kind = /cells|wanted/.exec(`${init.body}`)?.[0] ?? (url.includes("offset=-1") ? "download" : "")
@@ -62,6 +65,8 @@ test("with 1% of the rows changed, it takes under 5% of the bytes", async () => 
 })
 
 test("any difference is found, also one that is committed between its requests", async () => {
+  await source.query(`DELETE FROM cards WHERE id > ${ROWS / 10}`)
+  await until("the table has shrunk", () => cards.rows.length === ROWS / 10)
   for (const sql of [
     "SELECT",
     retitle(7),
@@ -93,9 +98,9 @@ test("a malformed comparison is refused", async () => {
     ["offset=-1", { seed, cells: 0 }],
     ["offset=-1", { seed, cells: 3e9 }],
     ["offset=-1", { seed, wanted: "AAAA" }],
-    ["offset=-1", { cells: 3 }],
-    ["offset=now", { seed, cells: 3 }],
-    ["offset=-1&select=count(*) AS n", { seed, cells: 3 }],
+    ["offset=-1", { cells: 4 }],
+    ["offset=now", { seed, cells: 4 }],
+    ["offset=-1&select=count(*) AS n", { seed, cells: 4 }],
   ]) {
     const [headers, body] = [{ authorization: `Bearer ${token("ada")}` }, JSON.stringify({ compare })]
     const response = await fetch(`${setting.url}/v1/shapes/cards?${search}`, { method: "POST", headers, body })

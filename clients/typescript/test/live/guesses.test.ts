@@ -82,7 +82,7 @@ const NARROWINGS: Omit<TableQuery, "table">[] = [
   { orderBy: '"Is it" NULLS FIRST, name COLLATE "C" DESC NULLS LAST, id COLLATE "C"', limit: 100 },
   { where: "mood != 'cross'", orderBy: 'at, cost DESC, id COLLATE "C"', limit: 3 },
   { select: { all: "count(*)", named: "count(name)", sum: "sum(n)" } },
-  { where: '"Is it"', groupBy: ["n", "Is it"], select: { "How many": "COUNT(*)", sum: "sum(part)" } },
+  { where: '"Is it"', groupBy: ["n", '"Is it"'], select: { "How many": "COUNT(*)", sum: "sum(part)" } },
 ]
 
 test("random writes are guessed as Postgres then has them, through filters, orders and counts", async () => {

@@ -34,6 +34,11 @@ rowsOf(useQuery("issues", { groupBy: ["team"], select })).are<{
 }>(true)
 rowsOf(client.query("issues", { select: { n: "count(*)" } })).are<{ n: bigint }>(true)
 
+rowsOf(client.query("issues", { groupBy: ['"is done"', "points / 2 AS half"] })).are<{
+  "is done": boolean | null
+  half: unknown
+}>(true)
+
 const [member] = client.query("members", { include: { issue: { limit: 1, include: { members: true } } } }).rows
 rowsOf({ rows: member!.issue!.members }).are<RowOf<"members">>(true)
 // @ts-expect-error: there may be no such row.

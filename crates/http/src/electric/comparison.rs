@@ -30,15 +30,16 @@ use crate::stream::offset::Offset;
 use crate::transport::body::Body;
 use crate::transport::problem::Problem;
 
-/// A hash is added to one cell in each of so many parts of the table.
-const PARTS: u32 = 3;
+/// A hash is added to one cell in each of so many parts of the table. With three, two hashes share all their cells too often.
+const PARTS: u32 = 4;
 const MOST_CELLS: u32 = PARTS << 15;
 /// The table itself and its text.
 const BYTES_PER_CELL: u32 = 12 + 16;
 /// What all comparisons may hold together. They never wait for it, since a plain first sync will do.
 const MEMORY_BYTES: usize = 128 << 20;
 const NO_MEMORY: Refusal = Refusal::Unavailable("too many comparisons are under way");
-/// A response ends with the page that takes it past either of these.
+/// A response ends with the page that takes it past one of these.
+const MOST_PAGES: u32 = 512;
 const MOST_TIME: Duration = Duration::from_secs(3);
 const MOST_BYTES: usize = 1 << 20;
 
@@ -121,11 +122,11 @@ impl Comparison {
         let plan = reader.subscription.plan().clone();
         let (mut hasher, mut framer) = (RowHasher::new(&plan, self.seed), Framer::new(&plan, Format::Array));
         let (mut table, mut text) = (vec![[0; 3]; cells as usize], Vec::new());
-        let (mut next, began) = (Some(start), Instant::now());
+        let (mut next, mut pages, began) = (Some(start), 0, Instant::now());
         while let Some(start) = next.take().filter(|_| cells > 0 || !wanted.is_empty()) {
             let FoundPage { mut rows, skip, next: following } =
                 start.read(&mut reader, cursors, meter.clone()).await?;
-            next = following;
+            (next, pages) = (following, pages + 1);
             for row in rows.drain().skip(skip) {
                 let hash = hasher.of(&row);
                 if cells > 0 {
@@ -139,7 +140,7 @@ impl Comparison {
             }
             drop(rows);
             let is_spent = meter.as_ref().is_some_and(|meter| meter.is_spent());
-            if is_spent || text.len() >= MOST_BYTES || began.elapsed() >= MOST_TIME {
+            if is_spent || pages >= MOST_PAGES || text.len() >= MOST_BYTES || began.elapsed() >= MOST_TIME {
                 break;
             }
             reader.subscription.give_way().await;

@@ -94,8 +94,8 @@ impl Types {
         let is_odd_array =
             ["_box", "_geometry", "_geography"].contains(&&*ty.name) && !self.parsers.contains_key(&ty.name);
         let mut text = self.of_item(ty, &ty.name[usize::from(is_odd_array)..]);
-        for _ in 0..ty.dimensions + u8::from(is_odd_array) {
-            text = format!("readonly ({})[]", nullable(text));
+        for depth in 0..ty.dimensions + u8::from(is_odd_array) {
+            text = format!("readonly ({})[]", if depth == 0 { nullable(text) } else { text });
         }
         if *not_null { text } else { nullable(text) }
     }
