@@ -38,9 +38,9 @@ pub fn events(
     mut draining: watch::Receiver<bool>,
 ) -> Pieces {
     let (heartbeat, mut gzip) = (jittered(heartbeat), may_gzip.then(Gzip::default));
-    let due = move |sent: Instant| expiry.map_or(sent + heartbeat, |expiry| expiry.min(sent + heartbeat));
     let has_expired = move |now: Instant| expiry.is_some_and(|expiry| expiry <= now);
     Box::pin(try_stream! {
+        let due = |sent: Instant| expiry.into_iter().fold(relays.with_others(sent + heartbeat), Instant::min);
         let mut sent = Instant::now();
         // Resetting the timer for every message would be costly. It is left to fire early, and is then set
         // again.

@@ -7,6 +7,7 @@
 
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -26,9 +27,20 @@ const SEATS: usize = 64;
 /// Streams with the same key have the same text for the same events.
 type Key = (usize, Dialect);
 
-/// For each key, the relay that takes new streams. A stream leaves at each heartbeat, so the others empty in time.
-#[derive(Default)]
-pub struct Relays(Mutex<HashMap<Key, Weak<Relay>>>);
+/// Streams' timers go off together this often. Each would otherwise wake the process by itself.
+const TIMER_STEP: Duration = Duration::from_millis(32);
+
+pub struct Relays {
+    /// For each key, the relay that takes new streams. A stream leaves at each heartbeat, so the others empty in time.
+    open: Mutex<HashMap<Key, Weak<Relay>>>,
+    began: Instant,
+}
+
+impl Default for Relays {
+    fn default() -> Relays {
+        Relays { open: Mutex::default(), began: Instant::now() }
+    }
+}
 
 struct Relay {
     relays: Arc<Relays>,
@@ -67,6 +79,12 @@ pub struct Seat {
 }
 
 impl Relays {
+    /// The first moment from `due` on at which other streams wake too.
+    pub fn with_others(&self, due: Instant) -> Instant {
+        let step = TIMER_STEP.as_nanos() as u64;
+        self.began + Duration::from_nanos(((due - self.began).as_nanos() as u64).next_multiple_of(step))
+    }
+
     /// Takes `gzip`, if it returns a seat. There is none for a feed that is behind the others, which must first send
     /// what they have had. Nor is there for a lone client, whose relay would take a kilobyte to save a tenth of a write.
     /// All that the stream has given must have been written.
@@ -79,13 +97,13 @@ impl Relays {
         let (at, outlet) =
             (feed.live_position().filter(|_| feed.has_company())?, OUTLET.try_with(Outlet::clone).ok()?);
         let key = (feed.tail_id(), framer.dialect());
-        let open = self.0.lock().get(&key).and_then(Weak::upgrade);
+        let open = self.open.lock().get(&key).and_then(Weak::upgrade);
         let relay = open.filter(|relay| relay.audience.lock().free_seat().is_some()).unwrap_or_else(|| {
             let audience = Arc::new(Mutex::new(Audience { after: Some(at), seats: Vec::new() }));
             let task = tokio::spawn(relay(feed.fork(), framer.fork(), audience.clone()));
             let relay =
                 Arc::new(Relay { relays: self.clone(), key, audience, _task: AbortOnDropHandle::new(task) });
-            self.0.lock().insert(key, Arc::downgrade(&relay));
+            self.open.lock().insert(key, Arc::downgrade(&relay));
             relay
         });
         let mut audience = relay.audience.lock();
@@ -103,7 +121,7 @@ impl Relays {
 
 impl Drop for Relay {
     fn drop(&mut self) {
-        let mut open = self.relays.0.lock();
+        let mut open = self.relays.open.lock();
         if open.get(&self.key).is_some_and(|open| open.strong_count() == 0) {
             open.remove(&self.key);
         }

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use sv_engine::TICK;
 use sv_model::format;
 use sv_ports::Tab;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::session::Session;
 use crate::serve::Serve;
@@ -97,11 +97,13 @@ impl sv_ports::Relay for Relay {
                     None if serve.health().is_err() => Condition::Stuck,
                     None => Condition::Fit,
                 };
-                let update = session.lock().next_update(condition).ok()?;
-                match update {
-                    Some(update) => return Some((format::encode(&update), state)),
-                    None => _ = timeout(session::HEARTBEAT, outbox.has_news.notified()).await,
+                let now = Instant::now();
+                let update = session.lock().next_update(condition, now).ok()?;
+                if let Some(update) = update {
+                    return Some((format::encode(&update), state));
                 }
+                let next_look = session.lock().next_look(now);
+                _ = timeout_at(next_look, outbox.has_news.notified()).await;
             }
         });
         let sent_bytes = metrics::counter!("sharedview_relayed_bytes_total");

@@ -18,7 +18,10 @@ use crate::subset::SubsetReader;
 use crate::wire::{Condition, EventWriter, Frontiers, Note, SentRefusal, TailChange, Update};
 
 /// An update is sent this often even if there is no news.
-pub(super) const HEARTBEAT: Duration = Duration::from_millis(250);
+const HEARTBEAT: Duration = Duration::from_millis(250);
+/// News that concerns no tail waits for this long after the last update. A batch is worked on in several slices, and the
+/// edge would otherwise be woken for each.
+const QUIET_PAUSE: Duration = Duration::from_millis(5);
 /// An update takes no further tail once it has this many bytes.
 const UPDATE_BYTES: usize = 256 << 10;
 /// An edge that has taken no update for this long is cut loose.
@@ -177,10 +180,18 @@ impl Session {
         }
     }
 
+    /// When there may be an update although nothing new has happened.
+    pub fn next_look(&self, last_look: Instant) -> Instant {
+        self.last_update + if last_look - self.last_update < QUIET_PAUSE { QUIET_PAUSE } else { HEARTBEAT }
+    }
+
     /// It reads the frontiers, then the tails, and then the log, since each is written after the next.
-    pub fn next_update(&mut self, condition: Condition) -> Result<Option<Update>, Closed> {
-        let (now, (mut frontiers, mut keys)) =
-            (Instant::now(), self.round.take().unwrap_or_else(|| self.begin_round()));
+    pub fn next_update(&mut self, condition: Condition, now: Instant) -> Result<Option<Update>, Closed> {
+        let is_urgent = self.owes_update || self.round.is_some() || !self.outbox.changed.lock().is_empty();
+        if !is_urgent && now - self.last_update < QUIET_PAUSE {
+            return Ok(None);
+        }
+        let (mut frontiers, mut keys) = self.round.take().unwrap_or_else(|| self.begin_round());
         let (mut tails, mut ended) = (Vec::new(), Vec::new());
         let limit_bytes = UPDATE_BYTES.min(self.front.config.page_bytes);
         while self.events.unsent_bytes + 16 * tails.len() <= limit_bytes
