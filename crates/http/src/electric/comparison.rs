@@ -21,7 +21,6 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::page_start::{FoundPage, KnownCursors, PageStart};
-use super::request::Continuation;
 use crate::access::quota::Meter;
 use crate::pages::PageReader;
 use crate::stream::framer::{Format, Framer, PIECE_BYTES};
@@ -79,14 +78,14 @@ impl Default for ComparisonMemory {
 
 impl Comparison {
     /// Returns `None` if the body of a POST asks for something else.
-    pub fn read(body: &[u8], shape: &Shape, place: &Continuation) -> Result<Option<Box<Self>>, Problem> {
+    pub fn read(body: &[u8], shape: &Shape, offset: &Offset) -> Result<Option<Box<Self>>, Problem> {
         let posted = (!body.is_empty()).then(|| serde_json::from_slice(body).ok()).flatten();
         let Some(Posted { compare }) = posted else { return Ok(None) };
         let invalid = |advice: String| Problem::invalid("compare", advice);
         if shape.window.is_some() || shape.grouping.is_some() || !shape.relations.is_empty() {
             return Err(invalid("a window, an aggregate or related rows cannot be compared".into()));
         }
-        if !matches!(place.offset, Offset::Start | Offset::Within(..)) {
+        if !matches!(offset, Offset::Start | Offset::Within(..)) {
             return Err(invalid("send it only during a first sync".into()));
         }
         let Request { seed, cells, wanted } =

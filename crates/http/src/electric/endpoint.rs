@@ -66,7 +66,7 @@ impl ShapeRequest {
             Some(grant) => grant.queryable_columns.take(),
             None => parameters.queryable_columns(),
         };
-        continuation.comparison = Comparison::read(&body, &shape, &continuation)?;
+        continuation.comparison = Comparison::read(&body, &shape, &continuation.offset)?;
         let body = if continuation.comparison.is_some() { Bytes::new() } else { body };
         let subset = parameters.into_subset(&body, queryable_columns)?;
         if subset.is_some() && shape.grouping.is_some() {
