@@ -183,6 +183,7 @@ impl CatchUps {
 
     pub fn tick(&mut self, shared: &Shared, worker: &mut Worker, writer: &Worker) {
         self.look_for_stalls(shared, worker, writer);
+        self.running.values_mut().for_each(|(_, cohort)| cohort.tick(shared, worker));
         for class in Vec::from_iter(self.waiting.keys().copied()) {
             self.queue_if_due(worker, class);
         }
@@ -326,7 +327,8 @@ impl CatchUps {
         id: CohortId,
         regroup: impl FnOnce(&mut Worker, Vec<Member>) -> Vec<Vec<Member>>,
     ) {
-        let Some((class, cohort)) = self.running.remove(id) else { return };
+        let Some((class, mut cohort)) = self.running.remove(id) else { return };
+        cohort.let_open(worker);
         worker.cancel_read(cohort.task());
         worker.leave_loads(cohort.task(), Leaving::ForGood);
         self.queues.get_mut(&class.queue()).expect("the cohort came from it").pages -= cohort.pages();

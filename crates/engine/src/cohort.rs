@@ -9,7 +9,7 @@
 
 mod needs;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -62,6 +62,8 @@ pub struct Cohort {
     has_ceilings: bool,
     /// What the page takes from summaries.
     summarised: Option<SummarisedSpan>,
+    /// The subscriptions that it has made live, and that wait for the state with which the page ends.
+    unopened: BTreeSet<SubscriptionId>,
     /// It is `None` until the members' views are hydrated.
     reading: Option<Reading>,
 }
@@ -69,6 +71,8 @@ pub struct Cohort {
 struct Reading {
     began: Duration,
     held_at: u64,
+    /// The node's frontier when the views were hydrated.
+    frontier: Position,
     reach: Reach,
     page_bytes: usize,
     subscribers: Subscribers,
@@ -118,6 +122,7 @@ impl Cohort {
             opens_together: false,
             has_ceilings: false,
             summarised: None,
+            unopened: BTreeSet::new(),
             reading: None,
         }
     }
@@ -137,6 +142,19 @@ impl Cohort {
     /// How many members will ask for another page, and from where.
     pub fn continuing(&self) -> Option<(usize, Progress)> {
         self.reading.as_ref().map(|reading| (self.continuing, reading.end.clone()))
+    }
+
+    /// Leaves the subscriptions that it has made live to read their own states.
+    pub fn let_open(&mut self, worker: &mut Worker) {
+        Live::wake_openings(worker, self.task.plan, std::mem::take(&mut self.unopened));
+    }
+
+    /// Those subscriptions may have gained clients that are not behind.
+    pub fn tick(&mut self, shared: &Shared, worker: &mut Worker) {
+        let is_slow = |began| shared.tuning.margin_wait.is_reached_by(worker.now - began);
+        if !self.unopened.is_empty() && self.reading_since().is_none_or(is_slow) {
+            self.let_open(worker);
+        }
     }
 
     /// The members that have had no answer, in the order of `from`.
@@ -189,8 +207,12 @@ impl Cohort {
                 None => return Ok(false),
             },
         };
-        let is_done = self.read_changes(shared, worker, &mut reading, budget).map_err(Reason::of_filter)?
+        let is_routed = self.read_changes(shared, worker, &mut reading, budget).map_err(Reason::of_filter)?
             && self.advance(shared, worker, &mut reading, answer, budget);
+        if reading.end.complete() < reading.frontier && !planted!("window-live-from-an-earlier-page") {
+            self.let_open(worker);
+        }
+        let is_done = is_routed && self.run_operators(shared, worker, live, &mut reading, budget);
         self.reading = Some(reading);
         Ok(is_done)
     }
@@ -206,7 +228,9 @@ impl Cohort {
             Vec::from_iter(self.members.keys().copied()),
             Span { after: self.start.complete(), through: self.target },
         );
-        let mut reach = live.hydrate(shared, worker, (self.asker(), span), &ids, budget)?;
+        let (mut reach, unopened) =
+            live.hydrate_unopened(shared, worker, (self.asker(), span), &ids, budget)?;
+        self.unopened.extend(unopened);
         if self.start.cursor().is_some() {
             reach.span = span;
         }
@@ -241,10 +265,11 @@ impl Cohort {
                 Stage::Listing(listing.unwrap_or_else(|| reach.listing(&shared.views, plan, params)).into())
             }
         };
-        let (began, held_at) = (worker.now, shared.tick);
-        Some(Reading { began, held_at, reach, page_bytes, subscribers, end, in_order: None, stage })
+        let (began, held_at, frontier) = (worker.now, shared.tick, shared.frontier());
+        Some(Reading { began, held_at, frontier, reach, page_bytes, subscribers, end, in_order: None, stage })
     }
 
+    /// Returns true once the page's rows have been read and routed.
     fn advance(
         &mut self,
         shared: &Shared,
@@ -294,7 +319,7 @@ impl Cohort {
             }
             self.route(shared, worker, reading, budget);
         }
-        self.run_operators(shared, worker, reading, budget)
+        true
     }
 
     /// Lists the members' groups, and asks for their changes. Returns true if there is nothing more to do about that.
@@ -469,6 +494,7 @@ impl Cohort {
         &mut self,
         shared: &Shared,
         worker: &mut Worker,
+        live: &mut Live<'_>,
         Reading { end, stage, .. }: &mut Reading,
         budget: &mut Budget,
     ) -> bool {
@@ -486,9 +512,17 @@ impl Cohort {
                 }
                 Ok(Turn::Finished) => {
                     let (events, state) = advance.finish(previous);
-                    if let Some(state) = state.filter(|_| end.begun() < shared.frontier()) {
-                        state.keep_at(worker, id, end.begun());
+                    let unopened = self.unopened.take(&id);
+                    match state {
+                        Some(state) if unopened.is_some() => {
+                            live.open_with(worker, (self.task.plan, id), (end.begun(), state))
+                        }
+                        Some(state) if end.begun() < shared.frontier() => {
+                            state.keep_at(worker, id, end.begun())
+                        }
+                        _ => {}
                     }
+                    Live::wake_openings(worker, self.task.plan, unopened);
                     self.answer(worker, id, &events, end);
                 }
                 Err(reason) => self.refuse(worker, id, reason),

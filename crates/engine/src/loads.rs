@@ -205,9 +205,14 @@ impl Loads {
             for lack in rows.into_iter().chain((view.since > from).then_some(Lack::History(history))) {
                 let is_of_rows = matches!(lack, Lack::Rows { .. });
                 // A live client must not wait for a day of history that a resuming client is reading.
-                let is_as_urgent =
-                    |load: &LoadId| is_of_rows || self.loads[*load].asker.priority <= asker.priority;
-                let mut shared = self.by_view.get(&(id, is_of_rows)).copied().filter(is_as_urgent);
+                // Nor is it worth waiting for history that does not go back far enough.
+                let will_do = |id: &LoadId| match self.loads[*id].lack {
+                    Lack::Rows { .. } => true,
+                    Lack::History(span) => {
+                        span.after <= from && self.loads[*id].asker.priority <= asker.priority
+                    }
+                };
+                let mut shared = self.by_view.get(&(id, is_of_rows)).copied().filter(will_do);
                 let is_stuck = |load: &Load| load.has_met_lock && load.can_be_divided();
                 if let Some(load) = shared.take_if(|load| is_apart && is_stuck(&self.loads[*load])) {
                     self.loads[load].give_up(&views.group_of(view), id);

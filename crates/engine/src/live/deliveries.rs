@@ -240,7 +240,7 @@ impl Deliveries {
         posts.retain(|(id, _)| concerned.contains(id) || self.pending.contains_key(id));
     }
 
-    /// Has a subscription that is going live read its operator's state.
+    /// Has a subscription that is going live read its operator's state, once its task is woken.
     pub fn open(&mut self, shared: &Shared, worker: &mut Worker, id: SubscriptionId) {
         let span = Span { after: shared.frontier(), through: shared.frontier() };
         let asker = Asker {
@@ -254,8 +254,20 @@ impl Deliveries {
         let (from, through) = (Progress::Through(span.after), span.through);
         let stretch = Stretch { asker, subscription: id, from, through, ceiling: None };
         match self.operator(shared).advance(shared, worker, stretch, None, std::iter::empty()) {
-            Ok(advance) => self.pending_of(worker, id, Scale::Opening).running = Some((span, advance).into()),
+            Ok(advance) => self.pending.entry(id).or_default().running = Some((span, advance).into()),
             Err(reason) => self.fall_behind(worker, id, reason.cause()),
+        }
+    }
+
+    /// Spares it that read, if the state is exact at the position at which it went live.
+    pub fn open_with(&mut self, worker: &mut Worker, id: SubscriptionId, (at, state): (Position, State)) {
+        let Some(pending) = self.pending.get_mut(&id) else { return };
+        let is_same_place = |span: Span| span.through == at || planted!("window-live-from-an-earlier-page");
+        if pending.running.take_if(|it| it.1.is_opening() && is_same_place(it.0)).is_some() {
+            state.keep_live(worker, id);
+            if pending.routed.is_empty() {
+                self.pending.remove(&id);
+            }
         }
     }
 

@@ -10,10 +10,10 @@ use crate::budget::Budget;
 use crate::ids::{PlanId, SubscriptionId};
 use crate::interface::Effect;
 use crate::loads::Asker;
-use crate::operator::Operator;
+use crate::operator::{Operator, State};
 use crate::progress::Span;
 use crate::reach::{Reach, roots};
-use crate::scheduler::Scale;
+use crate::scheduler::{Job, Scale};
 use crate::shared::Shared;
 use crate::subscriptions::Subscription;
 use crate::worker::Worker;
@@ -57,6 +57,16 @@ impl Live<'_> {
         }
     }
 
+    /// Offers a subscription that is going live the state with which a page of catch-up has ended.
+    pub fn open_with(
+        &mut self,
+        worker: &mut Worker,
+        (plan, id): (PlanId, SubscriptionId),
+        end: (Position, State),
+    ) {
+        self.of(plan).open_with(worker, id, end);
+    }
+
     /// Makes a live subscription report when it has reached the frontier.
     pub fn await_frontier(&mut self, shared: &Shared, worker: &mut Worker, id: SubscriptionId) {
         if let Some(&Subscription { plan, delivered: Some(_), .. }) = worker.subscriptions.get(id) {
@@ -83,6 +93,28 @@ impl Live<'_> {
         subscriptions: &[SubscriptionId],
         budget: &mut Budget,
     ) -> Option<Reach> {
+        let (reach, unopened) =
+            self.hydrate_unopened(shared, worker, (asker, at_least), subscriptions, budget)?;
+        Live::wake_openings(worker, asker.task.plan, unopened);
+        Some(reach)
+    }
+
+    pub fn wake_openings(worker: &mut Worker, plan: PlanId, ids: impl IntoIterator<Item = SubscriptionId>) {
+        for subscription in ids {
+            worker.scheduler.wake(worker.task(plan, Job::Deliver { subscription, scale: Scale::Opening }));
+        }
+    }
+
+    /// [`Live::hydrate`] for a caller that may soon [have their states](Live::open_with). It also returns the subscriptions
+    /// that lack one, which deliver nothing until the caller has [woken](Live::wake_openings) them.
+    pub fn hydrate_unopened(
+        &mut self,
+        shared: &Shared,
+        worker: &mut Worker,
+        (asker, at_least): (Asker, Span),
+        subscriptions: &[SubscriptionId],
+        budget: &mut Budget,
+    ) -> Option<(Reach, Vec<SubscriptionId>)> {
         if worker.park_until_commit(shared, asker.task) {
             return None;
         }
@@ -106,15 +138,17 @@ impl Live<'_> {
                 return None;
             }
         };
+        let mut unopened = Vec::new();
         for &id in subscriptions {
             if let Some(subscription) = worker.subscriptions.get_mut(id).filter(|it| it.delivered.is_none()) {
                 subscription.delivered = Some(frontier);
                 worker.effects.push(Effect::Live { subscription: id, since: frontier });
                 if Operator::of(plan).has_state() {
                     self.of(asker.task.plan).open(shared, worker, id);
+                    unopened.push(id);
                 }
             }
         }
-        Some(reach)
+        Some((reach, unopened))
     }
 }

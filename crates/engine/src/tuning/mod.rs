@@ -385,6 +385,8 @@ tuning! {
         /// Those who are far behind wait longer. Their pages can take seconds, and if each read its own they would take so
         /// much longer that all lost ground to the log.
         cohort_wait_far_behind: 2000,
+        /// A window that goes live by catching up waits this long for that page's margin, before it reads its own.
+        margin_wait: 1000,
         /// A catch-up's margin is kept for between this long and twice as long, for the client's next page.
         between_pages: 2000,
         /// Fences drift and windows end, which leaves an index of fences coarser than it need be. It is made again after this.
