@@ -33,6 +33,12 @@ const BUSY_TIME: Duration = Duration::from_millis(10);
 const TICKS_ON_OWN_THREAD: usize = 50;
 /// On its own thread it gets ahead of the sockets by no more than twice this many rows, or the tails would overflow.
 const UNWRITTEN_ROWS: usize = 8 * SLICE_ROWS;
+/// A step enters at most this many subscriptions, which take about ten microseconds each.
+const ERRANDS_PER_STEP: usize = 2048;
+/// With so many clients waiting to catch up, as after another node's death, the driver trades a little delay for
+/// throughput: its slices and the log's rests are this many times as long, and caches get one fetch in a tick.
+const WAVE: usize = 64;
+const STRETCH_IN_WAVE: u32 = 4;
 
 struct Driver {
     node: Arc<Node>,
@@ -45,6 +51,7 @@ struct Driver {
     meter: LagMeter,
     lag: Lag,
     has_work: bool,
+    is_in_wave: bool,
     /// These two are since the last tick.
     worked_for: Duration,
     has_heard: bool,
@@ -90,6 +97,7 @@ impl Driver {
             meter: LagMeter::default(),
             lag: Lag::default(),
             has_work: false,
+            is_in_wave: false,
             worked_for: Duration::ZERO,
             has_heard: false,
             busy_ticks: 0,
@@ -151,7 +159,7 @@ impl Driver {
             self.intake.note_poll(next.is_some());
         };
         if !is_behind {
-            self.intake.rest_after(began.elapsed());
+            self.intake.rest_after(began.elapsed(), self.stretch());
         }
         (self.worked_for, self.has_heard) = (self.worked_for + began.elapsed(), true);
         is_behind
@@ -162,14 +170,16 @@ impl Driver {
         let (mut state, began) = (self.node.state.write(), Instant::now());
         state.woken = 0;
         self.fetches.next().now_or_never().into_iter().for_each(|fetched| state.step(fetched));
-        self.node.errands.take().into_iter().for_each(|errand| errand(&mut state));
+        self.node.errands.take_some(ERRANDS_PER_STEP).into_iter().for_each(|errand| errand(&mut state));
         state.take_requests();
-        state.work_for_a_slice(self.has_work);
+        state.work_for_a_slice(self.has_work, self.stretch());
         state.publish();
         for order in std::mem::take(&mut state.orders) {
             self.reads.carry_out(order, &state.engine, |id| state.shared(id).map(Arc::downgrade));
         }
-        self.fetches.start(&mut state.engine);
+        if !self.is_in_wave {
+            self.fetches.start(&mut state.engine);
+        }
         if self.intake.is_held() {
             self.intake.review(state.backlog(), &self.lag);
         }
@@ -179,6 +189,10 @@ impl Driver {
         if !self.has_work {
             self.intake.note_idle();
         }
+    }
+
+    fn stretch(&self) -> u32 {
+        if self.is_in_wave { STRETCH_IN_WAVE } else { 1 }
     }
 
     async fn wait_for_clients(&mut self) {
@@ -196,6 +210,8 @@ impl Driver {
         self.intake.tick(self.has_work.then_some(share), &self.lag);
         self.measure_lag(&mut node.state.write());
         self.upkeep.tick(&self.lag);
+        self.is_in_wave = node.state.read().engine.statistics().catching_up >= WAVE;
+        self.fetches.start(&mut node.state.write().engine);
         if self.intake.is_held() {
             node.hearing.excuse();
         }

@@ -26,7 +26,7 @@ const PACE: Duration = Duration::from_millis(200);
 /// While the engine has other work, the log is left alone for this many times as long as it took to take in, up to a limit.
 /// Live delivery of each small batch would otherwise fill any amount of time, and leave none for resumes.
 const REST_FACTOR: u32 = 8;
-const LONGEST_REST: Duration = Duration::from_millis(30);
+const LONGEST_REST: Duration = Duration::from_millis(25);
 /// A delivery counts only if each of its events took less than this much of the engine's work. Most take about ten.
 const MOST_WORK_PER_EVENT: u64 = 4096;
 /// If this many batches were ready one after another, the node is behind, though no tick has measured that yet.
@@ -75,8 +75,8 @@ impl Intake {
     }
 
     /// The driver has taken all that the log had, in so much time.
-    pub fn rest_after(&mut self, time: Duration) {
-        self.rests_until = Some(Instant::now() + LONGEST_REST.min(REST_FACTOR * time));
+    pub fn rest_after(&mut self, time: Duration, stretch: u32) {
+        self.rests_until = Some(Instant::now() + (stretch * LONGEST_REST).min(REST_FACTOR * time));
     }
 
     pub fn note_idle(&mut self) {

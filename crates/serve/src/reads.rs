@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sv_engine::{Engine, Map, ReadFailure, ReadId, ReadRequest, SubscriptionId};
-use sv_model::{Page, Priority, Row, SourceHistory};
+use sv_model::{Page, Priority, Row, SourceHistory, Want};
 use sv_ports::{Outage, Read, Reserved, Room, SharedReading, Store, StoreError, Tab, Turn, Turns};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
@@ -41,7 +41,9 @@ pub(crate) struct Finished {
 struct Gateway {
     store: Arc<dyn Store>,
     lease: Duration,
-    turns: Turns,
+    /// The second are for resumed windows' first rows. Those come one for each window, and any other read may be for a thousand
+    /// subscriptions, which must not wait behind them all.
+    turns: [Turns; 2],
     large_rows: Room,
     is_out_of_reach: SharedReading<bool>,
 }
@@ -55,11 +57,12 @@ pub(crate) struct Reads {
 
 impl Reads {
     pub fn new(store: Arc<dyn Store>, lease: Duration) -> Reads {
-        let turns = Turns::new(|priority| match priority {
+        let count = |priority| match priority {
             Priority::Move => 256,
             Priority::Resume | Priority::FirstSync => 128,
             Priority::Scan | Priority::Background => 16,
-        });
+        };
+        let turns = [Turns::new(count), Turns::new(count)];
         let is_out_of_reach = SharedReading::new(Duration::from_millis(250));
         let large_rows = Room::new(LARGE_ROWS_BYTES);
         let gateway = Arc::new(Gateway { store, lease, turns, large_rows, is_out_of_reach });
@@ -189,7 +192,8 @@ impl Gateway {
     }
 
     async fn turn(&self, read: &Read) -> Result<Turn, Outage> {
-        let turn = self.turns.take(read.turn_priority());
+        let is_of_window = matches!(read.want, Want::Ordered { .. }) && read.priority == Priority::Resume;
+        let turn = self.turns[usize::from(is_of_window)].take(read.turn_priority());
         // Other clients wait for as long as the queue moves. Sent away, they would bring the same work to another node.
         match read.priority {
             Priority::FirstSync => timeout(QUEUE_TIME, turn).await.map_err(|_| Outage::Overloaded),
@@ -217,7 +221,7 @@ impl Gateway {
 mod tests {
     use std::cell::Cell;
 
-    use sv_model::{Item, Position, Want};
+    use sv_model::{Item, Position};
 
     use super::*;
 

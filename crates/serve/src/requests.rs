@@ -70,6 +70,16 @@ impl<T> Inbox<T> {
         }
     }
 
+    /// Takes the oldest items, and leaves word that there is work if any remain.
+    pub fn take_some(&self, most: usize) -> Vec<T> {
+        let mut queue = self.queue.lock();
+        if queue.len() <= most {
+            return std::mem::take(&mut queue);
+        }
+        self.has_work.notify_one();
+        queue.drain(..most).collect()
+    }
+
     pub fn take(&self) -> Vec<T> {
         std::mem::take(&mut self.queue.lock())
     }

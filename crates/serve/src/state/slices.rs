@@ -36,15 +36,16 @@ fn rows_of(effect: &Effect) -> usize {
 }
 
 impl State {
-    /// `has_backlog` says whether the last slice left work undone.
-    pub fn work_for_a_slice(&mut self, has_backlog: bool) {
+    /// `has_backlog` says whether the last slice left work undone. This one is `stretch` times the usual size.
+    pub fn work_for_a_slice(&mut self, has_backlog: bool, stretch: u32) {
+        let (time, most_rows) = (stretch * SLICE_TIME, stretch as usize * SLICE_ROWS);
         let (began, turns_alone) = (Instant::now(), if has_backlog { 0 } else { TURNS_ALONE });
         let alone_until = self.engine.work_done() + turns_alone * self.front.config.tuning.turn.get() as u64;
         for _ in 0..SLICE_TURNS {
-            if !self.engine.has_work() || self.woken >= SLICE_ROWS || began.elapsed() > SLICE_TIME {
+            if !self.engine.has_work() || self.woken >= most_rows || began.elapsed() > time {
                 return;
             } else if self.work_counted >= alone_until && self.engine.busy_workers() > 1 {
-                return self.work_together();
+                return self.work_together(time, most_rows);
             }
             let turn = begin_turn(self.engine.next_plan());
             self.step(Input::Work);
@@ -53,9 +54,9 @@ impl State {
         }
     }
 
-    /// The writer goes first, since deliveries wait for its moves. It has half of a slice's time.
-    fn work_together(&mut self) {
-        let deadline = Instant::now() + SLICE_TIME / 2;
+    /// The writer goes first, since deliveries wait for its moves. It and the workers each have the slice's time.
+    fn work_together(&mut self, time: Duration, most_rows: usize) {
+        let deadline = Instant::now() + time;
         for _ in 0..SLICE_TURNS {
             if !self.engine.writer_has_work() || Instant::now() > deadline {
                 break;
@@ -69,16 +70,13 @@ impl State {
         let effects = self.engine.work_together(now - self.started, |mut worker: Turns<'_>| {
             let (mut own, mut rows, mut is_aware) = (Vec::new(), 0, false);
             unaware.fetch_add(1, Relaxed);
-            while worker.has_work()
-                && own.len() < most_turns
-                && rows < SLICE_ROWS
-                && unaware.load(Relaxed) > 0
+            while worker.has_work() && own.len() < most_turns && rows < most_rows && unaware.load(Relaxed) > 0
             {
                 let (turn, known) = (begin_turn(worker.next_plan()), worker.effects().len());
                 worker.take_one();
                 rows += worker.effects()[known..].iter().map(rows_of).sum::<usize>();
                 own.push(turn.map(|(plan, began)| (plan, began.elapsed())));
-                if now.elapsed() >= SLICE_TIME && !std::mem::replace(&mut is_aware, true) {
+                if now.elapsed() >= time && !std::mem::replace(&mut is_aware, true) {
                     unaware.fetch_sub(1, Relaxed);
                 }
             }
@@ -87,7 +85,7 @@ impl State {
         });
         self.count_work();
         // The simulation's clock moves only here, so the turns that fit in the time are learnt from the last slice.
-        let fits = if now.elapsed() > SLICE_TIME { most_turns / 2 } else { most_turns + 1 };
+        let fits = if now.elapsed() > time { most_turns / 2 } else { most_turns + 1 };
         self.turns_together = fits.clamp(1, SLICE_TURNS / 8);
         turns.into_inner().into_iter().for_each(|turn| self.count_turn(turn));
         let now = Instant::now();
