@@ -18,7 +18,7 @@ use crate::tables::Record;
 
 /// Positions are as far apart as Postgres's would be, so that they take as many digits.
 const STRIDE: u64 = 600;
-const TRANSACTIONS_AT_A_TIME: usize = 1_000;
+pub const TRANSACTIONS_AT_A_TIME: usize = 1_000;
 
 #[derive(Clone)]
 enum Content {

@@ -13,7 +13,7 @@ use sv_ports::{
 };
 use tokio::time::{Instant, sleep_until};
 
-use crate::database::Database;
+use crate::database::{Database, TRANSACTIONS_AT_A_TIME};
 use crate::lookup::Lookup;
 use crate::tables::describe;
 
@@ -32,8 +32,9 @@ impl Source for Generated {
         let database = self.0;
         let start = database.acknowledged();
         let pace = Pace::of_commits(BATCH_INTERVAL, Instant::now());
-        let events = stream::unfold((start, pace), move |(mut after, mut pace)| async move {
-            if pace.due() > Instant::now() {
+        let events = stream::unfold((start, pace, 0), move |(mut after, mut pace, commits)| async move {
+            // As with Postgres, a full batch is followed at once. Otherwise its size would limit the rate of the stream.
+            if commits < TRANSACTIONS_AT_A_TIME && pace.due() > Instant::now() {
                 sleep_until(pace.due()).await;
             }
             if database.head() <= after {
@@ -43,11 +44,9 @@ impl Source for Generated {
             if events.is_empty() {
                 events.push(SourceEvent::Progress(after));
             }
-            pace.note_batch(
-                Instant::now(),
-                events.iter().filter(|event| matches!(event, SourceEvent::Commit)).count(),
-            );
-            Some((Ok(events), (after, pace)))
+            let commits = events.iter().filter(|event| matches!(event, SourceEvent::Commit)).count();
+            pace.note_batch(Instant::now(), commits);
+            Some((Ok(events), (after, pace, commits)))
         });
         let identity = format!("kestrel {} in process {}", database.load.world.seed, std::process::id());
         Ok(OpenedSource {
