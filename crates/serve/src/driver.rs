@@ -159,7 +159,7 @@ impl Driver {
             self.intake.note_poll(next.is_some());
         };
         if !is_behind {
-            self.intake.rest_after(began.elapsed(), self.stretch());
+            self.intake.rest_after(began.elapsed(), self.stretch(), &self.lag);
         }
         (self.worked_for, self.has_heard) = (self.worked_for + began.elapsed(), true);
         is_behind

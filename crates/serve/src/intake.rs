@@ -27,6 +27,8 @@ const PACE: Duration = Duration::from_millis(200);
 /// Live delivery of each small batch would otherwise fill any amount of time, and leave none for resumes.
 const REST_FACTOR: u32 = 8;
 const LONGEST_REST: Duration = Duration::from_millis(25);
+/// A rest is stretched in proportion once subscriptions are further behind than this, until it can be as long as [`PACE`].
+const LAG_PER_REST: Duration = Duration::from_millis(125);
 /// A delivery counts only if each of its events took less than this much of the engine's work. Most take about ten.
 const MOST_WORK_PER_EVENT: u64 = 4096;
 /// If this many batches were ready one after another, the node is behind, though no tick has measured that yet.
@@ -75,8 +77,11 @@ impl Intake {
     }
 
     /// The driver has taken all that the log had, in so much time.
-    pub fn rest_after(&mut self, time: Duration, stretch: u32) {
-        self.rests_until = Some(Instant::now() + (stretch * LONGEST_REST).min(REST_FACTOR * time));
+    pub fn rest_after(&mut self, time: Duration, least_stretch: u32, lag: &Lag) {
+        let stretch = lag.of_stragglers().div_duration_f64(LAG_PER_REST).max(least_stretch.into());
+        let rest =
+            LONGEST_REST.min(REST_FACTOR * time).mul_f64(stretch.min(PACE.div_duration_f64(LONGEST_REST)));
+        self.rests_until = Some(Instant::now() + rest);
     }
 
     pub fn note_idle(&mut self) {
@@ -129,5 +134,26 @@ impl Intake {
             }
             State::Futile => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_log_rests_in_proportion_to_its_cost_and_only_while_there_is_other_work() {
+        let mut intake = Intake::default();
+        for (microseconds, stretch, expected) in [(0, 1, 0), (250, 1, 2), (9000, 1, 25), (9000, 4, 100)] {
+            let began = Instant::now();
+            intake.rest_after(Duration::from_micros(microseconds), stretch, &Lag::default());
+            while !intake.is_open() {
+                tokio::time::advance(Duration::from_millis(1)).await;
+            }
+            assert_eq!(began.elapsed().as_millis(), expected);
+        }
+        intake.rest_after(Duration::from_secs(1), 1, &Lag::default());
+        intake.note_idle();
+        assert!(intake.is_open());
     }
 }

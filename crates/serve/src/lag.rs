@@ -85,6 +85,11 @@ impl Lag {
         self.of_many().max(self.of_node()) > LATE
     }
 
+    /// How far the latest hundredth of the subscriptions are behind what the engine has taken in.
+    pub(crate) fn of_stragglers(&self) -> Duration {
+        self.exceeded_by(self.sample.len() / 100).saturating_sub(self.log)
+    }
+
     pub(crate) fn is_anybody_late(&self) -> bool {
         self.exceeded_by(0) > LATE || self.stall.is_some()
     }
