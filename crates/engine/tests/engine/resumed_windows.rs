@@ -203,3 +203,46 @@ fn forty_windows_that_return_to_a_large_busy_team_are_each_current_in_two_second
     }
     assert!(groups_read < LARGE as usize, "together they read {groups_read} groups");
 }
+
+/// A window that this node has never had asks for the one change that it missed.
+fn cold_window() -> (Node, SubscriptionId) {
+    let mut node = node_with((0..100).map(|id| row(0, id, [1, id])));
+    let subscription = node.subscribe("tasks", "project = 1 ORDER BY assignee LIMIT 5");
+    let (request, from) = (node.new_request(), Progress::Through(node.engine.mark().frontier()));
+    put_first(&mut node, 50);
+    node.step(Input::CatchUp { request, subscription, from });
+    node.work_until_idle();
+    (node, subscription)
+}
+
+fn put_first(node: &mut Node, id: i64) {
+    node.log.extend(node.database.commit([row(0, id, [1, -id])], usize::MAX));
+    node.follow_all();
+}
+
+fn count_delivered(node: &Node) -> usize {
+    node.effects.iter().map(|it| if let Effect::Deliver { events, .. } = it { events.len() } else { 0 }).sum()
+}
+
+#[test]
+fn a_window_that_resumes_reads_its_first_rows_once() {
+    let (mut node, _) = cold_window();
+    put_first(&mut node, 51);
+    node.settle();
+    assert!(node.effects.iter().any(|it| matches!(it, Effect::CaughtUp { events, .. } if events.len() == 2)));
+    assert_eq!((count_delivered(&node), node.engine.statistics().counters.window_reads), (2, 1));
+}
+
+#[test]
+fn a_slow_catch_up_does_not_keep_its_window_from_live_delivery() {
+    let (mut node, id) = cold_window();
+    node.reads.clear();
+    put_first(&mut node, 51);
+    while node.now <= Duration::from_secs(1) {
+        node.now += TICK;
+        node.step(Input::Tick);
+        node.settle();
+    }
+    assert_eq!(count_delivered(&node), 2);
+    assert_eq!(node.engine.position_of(id), Some(node.engine.mark().frontier()));
+}

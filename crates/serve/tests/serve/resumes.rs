@@ -234,3 +234,23 @@ async fn a_resume_waits_only_once_for_rows_that_do_not_come() {
     world.0.lock().delay = Some(Box::new(move || delays.next().unwrap_or_default()));
     assert_eq!(timeout(2 * SECOND, resume(&serve, left_at)).await, Ok(Some(2000)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_resume_does_not_wait_behind_the_reads_of_a_thousand_windows() {
+    let world = kestrel();
+    let serve = world.serve(Config::default()).await;
+    let mut windows = Vec::new();
+    for project in 0..1000 {
+        let filter = format!("project = {project} ORDER BY assignee LIMIT 5");
+        windows.push(serve.subscribe(&shape("tasks", &filter)).await.unwrap());
+    }
+    let left_at = world.commit([]);
+    world.commit([put(TASKS, 70, 7, 1)]);
+    world.0.lock().resume_delay = SECOND / 10;
+    for window in windows {
+        tokio::spawn(async move { events_until_current(&mut window.follow(left_at)).await });
+    }
+    sleep(SECOND / 4).await;
+    let mut plain = serve.subscribe(&shape("tasks", "project = 7")).await.unwrap().follow(left_at);
+    assert_eq!(timeout(SECOND / 5, events_until_current(&mut plain)).await, Ok(1));
+}
