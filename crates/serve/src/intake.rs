@@ -129,6 +129,10 @@ impl Intake {
                 }
                 *is_general |= lag.of_many_in_engine() >= GRACE / 2 || lag.log > GRACE + 2 * PATIENCE;
                 if now > if *is_general { *delivered + PATIENCE.max(lag.log / 4) } else { *since + GRACE } {
+                    tracing::warn!(
+                        is_general,
+                        "holding the log has not emptied the buffer: taking it in again"
+                    );
                     self.state = State::Futile;
                 }
             }
