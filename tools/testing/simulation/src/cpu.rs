@@ -9,6 +9,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use futures::FutureExt;
+use tokio::time::Instant;
 
 const fn nanoseconds(count: u64) -> Duration {
     Duration::from_nanos(count)
@@ -36,6 +37,8 @@ const RESOLUTION: Duration = Duration::from_millis(1);
 pub struct Core {
     /// How many times the price everything takes. With zero, work is free.
     pub slowness: u32,
+    /// A further factor, which lasts until a moment. Work that is under way then goes on at the usual speed.
+    pub slow_spell: Option<(u32, Instant)>,
     /// What has been charged, and is not yet on the clock.
     owed: Duration,
 }
@@ -55,7 +58,11 @@ impl Core {
 
 pub fn charge(price: Duration, count: usize) {
     let mut core = RUNNING.get();
-    core.owed += price * core.slowness * count as u32;
+    let time = price * core.slowness * count as u32;
+    if let Some((factor, end)) = core.slow_spell {
+        core.owed += (factor - 1) * time.min((end - (Instant::now() + core.owed)) / factor);
+    }
+    core.owed += time;
     if core.owed >= RESOLUTION {
         // The first poll moves the clock, and the rest would only yield.
         tokio::time::advance(std::mem::take(&mut core.owed)).now_or_never();

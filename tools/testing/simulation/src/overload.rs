@@ -63,6 +63,8 @@ impl Overload {
     /// Moves wait for the stores for longer than a lease.
     pub const SLOW_STORES: Overload =
         Overload { slow: &STORES, slowness: 1000, bounds_memory: false, ..Overload::SLOW_SERVE };
+    /// They wait for over three.
+    pub const LONG_SLOW_STORES: Overload = Overload { seconds: 100, ..Overload::SLOW_STORES };
 
     /// The same on a serve node that gives up on nobody, and so takes its backlog in order.
     pub const fn unbounded(self) -> Overload {
@@ -179,12 +181,11 @@ impl Rig {
         self.settle(0.0, RECOVERY, "SetUp")?;
         self.settle(1.0, DELIVERY, "SetUp")?;
         self.world.trace(format_args!("the overload begins"));
-        slow.iter().for_each(|node| self.running[*node].core.slowness *= slowness);
+        slow.iter().for_each(|node| self.running[*node].slow_down(slowness, Duration::from_secs(seconds)));
         for _ in 0..seconds {
             self.second(load)?;
         }
         self.world.trace(format_args!("the overload ends"));
-        slow.iter().for_each(|node| self.running[*node].core.slowness /= slowness);
         self.settle(1.0, RECOVERY, "NoRecovery")?;
         self.settle(0.0, DELIVERY, "Late")?;
         for (user, screen) in self.screens.iter().enumerate() {

@@ -85,6 +85,10 @@ impl Running {
         self.runtime.enter()
     }
 
+    pub fn slow_down(&mut self, factor: u32, time: Duration) {
+        self.core.slow_spell = Some((factor, self.due + time));
+    }
+
     pub fn pause(&mut self) {
         self.process.paused.store(true, Relaxed);
     }

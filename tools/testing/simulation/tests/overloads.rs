@@ -48,3 +48,11 @@ fn ticks_do_not_keep_a_slow_serve_node_from_the_log() {
 fn stores_that_were_slow_leave_nobody_behind() {
     assert_recovers(Overload::SLOW_STORES, "too_slow");
 }
+
+#[test]
+fn so_do_stores_that_were_slow_for_much_longer() {
+    assert_eq!(
+        [2, 7, 23, 51].map(|seed| Overload::LONG_SLOW_STORES.run(seed).violation),
+        [None, None, None, None]
+    );
+}
