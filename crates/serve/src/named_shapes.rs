@@ -9,12 +9,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use sv_engine::Map;
 use sv_model::ShapeName;
-use sv_query::{Digest, Plan, Shape};
+use sv_query::{Digest, Plan};
 use tokio::time::Instant;
 
-use crate::front::Front;
 use crate::refusal::Refusal;
-use crate::shared::Shared;
 
 /// The client's next request is judged by the new definition.
 pub(crate) const WITHDRAWN: Refusal = Refusal::Unavailable("the shape's definition has just changed");
@@ -52,7 +50,7 @@ struct Entry {
 pub(crate) struct NamedShapes(Mutex<BTreeMap<Arc<ShapeName>, Entry>>);
 
 impl NamedShapes {
-    fn add(&self, name: &Arc<ShapeName>, plan: &Arc<Plan>) -> Arc<Named> {
+    pub fn add(&self, name: &Arc<ShapeName>, plan: &Arc<Plan>) -> Arc<Named> {
         let mut all = self.0.lock();
         if !all.contains_key(name) {
             all.retain(|_, entry| Arc::strong_count(&entry.named) > 1);
@@ -68,23 +66,6 @@ impl NamedShapes {
             plans.retain(|_, plan| plan.strong_count() > 0);
         }
         named.clone()
-    }
-}
-
-impl Front {
-    pub fn refuse_withdrawn(&self, shape: &Shape) -> Result<(), Refusal> {
-        let is_withdrawn =
-            shape.name.as_ref().is_some_and(|name| self.registry.read().catalog.has_withdrawn(name));
-        if is_withdrawn { Err(WITHDRAWN) } else { Ok(()) }
-    }
-
-    /// Call it before a client is given the subscription. The name is set before the catalog is read, so a catalog that
-    /// withdraws the shape is either seen here, or sends the client away when it is published.
-    pub fn note_name(&self, shared: &Shared, shape: &Shape) -> Result<(), Refusal> {
-        if let Some(name) = &shape.name {
-            shared.named.get_or_init(|| self.named_shapes.add(name, &shared.plan));
-        }
-        self.refuse_withdrawn(shape)
     }
 }
 

@@ -15,6 +15,7 @@ use crate::config::Config;
 use crate::edge::Edge;
 use crate::front::Front;
 use crate::lag::{Lag, Overload, Stall};
+use crate::named_shapes::WITHDRAWN;
 use crate::node::Node;
 use crate::planner::Planner;
 use crate::refusal::Refusal;
@@ -47,6 +48,23 @@ pub struct Serve {
 enum Source {
     Engine(Arc<Node>, Arc<Planner>),
     Edge(Arc<Edge>),
+}
+
+impl Front {
+    fn refuse_withdrawn(&self, shape: &Shape) -> Result<(), Refusal> {
+        let is_withdrawn =
+            shape.name.as_ref().is_some_and(|name| self.registry.read().catalog.has_withdrawn(name));
+        if is_withdrawn { Err(WITHDRAWN) } else { Ok(()) }
+    }
+
+    /// Call it before a client is given the subscription. The name is set before the catalog is read, so a catalog that
+    /// withdraws the shape is either seen here, or sends the client away when it is published.
+    fn note_name(&self, shared: &Shared, shape: &Shape) -> Result<(), Refusal> {
+        if let Some(name) = &shape.name {
+            shared.named.get_or_init(|| self.named_shapes.add(name, &shared.plan));
+        }
+        self.refuse_withdrawn(shape)
+    }
 }
 
 impl Serve {

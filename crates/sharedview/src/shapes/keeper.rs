@@ -6,7 +6,7 @@
 use std::convert::Infallible;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -29,8 +29,8 @@ const RECORD: &str = "shapes-in-force.json";
 const ROUND: Duration = Duration::from_millis(500);
 /// A node starts without the check if Postgres takes longer than this.
 const START_PATIENCE: Duration = Duration::from_secs(5);
-/// A migration can break a shape, or mend it. These are the times between checks without a finding, and with one.
-const CHECK_INTERVALS: [Duration; 2] = [Duration::from_secs(600), Duration::from_secs(10)];
+/// A migration can break a shape, or mend it. So the check is repeated this often while it has findings, or the catalog changes.
+const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// The text is sent to every node with each change of the catalog.
 const MAX_LOGGED_BYTES: usize = 1 << 20;
 const IS_INSTALLED: &str = "SELECT to_json(EXISTS (SELECT FROM pg_namespace WHERE nspname = $1::text))";
@@ -182,7 +182,7 @@ impl Keeper {
                     (!is_in_force).then(|| format!("{} is not in force: {reason}", self.path.display()));
             }
             let has_settled = std::mem::replace(&mut last_read, on_disk) == on_disk;
-            let is_due = match &mut hangups {
+            let mut is_due = match &mut hangups {
                 Some(hangups) => timeout(ROUND, hangups.recv()).await.is_ok(),
                 None if has_settled && on_disk != last_tried => true,
                 None => {
@@ -190,9 +190,14 @@ impl Keeper {
                     false
                 }
             };
-            if is_due {
+            while is_due {
                 last_tried = read();
-                refusal = self.apply_file(serving).await.err().map(|error| format!("{error:#}"));
+                let next_hangup = async { hangups.as_mut()?.recv().await };
+                let outcome = tokio::select! {
+                    outcome = self.apply_file(serving) => outcome,
+                    Some(()) = next_hangup => continue,
+                };
+                (is_due, refusal) = (false, outcome.err().map(|error| format!("{error:#}")));
                 refusal.iter().for_each(|error| tracing::error!(%error, "the shapes stay as they were"));
             }
         }
@@ -250,25 +255,25 @@ impl Keeper {
     }
 
     async fn keep_checked(&self, serving: &Serving) -> Infallible {
-        let (mut checked, mut due) = (None, Instant::now());
+        let (mut checked, mut has_passed, mut due) = ((None, Weak::new()), false, Instant::now());
         loop {
-            if let Ok(shapes) = self.in_force.current()
-                && (checked != Some(shapes.version.files[0]) || due <= Instant::now())
-                && let Ok(refused) = self.refused(&shapes.file, serving).await
-            {
-                (checked, due) = (
-                    Some(shapes.version.files[0]),
-                    Instant::now() + CHECK_INTERVALS[usize::from(!refused.is_empty())],
-                );
-                let refused = Vec::from_iter(
-                    refused.iter().map(|it| format!("{}, {}", self.path.display(), it.message)),
-                );
-                let known = std::mem::replace(&mut self.warnings.lock().refused, refused.clone());
-                for problem in refused.iter().filter(|it| !known.contains(it)) {
-                    tracing::warn!(%problem, "a named shape cannot be served");
-                }
-            }
             sleep(ROUND).await;
+            let (Ok(shapes), Ok(())) = (self.in_force.current(), serving.0.health()) else { continue };
+            let now = (Some(shapes.version.files[0]), Arc::downgrade(&serving.0.catalog()));
+            if checked.0 == now.0 && (Instant::now() < due || has_passed && checked.1.ptr_eq(&now.1)) {
+                continue;
+            }
+            let Ok(refused) = self.refused(&shapes.file, serving).await else {
+                sleep(CHECK_INTERVAL / 4).await;
+                continue;
+            };
+            (checked, has_passed, due) = (now, refused.is_empty(), Instant::now() + CHECK_INTERVAL);
+            let refused =
+                Vec::from_iter(refused.iter().map(|it| format!("{}, {}", self.path.display(), it.message)));
+            let known = std::mem::replace(&mut self.warnings.lock().refused, refused.clone());
+            for problem in refused.iter().filter(|it| !known.contains(it)) {
+                tracing::warn!(%problem, "a named shape cannot be served");
+            }
         }
     }
 

@@ -35,7 +35,10 @@ pub type Serving = (Serve, Arc<dyn Ingest>);
 
 impl Database for (Serve, Arc<dyn Ingest + '_>) {
     async fn table(&mut self, name: &TableName) -> Result<Table, IngestError> {
-        self.1.describe(name.clone()).await
+        match self.0.catalog().table_named(name) {
+            Some(table) => Ok((**table).clone()),
+            None => self.1.describe(name.clone()).await,
+        }
     }
 
     async fn collation(&mut self, id: &CollationId) -> Result<CollationReport, IngestError> {

@@ -128,6 +128,25 @@ async fn a_change_reaches_every_node_that_has_the_file_and_ends_only_the_streams
 }
 
 #[tokio::test]
+async fn tightening_a_shape_ends_the_streams_that_include_it() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    postgres.execute(TASKS).await?;
+    let parent = "shapes.parent = { table = 'tasks', columns = 'id', relations.details = { shape = 'mine', on.id = 'id' } }";
+    let (file, flags) = file_of(&format!("{LOOSE}{parent}"))?;
+    let engine = Engine::start_with(flags.flag("--database-url", postgres.url())).await?;
+    let (client, url) = (user(&engine), "/v1/shapes/parent?include=%7B%22details%22:%7B%7D%7D");
+    let first = client.get(&format!("{url}&offset=-1")).await;
+    assert!(first.text().contains("theirs"), "{first:?}");
+    let mut events = client.events(url, &first).await;
+    change(&engine, &file, &(tight() + parent))?;
+    events.rest().await;
+    assert_eq!(client.get(&format!("{url}&{}", first.place())).await.status, 409);
+    let again = client.get(&format!("{url}&offset=-1")).await;
+    assert!(again.status == 200 && !again.text().contains("theirs"), "{again:?}");
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_typo_in_a_new_file_stops_a_start_and_nothing_else_does() -> Result<()> {
     let postgres = Postgres::start().await?;
     postgres.execute(TASKS).await?;
