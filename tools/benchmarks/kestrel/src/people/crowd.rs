@@ -49,7 +49,7 @@ pub struct Crowd {
     pub shared: Rc<Shared>,
     /// Whether people open queries.
     pub is_active: Cell<bool>,
-    world: World,
+    pub(super) world: World,
     seconds: u32,
     tls: Arc<ClientConfig>,
 }

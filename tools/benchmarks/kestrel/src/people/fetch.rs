@@ -44,7 +44,8 @@ async fn attempt(
         }
         ensure!(head.status == 200, "status {}: {}", head.status, String::from_utf8_lossy(&body));
         (synced.handle, synced.offset) = head.handle.zip(head.offset).context("a page with no place")?;
-        let is_up_to_date = synced.receive(&body, events);
+        let is_up_to_date = synced.receive(query.form, &body, events);
+        synced.totals.keep(None);
         events.extend(synced.ledger.keep(is_up_to_date, drop).err().map(Event::Broken));
         if is_up_to_date {
             return Ok(synced);

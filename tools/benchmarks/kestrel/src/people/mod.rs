@@ -9,11 +9,11 @@ pub mod oracle;
 mod person;
 pub mod query;
 pub mod screen;
+pub mod totals;
 
 /// What every report of this mix says that it lacks.
 pub const LEFT_OUT: &[&str] = &[
-    "A plain shape of one project's tasks with one status stands in for each count.",
-    "A window with no related rows stands in for one that has them.",
+    "The related rows are projects, whose columns never change.",
     "All clients are in one zone. No machine or zone goes silent, and there is no rolling deployment.",
     "Postgres's cores include those of the writes, so the engine's reads are not judged.",
 ];

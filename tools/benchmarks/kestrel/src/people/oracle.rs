@@ -4,25 +4,35 @@
 //! so the shapes are then taken one at a time.
 
 use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use super::query::{Form, Query};
+use super::totals::{Spell, term};
 use crate::model::oracle::{Claim, Flaw, Owed, Replay, Verdict, in_shares};
 use crate::model::state::{Commit, State};
 use crate::model::subscribers::Subscription;
-use crate::model::task::{Cells, Digest, Task, change_between};
-use crate::model::windows::LIMIT;
+use crate::model::task::{Cells, Digest, Task, change_between, status_and_priority};
 use crate::model::world::World;
 
 /// What a client received for one query, or where it was when it stopped waiting.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Account {
     pub claim: Claim<Query>,
+    pub spells: Vec<Spell>,
     /// The index of the [`Owed`] that says until when it waited for the changes after the claim's.
     pub owed: Option<u32>,
+}
+
+impl Account {
+    /// The tasks that Postgres gives for a query. A count shows none.
+    pub fn of_source(query: Query, position: u64, rows: Digest) -> Option<Account> {
+        let claim = Claim::state(query, position, rows);
+        (query.form != Form::Counts).then_some(Account { claim, spells: Vec::new(), owed: None })
+    }
 }
 
 /// One version of a task.
@@ -107,7 +117,7 @@ impl Shape<'_> {
 
 /// Follows a query from the start of its claim for as long as its client did.
 fn check<'a>(
-    Account { claim, owed: index }: &Account,
+    Account { claim, spells, owed: index }: &Account,
     mut answer: Answer<'a>,
     steps: &'a [Rc<Step>],
     owed: &[Owed],
@@ -119,15 +129,23 @@ fn check<'a>(
     let (received, rest) = steps.split_at(steps.partition_point(|step| step.position <= claim.to));
     let transactions = |steps: &'a [Rc<Step>]| steps.chunk_by(|one, next| one.position == next.position);
     let (mut expected, mut missing) = (Digest::default(), false);
-    transactions(received).for_each(|steps| answer.apply(steps, &mut expected));
+    let mut shown = spells.iter().flat_map(|spell| spell.ends.map(|end| (end, spell.sum))).peekable();
+    for steps in transactions(received).chain([&[][..]]) {
+        while let Some((_, sum)) = shown.next_if(|(at, _)| steps.first().is_none_or(|it| *at < it.position)) {
+            if sum != answer.total {
+                return Some(Flaw::WrongState);
+            }
+        }
+        answer.apply(steps, &mut expected);
+    }
     for steps in transactions(rest) {
         let awaited = index.map(|index| index as usize).filter(|index| steps[0].at < owed[*index].until);
         if awaited.is_none() && !claim.complete {
             break;
         }
-        let mut changes = Digest::default();
+        let (mut changes, total) = (Digest::default(), answer.total);
         answer.apply(steps, &mut changes);
-        if changes.count > 0 {
+        if changes.count > 0 || answer.total != total {
             missing = claim.complete;
             verdict.never_delivered.extend(awaited.map(|index| (steps[0].position, index)));
         }
@@ -140,13 +158,16 @@ struct Answer<'a> {
     query: Query,
     /// Every row that passes the filter, with its rank, in order.
     rows: Vec<((i64, u32), &'a Row)>,
+    /// Its [totals](super::totals).
+    total: u64,
 }
 
 fn rank(query: &Query, row: &Row) -> (i64, u32) {
-    match query.form {
-        Form::Window(order) => order.rank(&row.task),
-        Form::Rows => (0, row.task.id),
-    }
+    query.form.order().map_or((0, row.task.id), |order| order.rank(&row.task))
+}
+
+fn counted<'a>(rows: impl Iterator<Item = &'a Row>) -> u64 {
+    rows.map(|row| term(status_and_priority(row.task.updated_at).0.into())).fold(0, u64::wrapping_add)
 }
 
 impl<'a> Answer<'a> {
@@ -154,12 +175,24 @@ impl<'a> Answer<'a> {
         let admitted = rows.filter(|row| query.admits(&row.task));
         let mut rows = Vec::from_iter(admitted.map(|row| (rank(&query, row), &**row)));
         rows.sort_unstable_by_key(|(rank, _)| *rank);
-        Answer { query, rows }
+        let mut answer = Answer { query, rows, total: 0 };
+        answer.update_total(|answer| counted(answer.rows.iter().map(|(_, row)| *row)));
+        answer
+    }
+
+    fn update_total(&mut self, more_counted: impl Fn(&Self) -> u64) {
+        self.total = match self.query.form {
+            Form::Counts => self.total.wrapping_add(more_counted(self)),
+            Form::Related(_) => {
+                let projects = BTreeSet::from_iter(self.shown().map(|row| row.task.project));
+                projects.into_iter().map(term).fold(0, u64::wrapping_add)
+            }
+            _ => 0,
+        };
     }
 
     fn shown(&self) -> impl Iterator<Item = &'a Row> {
-        let limit = if self.query.form == Form::Rows { usize::MAX } else { LIMIT };
-        self.rows.iter().take(limit).map(|(_, row)| *row)
+        self.rows.iter().take(self.query.form.limit()).map(|(_, row)| *row)
     }
 
     fn digest(&self) -> Digest {
@@ -187,6 +220,7 @@ impl<'a> Answer<'a> {
                 _ => unreachable!("a shape's changes follow from its rows"),
             }
         }
+        self.update_total(|_| counted(admitted(1)).wrapping_sub(counted(admitted(0))));
         sides.extend(self.shown().map(|row| (row.task.id, 1, row)));
         sides.sort_unstable_by_key(|(id, ..)| *id);
         for versions in sides.chunk_by(|one, next| one.0 == next.0) {

@@ -15,9 +15,8 @@ use super::crowd::{Crowd, NAVIGATES_EVERY, QUERIES};
 use super::fetch::fetch;
 use super::oracle::Account;
 use super::query::{PLACES, Query};
-use super::screen::{Event, Held, Opening, Screen};
+use super::screen::{Event, Held, Opening, Screen, Synced};
 use crate::client::http::{Connection, Piece, Response};
-use crate::client::ledger::Ledger;
 use crate::client::records::{Cause, Count, Wait};
 use crate::client::timings::Receipt;
 use crate::client::websocket::{Messages, handshake, text_message};
@@ -105,7 +104,7 @@ impl Person {
             let opening = self.screen.queries[index].opening.take();
             opening.into_iter().for_each(|opening| self.note_opened(opening, 0, false));
             let held = &self.screen.queries[index];
-            self.account(held.query, &held.synced.ledger, is_last, owed.filter(|_| held.is_member()));
+            self.account(held.query, &held.synced, is_last, owed.filter(|_| held.is_member()));
         }
         if let Some((cause, began, own)) = self.behind {
             self.note_wait(Kind::Screen, cause, began, own, false);
@@ -216,7 +215,7 @@ impl Person {
         let opening = Opening { since, kind: PLACES[place], is_unread: unread.is_some(), own };
         let closed = self.screen.navigate(place, query, opening);
         closed.opening.into_iter().for_each(|opening| self.note_opened(opening, 0, false));
-        self.account(closed.query, &closed.synced.ledger, false, None);
+        self.account(closed.query, &closed.synced, false, None);
     }
 
     /// Records what the screen has met with, and returns the queries to fetch.
@@ -257,7 +256,7 @@ impl Person {
                     }
                 }
                 Event::Fetch(id, query) => fetches.push((id, query)),
-                Event::Refetch(query, ledger) => {
+                Event::Refetch(query, synced) => {
                     let count = match self.behind {
                         Some((Cause::Resume, ..)) => Count::SleeperRefetches,
                         Some((Cause::CutOff { .. }, ..)) => Count::FailoverRefetches,
@@ -269,9 +268,11 @@ impl Person {
                         .borrow_mut()
                         .refetched_at
                         .extend((count != Count::SleeperRefetches).then_some(at));
-                    self.account(query, &ledger, false, None);
+                    self.account(query, &synced, false, None);
                     self.fall_behind(Cause::Refetch);
                 }
+                Event::Project(id, organisation) if self.crowd.world.organisation(id) == organisation => {}
+                Event::Project(..) => shared.complain(Count::Violations, "a wrong related row".into()),
                 Event::Broken(rule) => shared.complain(Count::Violations, rule.into()),
             }
         }
@@ -297,8 +298,15 @@ impl Person {
         }
     }
 
-    fn account(&self, query: Query, ledger: &Ledger, complete: bool, owed: Option<u32>) {
-        let account = ledger.claim(query, complete).map(|claim| Account { claim, owed });
+    fn account(
+        &self,
+        query: Query,
+        Synced { ledger, totals, .. }: &Synced,
+        complete: bool,
+        owed: Option<u32>,
+    ) {
+        let account =
+            ledger.claim(query, complete).map(|claim| Account { claim, spells: totals.spells.clone(), owed });
         self.crowd.shared.outcome.borrow_mut().accounts.extend(account);
     }
 

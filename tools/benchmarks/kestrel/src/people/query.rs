@@ -37,6 +37,29 @@ pub enum Key {
 pub enum Form {
     Rows,
     Window(Order),
+    /// A window, with the project of each task.
+    Related(Order),
+    /// The number of tasks with each status.
+    Counts,
+}
+
+impl Form {
+    pub fn order(self) -> Option<Order> {
+        if let Form::Window(order) | Form::Related(order) = self { Some(order) } else { None }
+    }
+
+    /// How many tasks it shows at most.
+    pub fn limit(self) -> usize {
+        match self {
+            Form::Rows => usize::MAX,
+            Form::Window(_) | Form::Related(_) => LIMIT,
+            Form::Counts => 0,
+        }
+    }
+
+    pub fn has_totals(self) -> bool {
+        matches!(self, Form::Related(_) | Form::Counts)
+    }
 }
 
 impl Query {
@@ -69,17 +92,23 @@ impl Query {
         };
         let (all, status) = (Query::whole(shape), Some(random.below(STATUSES.len()) as u8));
         let least_priority = random.chance(0.25).then(|| 1 + random.below(3) as u8);
+        let window = if kind == Kind::Related { Form::Related } else { Form::Window };
         match (kind, random.below(4)) {
             (Kind::Plain, 0 | 1) if id.is_some() => Query { key: id, ..all },
             (Kind::Plain, 2) if id.is_some() => Query { key: project, least_priority, ..all },
             (Kind::Plain, _) => Query { key: assignee, status, least_priority, ..all },
-            (Kind::Count, _) => Query { key: project, status, least_priority, ..all },
+            (Kind::Count, roll) => Query {
+                key: [None, project, project, assignee][roll],
+                least_priority,
+                form: Form::Counts,
+                ..all
+            },
             (_, roll) => Query {
                 shape,
                 key: [None, project, project, assignee][roll],
                 status: status.filter(|_| random.chance(0.5)),
                 least_priority,
-                form: Form::Window([Order::Newest, Order::DueFirst][random.below(2)]),
+                form: window([Order::Newest, Order::DueFirst][random.below(2)]),
             },
         }
     }
@@ -124,17 +153,21 @@ impl Query {
         if !filter.is_empty() {
             url += &format!("where={}&", escape(&filter.join(" AND ")));
         }
-        if let Form::Window(order) = self.form {
+        if let Some(order) = self.form.order() {
             url += &format!("order_by={}&limit={LIMIT}&", escape(order.text()));
         }
-        url
+        match self.form {
+            Form::Related(_) => url + &format!("include={}&", escape(r#"{"project":{}}"#)),
+            Form::Counts => url + &format!("group_by=status&select={}&", escape("count(*) AS n")),
+            _ => url,
+        }
     }
 
     /// What follows `WHERE` in the same query to Postgres.
     pub fn sql(&self) -> String {
         let mut sql = format!("({})", self.shape.bound_clause());
         sql.extend(self.conditions().map(|(test, value)| format!(" AND {test} '{value}'")));
-        if let Form::Window(order) = self.form {
+        if let Some(order) = self.form.order() {
             sql += &format!(" ORDER BY {}, id LIMIT {LIMIT}", order.text());
         }
         sql
@@ -171,6 +204,9 @@ pub fn subject(home: Subscription) -> String {
 
 /// The text of the engine's `--shapes`.
 pub fn shapes_file() -> String {
+    const RELATION: &str =
+        r#"relations.project = { shape = "Projects", on = { project_id = "id" }, one = true }"#;
+    const PROJECTS: &str = "[shapes.Projects]\ntable = \"projects\"\ncolumns = \"id, org_id\"\n";
     let filters = [Filter::InTenant, Filter::Due, Filter::Watcher, Filter::Customer, Filter::AssigneeOrAdmin];
     let shapes =
         [Subscription::Visible, Subscription::InOrganisation, Subscription::Assigned, Subscription::Labelled];
@@ -181,8 +217,11 @@ pub fn shapes_file() -> String {
             Some(_) => "{ claim = \"sub\" }".into(),
             None => Vec::from_iter(requested).join(", "),
         };
-        format!("[shapes.{:?}]\ntable = \"tasks\"\nwhere = {clause:?}\nparams = [{params}]\n\n", shape.kind())
+        format!(
+            "[shapes.{:?}]\ntable = \"tasks\"\nwhere = {clause:?}\nparams = [{params}]\n{RELATION}\n\n",
+            shape.kind()
+        )
     };
     let filters = filters.map(|filter| Subscription::Filtered(filter(0)));
-    shapes.map(|shape| shape(0)).into_iter().chain(filters).map(section).collect()
+    shapes.map(|shape| shape(0)).into_iter().chain(filters).map(section).chain([PROJECTS.into()]).collect()
 }

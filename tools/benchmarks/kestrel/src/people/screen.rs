@@ -6,7 +6,8 @@ use anyhow::{Context, Result, bail};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::query::{PLACES, Query};
+use super::query::{Form, PLACES, Query};
+use super::totals::Totals;
 use crate::client::ledger::Ledger;
 use crate::client::message::{Message, Splitter};
 use crate::model::subscribers::Kind;
@@ -40,6 +41,7 @@ pub struct Held {
 #[derive(Default)]
 pub struct Synced {
     pub ledger: Ledger,
+    pub totals: Totals,
     pub handle: String,
     pub offset: String,
 }
@@ -77,7 +79,9 @@ pub enum Event {
     /// The query with this id must be synced over HTTP, and then given to [`Screen::take_fetched`].
     Fetch(u32, Query),
     /// The node has ended a query with a 409, and this is what it had been sent.
-    Refetch(Query, Box<Ledger>),
+    Refetch(Query, Box<Synced>),
+    /// A related row says that a project is in an organisation.
+    Project(u32, u32),
     Broken(&'static str),
 }
 
@@ -121,9 +125,10 @@ impl Held {
 
 impl Synced {
     /// Takes an array of messages, and returns whether the last was an up-to-date.
-    pub fn receive(&mut self, array: &[u8], events: &mut Vec<Event>) -> bool {
+    pub fn receive(&mut self, form: Form, array: &[u8], events: &mut Vec<Event>) -> bool {
+        let tasks = form.has_totals().then(|| self.totals.receive(form, array, events));
         let (mut rows, mut due, mut is_up_to_date) = (0, None, false);
-        Splitter::default().feed(array, |message| {
+        Splitter::default().feed(tasks.as_deref().unwrap_or(array), |message| {
             events.extend(self.ledger.receive(&message).err().map(Event::Broken));
             rows += u64::from(message.operation.is_some());
             (due, is_up_to_date) = (due.or(message.due), message.up_to_date);
@@ -160,6 +165,7 @@ impl Screen {
     pub fn open(&mut self, token: &str) {
         for held in &mut self.queries {
             held.synced.ledger.drop_unkept();
+            held.synced.totals.drop_unkept();
             if matches!(held.standing, Standing::Asked | Standing::Fetching) {
                 held.standing = Standing::Unasked;
             }
@@ -168,6 +174,7 @@ impl Screen {
         let frame = json!({
             "type": "open",
             "token": token,
+            "refetch_windows": true,
             "cursor": self.cursor.map(|(position, _)| position.to_string()),
             "cursor_check": self.cursor.and_then(|(_, check)| check),
             "cursor_handle": self.queries.iter().find(|held| held.is_member()).map(|held| &held.synced.handle),
@@ -205,13 +212,17 @@ impl Screen {
         // Frames may still come for a query that has been closed.
         let index = self.queries.iter().position(|held| Some(held.id) == head.id);
         match (head.r#type, index) {
-            ("changes", Some(index)) => _ = self.queries[index].synced.receive(messages, &mut self.events),
+            ("changes", Some(index)) => {
+                let Held { query, synced, .. } = &mut self.queries[index];
+                synced.receive(query.form, messages, &mut self.events);
+            }
             ("checkpoint", _) => self.take_checkpoint(head)?,
             ("page", Some(index)) => {
-                let Held { synced, standing, .. } = &mut self.queries[index];
+                let Held { query, synced, standing, .. } = &mut self.queries[index];
                 (synced.handle, synced.offset) =
                     head.handle.zip(head.offset).context("a page with no place")?;
-                synced.receive(messages, &mut self.events);
+                synced.receive(query.form, messages, &mut self.events);
+                synced.totals.keep(None);
                 self.events.extend(synced.ledger.keep(false, drop).err().map(Event::Broken));
                 *standing = Standing::Joining;
                 self.ask();
@@ -224,7 +235,7 @@ impl Screen {
             ("ended", Some(index)) if head.status == Some(409) => {
                 let again = self.hold(self.queries[index].query, self.queries[index].opening);
                 let Held { query, synced, .. } = std::mem::replace(&mut self.queries[index], again);
-                self.events.push(Event::Refetch(query, Box::new(synced.ledger)));
+                self.events.push(Event::Refetch(query, Box::new(synced)));
                 self.ask();
             }
             ("ended", Some(_)) | ("closed", _) => bail!("{}", String::from_utf8_lossy(text)),
@@ -248,6 +259,7 @@ impl Screen {
                 is_current &= held.opening.is_some();
                 continue;
             }
+            held.synced.totals.keep(held.query.form.has_totals().then_some(position));
             let ledger = &mut held.synced.ledger;
             let received = ledger.receive(&up_to_date);
             // Until a query has joined, its whole wait is timed, and not its changes.

@@ -19,6 +19,8 @@ use crate::report::Counters;
 /// The gates allow no refetch, and in nine minutes a client of the busiest project misses up to 70 MB of changes. By
 /// default the engine would rather send it its thousand rows again.
 const RESUME_BYTES: &str = "256MiB";
+/// The node that survives a kill has all of `machine`'s queries, and those that were closed in the last minute.
+const SCREENS_SUBSCRIPTIONS: &str = "4000000";
 
 #[derive(Default)]
 pub struct Deployment {
@@ -77,6 +79,9 @@ impl Deployment {
         if let Some(retention) = options.profile().retention.map(|seconds| format!("{seconds}s")) {
             base = base.flag("--retention", &retention).flag("--replay-age", &retention);
             base = base.flag("--resume-bytes", RESUME_BYTES);
+        }
+        if for_people.is_some() {
+            base = base.flag("--max-subscriptions", SCREENS_SUBSCRIPTIONS);
         }
         let mut front = base.clone();
         front.arguments.extend(for_people.into_iter().flatten());

@@ -68,7 +68,7 @@ impl Stage {
             let end = history.commits.last().map_or(0, |commit| commit.position);
             for (query, rows) in asked.into_iter().zip(answers.concat()) {
                 if has_screens {
-                    accounts.push(Account { claim: Claim::state(query, end, rows), owed: None });
+                    accounts.extend(Account::of_source(query, end, rows));
                 } else {
                     states.push(Claim::state(query.shape, end, rows));
                 }
