@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::io::Write;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use hyper::StatusCode;
@@ -9,7 +10,7 @@ use serde::Deserialize;
 use serde_json::{Map, Value, json};
 use sv_model::Position;
 use sv_query::Plan;
-use sv_serve::{Checkpoint, Handle, Refusal, Resumption, ShapeId};
+use sv_serve::{Checkpoint, Handle, PerPlan, Refusal, Resumption, ShapeId};
 
 use crate::stream::handle;
 use crate::stream::offset::{Offset, SubsetOffset};
@@ -192,8 +193,14 @@ impl NodeFrame {
     }
 
     /// A whole first sync, with what its response's headers would say.
-    pub fn page(id: ShapeId, (handle, offset): (Handle, &str), plan: &Plan, messages: &[u8]) -> NodeFrame {
-        let (handle, schema) = (handle::text(handle), schema(plan, true));
+    pub fn page(
+        id: ShapeId,
+        (handle, offset): (Handle, &str),
+        plan: &Arc<Plan>,
+        messages: &[u8],
+    ) -> NodeFrame {
+        static SCHEMAS: PerPlan<Arc<str>> = PerPlan::new(|plan| schema(plan, true).into());
+        let (handle, schema) = (handle::text(handle), SCHEMAS.get(plan));
         let start =
             format!(r#"{{"type":"page","id":{id},"handle":"{handle}","offset":"{offset}","schema":{schema}"#);
         NodeFrame::Text([start.as_bytes(), br#","messages":"#, messages, b"}"].concat())

@@ -11,6 +11,7 @@ use tokio::time::timeout;
 use super::session::Session;
 use crate::client::Client;
 use crate::front::PATIENCE;
+use crate::per_plan::PerPlan;
 use crate::refusal::Refusal;
 use crate::requests::{CaughtUp, Request, SyncPage};
 use crate::serve::Serve;
@@ -19,6 +20,8 @@ use crate::subset::SubsetReader;
 use crate::tail::Found;
 use crate::wire::{Answer, Call, EventWriter, Reply, Start, Subscribed};
 use crate::witnesses::Purpose;
+
+static OUTLINES: PerPlan<bytes::Bytes> = PerPlan::new(|plan| plan.outline().into());
 
 pub(super) async fn reply(serve: &Serve, session: &Mutex<Session>, call: Call, tab: Option<Tab>) -> Reply {
     let (mut has_unreadable_group, mut source_bytes) = (false, 0);
@@ -77,7 +80,7 @@ async fn answer(serve: &Serve, session: &Mutex<Session>, call: Call) -> Result<A
                 since: shared.identity.since,
                 paths: shared.paths,
                 chosen_at: Position(shared.chosen_at.load(Relaxed)),
-                plan: shared.plan.outline().into(),
+                plan: OUTLINES.get(&shared.plan),
                 key: session.lock().take(client, None, tail_end),
             }));
         }
