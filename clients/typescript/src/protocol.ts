@@ -53,7 +53,13 @@ export interface Cursor {
   cursor_check?: number
 }
 
-export type OpenFrame = Cursor & { type: "open"; token?: string; shapes: ShapeEntry[]; more?: boolean }
+export type OpenFrame = Cursor & {
+  type: "open"
+  token?: string
+  shapes: ShapeEntry[]
+  more?: boolean
+  refetch_windows?: boolean
+}
 
 export type ClientFrame =
   | OpenFrame
@@ -126,6 +132,7 @@ export function openFrames(cursor: Cursor, shapes: ShapeEntry[]): OpenFrame[] {
     const frame = frames.at(-1)!
     const own = token === frame.token ? undefined : (token ?? "")
     frame.shapes.push({ ...shape, token: own })
+    if (cursor.cursor !== undefined && shape.url?.includes("&limit=")) frame.refetch_windows = true
     length += added + (own?.length ?? 0)
   }
   delete frames.at(-1)?.more
