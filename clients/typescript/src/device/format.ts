@@ -5,11 +5,13 @@
 // segments, so whatever is lost, damaged or left from another write costs that query a download.
 
 import type { QueryKey, ResumeToken, RowKey, SavedQuery, Table } from "../delta.js"
-import { keysOfWholeQueries } from "../related.js"
+import { isRelationKey, keysOfWholeQueries } from "../related.js"
 import type { Advance, Changes, Edit, Result, State } from "../state.js"
 import { HEAD } from "./records.js"
 
 const FORMAT = 1
+/** The kind of a query that includes relations, and of each of those. */
+const RELATED = "related"
 const SEGMENT_ROWS = 1000
 /** When a base is followed by this many segments, they are merged. */
 const MAX_LATER_SEGMENTS = 128
@@ -81,7 +83,7 @@ export class Ledger {
     const changes = new Map<QueryKey, Advance>()
     let used = 1
     for (const listing of queries) {
-      const found = listing.kind === undefined && readQuery(listing, records)
+      const found = (listing.kind ?? RELATED) === RELATED && readQuery(listing, records)
       if (!found) continue
       changes.set(listing.key, { saved: listing.saved, edits: found.edits, isWhole: true })
       this.#layouts.set(listing.key, found.layout)
@@ -137,7 +139,8 @@ export class Ledger {
       this.#layouts.set(key, Object.assign(layout, { all, base: isBase ? all : layout.base }))
       room -= all.size
       const table = state.rows.get(members.keys().next().value!)?.table
-      queries.push({ key, saved, table, id: layout.id, base: layout.base.count, count: all.count, sum: all.sum })
+      const kind = saved.relations || isRelationKey(key) ? RELATED : undefined
+      queries.push({ kind, key, saved, table, id: layout.id, base: layout.base.count, count: all.count, sum: all.sum })
     }
     const listed = new Set(queries.map(({ key }) => key))
     for (const [key, layout] of this.#layouts) if (!listed.has(key) && this.#layouts.delete(key)) remove(layout, 0)

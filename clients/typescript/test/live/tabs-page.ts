@@ -2,7 +2,7 @@
 
 import { Ledger } from "../../src/device/format.js"
 import { indexedDbRecords } from "../../src/device/indexeddb.js"
-import { createClient } from "../../src/index.js"
+import { createClient, type Row } from "../../src/index.js"
 import { indexedDbStore } from "../../src/indexeddb.js"
 
 export interface Seen {
@@ -13,13 +13,17 @@ export interface Seen {
 const parameters = new URLSearchParams(location.search)
 let token = parameters.get("token")
 
+const withTitles = ({ id, cards }: Row) => ({ id, titles: (cards as Row[]).map(({ title }) => title).join() })
+
 function draw() {
   const client = createClient({ url: parameters.get("url")!, token: () => token, raw: true, store: indexedDbStore() })
   for (const id of parameters.get("names")!.split(",")) {
     const element = document.body.appendChild(Object.assign(document.createElement("pre"), { id }))
-    client.query(id).subscribe(({ rows, status }) => {
+    const isNested = id === "nested"
+    const query = isNested ? client.query("boards", { include: { cards: { orderBy: "id" } } }) : client.query(id)
+    query.subscribe(({ rows, status }) => {
       element.className = status
-      element.textContent = JSON.stringify(rows)
+      element.textContent = JSON.stringify(isNested ? rows.map(withTitles) : rows)
     })
   }
   const look = (): Seen => ({

@@ -20,6 +20,8 @@ const queriesOf = (user: string) => {
   return {
     [`${user} boards`]: `SELECT * FROM boards WHERE owner = '${user}'`,
     [`${user} cards`]: `SELECT * ${cards}`,
+    [`${user} nested`]: `SELECT id, array_to_string(ARRAY(SELECT title FROM cards WHERE board = b.id order by id), ',')
+      AS titles FROM boards b WHERE owner = '${user}'`,
     [`${user} titles`]: `SELECT id, title ${cards}`,
     [`${user} first_cards`]: `SELECT * ${cards} ORDER BY title COLLATE "C" DESC NULLS LAST, board, id LIMIT 7`,
   }
@@ -199,6 +201,20 @@ test("signing out in one tab erases the store", async () => {
   assert.deepEqual((await page.evaluate(() => app.look())).results, [])
   await catchUp(tabsOf("ada").slice(0, 1))
   await until("the store is empty", async () => (await readStore()).length === 0)
+})
+
+test("a tab that follows has related rows, and leads with them without a download", async () => {
+  await close(...tabs)
+  const first = await open("ada", ["boards"])
+  await catchUp()
+  await open("ada", ["nested"])
+  await catchUp()
+  const downloads = firstSyncs
+  for (let round = 0; round < 10; round++) {
+    if (round === 5) await close(first)
+    await catchUp()
+  }
+  assert.equal(firstSyncs, downloads)
 })
 
 test("every state that was rendered or saved is Postgres's at its position", (t) => {
