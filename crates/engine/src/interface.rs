@@ -202,6 +202,8 @@ pub enum Reason {
     NotHydrated,
     WindowTooLarge,
     TooManyRelatedRows,
+    /// The groups in which its related rows are looked up take too much memory.
+    RelatedRowsTooLarge,
     /// A window's cached rows disagreed with the log or the store. That is a bug in the engine.
     InconsistentWindow,
     /// An earlier [`Effect::Ended`] said why.
@@ -219,7 +221,10 @@ impl Reason {
         match self {
             Reason::NotHydrated => "not_hydrated",
             Reason::InconsistentWindow => "inconsistent_window",
-            Reason::FilterFailed(_) | Reason::WindowTooLarge | Reason::TooManyRelatedRows => "filter_failed",
+            Reason::FilterFailed(_)
+            | Reason::WindowTooLarge
+            | Reason::TooManyRelatedRows
+            | Reason::RelatedRowsTooLarge => "filter_failed",
             _ => "read_failed",
         }
     }

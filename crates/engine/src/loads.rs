@@ -57,6 +57,8 @@ pub struct Load {
     /// History is added to the views only when all of it has been read.
     history: Map<ViewId, Vec<EarlierChange>>,
     history_bytes: usize,
+    /// What its rows have added to the views.
+    row_bytes: usize,
 }
 
 impl Load {
@@ -80,6 +82,7 @@ impl Load {
             is_part: false,
             history,
             history_bytes,
+            row_bytes: 0,
         }
     }
 
@@ -129,6 +132,7 @@ impl Load {
         answer: Answer,
         tuning: &Tuning,
     ) -> Result<Option<Cursor>, Reason> {
+        let before = views.bytes();
         for Item { position, group, xid, old, new } in answer.page.items {
             for &id in &self.views[group as usize] {
                 if self.is_of_rows() {
@@ -146,7 +150,10 @@ impl Load {
                 }
             }
         }
-        if self.is_of_rows() && views.bytes() > tuning.limits.view_bytes {
+        self.row_bytes += views.bytes().saturating_sub(before);
+        if matches!(self.asker.task.job, Job::Related(..)) && self.row_bytes > tuning.limits.related_bytes() {
+            return Err(Reason::RelatedRowsTooLarge);
+        } else if self.is_of_rows() && views.bytes() > tuning.limits.view_bytes {
             return Err(Reason::NoRoomForViews);
         } else if self.history_bytes > tuning.limits.history_bytes() {
             return Err(Reason::TooFarBehind);

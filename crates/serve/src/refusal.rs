@@ -91,6 +91,10 @@ impl From<Reason> for Refusal {
                 "include",
                 "a query and its relations can have 100,000 rows in all: give it or them a `limit`",
             ),
+            Reason::RelatedRowsTooLarge => Refusal::invalid(
+                "include",
+                "its relations choose among too many rows: include them for fewer parents, or query them by themselves",
+            ),
             Reason::InconsistentWindow => {
                 tracing::error!("a window's cached rows disagree with the log or the store, which is a bug");
                 Refusal::Unavailable("the window must be read again")

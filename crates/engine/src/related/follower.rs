@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use sv_model::{Cursor, Key, Position, Priority, Row, Xid};
+use sv_model::{Cursor, Key, Position, Priority, Row, Xid, planted};
 
 use super::events::Candidates;
 use super::groups::SortedGroups;
@@ -90,6 +90,8 @@ pub struct Follower {
     at: Position,
     opening: Option<Box<Opening>>,
     references: References,
+    /// About the size of the views that it refers to. Each is counted as it was when it came or went.
+    view_bytes: usize,
     /// What its relations' subqueries have read. Some may be needed no longer.
     watches: Set<Watch>,
     /// How many there were when they were all needed.
@@ -129,6 +131,7 @@ impl Follower {
             at,
             opening: Some(Box::default()),
             references,
+            view_bytes: 0,
             watches,
             needed_watches,
             outer,
@@ -223,7 +226,10 @@ impl Follower {
     }
 
     pub fn stop_watching(&self, watchers: &mut Watchers) {
-        let all = self.references.views().map(Watch::Rows).chain(self.watches.iter().copied());
+        let all = Set::from_iter(self.references.views())
+            .into_iter()
+            .map(Watch::Rows)
+            .chain(self.watches.iter().copied());
         all.for_each(|watch| watchers.remove(watch, self.id));
     }
 
@@ -356,13 +362,35 @@ impl Follower {
         let outcome = outcome.map_err(Reason::FilterFailed)?;
         self.count_references(reader, position, &outcome, &mut common.watchers);
         self.keep_watches(watches, has_flips, &mut common.watchers);
-        if outcome.rows > MOST_ROWS || self.needed_watches > MOST_WATCHES {
-            return Err(Reason::TooManyRelatedRows);
-        }
+        self.check_limits(reader, &common.watchers)?;
         next_flip.into_iter().for_each(|flip| self.note_change(flip, None));
         self.wanted.iter_mut().for_each(|wanted| wanted.waits = 0);
         self.give(reader.plan, (position, taken), &outcome, &mut common.candidates);
         Ok(None)
+    }
+
+    fn check_limits(
+        &mut self,
+        Reader { views, plan, .. }: Reader<'_>,
+        watchers: &Watchers,
+    ) -> Result<(), Reason> {
+        let most_bytes = plan.tuning.limits.related_bytes();
+        if self.view_bytes > most_bytes {
+            let distinct = Set::from_iter(self.references.views());
+            self.view_bytes =
+                distinct.into_iter().filter_map(|id| views.get(id)).map(|view| view.bytes).sum();
+        }
+        // A live follower's are counted already. It must fit whenever a request does, or clients would catch up for ever.
+        let watches = if self.is_live() { 0 } else { self.references.views().len() + self.watches.len() };
+        if self.references.rows > MOST_ROWS || self.needed_watches > MOST_WATCHES {
+            Err(Reason::TooManyRelatedRows)
+        } else if self.view_bytes > most_bytes {
+            Err(Reason::RelatedRowsTooLarge)
+        } else if self.opening.is_some() && !watchers.has_room_for(watches, &plan.tuning) {
+            Err(Reason::NoRoomForViews)
+        } else {
+            Ok(())
+        }
     }
 
     /// Notes the views that its later transactions are likely to miss, so that one read has them all. Otherwise it could
@@ -397,10 +425,13 @@ impl Follower {
         let is_live = self.is_live();
         let later = Span { after: position, through: if is_live { views.frontier() } else { self.through } };
         self.references.apply(outcome, plan.plan.relations.len(), |id, is_new| {
-            if is_new {
+            if is_new && !planted!("related-later-change-missed") {
                 let deltas = views.get(id).expect("it was just read").deltas_in(later);
                 deltas.for_each(|delta| note(&mut self.due, (delta.position, delta.xid), Some(id)));
             }
+            let bytes = views.get(id).map_or(0, |view| view.bytes);
+            self.view_bytes =
+                if is_new { self.view_bytes + bytes } else { self.view_bytes.saturating_sub(bytes) };
             match (is_live, is_new) {
                 (true, true) => watchers.add(Watch::Rows(id), self.id),
                 (true, false) => watchers.remove(Watch::Rows(id), self.id),

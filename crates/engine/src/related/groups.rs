@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use sv_model::{Key, Order, Position, Row, SortKey};
+use sv_model::{Key, Order, Position, Row, SortKey, planted};
 use sv_query::{Digest, EvalError};
 
 use super::lookup::{Lookup, row_at};
@@ -52,7 +52,7 @@ impl SortedGroups {
     fn current(&mut self, lookup: &Lookup<'_>, (id, view): (ViewId, &View), order: &Order) -> &mut Sorted {
         let (name, through) = ((id, lookup.relation.plan.format), lookup.views.frontier());
         let is_usable = |it: &Sorted| {
-            it.span.after <= lookup.position
+            (it.span.after <= lookup.position || planted!("related-order-too-new"))
                 && view.since <= it.span.through
                 && it.places.len() + it.unsortable.len() <= 2 * (view.values.len() + view.deltas.len())
         };

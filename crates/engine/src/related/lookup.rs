@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use sv_model::value::TOO_MUCH_WORK;
-use sv_model::{Key, Position, Row, Xid};
+use sv_model::{Key, Position, Row, Xid, planted};
 use sv_query::{EvalError, Keys, Params, Plan, RelationPlan, SelectId, Subqueries};
 
 use super::watches::Watch;
@@ -100,7 +100,7 @@ impl<'a> Lookup<'a> {
 
     /// Whether the relation's shape admits the row, and then its client's filter too.
     pub fn includes(&self, row: &Row) -> Result<bool, EvalError> {
-        self.matches(Plan::OUTER, row)
+        Ok(self.matches(Plan::OUTER, row)? || planted!("related-filter-ignored"))
     }
 
     fn matches(&self, select: SelectId, row: &Row) -> Result<bool, EvalError> {
@@ -128,7 +128,7 @@ impl<'a> Lookup<'a> {
 
     fn note_flip(&self, view: &View, position: Option<Position>) {
         let delta = position.filter(|_| self.is_watched).and_then(|at| view.deltas_in(Span::of(at)).next());
-        if let Some(delta) = delta {
+        if let Some(delta) = delta.filter(|_| !planted!("related-later-flip-missed")) {
             let next = &mut self.trace.borrow_mut().next_flip;
             *next = next.iter().copied().chain([(delta.position, delta.xid)]).min();
         }

@@ -22,7 +22,7 @@ mod watches;
 
 use std::collections::BTreeMap;
 
-use sv_model::Position;
+use sv_model::{Position, planted};
 
 pub use self::follower::Goal;
 use self::follower::{Common, Follower};
@@ -182,7 +182,9 @@ impl Followers {
                     tell(Watch::Rows(id), Some(id));
                     tell(Watch::Values(id), None);
                 }
-                tell(Watch::of_value(view.family, &delta.value), None);
+                if !planted!("related-value-unwatched") {
+                    tell(Watch::of_value(view.family, &delta.value), None);
+                }
             }
         }
         concerned.sort_unstable();

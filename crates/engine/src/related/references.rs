@@ -7,7 +7,7 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use sv_model::{Key, Position, Row};
+use sv_model::{Key, Position, Row, planted};
 use sv_query::EvalError;
 
 use super::groups::{Found, SortedGroups, limit_of, row_of};
@@ -54,7 +54,7 @@ pub struct Outcome<'a> {
 }
 
 impl References {
-    pub fn views(&self) -> impl Iterator<Item = ViewId> {
+    pub fn views(&self) -> impl ExactSizeIterator<Item = ViewId> {
         self.parents.keys().map(|(_, view)| *view)
     }
 
@@ -131,7 +131,7 @@ impl References {
             let after = before.saturating_add_signed(gain);
             if before == 0 && after > 0 {
                 sorted.find(now, key, &mut found[1])?;
-            } else if before > 0 && after == 0 {
+            } else if before > 0 && (after == 0 || gain < 0 && planted!("related-row-leaves-early")) {
                 sorted.find(&lookups[0], key, &mut found[0])?;
                 left.extend(view);
             }

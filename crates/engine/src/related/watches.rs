@@ -7,6 +7,10 @@ use sv_model::Key;
 
 use crate::ids::{FamilyId, RequestId, ViewId};
 use crate::index::Index;
+use crate::tuning::Tuning;
+
+/// What a watch takes in the index and in its follower.
+const WATCH_BYTES: usize = 48;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Watch {
@@ -37,27 +41,37 @@ impl Watch {
 }
 
 #[derive(Default)]
-pub struct Watchers(Index<RequestId>);
+pub struct Watchers {
+    index: Index<RequestId>,
+    count: usize,
+}
 
 impl Watchers {
     /// The follower must not have the watch already.
     pub fn add(&mut self, watch: Watch, follower: RequestId) {
-        self.0.insert(&Key::from_encoded(&watch.encoded()), follower);
+        self.count += 1;
+        self.index.insert(&Key::from_encoded(&watch.encoded()), follower);
     }
 
     pub fn remove(&mut self, watch: Watch, follower: RequestId) {
-        self.0.remove(&Key::from_encoded(&watch.encoded()), follower);
+        self.count -= 1;
+        self.index.remove(&Key::from_encoded(&watch.encoded()), follower);
     }
 
     pub fn of(&self, watch: Watch) -> impl Iterator<Item = RequestId> {
-        self.0.get(&watch.encoded())
+        self.index.get(&watch.encoded())
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.count == 0
+    }
+
+    /// Whether one more follower may have so many watches. As the memory fills, the largest are refused first.
+    pub fn has_room_for(&self, watches: usize, tuning: &Tuning) -> bool {
+        (self.count + 8 * watches) * WATCH_BYTES <= tuning.limits.view_bytes / tuning.workers
     }
 
     pub fn uses(&self, view: ViewId) -> bool {
-        [Watch::Rows, Watch::Values, Watch::Use].iter().any(|watch| self.0.has(&watch(view).encoded()))
+        [Watch::Rows, Watch::Values, Watch::Use].iter().any(|watch| self.index.has(&watch(view).encoded()))
     }
 }

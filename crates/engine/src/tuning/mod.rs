@@ -40,6 +40,11 @@ impl Limits {
         self.view_bytes / 4
     }
 
+    /// The part that the groups of one subscription's related rows may take.
+    pub(crate) fn related_bytes(&self) -> usize {
+        self.view_bytes / 8
+    }
+
     pub(crate) fn constant_bytes(&self) -> usize {
         self.view_bytes / 2
     }

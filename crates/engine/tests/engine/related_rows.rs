@@ -1,6 +1,6 @@
 //! What related rows cost, in reads and in work, and where they end.
 
-use sv_engine::{Effect, Input, Reason, SubscriptionId};
+use sv_engine::{Effect, Input, Limits, Reason, SubscriptionId};
 use sv_query::{Link, Related, Shape};
 
 use crate::database::{Database, Write, shape};
@@ -13,8 +13,12 @@ const COMMENTS: u32 = 3;
 
 /// Users 0 to 199 are in team 0. Each project has one task, and each of the first hundred tasks has a comment.
 fn team() -> Node {
+    team_within(LIMITS)
+}
+
+fn team_within(limits: Limits) -> Node {
     let tables = [&TABLES[..], &[("comments", &["id", "task", "likes"])]].concat();
-    let mut node = Node::new(Database::new(&tables), LIMITS);
+    let mut node = Node::new(Database::new(&tables), limits);
     let projects = (0..PROJECTS).flat_map(|id| [row(0, id, [id, id]), row(1, id, [0, id])]);
     let comments = (0..100).map(|id| row(COMMENTS, id, [id, 0]));
     commit(&mut node, projects.chain(comments).chain((0..200).map(|user| row(2, user, [0, user]))));
@@ -35,13 +39,27 @@ fn commit(node: &mut Node, writes: impl IntoIterator<Item = Write>) -> u64 {
 fn open(node: &mut Node, user: i64) -> SubscriptionId {
     let visible = VISIBLE.replace('?', &user.to_string());
     let comments = format!("task IN (SELECT id FROM tasks WHERE {visible}) ORDER BY id DESC LIMIT 3");
+    open_with(node, shape("tasks", &format!("{visible} ORDER BY assignee, id LIMIT 10")), &comments)
+}
+
+/// Some tasks, each with all its comments that somebody likes.
+fn open_liked(node: &mut Node, tasks: &str) -> SubscriptionId {
+    open_with(node, shape("tasks", tasks), "likes > 0")
+}
+
+fn open_with(node: &mut Node, tasks: Shape, comments: &str) -> SubscriptionId {
     let on = vec![("id".into(), "task".into())];
     let link = Link { name: "comments".into(), shape: "comments".into(), parent: 0, on, is_one: false };
-    let relations = vec![Related { link, shape: shape("comments", &comments) }];
-    let tasks = shape("tasks", &format!("{visible} ORDER BY assignee, id LIMIT 10"));
+    let relations = vec![Related { link, shape: shape("comments", comments) }];
     let subscription = node.subscribe_to(&Shape { relations, ..tasks });
     first_sync(node, subscription);
     subscription
+}
+
+fn refusal(node: &Node) -> Option<Reason> {
+    node.effects
+        .iter()
+        .find_map(|it| if let Effect::Refused { reason, .. } = it { Some(*reason) } else { None })
 }
 
 fn first_sync(node: &mut Node, subscription: SubscriptionId) {
@@ -97,23 +115,28 @@ fn a_change_to_a_large_group_costs_no_more_than_to_a_small_one() {
 #[test]
 fn a_result_that_outgrows_the_limit_is_refused_until_it_fits_again() {
     let node = &mut team();
-    let link = Link {
-        name: "all".into(),
-        shape: "all".into(),
-        parent: 0,
-        on: vec![("id".into(), "task".into())],
-        is_one: false,
-    };
-    let relations = vec![Related { link, shape: shape("comments", "likes > 0") }];
-    let subscription = node.subscribe_to(&Shape { relations, ..shape("tasks", "id = 1") });
-    first_sync(node, subscription);
+    let subscription = open_liked(node, "id = 1");
     commit(node, (1000..101_000).map(|id| row(COMMENTS, id, [1, 1])));
     assert!(matches!(node.effects[..], [Effect::FellBehind { .. }]));
     first_sync(node, subscription);
-    let is_refusal = |it: &Effect| matches!(it, Effect::Refused { reason: Reason::TooManyRelatedRows, .. });
-    assert!(node.effects.iter().any(is_refusal));
+    assert_eq!(refusal(node), Some(Reason::TooManyRelatedRows));
     // Rows that the relation's shape hides do not count.
     commit(node, [row(COMMENTS, 1000, [1, 0])]);
     first_sync(node, subscription);
-    assert!(read_and_given(node).1 > 0 && !node.effects.iter().any(is_refusal));
+    assert!(read_and_given(node).1 > 0 && refusal(node).is_none());
+}
+
+#[test]
+fn no_query_takes_the_memory_that_small_ones_need() {
+    let node = &mut team_within(Limits { view_bytes: 2 << 20, ..LIMITS });
+    commit(node, (1000..21_000).map(|id| row(COMMENTS, id, [4000, 0])));
+    open_liked(node, "id = 4000");
+    assert_eq!(refusal(node), Some(Reason::RelatedRowsTooLarge), "one group is too large");
+    open_liked(node, "id < 2000");
+    assert_eq!(refusal(node), Some(Reason::RelatedRowsTooLarge), "the groups are too many");
+
+    let opened = (0..100).take_while(|_| (open_liked(node, "id < 800"), refusal(node)).1.is_none()).count();
+    assert!(opened > 30 && refusal(node) == Some(Reason::NoRoomForViews), "{opened} were opened");
+    open_liked(node, "id < 50");
+    assert_eq!(refusal(node), None);
 }

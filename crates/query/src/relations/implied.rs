@@ -4,7 +4,7 @@
 //! through an issue that has passed that very filter, the subquery has its value, and nothing need be read or watched.
 
 use sv_expr::{Expr, Op};
-use sv_model::KeySpec;
+use sv_model::{KeySpec, planted};
 
 use crate::narrowing::conjuncts;
 use crate::{Params, Plan, Select, SelectId};
@@ -25,7 +25,7 @@ pub fn is_implied(
     };
     term.and_then(|term| term.index.as_ref()).is_some_and(|index| index.by == *keys[1])
         && (subquery.table, &subquery.output, subquery.needs_two_rows) == (own.table, keys[0], false)
-        && conditions(subquery).all(is_known)
+        && (conditions(subquery).all(is_known) || planted!("related-any-filter-implied"))
 }
 
 fn conditions(select: &Select) -> impl Iterator<Item = &Expr> {
