@@ -9,7 +9,10 @@ export interface Connection {
 }
 
 export interface Pool {
-  connect(): Promise<Connection & { release(isBroken?: boolean): void }>
+  connect(): Promise<
+    Connection &
+      Record<"on" | "off", (event: "error", listener: () => void) => unknown> & { release(isBroken?: boolean): void }
+  >
 }
 
 /** Does one write, in a transaction that it must not end. `args` is whatever the client has sent. */
@@ -40,6 +43,9 @@ export async function applyWrite(
   }
   const database = await pool.connect()
   let isBroken = false
+  // Without a listener, a connection that is lost ends the process. The statement fails too, which is enough.
+  const ignore = () => {}
+  database.on("error", ignore)
 
   async function transact(reason: string | undefined) {
     await database.query("BEGIN")
@@ -79,5 +85,6 @@ export async function applyWrite(
     throw error
   } finally {
     database.release(isBroken)
+    database.off("error", ignore)
   }
 }

@@ -37,11 +37,13 @@ export interface Patch {
 export interface SharedRow {
   table: Table
   text: TextRow
-  holders: Result[]
+  /** The rows that only one query holds share its array. */
+  holders: readonly Result[]
 }
 
 /** With more, listing a result again is about as fast as patching it. */
 const MAX_PATCH_ROWS = 1000
+const NOBODY: readonly Result[] = []
 
 export class State {
   seq = 0
@@ -54,15 +56,18 @@ export class State {
   restore({ seq, resume, rows, queries, members }: Delta): boolean {
     ;[this.seq, this.resume] = [seq, resume]
     let isWhole = true
-    for (const [key, { table, after }] of rows) if (after) this.rows.set(key, { table, text: after, holders: [] })
+    for (const [key, { table, after }] of rows) if (after) this.rows.set(key, { table, text: after, holders: NOBODY })
     for (const [query, saved] of queries) {
       if (!saved) continue
       const result: Result = { saved, members: new Map(), revision: ++this.#revisions }
       this.results.set(query, result)
+      const alone = [result]
       for (const [key, sortKey] of members.get(query) ?? []) {
         if (sortKey === null) continue
         result.members.set(key, sortKey)
-        if (!this.rows.get(key)?.holders.push(result)) isWhole = false
+        const row = this.rows.get(key)
+        if (row) hold(row, alone)
+        else isWhole = false
       }
     }
     return isWhole
@@ -84,22 +89,24 @@ export class State {
   apply(changes: Changes, resume: ResumeToken): Delta | undefined {
     const queries = new Map<QueryKey, SavedQuery | null>()
     const members = new Map<QueryKey, Map<RowKey, string | null>>()
+    const rows = new Map<RowKey, RowChange>()
+    /** The rows whose change is known only at the end. That of a row which merely arrives is known at once. */
     const touched = new Map<RowKey, RowChange>()
-    const touch = (key: RowKey, { table, text }: SharedRow, isNew: boolean) =>
-      touched.has(key) || touched.set(key, { table, before: isNew ? undefined : text })
+    const touch = (key: RowKey, { table, text }: SharedRow) =>
+      touched.has(key) || touched.set(key, rows.get(key) ?? { table, before: text })
 
     for (const [query, advance] of changes) {
       const known = this.results.get(query)
       const result: Result | null =
         known ?? (advance && { saved: advance.saved, members: new Map<RowKey, string>(), revision: 0 })
       if (!result) continue
-      const moves = new Map<RowKey, string | null>()
+      const [moves, alone] = [new Map<RowKey, string | null>(), [result]]
       const leave = (key: RowKey) => {
         const row = this.rows.get(key)
         if (!result.members.delete(key)) return
         moves.set(key, null)
         if (!row) return
-        touch(key, row, false)
+        touch(key, row)
         row.holders = row.holders.filter((holder) => holder !== result)
       }
       if (!advance || advance.isWhole) for (const key of result.members.keys()) if (!advance?.edits.get(key)) leave(key)
@@ -108,12 +115,17 @@ export class State {
           leave(key)
           continue
         }
-        const [held, place] = [this.rows.get(key), result.members.get(key)]
-        const row = held ?? { table: edit.table, text: edit.text, holders: [] }
-        touch(key, row, !held)
-        if (held) [row.table, row.text] = [edit.table, { ...row.text, ...edit.text }]
-        else this.rows.set(key, row)
-        if (place === undefined) row.holders = [...row.holders, result]
+        const held = this.rows.get(key)
+        const place = held && result.members.get(key)
+        const row = held ?? { table: edit.table, text: edit.text, holders: NOBODY }
+        if (held) {
+          touch(key, row)
+          ;[row.table, row.text] = [edit.table, { ...row.text, ...edit.text }]
+        } else {
+          this.rows.set(key, row)
+          rows.set(key, { table: row.table, before: undefined, after: row.text })
+        }
+        if (place === undefined) hold(row, alone)
         const sortKey = edit.sortKey ?? place ?? ""
         if (sortKey === place) continue
         result.members.set(key, sortKey)
@@ -130,7 +142,6 @@ export class State {
       this.results.set(query, result)
     }
 
-    const rows = new Map<RowKey, RowChange>()
     for (const [key, { table, before }] of touched) {
       const row = this.rows.get(key)!
       if (row.holders.length === 0) {
@@ -155,6 +166,10 @@ export class State {
     }
     result.revision = ++this.#revisions
   }
+}
+
+function hold(row: SharedRow, holder: readonly Result[]) {
+  row.holders = row.holders.length > 0 ? row.holders.concat(holder) : holder
 }
 
 /** The columns of all the queries that hold a row. */

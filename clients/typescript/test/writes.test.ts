@@ -210,6 +210,26 @@ story("signing out keeps a user's writes for them, and erasing removes them", as
   assert.equal(app.browser.records.byOwner.size, 0)
 })
 
+story(
+  "a write is never sent with another user's token, although `user` has not changed",
+  async (app, first, id, world) => {
+    const { route } = app
+    first.tab.crash()
+    const second = app.open("ada", { user: () => "ada", onError: () => {} })
+    await world.run()
+    app.route = offline
+    second.write(id)
+    for (const query of Object.values(second.queries)) query.close()
+    await world.run()
+    ;[app.route, second.tab.user] = [route, "ben"]
+    await world.run(5000)
+    assert.deepEqual(app.decided, [])
+    assert.match(`${second.writes.error}`, /another user/)
+    await Promise.all([second.tab.signIn("ada"), world.run(5000)])
+    app.judge()
+  },
+)
+
 story("a write that the API keeps failing on can be cancelled", async (app, first, id, world) => {
   const apply = app.apply.bind(app)
   app.apply = (write, token) =>

@@ -22,6 +22,8 @@ export interface Content {
   readonly args: string
   /** A letter for each string in `args`: `n` if it was a `bigint`, `d` if it was a `Date`, and otherwise `s`. */
   readonly kinds: string
+  /** Whom the token named, if that was known. */
+  readonly user?: string
 }
 
 export interface Entry extends Content {

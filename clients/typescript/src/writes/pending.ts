@@ -52,6 +52,7 @@ export class PendingWrites implements Writes, Overlay {
   #floorTimer?: Timer
   #described = { entries: NONE, snapshot: { pending: [] } as WritesSnapshot }
   #told = this.#described.snapshot
+  readonly #foreign = new Error("the token names another user than the one who made the pending writes")
   readonly #malformed = new TypeError(`the query of the writers must have the columns ${COLUMNS.join(", ")}`)
 
   constructor(
@@ -92,7 +93,7 @@ export class PendingWrites implements Writes, Overlay {
 
   get snapshot(): WritesSnapshot {
     const [entries, { entries: former, snapshot }] = [this.#entries, this.#described]
-    const error = this.#writersError ?? (entries.length > 0 ? this.#failure : undefined)
+    const error = this.#obstacle ?? (entries.length > 0 ? this.#failure : undefined)
     if (entries === former && error === snapshot.error) return snapshot
     this.#described = { entries, snapshot: { pending: entries.map((entry) => this.#unpack(entry)), error } }
     return this.#described.snapshot
@@ -133,7 +134,7 @@ export class PendingWrites implements Writes, Overlay {
   }
 
   rowsOf(key: QueryKey, isRaw: boolean, confirmed: Rows): Rows {
-    if (this.#entries.length === 0 || this.#writersError) return confirmed
+    if (this.#entries.length === 0 || this.#obstacle) return confirmed
     this.#draft ??= this.#replay()
     return this.#placing.rowsOf(key, isRaw, confirmed, this.#draft)
   }
@@ -146,7 +147,7 @@ export class PendingWrites implements Writes, Overlay {
 
   notify() {
     const { snapshot } = this
-    const error = this.#writersError
+    const error = this.#obstacle
     // Nothing else would tell a developer why no write goes. A denial only means that nobody is signed in.
     if (error && !("status" in error && error.status === 401)) this.#reportOnce(error, error)
     if (snapshot !== this.#told) {
@@ -187,15 +188,19 @@ export class PendingWrites implements Writes, Overlay {
     }
   }
 
-  get #writersError(): Error | undefined {
-    const { core } = this.parts
+  /** Why no write can be shown, sent or settled. */
+  get #obstacle(): Error | undefined {
+    const { core, options, token } = this.parts
+    // The app's `user` can lag behind its token, as when another tab has signed in with a cookie that they share.
+    if (options.user && token.user && this.#entries.some(({ user }) => user && user !== token.user))
+      return this.#foreign
     const columns = core.state.results.get(this.#writers)?.saved.columns
     if (columns) return COLUMNS.every((name) => columns.some((it) => it.name === name)) ? undefined : this.#malformed
     return core.status(this.#writers) === "error" ? core.error(this.#writers) : undefined
   }
 
   get #knowsWriters(): boolean {
-    return this.parts.core.state.results.has(this.#writers) && !this.#writersError
+    return this.parts.core.state.results.has(this.#writers) && !this.#obstacle
   }
 
   /** Unlike saved rows, writes outlast a change of the token's other claims, since they cannot be downloaded again. */
@@ -210,7 +215,7 @@ export class PendingWrites implements Writes, Overlay {
   }
 
   #identify() {
-    const { options, token, change, report } = this.parts
+    const { core, options, token, change, report } = this.parts
     const identity = this.#identity()
     if (identity === undefined) return
     const outbox =
@@ -230,7 +235,7 @@ export class PendingWrites implements Writes, Overlay {
     this.#outboxes.set(identity, outbox)
     this.#outbox = outbox
     for (const { content, saved, confirmed } of this.#early.splice(0)) {
-      const added = outbox.add(content)
+      const added = outbox.add({ ...content, user: token.user || core.state.resume.user || undefined })
       saved.settle(added.saved)
       this.#promised.set(added.entry, confirmed)
     }

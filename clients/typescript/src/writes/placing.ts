@@ -105,12 +105,15 @@ export class Placing {
     for (const [key, source] of guessed) {
       const held = members.has(key) ? this.state.rows.get(key) : undefined
       const former = held && sources.indexOf(held)
+      if (held && source && (!order || (!parents && order(held.text, source.text, columns) === 0))) {
+        ;[rows[former!], sources[former!]] = [read(source), source]
+        continue
+      }
       if (held) for (const list of [rows, keys, sources]) list.splice(former!, 1)
       if (!source) continue
-      const hasMoved = !held || (order && order(held.text, source.text, columns) !== 0)
       const last = lasts.get(windowOf(source))
       if (last && (order?.(source.text, last, columns) ?? 0) > 0) continue
-      const at = hasMoved ? (placeFor(source.text) ?? former) : former
+      const at = placeFor(source.text) ?? former
       if (at === undefined) continue
       rows.splice(at, 0, read(source))
       keys.splice(at, 0, key)

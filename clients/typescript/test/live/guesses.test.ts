@@ -4,7 +4,7 @@ import assert from "node:assert/strict"
 import { after, test } from "node:test"
 import WebSocket from "ws"
 import { createClient, type Row, type TableQuery } from "../../src/index.js"
-import { applyWrite, type Handler, Refusal, type SentWrite } from "../../src/server.js"
+import { applyWrite, type Connection, type Handler, Refusal, type SentWrite } from "../../src/server.js"
 import { createWrites } from "../../src/writes.js"
 import { seeded } from "../helpers.js"
 import { sendTo, WRITERS } from "./api.js"
@@ -161,6 +161,7 @@ test("the API applies a write once, in order, and records a refusal in its place
   const all = {
     ...handlers,
     refuse: () => Promise.reject(new Refusal("no \0\ud800")),
+    die: (database: Connection) => database.query("SELECT pg_terminate_backend(pg_backend_pid())"),
     fail: () => Promise.reject(new Error("down")),
   }
   const apply = (number: number, more: Partial<SentWrite>, user = "ben") =>
@@ -172,7 +173,7 @@ test("the API applies a write once, in order, and records a refusal in its place
   await apply(2, { args: card(12, 404) })
   await apply(2, { args: card(12) })
   await apply(3, { name: "refuse" })
-  for (const name of ["fail", "toString"]) await assert.rejects(apply(4, { name }), /down|no handler/)
+  for (const name of ["fail", "die", "toString"]) await assert.rejects(apply(4, { name }), /down|terminat|no handler/)
   await assert.rejects(applyWrite(source, "ben", undefined as never, all), /not a write/)
   const { rows } = await source.query(
     "SELECT number, refusals, (SELECT count(*) FROM cards WHERE id > 10) FROM writers WHERE user_id = 'ben'",
