@@ -86,6 +86,8 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [Saved state and tabs](saved-state.md): checksummed segments for each query, nothing read until the user is known, and tabs that can each lead from memory.
 - [The real clients](clients.md): what four libraries needed, how a first sync confirms a write, and Electric's own test suites.
 - [Adapters](adapters.md): TanStack DB's collections change inside one listener, and the PGlite store keeps its own copy and writes as a replica does.
+- [Optimistic writes](optimistic-writes.md): each page load numbers its own writes, and only a row that is synced with the others settles one.
+- [A refetch that is not a download](comparing-rows.md): an invertible table of hashes costs only what differs, where hashes of ranges could not meet the target.
 - [A second reading of the client](client-second-reading.md): the five rules held, and the faults were in listeners, in changes of user and in who owns a store. Sort keys stay on for every client.
 - [Subsets behind a flag](subsets-behind-a-flag.md): why Electric's on-demand mode is refused by default, `pglite-sync` is unsupported, and a `box[]` is text.
 - [Strangers and slow readers](strangers.md): a connection has no rights until it authenticates, a slow client's page is dropped and read again, and a claim picks the rows that are read.

@@ -1,0 +1,40 @@
+# A refetch that is not a download
+
+## The problem
+
+Under load the history lasts minutes, so a phone that slept downloads everything again, although about 1% of its rows have changed. The target was under 5% of the bytes. [The protocol](../docs/protocol.md#comparing-rows) has the result.
+
+## Options
+
+A row takes about 40 bytes with gzip, so 5% is two bytes a row. Only the last was built, and the others' figures are arithmetic.
+
+| way | bytes a row | verdict |
+|---|--:|---|
+| A hash for each range of keys, as the design had it | 3.5 at best, with three rows to a range | Changes are scattered, so ranges must be tiny. A first sync is not in the order of its keys either. |
+| A tree of such ranges | under 2 | The node reads all the rows again for each level, or remembers them. |
+| A Bloom filter from the client | over 1.2 | It finds no deleted row, and a false positive is a stale row. |
+| **An invertible Bloom lookup table from the node** | 0.5 | It costs only what differs, needs no order, and adds up over pages. The node reads the rows twice. |
+
+The hash is keyed afresh each time, since other users write the rows. Two rows pass for one with a chance of 2⁻⁶⁴. HalfSipHash needs only JavaScript's 32-bit arithmetic. Our two implementations agree with each other, and have not been checked against the reference's.
+
+The core is given one page with all the rows, so none of its rules changed.
+
+## Figures
+
+`test/live/comparison.test.ts`, with `ROWS=100000` and five columns, against one debug node on loopback, on a busy machine. The bytes are those of both directions, with headers. The table then had three parts.
+
+| rows changed | bytes | of a download | ms |
+|---|--:|--:|--:|
+| A plain download | 4,060,000 | | 1,400 to 1,700 |
+| Four | 57,000 | 1.4% | 670 |
+| 1%, in three runs | 107,000 | 2.6% | 1,100 to 1,300 |
+| 1%, in a run whose first table could not be emptied | 412,000 | 10.1% | 1,500 |
+| 7% | 752,000 | 18.5% | 1,400 |
+
+With 3,000 rows and 1% changed it took 8.7%, since the requests and a new channel cost about 7 KB whatever the size. The test began at that size and failed, and now has 20,000 rows.
+
+Thirty further refetches did not repeat the failed table, so its cause is not known. With three parts, two of 2,000 hashes share all their cells once in 1,300 tables. With four, which it now has, that is once in 500,000.
+
+**What it costs.** The store is read twice, or three times if the first table is too small, and a fleet that refetches at once does that together. That has not been measured. The client's part is 1.4 KB with gzip, which took the core to 20.3 KB, so the stores bring it, and a client without one must ask for it.
+
+A table that can be extended would save the first one's bytes when it is too small. Over about 3 million rows the largest table holds under 1.5%.
