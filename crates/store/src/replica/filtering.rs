@@ -18,6 +18,7 @@ const MOST_STEPS: usize = 128 << 20;
 const SPARSE: usize = 8;
 /// and if they are at most this many times the size of the page. Pages grow, so the pages before cost less than the scan.
 const SCANNED_PAGES: u64 = 256;
+const SAMPLED_ROWS: usize = 512;
 
 struct Sieve<'a> {
     filter: &'a Filter,
@@ -72,6 +73,15 @@ impl Sieve<'_> {
         }
         Ok(None)
     }
+}
+
+/// A shorter read that shows whether a long one with a filter would scan its groups, and then has the whole answer.
+pub fn sample(read: &Read) -> Option<Read> {
+    let (Want::Ordered { at, range }, Some(_)) = (&read.want, &read.filter) else { return None };
+    (range.rows > SPARSE * SAMPLED_ROWS).then(|| {
+        let range = OrderedRange { rows: SAMPLED_ROWS, ..OrderedRange::clone(range) }.into();
+        Read { want: Want::Ordered { at: *at, range }, ..read.clone() }
+    })
 }
 
 pub fn apply(

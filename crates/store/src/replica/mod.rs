@@ -53,7 +53,7 @@ use parking_lot::Mutex;
 pub use read::{PageBuilder, ReadOutcome};
 pub use resident::long_key_bytes;
 use sv_model::{Batch, Checkpoint, CommitTime, CommitTimes, Epoch, Mark, Position, SourceHistory, planted};
-use sv_ports::{CommitsRead, Outage, Read, ResumePoint, Shard, ShardSet, StoreError, Want};
+use sv_ports::{CommitsRead, Outage, Page, Read, ResumePoint, Shard, ShardSet, StoreError, Want};
 pub use writer::RowsVersion;
 
 use crate::Config;
@@ -220,6 +220,10 @@ impl Replica {
 
     /// Makes a page of the answer to a read whose position has arrived.
     pub fn read(&self, read: &Read, may_be_slow: bool) -> Result<ReadOutcome, ReplicaError> {
+        match filtering::sample(read).map(|sample| self.read(&sample, may_be_slow)) {
+            None | Some(Ok(ReadOutcome::Page(Page { more: Some(_), .. }))) => {}
+            Some(outcome) => return outcome,
+        }
         let outcome = match &read.want {
             Want::Ordered { at, range } => OrderedRead::run(self, read, (*at, range), may_be_slow),
             Want::Rows { .. } | Want::Changes { .. } => PageBuilder::new(self, read, may_be_slow).run(),

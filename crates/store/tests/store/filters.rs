@@ -46,6 +46,17 @@ async fn every_kind_of_read_gives_just_the_rows_that_pass_however_few_they_are()
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_long_page_that_will_be_scanned_is_not_first_looked_up_row_by_row() {
+    let ((cluster, disk), groups) = (alone(crate::cluster::only_on_disk()).await, by_a(0..1));
+    let at = cluster.database.put(0..30_000, 0);
+    assert_eq!(cluster.check_rows(0, &groups).await, Ok(30_000));
+    let (want, scans) = (crate::sort_memory::by_payload(at, 5000), disk.scans());
+    let read = Read { filter: id_below("10", 0).map(Arc::new), ..cluster.request(&groups, want, 1 << 20) };
+    assert_eq!(cluster.read(&[0], read).await.unwrap().len(), 2);
+    assert!(disk.scans() - scans < 1000, "{} lookups", disk.scans() - scans);
+}
+
 #[test]
 fn a_filter_of_any_depth_is_either_not_made_or_can_be_decoded_inside_a_call() {
     let made = Vec::from_iter((0..40).filter_map(|negations| id_below("5", negations)));
