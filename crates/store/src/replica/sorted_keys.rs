@@ -248,7 +248,7 @@ impl SortedKeys {
             runs.0.iter_mut().for_each(|run| run.shrink_to(limit, &run.covers.start.clone(), (0, 0)));
             *run_bytes = runs.bytes();
             bytes += *run_bytes;
-            !runs.0.is_empty()
+            !runs.0.is_empty() || first.is_some()
         };
         // Only the readers of the order that is being swept wait.
         let indexes = Vec::from_iter(self.orders.lock().values().cloned());
@@ -289,6 +289,15 @@ mod tests {
         drop(sweeping);
         keys.grow(1);
         assert!(keys.bytes() <= MAX_BYTES);
+    }
+
+    #[test]
+    fn a_first_key_is_kept_though_its_group_has_no_run() {
+        let (keys, order) = (SortedKeys::new(MAX_BYTES), Order { columns: Vec::new() });
+        let first = Some(FirstKey { changed_at: Position(1), gap: SortKey::all(), read_at: 0 });
+        keys.index(&order).lock().insert(0, GroupKeys { first, ..GroupKeys::default() });
+        keys.tick();
+        assert_eq!(keys.index(&order).lock().len(), 1);
     }
 
     #[test]
