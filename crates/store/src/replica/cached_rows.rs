@@ -235,6 +235,14 @@ impl CachedRows {
         self.unwritten_from.is_none()
     }
 
+    /// A fill has gone on to another group. A wide one would otherwise hold all its rows uncompressed.
+    pub fn pause_fill(&mut self) {
+        let least_bytes = self.cache.max_group_bytes / FOLDED_FRACTIONS[1];
+        if self.versions.changes.len() > least_bytes.max(self.versions.base_bytes) {
+            self.fold(0);
+        }
+    }
+
     /// Ends a fill. The group must not have changed after `since`.
     pub fn begin_at(&mut self, since: Position) {
         self.versions.since = since;

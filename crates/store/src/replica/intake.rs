@@ -40,6 +40,8 @@ pub struct Intake {
     added_bytes: Vec<u64>,
     references: Vec<References>,
     cached: Vec<Option<Box<CachedRows>>>,
+    /// The group that was last given a row.
+    last: usize,
     /// What the groups that have not been refused have added. The parts of one fill share it.
     pub accepted_bytes: Arc<AtomicU64>,
     /// The size of the rows that have come for each group, whether or not they are kept.
@@ -68,6 +70,7 @@ impl Intake {
             added_bytes: vec![0; groups.len()],
             references: groups.iter().map(|_| References::default()).collect(),
             cached: groups.iter().map(|_| None).collect(),
+            last: 0,
             accepted_bytes: Arc::default(),
             read_bytes: groups.iter().map(|_| AtomicU64::new(0)).collect(),
             refusals: vec![None; groups.len()],
@@ -116,6 +119,8 @@ impl Intake {
         }
         let (space, primary_key) = (self.first_space + group as u64, self.table.primary_key_of(row));
         let Ok(()) = check_length(&primary_key).map_err(|why| self.refuse(group, why)) else { return Ok(0) };
+        let last = std::mem::replace(&mut self.last, group);
+        self.cached[last].iter_mut().filter(|_| last != group).for_each(|cached| cached.pause_fill());
         let (new, cached) = (placer.is_some().then_some(row), &mut self.cached[group]);
         if self.sizes[group] == 0 && replica.resident.cache.admits(0) {
             *cached = Some(CachedRows::new(&replica.resident.cache, &[], Position(0)));
