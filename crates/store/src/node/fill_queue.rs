@@ -30,9 +30,9 @@ const PATIENCE: Duration = Duration::from_millis(250);
 /// bytes. The readers of one storm want the same groups, so they go on sharing one fill.
 const LARGE_FILL_RATIO: usize = 8;
 const LARGE_FILL_BYTES: u64 = 4 << 20;
-/// Only a move does so if it wants nearly all of a fill that has this many groups. Any other reader would read the same
-/// rows from their start, on one more of the few connections that first syncs have.
-const WIDE_FILL_GROUPS: usize = 1024;
+/// Only a move does so if it wants this many of a fill's groups, or nearly all of a fill that has so many. Any other reader
+/// would read the same rows from their start, on one more of the few connections that first syncs have.
+pub const WIDE_FILL_GROUPS: usize = 1024;
 /// For this long after a fill has met a lock, the source may let another queue for it, which can take seconds.
 const LOCK_MEMORY: Duration = Duration::from_secs(12);
 
@@ -119,13 +119,14 @@ impl SharedFill {
     fn may_hold_up(&self, priority: Priority, wanted: &[Group]) -> bool {
         let is_wider =
             |state: &FillState| state.has_started && state.groups.len() >= LARGE_FILL_RATIO * wanted.len();
-        let is_nearly_the_same = |FillState { groups, .. }: &FillState| {
-            let others = groups.iter().filter(|group| wanted.binary_search(group).is_err());
-            groups.len() >= WIDE_FILL_GROUPS && LARGE_FILL_RATIO * others.count() < groups.len()
+        let wants_much = |FillState { groups, .. }: &FillState| {
+            let others = groups.iter().filter(|group| wanted.binary_search(group).is_err()).count();
+            groups.len() - others >= WIDE_FILL_GROUPS
+                || groups.len() >= WIDE_FILL_GROUPS && LARGE_FILL_RATIO * others < groups.len()
         };
         match priority {
             Priority::Move => self.is_less_urgent_than(priority) || is_wider(&self.state.lock()),
-            _ => self.is_less_urgent_than(priority) && !is_nearly_the_same(&self.state.lock()),
+            _ => self.is_less_urgent_than(priority) && !wants_much(&self.state.lock()),
         }
     }
 

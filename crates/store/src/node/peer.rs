@@ -12,6 +12,7 @@ use sv_model::{CommitTime, DecodeError, DirectoryRead, Group, Mark, Position, So
 use sv_ports::{NodeId, Outage, Priority, Read, ShardSet, StoreError};
 use tokio::time::timeout;
 
+use super::fill_queue::WIDE_FILL_GROUPS;
 use super::session::{SessionId, StoreSession};
 use super::{directories, handover};
 use crate::history::{ChangeRecord, ExportCursor};
@@ -147,7 +148,10 @@ async fn reply(
     Ok(match request {
         PeerRequest::Residency(groups) => {
             // A fill ends only once the log has brought its watermark, so a node that lags must keep nobody waiting.
-            let is_claimed = |group| session.caught_up.load(Relaxed) && session.fills.is_claimed(group);
+            // Reading very many groups again takes longer than a lag usually lasts.
+            let is_wide = groups.len() >= WIDE_FILL_GROUPS && !session.is_silent();
+            let is_worth_waiting_for = is_wide || session.caught_up.load(Relaxed);
+            let is_claimed = |group| is_worth_waiting_for && session.fills.is_claimed(group);
             // The claim is looked at first, so that a fill which ends in between is not missed.
             let residency = |group| match (is_claimed(group), replica.resident.contains(group)) {
                 (_, true) => Residency::Resident,

@@ -22,6 +22,8 @@ use crate::replica::Intake;
 
 /// A peer that takes longer than this to say what it has is passed over, because clients are waiting.
 const INQUIRY_TIMEOUT: Duration = Duration::from_millis(500);
+/// Each group adds this to the time for which a peer is waited for. Reading it from the source would take longer.
+const TIME_PER_GROUP: Duration = Duration::from_micros(100);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// What the peers said about some groups. Every list is in ascending order.
@@ -47,8 +49,8 @@ impl Inquiry {
         let ask_node = async |(node, indexes): (NodeId, Vec<usize>)| {
             let request =
                 PeerRequest::Residency(indexes.iter().map(|index| groups[*index].clone()).collect());
-            let reply =
-                timeout(INQUIRY_TIMEOUT, ask::<ResidencyReply>(session, node, priority, request)).await;
+            let limit = INQUIRY_TIMEOUT + TIME_PER_GROUP * indexes.len() as u32;
+            let reply = timeout(limit, ask::<ResidencyReply>(session, node, priority, request)).await;
             (node, indexes, reply.ok().and_then(Result::ok).unwrap_or_default())
         };
         let mut best = vec![None; groups.len()];
@@ -81,7 +83,7 @@ pub async fn fill_from_peers(
 ) -> Vec<Group> {
     // A claim can outlive its use, as when its node is cut off from the log. Live clients cannot wait for that.
     let patience = if fill.priority == Priority::Move {
-        2 * INQUIRY_TIMEOUT
+        2 * INQUIRY_TIMEOUT + TIME_PER_GROUP * groups.len() as u32
     } else {
         session.context.config.fill_timeout
     };

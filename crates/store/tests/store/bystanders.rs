@@ -65,7 +65,7 @@ async fn a_small_move_does_not_wait_for_a_large_one_but_the_readers_of_a_storm_s
 /// A window's first sync reads its team's groups, and so does the same window on another node as it goes live.
 #[tokio::test(start_paused = true)]
 async fn a_resume_shares_the_fill_of_a_large_team_unless_it_wants_only_a_part() {
-    for (wanted, reads) in [(1010..3000, 1), (1000..2000, 2)] {
+    for (wanted, reads) in [(1010..3000, 1), (1000..2100, 1), (1000..2000, 2)] {
         let (cluster, _) = alone(Config::default()).await;
         cluster.database.put(0..10, 1500);
         cluster.database.state.lock().fill_delay = SECOND * 10;
@@ -76,6 +76,17 @@ async fn a_resume_shares_the_fill_of_a_large_team_unless_it_wants_only_a_part() 
         let team = by_a(1000..3000);
         assert_eq!(tokio::join!(cluster.check_rows(0, &team), resume), (Ok(10), 10));
         assert_eq!(cluster.source_reads(), reads);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_team_is_not_read_again_because_the_node_that_has_it_is_slow_to_say_so() {
+    let disks = [(); 2].map(|()| Arc::new(MemoryDisk::default()) as Arc<dyn Disk>);
+    let (cluster, team) = (Cluster::on(&disks, Config::default()).await, by_a(0..5000));
+    cluster.database.put(0..10, 1500);
+    *cluster.peer_delay.lock() = SECOND * 3 / 4;
+    for node in 0..2 {
+        assert_eq!((cluster.check_rows(node, &team).await, cluster.source_reads()), (Ok(10), 1));
     }
 }
 

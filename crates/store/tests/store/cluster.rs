@@ -21,6 +21,7 @@ pub struct Cluster {
     pub config: Config,
     /// Sees each request between nodes, and may change its reply.
     pub tap: Mutex<Option<Tap>>,
+    pub peer_delay: Mutex<Duration>,
     members: Mutex<Vec<Member>>,
 }
 
@@ -71,6 +72,10 @@ impl Peers for Link {
     async fn ask(&self, node: NodeId, _: Priority, request: Bytes) -> Result<Bytes, Outage> {
         sleep(Duration::from_millis(1)).await;
         let cluster = self.0.upgrade().ok_or(Outage::Peer("gone".into()))?;
+        let delay = *cluster.peer_delay.lock();
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
         let reply = cluster
             .call(node.0 as usize, async |node| node.answer(request.clone()).await)
             .await
@@ -82,7 +87,13 @@ impl Peers for Link {
 
 impl Cluster {
     pub fn new(database: Database, config: Config) -> Arc<Cluster> {
-        Arc::new(Cluster { database, config, tap: Mutex::default(), members: Mutex::default() })
+        Arc::new(Cluster {
+            database,
+            config,
+            tap: Mutex::default(),
+            peer_delay: Mutex::default(),
+            members: Mutex::default(),
+        })
     }
 
     /// With nodes that each keep every shard.
