@@ -74,6 +74,7 @@ export class Nest {
 
 /** The engine links only columns whose values are equal exactly when their texts are. A NULL links to nothing. */
 export function linkOf(text: TextRow, columns: readonly string[]): string | undefined {
+  if (columns.length === 1) return text[columns[0]!] ?? undefined
   const values = columns.map((name) => text[name])
   return values.some((value) => value == null) ? undefined : values.join("\0")
 }

@@ -6,7 +6,7 @@ import { deviceStore } from "../../src/device.js"
 import type { Include, NamedQuery, Query, Row } from "../../src/index.js"
 import { MemoryRecords } from "../model/records.js"
 import { connect } from "./counting.js"
-import { Oracle, setting, source, until } from "./support.js"
+import { Oracle, setting, source, token, until } from "./support.js"
 
 before(() =>
   source.query(`
@@ -100,6 +100,9 @@ test("a relation that cannot be served is refused with what to change", async (t
   for (const [include, error] of mistakes) await assert.rejects(client.query("issues", { include }).ready, error)
   await assert.rejects(client.query("issues", { include, select: { n: "count(*)" } }).ready, /400/)
   assert.throws(() => client.query("issues", { include: { comments: { limt: 3 } as object } }), /no option `limt`/)
+  const subset = new URLSearchParams({ include: '{"assignee":{}}', subset__where: "id = 1", offset: "-1" })
+  const headers = { authorization: `Bearer ${token("1")}` }
+  assert.match(await (await fetch(`${setting.url}/v1/shapes/issues?${subset}`, { headers })).text(), /has no subsets/)
   // Comment 14 is somebody else's draft, on an issue that this user sees.
   await client.query("issues", { include: { comments: { where: "1 / (id - 14) < 9" } } }).ready
 })

@@ -169,6 +169,15 @@ async fn the_check_names_the_line_of_each_mistake_and_each_scan() {
     ] {
         assert!(!succeeded && said.contains(error), "{error}: {said}");
     }
+
+    let relations = r#"[shapes.mine.relations]
+        good = { shape = "mine", on = { team = "team" } }
+        misspelt = { shape = "mine", on = { teem = "team" } }
+        slow = { shape = "mine", on = { title = "title" } }"#;
+    let (succeeded, said) = with_file(&postgres, &format!("{GOOD}{relations}"), &["shapes", "check"]);
+    for finding in ["mine: misspelt: the shape of", "mine: slow: Postgres scans a table for each new key"] {
+        assert!(!succeeded && said.contains(finding) && !said.contains("good"), "{finding}: {said}");
+    }
 }
 
 /// The client's own tests compile an app against that file.
