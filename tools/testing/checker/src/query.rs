@@ -13,6 +13,8 @@ pub struct Query {
     pub window: Option<(String, u32)>,
     /// The rows before the window, which only a subset can have.
     pub skip: u32,
+    /// If the client asks for an aggregate of the rows, the column that it groups by and the one that it adds up.
+    pub grouped: Option<(String, String)>,
     /// It is set if the client asks for these rows by narrowing a named shape.
     pub named: Option<Box<Named>>,
     /// It is set if the client gets these rows as one of the relations of another query.
@@ -63,6 +65,11 @@ impl Query {
 
     pub fn columns(self, columns: &[&str]) -> Self {
         Self { columns: Some(columns.iter().map(|&name| name.to_owned()).collect()), ..self }
+    }
+
+    /// Asks for the `count`, `sum` and `min` of a column of integers. The primary key must be `id`.
+    pub fn grouped(self, by: &str, of: &str) -> Self {
+        Self { grouped: Some((by.to_owned(), of.to_owned())), ..self.columns(&["id", by, of]) }
     }
 
     pub fn first(self, limit: u32, order_by: &str) -> Self {
@@ -116,6 +123,10 @@ impl Query {
             pairs.push(("columns".to_owned(), quoted.join(",")));
         }
         pairs.extend(self.full_replica.then(|| ("replica".to_owned(), "full".to_owned())));
+        if let Some((by, of)) = &self.grouped {
+            pairs.push(("group_by".to_owned(), by.clone()));
+            pairs.push(("select".to_owned(), format!("count({of}), sum({of}), min({of})")));
+        }
         if let Some((order_by, limit)) = &self.window {
             pairs
                 .extend([("order_by".to_owned(), order_by.clone()), ("limit".to_owned(), limit.to_string())]);

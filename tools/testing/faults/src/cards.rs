@@ -72,6 +72,11 @@ pub fn window(number: u32) -> Query {
     }
 }
 
+pub fn aggregate(number: u32) -> Query {
+    let (by, of) = [("word", "stars"), ("stars", "id"), ("board", "stars")][number as usize % 3];
+    shape(number).grouped(by, of)
+}
+
 pub fn subsets(number: u32) -> Vec<Subset> {
     let subset = |predicate: &str, params: &[&str], first: Option<u32>, skip| Subset {
         predicate: predicate.to_owned(),

@@ -1,4 +1,4 @@
-//! The clients that use windows, subsets, channels and wide columns.
+//! The clients that use windows, aggregates, subsets, channels and wide columns.
 
 use std::time::Duration;
 
@@ -25,7 +25,9 @@ pub fn task_window(number: u32) -> Query {
 /// Adds about `12 * count` clients, of which some arrive over `span`.
 pub fn subscribe(clients: &mut Clients, nodes: &Nodes, count: u32, span: Duration) {
     let windows = (0..count.max(9)).map(cards::window).chain((0..count / 2).map(task_window));
-    for (number, query) in (0..).zip(windows.chain((0..4).map(articles::narrow))) {
+    for (number, query) in
+        (0..).zip(windows.chain((0..4).map(articles::narrow)).chain((0..7).map(cards::aggregate)))
+    {
         Workload::add_with_every_habit(clients, nodes, &query, number);
     }
 
@@ -73,6 +75,7 @@ fn channel(nodes: &Nodes, number: u32, span: Duration) -> Channel {
         Query::new("team_members", "user_id = $1").param(number * 2),
         Query::new("card_access", "reader = $1").param(number / 7 % 12),
         cards::window(number),
+        cards::aggregate(number),
         if number.is_multiple_of(3) { articles::narrow(number) } else { documents::query(number) },
     ];
     queries.extend(number.is_multiple_of(2).then(|| migrated[number as usize / 2 % migrated.len()].clone()));

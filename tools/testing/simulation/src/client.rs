@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
 use metrics::counter;
 use parking_lot::Mutex;
@@ -140,7 +141,11 @@ impl Client {
         self.world.violate(format!("{violation}; client {number} of {shape:?} at {offset:?}"));
     }
 
-    pub async fn request(&mut self, count: usize) -> Result<(), String> {
+    /// Asks some node for so many responses.
+    pub fn ask(
+        &mut self,
+        count: usize,
+    ) -> (Place, BoxStream<'static, Result<(Handle, Response), Rejection>>) {
         let place = *self.audience.lock().balancer.choose(&mut self.random).expect("some node serves");
         let process = self.world.process(place).expect("it has been booted");
         let (shape, offset, there) = (self.shape.clone(), self.offset.clone(), process.clone());
@@ -151,9 +156,15 @@ impl Client {
                 None => stream::iter([Err(Refusal::Unavailable("starting").into())]).boxed(),
             }
         });
-        let mut responses = call(&self.world, (Place::Clients, process), PATIENCE, work.flatten());
+        let responses = call(&self.world, (Place::Clients, process), PATIENCE, work.flatten());
+        let lost = |_| Refusal::Unavailable("the connection was lost").into();
+        (place, responses.map(move |response| response.map_err(lost).flatten()).boxed())
+    }
+
+    pub async fn request(&mut self, count: usize) -> Result<(), String> {
+        let (place, mut responses) = self.ask(count);
         while let Some(response) = responses.next().await {
-            match response.map_err(|_| Refusal::Unavailable("the connection was lost").into()).flatten() {
+            match response {
                 Ok(response) => self.take(response)?,
                 Err(Rejection { refusal, next_handle }) => {
                     self.world
@@ -251,7 +262,7 @@ impl Client {
         Ok(())
     }
 
-    fn keeps(&self, witness: Option<Witness>) -> Option<Witness> {
+    pub fn keeps(&self, witness: Option<Witness>) -> Option<Witness> {
         witness.filter(|_| self.world.clients_keep_witnesses)
     }
 

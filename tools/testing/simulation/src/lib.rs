@@ -17,6 +17,7 @@
 //! session    the frames of a channel, and the real session that they go to
 //! cpu        what work costs                              overload  too much of it, for a while
 //! crowd      many windows over a few keys, with which some seeds end
+//! counting   aggregates, with which others end            totals   the check of their first syncs
 //! transcripts  what each handle and offset gave, which must never vary
 //! streams    other workloads, whose streams must be those that a release gave
 //! planted    the deliberate bugs that all of this must catch
@@ -25,6 +26,7 @@
 mod channel;
 mod client;
 mod counters;
+mod counting;
 mod cpu;
 mod crowd;
 mod database;
@@ -46,6 +48,7 @@ mod session;
 mod short_log;
 mod source;
 pub mod streams;
+mod totals;
 mod transcripts;
 mod world;
 

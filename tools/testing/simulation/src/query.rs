@@ -102,6 +102,27 @@ pub fn first_tasks(users: Range<i64>) -> Vec<Arc<Query>> {
     users.map(query).collect()
 }
 
+/// The rows of some users' teams' projects, of which some users have only a part, and those of some single keys.
+pub fn counted(random: &mut StdRng) -> Vec<Arc<Query>> {
+    let mut teams =
+        || (0..2).fold(Predicate::Equals(1, 1), |filter, _| Predicate::In(Inner::random(random, 1, filter)));
+    let predicates =
+        [teams(), Predicate::And(Predicate::Above(3, 0).into(), teams().into()), Predicate::Equals(2, 1)];
+    let query = |predicate: &Arc<Predicate>, user| {
+        let (predicate, params) = (predicate.clone(), [0, user, 0]);
+        Arc::new(Query {
+            table: 0,
+            predicate,
+            params,
+            listed: None,
+            window: None,
+            relations: Arc::default(),
+            answers: Mutex::default(),
+        })
+    };
+    predicates.map(Arc::new).iter().flat_map(|predicate| [0, 1].map(|user| query(predicate, user))).collect()
+}
+
 impl Query {
     /// Whether it is one of the queries that are there to have their access paths revised.
     pub fn has_two_keys(&self) -> bool {

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use crate::run::Outcome;
 
 /// The rare paths that a round of seeds must take, each with the metric that counts it.
-const RARE_PATHS: [(&str, &str); 37] = [
+const RARE_PATHS: [(&str, &str); 38] = [
     ("a transaction of several messages delivered twice", "simulation_transactions_compared"),
     ("a lease cut", "sharedview_evictions_total lease"),
     ("a group evicted from the store", "sharedview_store_evictions_total"),
@@ -36,6 +36,7 @@ const RARE_PATHS: [(&str, &str); 37] = [
     ("a window spared a change beyond its fence", "sharedview_windows_spared_total"),
     ("a window replaced whole by one transaction", "simulation_windows_replaced"),
     ("a change to a related row", "simulation_related_events"),
+    ("an aggregate's first sync", "simulation_aggregates_checked"),
     ("a leader evicted", "sharedview_ingest_evictions_total"),
     ("a takeover during JetStream's election", "sharedview_ingest_takeovers_from_memory_total"),
     ("a promoted standby followed", "sharedview_ingest_promotions_total"),

@@ -67,7 +67,7 @@ pub struct Run {
     pub snapshot: Option<Snapshot>,
     pub lost_copies: usize,
     retention: Option<Duration>,
-    clients: Running,
+    pub clients: Running,
     queries: Vec<Arc<Query>>,
     /// How many clients there were before any channel. Only they may narrow their shapes.
     first_clients: usize,
@@ -133,9 +133,7 @@ impl Run {
         if self.random.random_ratio(1, 3) {
             self.add_edges();
         }
-        if self.retention.is_some() {
-            self.audience.lock().forgotten = Position(u64::MAX);
-        }
+        self.expect_forgetting();
         if self.random.random() {
             *self.world.salvage.lock() = Salvage::UntilCopied;
         }
@@ -144,7 +142,13 @@ impl Run {
         self.recover()?;
         self.calm()?;
         self.repeat()?;
-        if self.random.random_ratio(1, 4) { self.crowd() } else { Some(()) }
+        if self.random.random_ratio(1, 4) {
+            self.crowd()
+        } else if self.random.random_ratio(1, 4) {
+            self.count()
+        } else {
+            Some(())
+        }
     }
 
     fn client(&self, number: usize) -> Client {
@@ -178,9 +182,21 @@ impl Run {
     }
 
     pub fn add_client(&mut self, query: Arc<Query>) {
+        let client = self.new_client(query);
+        self.clients.process.handle.spawn(client.run());
+    }
+
+    pub fn new_client(&mut self, query: Arc<Query>) -> Client {
         self.queries.push(query);
         self.audience.lock().places.push(None);
-        self.clients.process.handle.spawn(self.client(self.queries.len() - 1).run());
+        self.client(self.queries.len() - 1)
+    }
+
+    /// Excuses any refetch that a short retention may cause, until the next recovery.
+    pub fn expect_forgetting(&mut self) {
+        if self.retention.is_some() {
+            self.audience.lock().forgotten = Position(u64::MAX);
+        }
     }
 
     /// Its shapes have the queries of other clients, and arrive at different times.
@@ -243,7 +259,7 @@ impl Run {
         Some(())
     }
 
-    fn storm(&mut self) -> Option<()> {
+    pub fn storm(&mut self) -> Option<()> {
         if self.random.random_ratio(1, 8) {
             self.restore_in_calm()?;
         }
@@ -296,7 +312,7 @@ impl Run {
         std::iter::repeat_with(|| database.emit(None)).find(|mark| *mark > reached).expect("positions grow")
     }
 
-    fn calm(&mut self) -> Option<()> {
+    pub fn calm(&mut self) -> Option<()> {
         for _ in 0..4 {
             self.world.database.lock().write(self.random.random_range(1..4));
             let state = self.world.database.lock().timeline().last().state.clone();
@@ -318,9 +334,7 @@ impl Run {
     /// Every client's stream is read again from its first sync, and must be the same.
     fn repeat(&mut self) -> Option<()> {
         let through = self.world.database.lock().timeline().last().anchor.position;
-        if self.retention.is_some() {
-            self.audience.lock().forgotten = Position(u64::MAX);
-        }
+        self.expect_forgetting();
         let origins = self.audience.lock().origins.clone();
         for (number, origins) in origins {
             for (origin, (offset, rows)) in origins.into_iter().enumerate() {

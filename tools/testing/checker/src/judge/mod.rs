@@ -9,6 +9,7 @@ mod staleness;
 mod stream;
 mod subsets;
 mod timing;
+mod totals;
 
 use std::collections::{HashMap, HashSet};
 use std::ops::RangeInclusive;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use serde::Deserialize;
 
 use super::Kind;
+use super::totals::{Added, Totals};
 use crate::oracle::{Row, Step};
 use crate::record::Values;
 use crate::{Position, Query};
@@ -29,6 +30,9 @@ pub(super) struct Message {
     #[serde(default)]
     value: Values,
     old_value: Option<Values>,
+    #[serde(default)]
+    rows: i64,
+    add: Option<Box<Added>>,
     headers: Headers,
 }
 
@@ -80,6 +84,8 @@ pub(super) struct Stream<'a> {
     pub rows: BTreeMap<String, Values>,
     /// A client of subsets that has not asked for whole rows must be sent each update as an insert.
     takes_upserts: bool,
+    /// It takes the place of `rows` if the query is an aggregate.
+    totals: Totals<'a>,
     pub states: usize,
     pub changes: usize,
     /// The handle of the response that is being read.
@@ -97,6 +103,7 @@ impl<'a> Stream<'a> {
             position: None,
             rows,
             takes_upserts: false,
+            totals: Totals::default(),
             states: 0,
             changes: 0,
             handle,
@@ -128,6 +135,9 @@ impl<'a> Stream<'a> {
 
     /// Checks messages that arrived together, and adds the transactions among them to `received`.
     pub fn receive(&mut self, messages: &[Message], received: &mut Vec<&'a Step>) -> Verdict {
+        if self.query.grouped.is_some() {
+            return messages.iter().try_for_each(|message| self.add_up(message, received));
+        }
         let same_transaction =
             |one: &Message, next: &Message| one.headers.lsn.is_some() && one.headers.lsn == next.headers.lsn;
         for group in messages.chunk_by(same_transaction) {
@@ -149,6 +159,30 @@ impl<'a> Stream<'a> {
             }
         }
         Ok(())
+    }
+
+    /// An aggregate's messages name no transaction, so it is judged at each `up-to-date`.
+    fn add_up(&mut self, message: &Message, received: &mut Vec<&'a Step>) -> Verdict {
+        if let Some(added) = &message.add {
+            self.changes += 1;
+            return self.totals.add(message.value.values().next().cloned().flatten(), message.rows, added);
+        } else if !message.is_up_to_date() {
+            require!(message.headers.control.as_deref() == Some("snapshot-end"), Protocol, "{message:?}");
+            return Ok(());
+        }
+        let (position, passed);
+        position = parse(&message.headers.global_last_seen_lsn)?;
+        require!(
+            Some(position) >= self.position,
+            OutOfOrder,
+            "up-to-date at {position} after {:?}",
+            self.position
+        );
+        (passed, self.ahead) =
+            self.ahead.split_at(self.ahead.partition_point(|step| step.position <= position));
+        received.extend(self.position.replace(position).iter().flat_map(|_| passed));
+        self.states += 1;
+        self.totals.compare(self.query, passed, position)
     }
 
     fn up_to_date(&mut self, position: Position) -> Verdict {
@@ -217,7 +251,7 @@ impl<'a> Stream<'a> {
 
     fn apply(&mut self, message: &Message) -> Verdict {
         self.changes += 1;
-        let Message { key, value, old_value, headers } = message;
+        let Message { key, value, old_value, headers, .. } = message;
         let operation = headers.operation.as_deref().unwrap_or_default();
         if operation == "insert" {
             let was_held = self.rows.insert(key.clone(), value.clone()).is_some();
