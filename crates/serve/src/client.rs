@@ -2,16 +2,22 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use sv_engine::SubsetRead;
 use sv_model::{ArrangementId, Cursor, Group, Key, Position, SourceHistory};
 use sv_ports::Tab;
+use sv_query::Charge;
 use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use crate::front::Front;
 use crate::refusal::Refusal;
 use crate::requests::{Answer, PageWanted, Reply, Request, SyncPage};
 use crate::shared::Shared;
+
+/// An aggregate whose first sync takes longer than this is not made to repeat it.
+const QUICK_SYNC: Duration = Duration::from_millis(250);
 
 pub(crate) struct Client {
     pub front: Arc<Front>,
@@ -63,6 +69,15 @@ impl Client {
         Box::pin(self.reach(at)).await?;
         let wanted = Box::new(PageWanted { tab: self.tab.clone(), user: self.user, at, after, subset });
         self.answer(&mut self.ask(|reply| Request::FirstSync(wanted, reply))).await
+    }
+
+    /// Whether it is an aggregate whose first sync is one quick page, as when tallies have its rows. Trying may read the
+    /// source, so one whose user is charged for that is not tried.
+    pub async fn sums_quickly(&self) -> bool {
+        let (plan, page) = (&self.shared.plan, timeout(QUICK_SYNC, self.first_sync(self.head(), None, None)));
+        plan.aggregate.is_some()
+            && plan.charge != Charge::Bytes
+            && matches!(page.await, Ok(Ok(page)) if page.more.is_none())
     }
 
     /// Fails if a client could not begin at the head: the subscription's views cannot be loaded, or a window's rows cannot

@@ -21,6 +21,8 @@ use crate::tail::{Chunk, Found, Tail};
 /// [`Feed::top_up`] adds pages until a chunk has this many bytes of rows, or for this long.
 const TOP_UP_BYTES: usize = 64 << 10;
 const TOP_UP_TIME: Duration = Duration::from_millis(100);
+/// An aggregate on a channel refetches, if that is quick, once it has caught up on this much of one transaction.
+const LONG_TRANSACTION_ROWS: usize = 10_000;
 /// How long a heartbeat waits to hear whether its subscription is further than its lane.
 const REPORT_PATIENCE: Duration = Duration::from_millis(100);
 
@@ -213,7 +215,17 @@ impl Feed {
     pub(crate) fn next_page(&self) -> impl Future<Output = (Feed, Result<Chunk, Refusal>)> + use<> {
         let mut feed = self.fork();
         async move {
-            let page = feed.catch_up().await;
+            let mut page = feed.catch_up().await;
+            // The rest of it could be a whole team's rows, and the channel's other shapes are waiting.
+            if feed.is_inside_transaction()
+                && feed.pages_asked.is_power_of_two()
+                && page
+                    .as_ref()
+                    .is_ok_and(|it| it.events.len() * feed.pages_asked as usize > LONG_TRANSACTION_ROWS)
+                && Box::pin(feed.client.sums_quickly()).await
+            {
+                page = Err(Refusal::Refetch("too_far_behind"));
+            }
             (feed, page)
         }
     }

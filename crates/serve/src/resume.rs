@@ -10,6 +10,8 @@
 //! The counts are kept with the subscription, or a resume of many pages would count its history again for each.
 //! Nothing is remembered about the client. A refetch gives it a new position, so it cannot cause another at once.
 //!
+//! A window or an aggregate on a channel is held to [a stricter rule](is_reopening_cheaper), since its result is small.
+//!
 //! [`Config::resume_grace`]: crate::config::Config::resume_grace
 //! [`Config::resume_bytes`]: crate::config::Config::resume_bytes
 
@@ -17,6 +19,7 @@ use std::time::Duration;
 
 use sv_engine::Event;
 use sv_model::{Position, Row};
+use sv_query::Charge;
 use tokio::time::timeout;
 
 use crate::client::Client;
@@ -30,6 +33,32 @@ const ROWS_FACTOR: u64 = 8;
 const MESSAGE_BYTES: u64 = 200;
 /// Rows may have to come from Postgres, which a resume does not otherwise need. It waits only this long for a page.
 const PAGE_PATIENCE: Duration = Duration::from_secs(1);
+/// What a window or an aggregate is sent in any case. It is about what a refetch adds to a first sync.
+const REOPENING_BYTES: u64 = 1 << 10;
+
+/// Whether a channel's shape, of which `first` is the first chunk, is a window or an aggregate that has been behind for
+/// the grace period, and whose changes weigh more than twice its result. Any failure gives `false`.
+pub(crate) async fn is_reopening_cheaper(client: &Client, after: Position, first: &Chunk) -> bool {
+    let (plan, missed) = (&client.shared.plan, weight_of(&first.events));
+    let first_missed = first.events.first().map(|event| event.candidate.position).or(first.through);
+    if first.current && missed <= REOPENING_BYTES
+        || first_missed.is_none_or(|at| !client.front.recent.is_old(at))
+    {
+        return false;
+    } else if let Some(aggregate) = &plan.aggregate {
+        // Each chunk is sent as one fold, which is about as large as a first sync unless it lists values.
+        return (!first.current || aggregate.lists_values()) && client.sums_quickly().await;
+    } else if plan.window.is_none() || plan.charge == Charge::Bytes {
+        return false;
+    }
+    let limit = if first.current { missed / 2 } else { u64::MAX };
+    let Some(rows) = weigh_rows(client, client.head(), limit).await.filter(|rows| *rows < limit) else {
+        return false;
+    };
+    let (through, at_most) = first.through.map_or((after, 0), |through| (through, missed));
+    changes_outweigh(client, ChangesWeight { after, through, at_most }, REOPENING_BYTES.max(2 * rows)).await
+        == Some(true)
+}
 
 /// `page` is the next part of the client's stream. Any failure gives `false`, since resuming is always right.
 pub(crate) async fn is_refetch_cheaper(client: &Client, page: &Chunk) -> bool {

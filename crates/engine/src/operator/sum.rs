@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use sv_model::{Group, Key, Position, Row, planted};
+use sv_model::{Group, Key, Position, Row};
 use sv_query::{Aggregate, EvalError, Fold, Keys, Subqueries};
 
 use super::Place;
@@ -99,7 +99,7 @@ impl Sum {
             {
                 self.has_tallies = true;
                 self.tallied.push(id);
-                for (key, sign) in moves.into_iter().filter(|_| !planted!("sum-ignores-moves")) {
+                for (key, sign) in moves {
                     listing.add(Group { arrangement, key: key.clone() });
                     *self.weights.entry(key).or_default() += sign;
                 }
@@ -143,7 +143,6 @@ impl Sum {
                 Keys::Constant(_) => true,
             };
             let counted = self.times_tallied(views, &group.key, at)?;
-            let counted = if planted!("sum-counts-shared-groups-twice") { counted.min(1) } else { counted };
             let weight = i64::from(is_reached) - counted + moves.get(&group.key).unwrap_or(&0);
             budget.charge(2 + memo.take_steps());
             let scope = Scope::Group(group.key.clone());

@@ -8,7 +8,7 @@ mod tally;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sv_model::{Key, Page, Row, planted};
+use sv_model::{Key, Page, Row};
 use sv_query::{EvalError, Keys, Params, Plan, SelectId, Subqueries};
 
 use self::tally::Loss;
@@ -108,7 +108,7 @@ impl Tallies {
         let Some(key) = constants(plan, params).map(|constants| (id, constants)) else { return };
         let (_, subscriptions) = self.filters.get_mut(&key).expect("it has been added");
         *subscriptions -= 1;
-        if *subscriptions == 0 && !planted!("tally-outlives-its-filter") {
+        if *subscriptions == 0 {
             self.filters.remove(&key);
         }
     }
@@ -157,7 +157,7 @@ impl Tallies {
     /// Drops the tallies of groups that nobody reaches, since the next batch would not be sifted for those.
     pub fn drop_unreached(&mut self, plans: &Plans, views: &Views) {
         self.all.retain(|(plan, scope, _), _| match (plans.find(*plan), scope) {
-            (Some(found), Scope::Group(key)) if !planted!("tally-outlives-its-readers") => found
+            (Some(found), Scope::Group(key)) => found
                 .paths_of(Plan::OUTER)
                 .all(|it| plans.router(views, *plan).may_concern(it, key.encoded())),
             (found, _) => found.is_some(),

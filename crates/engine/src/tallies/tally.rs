@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use sv_model::{Group, Key, Page, Position, Priority, planted};
+use sv_model::{Group, Key, Page, Position, Priority};
 use sv_query::{Aggregate, EvalError, Fold, Params, Plan};
 
 use super::{Scope, counts};
@@ -142,12 +142,9 @@ impl Tally {
         at: Position,
         times: i64,
     ) -> usize {
-        let count =
-            self.log.partition_point(|it| it.position <= at || planted!("tally-counts-later-changes"));
+        let count = self.log.partition_point(|it| it.position <= at);
         for Logged { group, inputs, weight, .. } in self.log.range(..count) {
-            if view.is_none_or(|view| view.has_key(group, self.since))
-                || planted!("tally-counts-new-groups-twice")
-            {
+            if view.is_none_or(|view| view.has_key(group, self.since)) {
                 fold.add(aggregate(plan), inputs.encoded(), times * weight);
             }
         }
@@ -256,9 +253,7 @@ impl Tally {
         for item in &page.items {
             let row = item.new.as_ref().expect("a page of rows has only rows");
             if counts(plan, &self.params, row, budget)? {
-                let sign = moves
-                    .get(&asked[item.group as usize].key)
-                    .filter(|_| !planted!("tally-adds-groups-that-left"));
+                let sign = moves.get(&asked[item.group as usize].key);
                 budget.charge(filter_units(fold.add_row(aggregate(plan), row, *sign.unwrap_or(&1))?));
             }
             budget.spend(1).ok_or(Loss::Lasting)?;

@@ -134,9 +134,7 @@ impl ChannelShape for Member {
         // It may be admitted again when it has gone further.
         let witness = self.witness.filter(|(position, _)| client.received.position() == Some(*position));
         let holder = self.holder;
-        // Related rows can be any number.
-        let may_refetch = self.refetches_window && !self.has_joined && shape.relations.is_empty();
-        let limit = shape.window.as_ref().filter(|_| may_refetch).map(|window| window.limit.get() as usize);
+        let may_refetch = self.refetches_window && !self.has_joined;
         let not_before = self.not_before.clone().filter(|_| !self.has_joined);
         let first_page = self.first_page.clone().filter(|_| client.received == Received::Nothing);
         Box::pin(async move {
@@ -163,7 +161,7 @@ impl ChannelShape for Member {
                     &admission,
                     &shape,
                     client,
-                    (witness.map(|it| it.1), limit),
+                    (witness.map(|it| it.1), may_refetch),
                     (holder.as_ref(), grant.as_deref()),
                 )
             };
@@ -172,12 +170,12 @@ impl ChannelShape for Member {
     }
 }
 
-/// Admits a shape by the rules of a live request. With a window's limit, it may be told to refetch because that is cheaper.
+/// Admits a shape by the rules of a live request. A window or an aggregate may be told to refetch because that is cheaper.
 async fn admit_once(
     admission: &Admission,
     shape: &Shape,
     client: Resumption,
-    (witness, limit): (Option<Witness>, Option<usize>),
+    (witness, may_refetch): (Option<Witness>, bool),
     (holder, grant): (Option<&Holder>, Option<&Grant>),
 ) -> Result<Admitted, Problem> {
     let offset = client.received.position().unwrap_or_default();
@@ -188,9 +186,10 @@ async fn admit_once(
         let handle = admission.check_offset(&subscription, (handle, offset), None, (holder, grant)).await?;
         subscription.confirm(offset, witness).await?;
         let admitted = Admitted::new(subscription, shape, handle, offset).await?.joining_from(offset);
-        match limit {
-            Some(limit) => Box::pin(admitted.unless_missed(2 * limit)).await,
-            None => Ok(admitted),
+        match shape.window.as_ref().filter(|_| shape.relations.is_empty()) {
+            _ if !may_refetch => Ok(admitted),
+            Some(window) => Box::pin(admitted.unless_missed(2 * window.limit.get() as usize)).await,
+            None => Box::pin(admitted.unless_outweighed()).await,
         }
     };
     Ok(admit(&admission.serve, shape, &client, respond).await?)

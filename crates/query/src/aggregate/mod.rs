@@ -152,6 +152,11 @@ impl Aggregate {
         }
     }
 
+    /// Whether it has a `min` or a `max`.
+    pub fn lists_values(&self) -> bool {
+        self.measures.iter().any(|it| it.order.is_some())
+    }
+
     /// Bytes by which a client can put the groups in order.
     pub fn sort_key(&self, group: &Key) -> Evaluated<Vec<u8>> {
         self.order.key(&Row::new(group.cells()))?.to_bytes().ok_or(NO_SORT_KEYS)

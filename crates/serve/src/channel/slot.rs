@@ -14,6 +14,7 @@ use crate::admission::{Handle, Received, Resumption};
 use crate::feed::Feed;
 use crate::path_change::PathChange;
 use crate::refusal::Refusal;
+use crate::resume;
 use crate::serve::Serve;
 use crate::shared::{Listener, Wakeup};
 use crate::subscription::Subscription;
@@ -72,6 +73,14 @@ impl Admitted {
             chunk = next;
         }
         Ok(self)
+    }
+
+    /// The same for an aggregate, or a window whose limit does not say how large it is because it has related rows.
+    pub async fn unless_outweighed(self) -> Result<Admitted, Refusal> {
+        match resume::is_reopening_cheaper(self.feed.client(), self.earliest, &self.first).await {
+            true => Err(Refusal::Refetch("too_far_behind")),
+            false => Ok(self),
+        }
     }
 
     /// Keeps the shape from joining before a position. Its client may have subsets that were read there.

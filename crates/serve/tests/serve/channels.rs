@@ -18,7 +18,7 @@ use crate::stories::{TASKS, kestrel, pass_time, put};
 use crate::world::{World, shape};
 
 /// A shape of tasks whose admission takes a second.
-pub struct Tasks(Serve, Shape);
+pub struct Tasks(pub Serve, pub Shape);
 
 impl ChannelShape for Tasks {
     type Error = Rejection;

@@ -1,3 +1,4 @@
+mod aggregates;
 mod channels;
 mod edges;
 mod hot_groups;

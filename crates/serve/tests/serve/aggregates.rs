@@ -1,0 +1,61 @@
+//! An aggregate on a channel refetches, where that costs less than what it has missed.
+
+use sv_query::{Grouping, Shape};
+use sv_serve::{Admitted, Channel, Config, Received, Refusal, Resumption, Subscription, Update, admit};
+
+use crate::channels::Tasks;
+use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, pass_time, put, visible_to};
+use crate::world::shape;
+
+const NEW: Resumption = Resumption { received: Received::Nothing, handle: None, expired_handle: None };
+
+fn counted(filter: &str, select: &str) -> Shape {
+    Shape { grouping: Grouping::new(None, Some(select), None).unwrap(), ..shape("tasks", filter) }
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_refetches_only_if_it_was_long_away_and_one_fold_will_not_do() {
+    for (select, changes, seconds, is_refetched) in [
+        ("sum(project)", 50, 40, false),
+        ("sum(project)", 2000, 5, false),
+        ("sum(project)", 2000, 40, true),
+        ("max(project)", 2, 40, false),
+        ("max(project)", 50, 40, true),
+    ] {
+        let (world, shape) = (kestrel(), &counted("assignee = 1", select));
+        let serve = world.serve(Config { page_bytes: 4 << 10, ..Config::default() }).await;
+        let offset = serve.subscribe(shape).await.unwrap().head();
+        (1..=changes).for_each(|version| _ = world.commit([put(TASKS, 1, version, 1)]));
+        pass_time(&world, seconds).await;
+        let resume = |subscription, handle| async move {
+            Ok(Admitted::new(subscription, shape, handle, offset).await?.unless_outweighed().await.is_err())
+        };
+        assert_eq!(admit(&serve, shape, &NEW, resume).await.unwrap(), is_refetched, "{changes} of {select}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_is_not_sent_all_the_rows_of_a_large_team_that_its_user_joins() {
+    let (world, shape) = (kestrel(), counted(&visible_to(1), "count(*)"));
+    world.commit((0..5000).map(|project| put(TEAM_PROJECTS, project, 1, project)));
+    world.commit((0..40_000).map(|id| put(TASKS, id, id % 5000, 1)));
+    let serve = world.serve(Config { page_bytes: 64 << 10, ..Config::default() }).await;
+    let sync = async |it: Subscription, handle| {
+        Ok(Resumption { received: Received::Through(it.head()), handle: Some(handle), ..NEW })
+    };
+    let (client, mut channel) =
+        (admit(&serve, &shape, &NEW, sync).await.unwrap(), Channel::open(&serve).unwrap());
+    channel.resume(0, Tasks(serve.clone(), shape), client);
+    channel.next().await.unwrap();
+    world.commit([put(MEMBERS, 1, 1, 1)]);
+    let mut rows = 0;
+    loop {
+        match channel.next().await.unwrap() {
+            Update::Changes(changes, _) => rows += changes.iter().map(|it| it.events().len()).sum::<usize>(),
+            Update::Ended(_, rejection) => {
+                break assert_eq!(rejection.refusal, Refusal::Refetch("too_far_behind"));
+            }
+        }
+        assert!(rows < 30_000);
+    }
+}
