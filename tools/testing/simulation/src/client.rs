@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream::BoxStream;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use metrics::counter;
 use parking_lot::Mutex;
 use rand::prelude::*;
@@ -15,7 +14,7 @@ use sv_serve::{Event, Handle, Operation, Refusal, Rejection};
 use tokio::time::sleep;
 
 use crate::database::Timeline;
-use crate::front::{Offset, Refetched, Response, answer};
+use crate::front::{Offset, Refetched, Response, Responses, answer};
 use crate::process::call;
 use crate::query::{Query, Rows, Seen};
 use crate::transcripts::Transcripts;
@@ -142,10 +141,7 @@ impl Client {
     }
 
     /// Asks some node for so many responses.
-    pub fn ask(
-        &mut self,
-        count: usize,
-    ) -> (Place, BoxStream<'static, Result<(Handle, Response), Rejection>>) {
+    pub fn ask(&mut self, count: usize) -> (Place, Responses<Rejection>) {
         let place = *self.audience.lock().balancer.choose(&mut self.random).expect("some node serves");
         let process = self.world.process(place).expect("it has been booted");
         let (shape, offset, there) = (self.shape.clone(), self.offset.clone(), process.clone());
@@ -158,7 +154,7 @@ impl Client {
         });
         let responses = call(&self.world, (Place::Clients, process), PATIENCE, work.flatten());
         let lost = |_| Refusal::Unavailable("the connection was lost").into();
-        (place, responses.map(move |response| response.map_err(lost).flatten()).boxed())
+        (place, responses.map_err(lost).and_then(std::future::ready).boxed())
     }
 
     pub async fn request(&mut self, count: usize) -> Result<(), String> {

@@ -40,7 +40,7 @@ pub enum Response {
     Changes(Vec<Event>, Position, Option<Witness>),
 }
 
-type Responses<E> = BoxStream<'static, Result<(Handle, Response), E>>;
+pub type Responses<E> = BoxStream<'static, Result<(Handle, Response), E>>;
 
 /// A long poll has one response, and server-sent events have several.
 pub fn answer(
