@@ -28,6 +28,8 @@ enum Command {
         #[arg(long, value_name = "HOST:PORT")]
         coordinator: String,
     },
+    /// Writes the shapes, the certificate and the key that nodes on other machines need for `--mix screens`.
+    Credentials { folder: PathBuf },
     /// Reports the CPU, memory and disk of the engine's processes on this machine.
     Meter {
         #[arg(long, value_name = "HOST:PORT")]
@@ -62,6 +64,9 @@ fn main() -> Result<ExitCode> {
             let mut runtime = tokio::runtime::Builder::new_current_thread();
             let runtime = runtime.on_thread_park(|| std::thread::sleep(NAP)).enable_all().build()?;
             runtime.block_on(kestrel::client::worker::run(&coordinator))?
+        }
+        Command::Credentials { folder } => {
+            drop(kestrel::people::credentials::Credentials::in_folder(&folder, "")?)
         }
         Command::Meter { coordinator, process, folder } => {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

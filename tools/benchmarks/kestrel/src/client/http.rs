@@ -51,6 +51,7 @@ pub struct Connection {
 impl Connection {
     /// On loopback, `source` picks one of many addresses, so that ports do not run out.
     pub async fn open(node: SocketAddr, source: u8, receive_buffer: Option<u32>) -> Result<Connection> {
+        super::silent_nodes::check(node)?;
         let socket = if node.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
         if node.is_ipv4() && node.ip().is_loopback() {
             setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;

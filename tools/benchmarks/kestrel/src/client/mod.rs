@@ -9,6 +9,7 @@ pub mod message;
 pub mod real;
 pub mod records;
 pub mod screen;
+mod silent_nodes;
 pub mod timings;
 pub mod tls;
 pub(crate) mod websocket;

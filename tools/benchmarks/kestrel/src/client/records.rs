@@ -43,8 +43,10 @@ pub struct Assignment {
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// Answered with [`Progress`], as are the next two.
+    /// Answered with [`Progress`], as are the next three.
     Progress,
+    /// These nodes, and no others, have stopped answering their health checks.
+    Silent(Vec<u16>),
     /// Stalled readers stop, and clients begin to leave and to arrive.
     Begin,
     /// Churn stops, and sleepers come back.

@@ -75,6 +75,8 @@ pub struct Timetable {
 pub struct Failovers {
     /// The clients of these nodes, until they are current again.
     pub killed_nodes: Vec<u16>,
+    /// The same for nodes that were silent for a time.
+    pub silences: Vec<(u16, Range<i64>)>,
     /// The deliveries that are under way from the kill of a serve node behind edges, for as long as its failover may take.
     /// Clients keep their connections, so nothing shows which of them it had.
     pub handover: Option<Range<i64>>,
@@ -160,7 +162,11 @@ impl Timings {
             if let Some(commit) = commit.filter(|commit| commit.at >= timetable.start && !failed_over) {
                 let second = (commit.at - timetable.start) / SECOND;
                 let received_at = timetable.drift.correct(receipt.at);
+                let was_cut_off = |(node, time): &(u16, Range<i64>)| {
+                    receipt.lost_node == Some(*node) && commit.at < time.end && time.start < received_at
+                };
                 match &timetable.failovers.handover {
+                    _ if timetable.failovers.silences.iter().any(was_cut_off) => {}
                     Some(handover) if commit.at < handover.end && handover.start < received_at => {
                         timings.handed_over.record(received_at - commit.at, receipt.own.into())
                     }

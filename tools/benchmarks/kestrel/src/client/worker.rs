@@ -79,6 +79,10 @@ async fn obey<All: 'static, Churn: Future<Output = All> + 'static>(
     loop {
         match peer.receive().await? {
             Request::Progress => {}
+            Request::Silent(nodes) => {
+                let address = |node| shared.assignment.nodes[usize::from(node)];
+                super::silent_nodes::give_up(nodes.into_iter().map(address).collect())?
+            }
             Request::Begin => {
                 let (end, ended) = oneshot::channel::<()>();
                 (phase, end_churn) = (spawn_local(churn(phase.await?, ended)), Some(end));

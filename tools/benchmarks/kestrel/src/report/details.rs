@@ -182,9 +182,10 @@ fn disk(results: &Results) -> Value {
 
 fn fault(results: &Results, injected: &Injected) -> Value {
     let from = injected.at - i64::from(Fault::STRIKES_AT) * SECOND;
-    let during = from..from + i64::from(Fault::SECONDS) * SECOND;
+    let seconds = i64::from(results.options.fault_seconds());
+    let during = from..from + seconds * SECOND;
     let first_second = (from - results.start) / SECOND;
-    let mut deliveries = results.timings.during(first_second..first_second + i64::from(Fault::SECONDS));
+    let mut deliveries = results.timings.during(first_second..first_second + seconds);
     let commits = results.history.commits.iter().filter(|commit| during.contains(&commit.at));
     commits
         .filter_map(|commit| results.timings.storms.0.get(&commit.position))
@@ -209,7 +210,11 @@ fn fault(results: &Results, injected: &Injected) -> Value {
     let hit_a_store = matches!(injected.fault, Fault::KillStore | Fault::PauseStore | Fault::WipeStore);
     let exact =
         results.verdict.flaws.is_empty() && results.last.get(Count::Violations) + results.last.behind == 0;
-    json!({
+    let (own_columns, is_recovered) = match injected.fault.is_outside() {
+        true => super::outside_faults::judge(results, injected, &during),
+        false => (Value::Null, true),
+    };
+    let mut row = json!({
         "fault": injected.fault,
         "p99_ms": deliveries.quantile(0.99),
         "slowest_ms": deliveries.quantile(1.0),
@@ -218,8 +223,10 @@ fn fault(results: &Results, injected: &Injected) -> Value {
         "refetches": refetches,
         "groups_read_again": groups_read_again,
         "limit_seconds": injected.fault.limit(),
-        "pass": exact && in_time && refetches == 0 && (!hit_a_store || groups_read_again == Some(0)),
-    })
+        "pass": exact && in_time && is_recovered && refetches == 0 && (!hit_a_store || groups_read_again == Some(0)),
+    });
+    own_columns.as_object().into_iter().flatten().for_each(|(name, value)| row[name] = value.clone());
+    row
 }
 
 /// Prints each section: a list of objects as a table, and anything else with a line for each field or element.

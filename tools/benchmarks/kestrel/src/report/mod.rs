@@ -7,6 +7,7 @@ mod details;
 mod gates;
 mod late;
 mod level;
+mod outside_faults;
 mod plot;
 mod storms;
 mod summary;

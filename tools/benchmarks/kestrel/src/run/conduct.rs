@@ -1,11 +1,14 @@
 //! The run itself, second by second.
 
+use std::ops::Range;
+
 use anyhow::{Context, Result};
 use tokio::task::JoinHandle;
 
 use super::Stage;
 use super::cores::confine;
 use super::faults::{Fault, Injected};
+use super::health_checks::HealthChecks;
 use crate::client::real::{RealClients, RealOutcome};
 use crate::client::records::{Count, Progress, Request};
 use crate::control::{Peer, ask_all};
@@ -30,6 +33,8 @@ pub struct Conducted {
     pub start: i64,
     pub samples: Vec<Sample>,
     pub injected: Vec<Injected>,
+    /// See [`Failovers::silences`](crate::client::timings::Failovers::silences).
+    pub silences: Vec<(u16, Range<i64>)>,
     pub history: History,
     pub last: Progress,
     pub counters: Counters,
@@ -115,7 +120,7 @@ impl Stage {
         if faults.is_empty() && self.deployment.nodes.len() > 1 {
             return (Vec::new(), seconds + FAILOVER_SECONDS);
         }
-        ((Fault::STRIKES_AT..).step_by(Fault::SECONDS as usize).zip(faults).collect(), seconds)
+        ((Fault::STRIKES_AT..).step_by(self.options.fault_seconds() as usize).zip(faults).collect(), seconds)
     }
 
     pub(super) async fn conduct(&mut self) -> Result<Conducted> {
@@ -132,6 +137,7 @@ impl Stage {
         let start = now() + WARM_UP + SECOND / 2;
         let end = start / SECOND + 1 + i64::from(self.load.profile.seconds);
         self.say(format!("the measured run is over by {end}, in seconds since 1970"));
+        let mut checks = self.await_outside_faults(start, &faults)?;
         let writing = self.start_writing(start - WARM_UP, start + i64::from(seconds) * SECOND)?;
         let (mut samples, mut injected) = (Vec::new(), Vec::<Injected>::new());
         let (mut counted, mut source_connections) = (Vec::new(), None);
@@ -142,6 +148,13 @@ impl Stage {
             samples.push(Sample { at: now(), usage: self.read_meters().await?, progress });
             self.divide_cores(second)?;
             self.show(second, &samples);
+            if let Some(silent) = checks.take_change() {
+                self.say(format!("{} nodes are silent", silent.len()));
+                self.tell_workers(&Request::Silent(silent)).await?;
+            }
+            if let Some(current) = injected.last_mut() {
+                current.nodes_failed = checks.failed_since(current.at);
+            }
             if second == self.load.profile.seconds {
                 counted = self.deployment.counters().await;
                 if let Some(database) = &self.database {
@@ -182,7 +195,34 @@ impl Stage {
             Some(real) => real.finish().await?,
             None => RealOutcome::default(),
         };
-        Ok(Conducted { start, samples, injected, history, last, counters, source_connections, real })
+        // A deployment excuses nobody's wait.
+        let is_planned = |time: i64| {
+            injected.iter().rfind(|it| it.at <= time).is_none_or(|it| it.fault == Fault::RollingDeployment)
+        };
+        let silences = checks.silences.into_iter().filter(|(_, time)| !is_planned(time.start)).collect();
+        Ok(Conducted {
+            start,
+            samples,
+            injected,
+            silences,
+            history,
+            last,
+            counters,
+            source_connections,
+            real,
+        })
+    }
+
+    fn await_outside_faults(&self, start: i64, faults: &[(u32, Fault)]) -> Result<HealthChecks> {
+        if !self.options.has_outside_faults() {
+            return Ok(HealthChecks::default());
+        }
+        for (second, fault) in faults.iter().filter(|(_, fault)| fault.is_outside()) {
+            let from = start / SECOND + i64::from(*second);
+            let until = from + i64::from(self.options.fault_seconds() - Fault::STRIKES_AT);
+            self.say(format!("cause {fault:?} after {} and have it over by {until}", from + 2));
+        }
+        HealthChecks::start(&self.deployment.nodes, self.deployment.certificate.as_deref())
     }
 
     async fn drain(&mut self, quiet: i64) -> Result<Progress> {

@@ -1,4 +1,4 @@
-//! Failures that a run can inject into a cluster that it started.
+//! Failures that a run can inject into a cluster that it started, and those that it leaves to whoever started one.
 
 use std::time::Duration;
 
@@ -27,6 +27,12 @@ pub enum Fault {
     KillStores,
     /// Postgres crashes, and its standby is promoted. It is not part of `all`, and can happen only once.
     Promote,
+    /// You cause this and the next two yourself, to the --nodes, when the run says so. A machine goes silent, and returns.
+    LoseMachine,
+    /// A whole zone does, but not Postgres.
+    LoseZone,
+    /// Every node is stopped with SIGTERM and started again, a few at a time.
+    RollingDeployment,
     All,
 }
 
@@ -37,6 +43,8 @@ pub struct Injected {
     pub at: i64,
     /// The number of the process among those of its role.
     pub victim: usize,
+    /// How many of the nodes with clients failed a health check meanwhile, if the fault [is caused outside](Fault::is_outside).
+    pub nodes_failed: usize,
 }
 
 impl Fault {
@@ -52,8 +60,14 @@ impl Fault {
     ];
     /// Each fault has this many seconds of the run to itself.
     pub const SECONDS: u32 = 30;
+    /// The same for one that is caused outside, unless the run's length is given.
+    pub const OUTSIDE_SECONDS: u32 = 180;
     pub const STRIKES_AT: u32 = 3;
     pub const HEALS_AT: u32 = 15;
+
+    pub fn is_outside(self) -> bool {
+        matches!(self, Fault::LoseMachine | Fault::LoseZone | Fault::RollingDeployment)
+    }
 
     /// The kill that takes clients' connections with it.
     pub fn cutting_clients_off(edges: usize) -> Fault {
@@ -65,7 +79,8 @@ impl Fault {
     pub fn limit(self) -> Option<f64> {
         match self {
             Fault::KillEverything | Fault::KillStores | Fault::All => None,
-            Fault::KillServe | Fault::KillEdge | Fault::PauseIngest => Some(5.0),
+            Fault::KillServe | Fault::KillEdge | Fault::PauseIngest | Fault::LoseZone => Some(5.0),
+            Fault::LoseMachine => Some(8.0),
             _ => Some(2.0),
         }
     }
@@ -75,12 +90,15 @@ impl Fault {
         deployment: &mut Deployment,
         database: Option<&mut Database>,
     ) -> Result<Injected> {
+        if self.is_outside() {
+            return Ok(Injected { fault: self, at: crate::now(), victim: 0, nodes_failed: 0 });
+        }
         // This one needs no process of the engine's, so it works with nodes on other machines too.
         if self == Fault::Promote {
             let at = crate::now();
             database.context("a producer has no standby")?.promote_standby().await?;
             eprintln!("the standby accepts writes, {} ms after the crash", (crate::now() - at) / 1000);
-            return Ok(Injected { fault: self, at, victim: 0 });
+            return Ok(Injected { fault: self, at, victim: 0, nodes_failed: 0 });
         }
         let nats = deployment.nats.as_mut().context("faults need a cluster that the run started")?;
         let victim = match self {
@@ -108,7 +126,7 @@ impl Fault {
                 Fault::KillIngest => deployment.ingest[victim].kill(),
                 Fault::PauseIngest => deployment.ingest[victim].pause(),
                 Fault::KillStores => deployment.store.iter_mut().for_each(|store| store.kill()),
-                Fault::KillEverything | Fault::Promote | Fault::All => {}
+                _ => {}
             }
             anyhow::Ok(())
         })?;
@@ -122,7 +140,7 @@ impl Fault {
                 store.respawn()?;
             }
         }
-        Ok(Injected { fault: self, at, victim })
+        Ok(Injected { fault: self, at, victim, nodes_failed: 0 })
     }
 }
 

@@ -26,9 +26,19 @@ const ASKED_ON_A_CONNECTION: usize = 10;
 
 impl Stage {
     pub(super) async fn gather_results(mut self, conducted: Conducted) -> Result<Results> {
-        let Conducted { start, samples, injected, mut history, last, counters, source_connections, real } =
-            conducted;
-        let mut killed_nodes = self.deployment.dead_nodes().await;
+        let Conducted {
+            start,
+            samples,
+            injected,
+            silences,
+            mut history,
+            last,
+            counters,
+            source_connections,
+            real,
+        } = conducted;
+        let mut killed_nodes =
+            if self.options.has_outside_faults() { Vec::new() } else { self.deployment.dead_nodes().await };
         let edges = self.deployment.edge.len();
         let kills = |fault| injected.iter().filter(move |one| one.fault == fault);
         killed_nodes.extend(kills(Fault::cutting_clients_off(edges)).map(|one| one.victim as u16));
@@ -37,7 +47,7 @@ impl Stage {
         let allowed = failover_limit(self.load.profile.mix);
         let handover =
             kills(Fault::KillServe).find(|_| is_handed_over).map(|kill| kill.at..kill.at + allowed);
-        let failovers = Failovers { killed_nodes, handover };
+        let failovers = Failovers { killed_nodes, silences, handover };
         let mut outcomes: Vec<Outcome> = ask_all(&mut self.workers, &Request::Finish).await?;
         let mut drifts = Vec::new();
         for worker in &mut self.workers {

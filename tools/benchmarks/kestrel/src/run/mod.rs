@@ -5,6 +5,7 @@ pub mod cores;
 mod deployment;
 pub mod faults;
 mod gather;
+mod health_checks;
 pub mod options;
 
 use std::hash::{BuildHasher, RandomState};
@@ -104,6 +105,12 @@ impl Stage {
         );
         let (listener, scratch) = (listen(&options.hosts.listen).await?, Scratch::new("kestrel")?);
         let mut credentials = None;
+        ensure!(
+            !options.has_outside_faults()
+                || !options.hosts.nodes.is_empty() && options.fault_seconds() >= Fault::SECONDS,
+            "faults that you cause yourself need --nodes, and at least {} s each",
+            Fault::SECONDS
+        );
         if options.profile().mix.screens {
             ensure!(options.mix.len() == 1, "`screens` cannot be named with another mix");
             let secret = options.hosts.secret.as_ref().context("`screens` needs the nodes' --secret")?;

@@ -110,7 +110,7 @@ pub struct Hosts {
     /// Where workers, meters and a producer join the run.
     #[arg(long, default_value = "127.0.0.1:0", value_name = "HOST:PORT")]
     pub listen: String,
-    /// Serve nodes that you have started. The run then starts no engine.
+    /// The edges, or else the serve nodes, that you have started. The run then starts no engine.
     #[arg(long, value_delimiter = ',', value_parser = resolve, value_name = "HOST:PORT,…")]
     pub nodes: Vec<SocketAddr>,
     /// The secret of those nodes. Nodes that the run starts get a random one.
@@ -176,6 +176,19 @@ impl Options {
         }
     }
 
+    pub fn has_outside_faults(&self) -> bool {
+        self.changes.faults.iter().any(|fault| fault.is_outside())
+    }
+
+    /// How much of the run each fault has to itself.
+    pub fn fault_seconds(&self) -> u32 {
+        if self.has_outside_faults() {
+            self.profile().seconds / self.faults().len() as u32
+        } else {
+            Fault::SECONDS
+        }
+    }
+
     pub fn engine_cores(&self) -> Option<usize> {
         self.engine.engine_cores.map(usize::from).or(self.overload.map(|_| Overload::USUAL_CORES))
     }
@@ -200,7 +213,8 @@ impl Options {
 
     pub fn profile(&self) -> Profile {
         let (standard, changes) = (self.named_profile(), &self.changes);
-        let for_faults = Some(self.faults().len() as u32 * Fault::SECONDS).filter(|seconds| *seconds > 0);
+        let each = if self.has_outside_faults() { Fault::OUTSIDE_SECONDS } else { Fault::SECONDS };
+        let for_faults = Some(self.faults().len() as u32 * each).filter(|seconds| *seconds > 0);
         let seconds = changes.seconds.or(for_faults).unwrap_or(standard.seconds);
         Profile {
             subscriptions: changes.subscriptions.unwrap_or(standard.subscriptions),
