@@ -8,6 +8,7 @@ mod everyday;
 mod handover;
 mod health;
 mod lookalikes;
+mod losses;
 mod machine;
 mod plan;
 mod power;
@@ -171,7 +172,7 @@ impl Campaign {
         let (role, version) = (self.role.unwrap_or(Role::of_seed(seed)), PostgresOptions::default().version);
         println!("Postgres {version}, as a {role:?}");
         let wanted = |fault: Fault| self.is_chosen(&fault.kind()) && fault.is_possible(role, version);
-        let (mut first, mut awkward) = (Timetable::default(), Timetable::default());
+        let [mut first, mut awkward, mut machines]: [Timetable; 3] = Default::default();
         if self.power_cuts {
             first = timetable::power_cuts();
             first.episodes.retain(|episode| episode.faults.iter().copied().all(wanted));
@@ -180,11 +181,12 @@ impl Campaign {
             }
         } else {
             first.episodes = plan::draw(seed, self.faults, self.overlap, wanted);
-            let chosen = timetable::awkward().into_iter().filter(|(name, episode)| {
+            let if_chosen = |(name, episode): (&str, plan::Episode)| {
                 let is_possible = episode.faults.iter().all(|fault| fault.is_possible(role, version));
-                is_possible && self.is_chosen(&format!("Awkward {name}"))
-            });
-            awkward.episodes = chosen.map(|(_, episode)| episode).collect();
+                (is_possible && self.is_chosen(&format!("Awkward {name}"))).then_some(episode)
+            };
+            awkward.episodes = timetable::awkward().into_iter().filter_map(if_chosen).collect();
+            machines.episodes = timetable::machines().into_iter().filter_map(if_chosen).collect();
         }
         let (has_handovers, limits) =
             (self.handovers > 0 && self.is_chosen("Handover"), self.latency.limits());
@@ -197,7 +199,9 @@ impl Campaign {
             .await
         };
         let mut faults = Vec::new();
-        if !first.episodes.is_empty() || !has_handovers && awkward.episodes.is_empty() {
+        if !first.episodes.is_empty()
+            || !has_handovers && awkward.episodes.is_empty() && machines.episodes.is_empty()
+        {
             faults.extend(cluster_round(format!("seed-{seed}"), self.workload, &first).await?);
         }
         if has_handovers {
@@ -210,6 +214,9 @@ impl Campaign {
         if !awkward.episodes.is_empty() {
             let workload = Workload { is_awkward: true, ..self.workload };
             faults.extend(cluster_round(format!("seed-{seed}-awkward"), workload, &awkward).await?);
+        }
+        if !machines.episodes.is_empty() {
+            faults.extend(cluster_round(format!("seed-{seed}-machines"), self.workload, &machines).await?);
         }
         Ok(faults)
     }

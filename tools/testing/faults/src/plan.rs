@@ -7,6 +7,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use sv_checker::Refetches;
 
 use crate::everyday::{CATALOGUE, Operation};
+use crate::losses::Casualty;
 use crate::role::Role;
 use crate::timetable::Machines;
 
@@ -128,6 +129,11 @@ pub enum Fault {
     Backlog,
     /// The leading ingester loses NATS, and keeps its clients.
     CutOffLeader,
+    Lose(Casualty),
+    /// The leading ingester's link to Postgres carries less than the stream needs.
+    SlowLeader,
+    /// The node gets about a hundredth of its CPU.
+    Starve(Node),
 }
 
 impl Fault {
@@ -257,7 +263,11 @@ impl Fault {
             // A standby ends the leader's walsender after about 3 s.
             Pause(Ingest(_)) | Network(Wire::ToNats(Ingest(_)) | Wire::Around(Ingest(_)), Cut | Reset) => 3,
             // A channel is current elsewhere within 10 s of its node's silent death. Other clients wait for 45 s.
-            Pause(Serve(_)) => 8,
+            Pause(Serve(_)) | Lose(Casualty { is_zone: true, is_silent: true }) => 8,
+            // These cost no more than the dearest of their parts would alone.
+            Lose(Casualty { is_silent: true, .. }) => 3,
+            Lose(Casualty { is_zone, .. }) => is_zone.into(),
+            SlowLeader => 10,
             _ => return None,
         };
         Some(Duration::from_secs(seconds))
@@ -280,7 +290,7 @@ impl Fault {
             KillEverything | Outage(Stores | StoresAndNats | Site) => 3,
             Restore(Restored::Unsaved | Restored::Everything) => 3,
             PowerCut(Machines::Stores | Machines::Everything) => 3,
-            Kill(Store(_)) | Pause(Store(_)) | Restart(Store(_)) => 1,
+            Kill(Store(_)) | Pause(Store(_)) | Restart(Store(_)) | Lose(_) => 1,
             Network(ToNats(Store(_)) | FromPeers(Store(_)) | Around(Store(_)), _) => 1,
             _ => self.loses_a_copy().into(),
         }
@@ -343,7 +353,12 @@ impl Episode {
     }
 
     pub fn times_only_channels(&self) -> bool {
-        self.faults.iter().any(|fault| matches!(fault, Fault::Pause(Node::Serve(_))))
+        self.faults.iter().any(|fault| {
+            matches!(
+                fault,
+                Fault::Pause(Node::Serve(_)) | Fault::Lose(Casualty { is_zone: true, is_silent: true })
+            )
+        })
     }
 
     /// Whether some shard may have no copy within reach.

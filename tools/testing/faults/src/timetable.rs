@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::losses::Casualty;
 use crate::plan::{Down, Episode, Fault, Node, Promotion, Trouble, Wire};
 
 /// The machines that lose power together.
@@ -55,6 +56,19 @@ pub fn power_cuts() -> Timetable {
     let cut_off = one_of_each.map(|wire| Fault::Network(wire, Trouble::Cut));
     episodes.extend([episode(&[&cut_off[..], &[Fault::PauseNats(0)]].concat(), 10), cut(Everything)]);
     Timetable { episodes, period: Duration::from_secs(35), excused_for: Some(Duration::from_secs(15)) }
+}
+
+/// Each lasts for longer than its limit, so that no node passes by waiting for the end.
+pub fn machines() -> Vec<(&'static str, Episode)> {
+    let lose = |is_zone, is_silent| episode(&[Fault::Lose(Casualty { is_zone, is_silent })], 12);
+    vec![
+        ("machine killed", lose(false, false)),
+        ("machine silent", lose(false, true)),
+        ("machines of a zone killed", lose(true, false)),
+        ("machines of a zone silent", lose(true, true)),
+        ("machine of the leader slow", episode(&[Fault::SlowLeader], 40)),
+        ("machine with clients slow", episode(&[Fault::Starve(Node::Serve(2))], 30)),
+    ]
 }
 
 /// Each with its name. The faults of an episode begin in this order.

@@ -13,6 +13,7 @@ use tokio::task::block_in_place;
 
 use crate::disk::Disk;
 use crate::everyday;
+use crate::losses::Harmed;
 use crate::machine::{Machine, corrupt};
 use crate::plan::{Down, Fault, NODES, Node, Trouble, Wire};
 use crate::restore::Snapshot;
@@ -52,6 +53,8 @@ pub struct World {
     pub disks: Vec<Disk>,
     /// The processes that have been sent SIGTERM.
     stopping: Vec<u32>,
+    pub harmed: Harmed,
+    pub commits_per_second: u32,
     pub violations: Violations,
     /// How many everyday operations have begun.
     pub operation_number: u32,
@@ -90,6 +93,10 @@ impl World {
             // So that a change of indexes or statistics revises the access paths within an episode.
             options.environment.push(("SHAREDVIEW_STATISTICS_INTERVAL".to_owned(), "2s".to_owned()));
             options.environment.extend(libraries::environment()?);
+            if timetable.has(|fault| matches!(fault, Fault::Lose(_))) {
+                let (Node::Ingest(zone) | Node::Store(zone) | Node::Serve(zone)) = node;
+                options = options.flag("--zone", zone);
+            }
             machines.push(machine);
             disks.extend(has_power_cuts.then(|| Disk::attach(&mut options)).transpose()?);
             match node {
@@ -140,6 +147,8 @@ impl World {
             machines,
             disks,
             stopping: Vec::new(),
+            harmed: Harmed::default(),
+            commits_per_second: workload.commits as u32,
             violations: Violations::default(),
             operation_number: 0,
             random,
@@ -275,6 +284,9 @@ impl World {
                     self.node(node).restart().await?;
                 }
             }
+            Fault::Lose(loss) => self.lose(loss).await?,
+            Fault::SlowLeader => self.slow_leader().await?,
+            Fault::Starve(node) => self.starve(node)?,
             Fault::Backlog => self.postgres.execute(BACKLOG).await?,
             Fault::CutOffLeader => self.cluster.ingest[self.cluster.leader().await?].set_nats_link(Link::CUT),
         }
@@ -330,6 +342,8 @@ impl World {
             Fault::Restore(restored) => self.restore_snapshot(restored).await?,
             Fault::ClockJump(node, _) => self.machine(node).set_clock_offset(0)?,
             Fault::Everyday(operation) => everyday::finish(self, operation).await?,
+            Fault::Lose(_) => self.bring_back().await?,
+            Fault::SlowLeader | Fault::Starve(_) => self.restore_speed(),
             Fault::PowerCut(machines) => self.restore_power(machines).await?,
             Fault::CutOffLeader => {
                 self.cluster.ingest.iter().for_each(|node| node.set_nats_link(Link::default()))

@@ -17,6 +17,7 @@ mod port;
 mod postgres;
 mod process;
 mod proxy;
+mod throttle;
 mod wait;
 
 pub use balancer::Balancer;
@@ -31,4 +32,5 @@ pub use port::free_port;
 pub use postgres::{Postgres, PostgresOptions, connect};
 pub use process::{Process, Scratch, cpu_seconds, resident_bytes};
 pub use proxy::{Link, Proxy};
+pub use throttle::Throttle;
 pub use wait::{eventually, until_stopped};

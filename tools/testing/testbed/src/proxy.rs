@@ -26,11 +26,18 @@ pub struct Link {
     pub delay: Duration,
     /// The share of writes that wait for a retransmission, which is how programs meet loss through TCP.
     pub loss_percent: u8,
+    /// The most that each connection carries in each direction.
+    pub bytes_per_second: Option<u32>,
 }
 
 impl Link {
-    pub const CUT: Self =
-        Self { block_to_server: true, block_to_client: true, delay: Duration::ZERO, loss_percent: 0 };
+    pub const CUT: Self = Self {
+        block_to_server: true,
+        block_to_client: true,
+        delay: Duration::ZERO,
+        loss_percent: 0,
+        bytes_per_second: None,
+    };
 }
 
 /// Forwards a loopback port of its own to another, on the runtime that started it.
@@ -123,10 +130,14 @@ async fn pump(
     let conditions = link.clone();
     let read = async move {
         let (mut buffer, random) = (vec![0; 32 << 10], RandomState::new());
+        let mut free_at = Instant::now();
         while let Ok(length @ 1..) = from.read(&mut buffer).await {
             let (link, now) = (*conditions.borrow(), Instant::now());
             let lost = random.hash_one(now) % 100 < link.loss_percent.into();
-            let due = now + link.delay + if lost { RETRANSMISSION } else { Duration::ZERO };
+            free_at = link
+                .bytes_per_second
+                .map_or(now, |rate| free_at.max(now) + Duration::from_secs(length as u64) / rate);
+            let due = free_at + link.delay + if lost { RETRANSMISSION } else { Duration::ZERO };
             sender.send((due, buffer[..length].to_vec())).await?;
         }
         anyhow::Ok(())
