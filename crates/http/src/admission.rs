@@ -7,7 +7,6 @@ use hyper::StatusCode;
 use sv_model::Position;
 use sv_query::Shape;
 use sv_serve::{Handle, Received, Refusal, Resumption, Serve, Subscription, admit};
-use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::access::gate::Gate;
@@ -29,15 +28,14 @@ pub struct Admission {
     pub serve: Serve,
     pub offset_ages: Option<OffsetAges>,
     /// It turns true when the node shuts down, and every live response must end.
-    pub draining: watch::Sender<bool>,
     page_memory: Arc<PageMemory>,
 }
 
 impl Admission {
-    pub fn new(gate: Arc<Gate>, serve: Serve, draining: watch::Sender<bool>) -> Admission {
+    pub fn new(gate: Arc<Gate>, serve: Serve) -> Admission {
         let open = |age| OffsetAges::open(age, gate.config.offset_ages_file.clone());
         let page_memory = PageMemory::new(gate.config.first_sync_bytes, gate.config.page_bytes);
-        Admission { page_memory, offset_ages: gate.access.max_offset_age().map(open), gate, serve, draining }
+        Admission { page_memory, offset_ages: gate.access.max_offset_age().map(open), gate, serve }
     }
 
     pub fn page_reader(

@@ -216,6 +216,10 @@ impl sv_http::Node for Node {
         health
     }
 
+    fn take_shares_to_drain(&self) -> usize {
+        self.running.get().map_or(0, |running| running.health.relief.take_shares_due())
+    }
+
     fn status(&self) -> BoxFuture<'static, serde_json::Value> {
         let roles = self.running.get().map(|running| running.roles.clone()).unwrap_or_default();
         let status = status::of(roles, self.health());

@@ -7,7 +7,6 @@ use futures::channel::mpsc;
 use futures::stream::BoxStream;
 use futures::{StreamExt, future, stream};
 use sv_serve::Serve;
-use tokio::sync::watch;
 
 use super::session::{Incoming, Session};
 use crate::access::gate::Gate;
@@ -33,7 +32,7 @@ impl LocalChannels {
     pub fn new(serve: Serve, config: Config, access: Access) -> LocalChannels {
         let callers = Callers::new(config.max_connections, config.anonymous_bytes);
         let gate = Arc::new(Gate { config, access });
-        LocalChannels { admission: Arc::new(Admission::new(gate, serve, watch::Sender::new(false))), callers }
+        LocalChannels { admission: Arc::new(Admission::new(gate, serve)), callers }
     }
 
     /// Returns `None` where a handshake would get a 503.

@@ -343,7 +343,7 @@ impl Session {
         mut self: Box<Self>,
         mut incoming: Option<impl Stream<Item = Result<Incoming, Close>> + Send + Unpin + 'a>,
     ) -> BoxStream<'a, Vec<NodeFrame>> {
-        let (heartbeat, mut draining) = (self.heartbeat, self.admission.draining.subscribe());
+        let (heartbeat, mut draining) = (self.heartbeat, self.caller.drain.subscribe());
         Box::pin(stream! {
             let mut drained = pin!(async { _ = draining.wait_for(|draining| *draining).await });
             // Resetting the timer for every write would be costly. It is left to fire early, and is then set again.
@@ -366,7 +366,7 @@ impl Session {
                 let next_incoming = async { incoming.as_mut()?.next().await };
                 let wake = tokio::select! {
                     biased;
-                    () = &mut drained => break Close::Unavailable("this node is shutting down"),
+                    () = &mut drained => break Close::Unavailable("this node is shutting down, or is behind the others"),
                     () = &mut timer, if !owes_heartbeat => Wake::Timer,
                     Some(received) = next_incoming => Wake::Client(received),
                     update = self.channel.next(), if self.is_open => Wake::Channel(update.map_err(Close::from)),

@@ -23,6 +23,7 @@ use crate::access::parameters::Parameters;
 use crate::access::rules::Grant;
 use crate::stream::handle;
 use crate::transport::body::Body;
+use crate::transport::drain::Drain;
 use crate::transport::problem::Problem;
 use crate::transport::request_log::{self, Subject};
 use crate::transport::response::{self, Response};
@@ -53,6 +54,7 @@ impl ShapeRequest {
         (method, uri): (&Method, &Uri),
         mut preferences: Preferences,
         body: Incoming,
+        drain: &Drain,
     ) -> Result<Box<ShapeRequest>, Problem> {
         let ticket_for = parameters.ticket_for.as_deref().filter(|_| grant.is_none());
         let ticket = ticket_for.map(|user| gate.issue_ticket(user, uri)).transpose()?.map(response::value);
@@ -61,7 +63,8 @@ impl ShapeRequest {
             _ => Bytes::new(),
         };
         let may_gzip = gate.config.compress && preferences.gzip;
-        let mut continuation = Continuation { holder, may_gzip, ..parameters.continuation()? };
+        let mut continuation =
+            Continuation { holder, may_gzip, drain: drain.clone(), ..parameters.continuation()? };
         let queryable_columns = match &mut grant {
             Some(grant) => grant.queryable_columns.take(),
             None => parameters.queryable_columns(),

@@ -15,6 +15,7 @@ use crate::stream::framer::Dialect;
 use crate::stream::handle;
 use crate::stream::lift::Lift;
 use crate::stream::offset::{self, Offset, ReadAhead, SubsetOffset};
+use crate::transport::drain::Drain;
 use crate::transport::problem::Problem;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +63,8 @@ pub struct Continuation {
     pub mode: Mode,
     /// Whether the response may be compressed. It comes from the request's headers.
     pub may_gzip: bool,
+    /// That of the request's connection.
+    pub drain: Drain,
     /// The client did not ask for a first sync, so a refetch would not make up for changes that it missed.
     pub wants_only_changes: bool,
     pub cursor: cursor::Brought,
@@ -179,6 +182,7 @@ impl Parameters<'_> {
                 .and_then(handle::parse),
             mode,
             may_gzip: false,
+            drain: Drain::default(),
             lift,
             seen: seen.filter(|_| self.names_full_log()),
             wants_only_changes: self.wants_only_changes(),

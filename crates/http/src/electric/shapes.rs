@@ -321,7 +321,7 @@ impl Shapes {
         let &Continuation { mode, wants_only_changes, expired_handle, .. } = continuation;
         let (expiry, dialect) = (grant.map(|grant| grant.expiry), continuation.dialect());
         let mut feed = subscription.follow(after);
-        let mut draining = self.admission.draining.subscribe();
+        let mut draining = continuation.drain.subscribe();
         if mode == Mode::Events {
             // The first chunk is read before the headers are sent, so that a refusal can still be an HTTP
             // status.

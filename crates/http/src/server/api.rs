@@ -12,7 +12,6 @@ use hyper::{Method, StatusCode, Uri};
 use serde_json::json;
 use sv_ports::Ingest;
 use sv_serve::Serve;
-use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::status;
@@ -68,6 +67,11 @@ pub trait Node: Send + Sync + 'static {
 
     fn health(&self) -> Health;
 
+    /// How many more 32nds of its connections the node should close, because other nodes would serve them sooner.
+    fn take_shares_to_drain(&self) -> usize {
+        0
+    }
+
     /// What `sharedview status` shows of the node.
     fn status(&self) -> BoxFuture<'static, serde_json::Value>;
 
@@ -77,10 +81,9 @@ pub trait Node: Send + Sync + 'static {
 
 pub struct Api {
     pub gate: Arc<Gate>,
-    pub draining: watch::Sender<bool>,
     /// Set ahead of a drain, so that load balancers look elsewhere while requests are still answered.
     pub leaving: AtomicBool,
-    node: Arc<dyn Node>,
+    pub node: Arc<dyn Node>,
     serving: OnceLock<(Shapes, Arc<dyn Ingest>)>,
     six_connections_warning: Once,
 }
@@ -133,10 +136,9 @@ pub enum Routed {
 
 impl Api {
     pub fn new(config: Config, access: Access, node: Arc<dyn Node>) -> Api {
-        let draining = watch::Sender::new(false);
         let (leaving, serving) = Default::default();
         let gate = Arc::new(Gate { config, access });
-        Api { gate, draining, leaving, node, serving, six_connections_warning: Once::new() }
+        Api { gate, leaving, node, serving, six_connections_warning: Once::new() }
     }
 
     /// Keeps the record that `max_offset_age` needs, if that is set. It never returns.
@@ -220,8 +222,7 @@ impl Api {
         }
         let absent = Problem::Unavailable("this node is a standby, or does not have the serve role");
         let (serve, ingest) = self.node.serving().ok_or(absent)?;
-        let shapes =
-            || Shapes::new(Arc::new(Admission::new(self.gate.clone(), serve, self.draining.clone())));
+        let shapes = || Shapes::new(Arc::new(Admission::new(self.gate.clone(), serve)));
         Ok(self.serving.get_or_init(|| (shapes(), ingest)))
     }
 
@@ -238,7 +239,9 @@ impl Api {
         let Request { method, uri, authorization, preferences, body, caller, has_six_connections, .. } =
             request;
         let authorized = self.gate.authorize(&uri, bearer_token(authorization.as_ref()), &caller).await?;
-        let request = ShapeRequest::read(&self.gate, authorized, (&method, &uri), preferences, body).await?;
+        let request =
+            ShapeRequest::read(&self.gate, authorized, (&method, &uri), preferences, body, &caller.drain)
+                .await?;
         if has_six_connections && request.is_live() {
             self.six_connections_warning.call_once(|| tracing::warn!("{}", browsers::SIX_CONNECTIONS));
         }

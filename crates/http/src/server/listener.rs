@@ -16,6 +16,7 @@ use crate::server::api::Api;
 use crate::server::api::Node;
 use crate::server::connection;
 use crate::transport::callers::Callers;
+use crate::transport::drain::DRAIN_GROUPS;
 use crate::transport::socket;
 use crate::transport::socket::Tls;
 
@@ -29,6 +30,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 const ACCEPTS_AT_ONCE: u64 = 16;
 /// How long responses that are under way get to finish.
 const DRAIN_TIME: Duration = Duration::from_secs(10);
+const SHARES_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Server {
     listener: TcpListener,
@@ -55,18 +57,21 @@ impl Server {
     pub async fn run(self, stop: impl Future<Output = Duration>) {
         let descriptors = self.api.gate.config.max_connections + SPARE_CONNECTIONS;
         let free = Arc::new(Semaphore::new(descriptors));
+        let callers =
+            Callers::new(self.api.gate.config.max_connections, self.api.gate.config.anonymous_bytes);
         let notice = async {
             let notice = stop.await;
             self.api.leaving.store(true, Ordering::Relaxed);
             sleep(notice).await;
         };
         tokio::select! {
-            () = self.accept(&free) => {}
+            () = self.accept(&free, &callers) => {}
+            () = self.give_up_clients(&callers) => {}
             () = self.api.track_offset_ages() => {}
             () = notice => {}
         }
         drop(self.listener);
-        self.api.draining.send_replace(true);
+        callers.drains.lock().drain(DRAIN_GROUPS);
         if timeout(DRAIN_TIME, free.acquire_many(descriptors as u32)).await.is_err() {
             tracing::warn!(
                 connections = descriptors - free.available_permits(),
@@ -75,9 +80,16 @@ impl Server {
         }
     }
 
-    async fn accept(&self, free: &Arc<Semaphore>) {
-        let callers =
-            Callers::new(self.api.gate.config.max_connections, self.api.gate.config.anonymous_bytes);
+    async fn give_up_clients(&self, callers: &Callers) {
+        loop {
+            sleep(SHARES_INTERVAL).await;
+            let shares = self.api.node.take_shares_to_drain();
+            metrics::counter!("sharedview_drained_shares_total").increment(shares as u64);
+            callers.drains.lock().drain(shares);
+        }
+    }
+
+    async fn accept(&self, free: &Arc<Semaphore>, callers: &Arc<Callers>) {
         for count in 1u64.. {
             if count.is_multiple_of(ACCEPTS_AT_ONCE) {
                 // A task that yields runs again only after every other that is ready, on whichever thread this loop is.

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
+use crate::transport::drain::{Drain, DrainGroups};
 use crate::transport::problem::Problem;
 
 /// An anonymous connection that is charged more than this is closed at once.
@@ -35,6 +36,7 @@ pub struct Callers {
     permits: Arc<Semaphore>,
     max_anonymous_bytes: usize,
     anonymous: Mutex<Anonymous>,
+    pub drains: Mutex<DrainGroups>,
 }
 
 /// Connections are numbered as they are accepted, so the first in each collection is the oldest.
@@ -73,11 +75,21 @@ impl Anonymous {
 impl Callers {
     pub fn new(max_connections: usize, max_anonymous_bytes: usize) -> Arc<Callers> {
         let permits = Arc::new(Semaphore::new(max_connections));
-        Arc::new(Callers { permits, max_anonymous_bytes, anonymous: Mutex::default() })
+        Arc::new(Callers {
+            permits,
+            max_anonymous_bytes,
+            anonymous: Mutex::default(),
+            drains: Mutex::default(),
+        })
     }
 
     /// Adds an anonymous connection. Its task must run under the registration, which is how it is evicted.
     pub fn add(self: &Arc<Self>, address: IpAddr) -> (Arc<Caller>, AbortRegistration) {
+        let drain = self.drains.lock().deal();
+        self.add_with(address, drain)
+    }
+
+    fn add_with(self: &Arc<Self>, address: IpAddr, drain: Drain) -> (Arc<Caller>, AbortRegistration) {
         let (task, registration) = AbortHandle::new_pair();
         let mut anonymous = self.anonymous.lock();
         let id = anonymous.next_id;
@@ -85,7 +97,8 @@ impl Callers {
         anonymous.entries.insert(id, Entry { accepted: Instant::now(), bytes: 0, task });
         let (permits, secret, received, must_close, routing, waker) = Default::default();
         let callers = self.clone();
-        let caller = Caller { address, secret, callers, id, permits, received, must_close, routing, waker };
+        let caller =
+            Caller { address, drain, secret, callers, id, permits, received, must_close, routing, waker };
         (Arc::new(caller), registration)
     }
 
@@ -111,6 +124,7 @@ pub struct SecretProof {
 /// The client on one connection.
 pub struct Caller {
     pub address: IpAddr,
+    pub drain: Drain,
     pub secret: SecretProof,
     callers: Arc<Callers>,
     id: u64,
@@ -134,7 +148,7 @@ impl Caller {
     /// An anonymous caller of its own for one request on this connection, which may hold memory before it has shown
     /// any credentials. The request must run under the registration, which is how it is evicted.
     pub fn for_request(&self) -> (Arc<Caller>, AbortRegistration) {
-        self.callers.add(self.address)
+        self.callers.add_with(self.address, self.drain.clone())
     }
 
     /// Marks the connection as authenticated, after a request has shown valid credentials. It fails if the node

@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::oversized::{self, Intercepted};
-use super::shared::{BUFFER_BYTES, Transport, await_request, draining};
+use super::shared::{BUFFER_BYTES, Transport, await_request};
 use crate::channel::websocket::Upgrade;
 use crate::electric::endpoint::ShapeRequest;
 use crate::server::api::{Api, Request, Routed};
@@ -34,13 +34,14 @@ use crate::transport::outlet::{OUTLET, Outlet, chunk};
 use crate::transport::response::Response;
 
 pub async fn serve<T: Transport>(api: &Arc<Api>, mut transport: T) -> io::Result<()> {
+    let drain = transport.socket().caller().drain.clone();
     while let Some((mut raw, request)) = Box::pin(until_live(api, transport)).await {
         let response = match request {
             Live::Shape(request) => raw.unless_closed(Box::pin(api.answer(request))).await?,
             Live::Events(response) => *response,
             Live::WebSocket(upgrade) => return Box::pin(upgrade.serve(raw.outlet.into_transport())).await,
         };
-        raw.last |= *api.draining.borrow();
+        raw.last |= drain.has_begun();
         raw.send(response).await?;
         if raw.last {
             return raw.outlet.shutdown().await;
@@ -48,14 +49,14 @@ pub async fn serve<T: Transport>(api: &Arc<Api>, mut transport: T) -> io::Result
         transport = raw.outlet.into_transport();
         // Hyper's buffers are allocated only once the next request arrives. Otherwise a change that ends
         // thousands of long polls would allocate them for all at once.
-        await_request(api, transport.socket().stream().readable()).await?;
+        await_request(api, &drain, transport.socket().stream().readable()).await?;
     }
     Ok(())
 }
 
 /// Lets hyper serve the connection until it has read a live request.
 async fn until_live<T: Transport>(api: &Arc<Api>, transport: T) -> Option<(RawConnection<T>, Live)> {
-    let live = Arc::new(Mutex::new(None));
+    let (live, drain) = (Arc::new(Mutex::new(None)), transport.socket().caller().drain.clone());
     let (shared, caller, cell) = (api.clone(), transport.socket().caller().clone(), live.clone());
     let service =
         service_fn(move |request| respond(shared.clone(), request, caller.clone(), cell.clone()).boxed());
@@ -64,7 +65,7 @@ async fn until_live<T: Transport>(api: &Arc<Api>, transport: T) -> Option<(RawCo
         .header_read_timeout(api.gate.config.request_timeout)
         .max_buf_size(BUFFER_BYTES)
         .serve_connection(TokioIo::new(Intercepted { transport, has_refused: false }), service);
-    let mut draining = pin!(draining(api).fuse());
+    let mut draining = pin!(drain.begun().fuse());
     let handover = poll_fn(|cx| {
         if draining.poll_unpin(cx).is_ready() {
             Pin::new(&mut connection).graceful_shutdown();

@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use tokio_util::task::TaskTracker;
 
 use super::frames::FrameByFrame;
-use super::shared::{BUFFER_BYTES, Transport, draining};
+use super::shared::{BUFFER_BYTES, Transport};
 use crate::server::api::{Api, Request, Routed};
 use crate::transport::body::{Body, Pieces};
 use crate::transport::callers::Routing;
@@ -56,7 +56,7 @@ pub async fn serve(api: &Arc<Api>, transport: impl Transport) {
         _ = &mut connection => return,
         // It needs no waker of its own: the connection is woken whenever an anonymous request has been routed.
         () = poll_fn(|_| if caller.should_close() { Poll::Ready(()) } else { Poll::Pending }) => {}
-        () = draining(api) => {}
+        () = caller.drain.begun() => {}
         () = idle() => {}
     }
     connection.as_mut().graceful_shutdown();

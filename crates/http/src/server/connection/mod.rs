@@ -33,7 +33,7 @@ pub async fn serve(
     caller: &Arc<Caller>,
 ) -> io::Result<()> {
     let mut start = [0; 3];
-    Box::pin(await_request(api, stream.peek(&mut start))).await?;
+    Box::pin(await_request(api, &caller.drain, stream.peek(&mut start))).await?;
     let socket = ClientSocket::new(stream, caller.clone(), api.gate.config.lease);
     if let Some(Tls(acceptor)) = tls {
         caller.charge(TLS_BYTES);

@@ -6,6 +6,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 
 use crate::server::api::Api;
+use crate::transport::drain::Drain;
 use crate::transport::socket::ClientSocket;
 
 /// The limit on a request's line and headers, and also on what hyper queues for a slow reader.
@@ -21,15 +22,15 @@ impl Transport for ClientSocket {
     }
 }
 
-/// Waits for a client's next request to begin. It fails after the request timeout, or when the node drains.
-pub async fn await_request<T>(api: &Api, arrival: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+/// Waits for a client's next request to begin. It fails after the request timeout, or at a drain.
+pub async fn await_request<T>(
+    api: &Api,
+    drain: &Drain,
+    arrival: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
     tokio::select! {
         biased;
         arrived = timeout(api.gate.config.request_timeout, arrival) => arrived?,
-        () = draining(api) => Err(io::ErrorKind::Interrupted.into()),
+        () = drain.begun() => Err(io::ErrorKind::Interrupted.into()),
     }
-}
-
-pub async fn draining(api: &Api) {
-    _ = api.draining.subscribe().wait_for(|draining| *draining).await;
 }
