@@ -37,6 +37,9 @@ enum Command {
         /// The role is `edge`, `serve`, `store`, `ingest`, `nats` or `producer`, or `proxy`, which is not the engine's.
         #[arg(long, value_name = "ROLE=PID", value_parser = with_role::<u32>)]
         process: Vec<(String, u32)>,
+        /// The same for a process that may be restarted, and whose id is then written to this file.
+        #[arg(long, value_name = "ROLE=PATH", value_parser = with_role::<PathBuf>)]
+        pid_file: Vec<(String, PathBuf)>,
         #[arg(long, value_name = "ROLE=PATH", value_parser = with_role::<PathBuf>)]
         folder: Vec<(String, PathBuf)>,
     },
@@ -68,9 +71,9 @@ fn main() -> Result<ExitCode> {
         Command::Credentials { folder } => {
             drop(kestrel::people::credentials::Credentials::in_folder(&folder, "")?)
         }
-        Command::Meter { coordinator, process, folder } => {
+        Command::Meter { coordinator, process, pid_file, folder } => {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            runtime.block_on(kestrel::meter::serve(&coordinator, &process, &folder))?;
+            runtime.block_on(kestrel::meter::serve(&coordinator, &process, &pid_file, &folder))?;
         }
     }
     Ok(ExitCode::SUCCESS)

@@ -148,12 +148,17 @@ impl RemoteMeter {
 pub async fn serve(
     coordinator: &str,
     processes: &[(String, u32)],
+    pid_files: &[(String, PathBuf)],
     folders: &[(String, PathBuf)],
 ) -> Result<()> {
     let mut peer = Peer::join(coordinator, Part::Meter).await?;
     let mut meter = Meter::default();
     while peer.receive::<()>().await.is_ok() {
-        peer.send(&meter.read(processes, folders)).await?;
+        let read = |(role, file): &(String, PathBuf)| {
+            Some((role.clone(), fs::read_to_string(file).ok()?.trim().parse().ok()?))
+        };
+        let processes = Vec::from_iter(processes.iter().cloned().chain(pid_files.iter().filter_map(read)));
+        peer.send(&meter.read(&processes, folders)).await?;
     }
     Ok(())
 }

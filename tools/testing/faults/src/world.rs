@@ -148,7 +148,7 @@ impl World {
             disks,
             stopping: Vec::new(),
             harmed: Harmed::default(),
-            commits_per_second: workload.commits as u32,
+            commits_per_second: workload.commits,
             violations: Violations::default(),
             operation_number: 0,
             random,

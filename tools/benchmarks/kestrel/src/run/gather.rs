@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Stage;
 use super::conduct::Conducted;
-use super::faults::Fault;
+use super::faults::{Fault, Injected};
 use crate::client::records::{Outcome, Request};
 use crate::client::timings::{Class, Committed, Failovers, Receipt, Timetable, Timings};
 use crate::control::{Drift, Peer, ask_all};
@@ -25,6 +25,24 @@ const ASKED_OF_POSTGRES: usize = 100;
 const ASKED_ON_A_CONNECTION: usize = 10;
 
 impl Stage {
+    async fn failovers(
+        &self,
+        injected: &[Injected],
+        silences: Vec<(u16, std::ops::Range<i64>)>,
+    ) -> Failovers {
+        let mut killed_nodes =
+            if self.options.has_outside_faults() { Vec::new() } else { self.deployment.dead_nodes().await };
+        let edges = self.deployment.edge.len();
+        let kills = |fault| injected.iter().filter(move |one| one.fault == fault);
+        killed_nodes.extend(kills(Fault::cutting_clients_off(edges)).map(|one| one.victim as u16));
+        // The faults that a run is asked for are each judged by all the deliveries around them.
+        let is_handed_over = edges > 0 && self.options.faults().is_empty();
+        let allowed = failover_limit(self.load.profile.mix);
+        let handover =
+            kills(Fault::KillServe).find(|_| is_handed_over).map(|kill| kill.at..kill.at + allowed);
+        Failovers { killed_nodes, silences, handover }
+    }
+
     pub(super) async fn gather_results(mut self, conducted: Conducted) -> Result<Results> {
         let Conducted {
             start,
@@ -37,17 +55,7 @@ impl Stage {
             source_connections,
             real,
         } = conducted;
-        let mut killed_nodes =
-            if self.options.has_outside_faults() { Vec::new() } else { self.deployment.dead_nodes().await };
-        let edges = self.deployment.edge.len();
-        let kills = |fault| injected.iter().filter(move |one| one.fault == fault);
-        killed_nodes.extend(kills(Fault::cutting_clients_off(edges)).map(|one| one.victim as u16));
-        // The faults that a run is asked for are each judged by all the deliveries around them.
-        let is_handed_over = edges > 0 && self.options.faults().is_empty();
-        let allowed = failover_limit(self.load.profile.mix);
-        let handover =
-            kills(Fault::KillServe).find(|_| is_handed_over).map(|kill| kill.at..kill.at + allowed);
-        let failovers = Failovers { killed_nodes, silences, handover };
+        let (edges, failovers) = (self.deployment.edge.len(), self.failovers(&injected, silences).await);
         let mut outcomes: Vec<Outcome> = ask_all(&mut self.workers, &Request::Finish).await?;
         let mut drifts = Vec::new();
         for worker in &mut self.workers {
