@@ -41,7 +41,7 @@ fn each_delivery_is_timed_in_its_class_and_by_its_kind() {
         (position, Committed { at: START, sent_at: None, bare_read_at: None, class, revokes: false })
     };
     let commits = (0..).zip(classes).map(commit).collect();
-    let failovers = Failovers { killed_nodes: vec![3], handover: None };
+    let failovers = Failovers { killed_nodes: vec![3], ..Failovers::default() };
     let mut timetable = Timetable { start: START, drift: Default::default(), commits, failovers };
     let receipt = |position, client, micros: i64, lost_node| Receipt {
         position,
