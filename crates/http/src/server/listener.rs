@@ -97,7 +97,7 @@ impl Server {
             }
             match self.listener.accept().await {
                 Ok((stream, from)) => {
-                    let descriptor = make_room(free, &callers).await;
+                    let descriptor = make_room(free, callers).await;
                     let (caller, eviction) = callers.add(from.ip());
                     let (api, tls) = (self.api.clone(), self.tls.clone());
                     let connections = metrics::gauge!("sharedview_connections");
