@@ -168,6 +168,7 @@ export class LiveClient implements Client {
   }
 
   async #refresh() {
+    this.#host.overlay?.refreshing()
     this.#device?.identify()
     await this.#network.token.refresh()
     this.#dispatch({ type: "refresh" })

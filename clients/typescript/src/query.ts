@@ -19,6 +19,8 @@ export interface Overlay {
   rowsOf(key: QueryKey, isRaw: boolean, confirmed: Rows): Rows
   /** It is called before any listener is. */
   published(haveRowsChanged: boolean): void
+  /** The user may have changed. */
+  refreshing(): void
   /** Calls its own listeners. */
   notify(): void
   close(erase: boolean): Promise<void>

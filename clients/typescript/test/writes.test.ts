@@ -5,13 +5,14 @@ import { readFileSync } from "node:fs"
 import { test } from "node:test"
 import { Browser, scriptWith } from "./model/browser.js"
 import type { Patch } from "./model/bundle.js"
-import { World } from "./model/world.js"
+import { tokenOf, World } from "./model/world.js"
 import { App, type Writer } from "./model/writing.js"
 
 const SCRIPT = await scriptWith()
 const [FIRST, COUNT] = [Number(process.env.SEED ?? 0), Number(process.env.SEEDS ?? 16)]
 // In 43, a tab that was frozen hands a new one its old rows. In 103, one crashes between saving a write and telling of it.
-const seeds = [...Array.from({ length: COUNT }, (_, index) => FIRST + index), 43, 103]
+// In 331, a tab writes and changes its user before it has asked for a token.
+const seeds = [...Array.from({ length: COUNT }, (_, index) => FIRST + index), 43, 103, 331]
 const offline = () => Promise.reject(new TypeError("fetch failed"))
 const savedWrites = ({ browser }: App) =>
   [...browser.records.byOwner.keys()].filter((it) => /^writes .*(?<!floor)$/.test(it))
@@ -229,6 +230,16 @@ story(
     app.judge()
   },
 )
+
+story("a write that no token has yet named a user for is not given to the next user", async (app, _, id, world) => {
+  const reported: unknown[] = []
+  let token: Promise<string> = new Promise(() => {})
+  const { tab, writes } = app.open("ada", { token: () => token, onError: (error) => reported.push(error) })
+  const { confirmed } = writes.run("mark", { id, mark: 1 })
+  token = Promise.resolve(tokenOf("ben"))
+  await Promise.all([assert.rejects(confirmed, /dropped/), tab.signIn("ben"), world.run(3000)])
+  assert.deepEqual([app.decided, reported.length], [[], 1])
+})
 
 story("a write that the API keeps failing on can be cancelled", async (app, first, id, world) => {
   const apply = app.apply.bind(app)

@@ -103,6 +103,8 @@ export class PendingWrites implements Writes, Overlay {
     if (this.#closed.signal.aborted) throw new Error("the client has been closed")
     if (!Object.hasOwn(this.options.guesses, name)) throw new TypeError(`\`guesses\` has no write called ${name}`)
     const write = { content: { name, ...pack(args) }, saved: promised(), confirmed: promised() }
+    // A token that is given at once says at once whose write this is.
+    if (this.#identity() === undefined) this.parts.token.update().catch(() => {})
     this.parts.token.checkUser()
     this.parts.change(() => {
       this.#early.push(write)
@@ -145,6 +147,17 @@ export class PendingWrites implements Writes, Overlay {
     if (this.#entries.length > 0 && (haveRowsChanged || !this.#knowsWriters)) this.#revise()
   }
 
+  refreshing() {
+    const error = new Error("a write was dropped, since the user may have changed before any token said whose it was")
+    if (this.#early.length > 0) this.parts.report(error)
+    this.#dropEarly(error)
+  }
+
+  #dropEarly(error: Error) {
+    for (const write of this.#early.splice(0))
+      for (const it of [write.saved, write.confirmed]) it.settle(Promise.reject(error))
+  }
+
   notify() {
     const { snapshot } = this
     const error = this.#obstacle
@@ -160,10 +173,9 @@ export class PendingWrites implements Writes, Overlay {
   async close(erase: boolean) {
     this.#closed.abort()
     clearTimeout(this.#floorTimer)
-    const early = this.#early.splice(0).flatMap(({ saved, confirmed }) => [saved, confirmed])
-    for (const { settle } of [...early, ...this.#promised.values()]) {
-      settle(Promise.reject(new Error("the client was closed while the write was pending")))
-    }
+    const error = new Error("the client was closed while the write was pending")
+    this.#dropEarly(error)
+    for (const { settle } of this.#promised.values()) settle(Promise.reject(error))
     this.#promised.clear()
     await Promise.all(Array.from(this.#outboxes.values(), (outbox) => outbox.close(erase).catch(this.parts.report)))
   }
