@@ -1,14 +1,16 @@
 // A refetch that downloads only the rows which differ. The core is given one page with all the rows, as if they had been sent.
 //
 // It does not matter how old the client's rows are, or whose: one is kept only if the engine has a row with the same hash.
-// Whatever goes wrong, the client makes a plain first sync instead.
+// If the engine asks for patience, the client compares later. If anything else goes wrong, it makes a plain first sync.
 
 import type { Page } from "./core.js"
 import type { QueryKey, RowKey, Table, TextRow } from "./delta.js"
 import { type Hash, hasher, PARTS, peel, toggle } from "./hashes.js"
 import { isProxied } from "./keys.js"
-import type { Message } from "./protocol.js"
+import type { Answer } from "./pages.js"
+import { isTransient, type Message } from "./protocol.js"
 import type { State } from "./state.js"
+import { backOff, sleep } from "./timing.js"
 
 /** Fewer rows arrive sooner than two more round trips would take. */
 const FEWEST_ROWS = 1000
@@ -17,6 +19,8 @@ const CELLS_PER_ROW = [0.04, 0.25]
 const [FEWEST_CELLS, MOST_CELLS] = [160, PARTS << 15]
 /** So many fit in the body of one request. */
 const MOST_WANTED = 20_000
+/** For each request but the first, which the core repeats. */
+const MOST_RETRIES = 4
 
 /** A copy, since the rows may be withdrawn meanwhile. */
 interface Held {
@@ -26,8 +30,11 @@ interface Held {
   texts: TextRow[]
 }
 
-/** Posts a body with the handle and the offset of the response before. It gives nothing if that is refused. */
-export type Post = (body: string, after?: Page) => Promise<Page | undefined>
+/** Posts a body with the handle and the offset of the response before. */
+type Post<Result> = (body: string, after?: Page) => Promise<Result | undefined>
+
+/** One attempt at a first sync. It gives a page or a refusal for the core, or nothing if the rows must be downloaded. */
+export type Comparison = (post: Post<Answer>, ended: AbortSignal) => Promise<Answer["event"] | undefined>
 
 export type Comparer = typeof compareRows
 
@@ -35,16 +42,30 @@ export type Comparer = typeof compareRows
  * Our stores bring it along, and a client without one takes it as `compare`, so that the core need not include it.
  * It returns nothing unless a comparison is possible, and worth its while.
  */
-export async function compareRows(query: QueryKey, { results, rows }: State, post: Post): Promise<Page | undefined> {
+export function compareRows(query: QueryKey, { results, rows }: State): Comparison | undefined {
   const result = results.get(query)
   const isPlain = !isProxied(query) && !/[?&](group_by|select|include)=/.test(query)
   if (!result || !isPlain || result.members.size < FEWEST_ROWS || result.members.values().next().value) return
   const keys = [...result.members.keys()]
   const names = result.saved.columns.map(({ name }) => name).sort()
-  return compare({ table: rows.get(keys[0]!)!.table, names, keys, texts: keys.map((key) => rows.get(key)!.text) }, post)
+  const held = { table: rows.get(keys[0]!)!.table, names, keys, texts: keys.map((key) => rows.get(key)!.text) }
+  return async (post, ended) => {
+    let first: Answer | undefined
+    const page = await compare(held, async (body, after) => {
+      for (let failures = 0; failures <= MOST_RETRIES; failures++) {
+        const answer = await post(body, after)
+        first ??= answer
+        if (answer?.event.type === "page") return answer.event.page
+        if (!after || !answer || !isTransient(answer.event.status)) return
+        await sleep((answer.retryAfter ?? 0) + backOff(failures), ended)
+      }
+    }).catch(() => {})
+    if (page) return { type: "page", id: first!.event.id, page }
+    return first?.event.type === "refused" && (first.retryAfter || first.event.status === 409) ? first.event : undefined
+  }
 }
 
-async function compare({ table, names, keys, texts }: Held, post: Post): Promise<Page | undefined> {
+async function compare({ table, names, keys, texts }: Held, post: Post<Page>): Promise<Page | undefined> {
   const seed = [0, 1].map(() => Math.floor(Math.random() * 2 ** 32))
   const ask = (step: object, after?: Page) => post(JSON.stringify({ compare: { seed, ...step } }), after)
   const hash = hasher(hasher([seed[0]! | 0, seed[1]! | 0])([table.schema, table.name, ...table.primaryKey, ...names]))

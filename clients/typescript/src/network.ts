@@ -1,7 +1,7 @@
 // Carries out the core's effects on the network, and adds the credentials, which the core never sees.
 
 import type { ClientOptions, Transport } from "./api.js"
-import type { Comparer } from "./comparison.js"
+import type { Comparer, Comparison } from "./comparison.js"
 import { Connection } from "./connection.js"
 import type { Core, Effect, Entry, Event } from "./core.js"
 import type { QueryKey } from "./delta.js"
@@ -45,6 +45,8 @@ export class Network {
   readonly #dispatch: (event: Event) => void
   readonly #connection: Connection
   readonly #lives = new Map<number, Requests>()
+  /** For the queries that are being refetched. One outlasts the rows that were shown, and any lives that fail. */
+  readonly #comparisons = new Map<QueryKey, Comparison>()
   readonly #openings = new Openings()
   readonly #closed = new AbortController()
   /** How many links have been opened, and the number of the last that has brought a checkpoint. */
@@ -116,6 +118,7 @@ export class Network {
     if (effect.type === "fetch") {
       void this.#fetchPage(effect)
     } else if (effect.type === "add") {
+      this.#comparisons.delete(effect.query)
       if (!this.#openings.finish(effect.id)) this.#connection.send({ type: "add", ...this.#shapeOf(effect) })
       this.#connection.start()
     } else if (effect.type === "end") {
@@ -172,6 +175,11 @@ export class Network {
     this.#lives.delete(id)
     life?.ended.abort()
     clearTimeout(life?.timer)
+    if (!life || !this.#comparisons.has(life.query)) return
+    // By then the query has its next life, if it is to have one.
+    queueMicrotask(() => {
+      if (![...this.#lives.values()].some(({ query }) => query === life.query)) this.#comparisons.delete(life.query)
+    })
   }
 
   #pathOf(query: QueryKey): string {
@@ -198,8 +206,9 @@ export class Network {
   }
 
   async #fetchPage({ failures, handle, offset, growsFrom, spare, ...entry }: Extract<Effect, { type: "fetch" }>) {
-    const isRefetch = offset === "-1" && !this.#lives.has(entry.id) && this.#core.state.results.has(entry.query)
-    const life = this.#requestsOf(entry)
+    const [life, { query }] = [this.#requestsOf(entry), entry]
+    const comparison = offset === "-1" && (this.#comparisons.get(query) ?? this.#compare?.(query, this.#core.state))
+    if (comparison) this.#comparisons.set(query, comparison)
     if (failures > 0) await sleep((life.retryAfter ?? 0) + backOff(failures), life.ended.signal)
     // A cache may hold a stale first page, or one that was cut short.
     const buster = failures > 1 && offset === "-1" ? Math.random().toString(36).slice(2) : undefined
@@ -210,13 +219,12 @@ export class Network {
       spare_values: spare?.toString(),
       "cache-buster": buster,
     }
-    if (isRefetch && this.#compare) {
-      const page = await this.#compare(entry.query, this.#core.state, async (body, after) => {
+    if (comparison) {
+      const event = await comparison((body, after) => {
         const next = after ? { offset: after.offset, handle: after.handle } : place
-        const event = (await this.#ask(life, next, { method: "POST", body }))?.event
-        return event?.type === "page" ? event.page : undefined
-      }).catch(() => {})
-      if (page) return this.#dispatch({ type: "page", id: life.id, page })
+        return this.#ask(life, next, { method: "POST", body })
+      }, life.ended.signal)
+      if (event) return this.#dispatch(event)
     }
     const askHttp = async (divert?: () => boolean) => {
       const answer = await this.#ask(life, place, failures > 0 ? { cache: "reload" } : {}, divert)

@@ -28,8 +28,8 @@ const client = createClient({
   async fetch(url, init) {
     const kind = /cells|wanted/.exec(`${init.body}`)?.[0] ?? (url.includes("offset=-1") ? "download" : "")
     requests.push(kind)
-    await meddle(kind)
-    return fetch(url, init)
+    const answer = await meddle(kind)
+    return answer instanceof Response ? answer : fetch(url, init)
   },
 })
 after(() => client.close())
@@ -77,6 +77,16 @@ test("any difference is found, also one that is committed between its requests",
     await refetchAfter(sql)
     assert(!requests.includes("download"), sql)
   }
+})
+
+test("it still compares if the engine refuses for longer than the old rows are shown", async () => {
+  const statuses: Record<string, number[]> = { cells: [409, 429], wanted: [503] }
+  meddle = async (kind) => {
+    const status = cards.status === "loading" ? statuses[kind]?.shift() : 503
+    return status && new Response("", { status, headers: status === 409 ? {} : { "retry-after": "0.1" } })
+  }
+  await refetchAfter(retitle(1))
+  assert(!requests.includes("download"))
 })
 
 test("it downloads all the rows if too many differ, if their columns or keys do, or if a request fails", async () => {
