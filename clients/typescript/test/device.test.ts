@@ -257,6 +257,15 @@ test("the records of format 1 open whole", async () => {
   assert.deepEqual(shown, Object.values(rows))
 })
 
+test("an aggregate is saved with a kind, since a build that knows none would take it for rows", () => {
+  const [state, ledger] = [new State(), new Ledger("owner", Infinity)]
+  const saved = { handle: "h", columns: [{ name: "n", type: "int8", isArray: false, aggregate: "count" as const }] }
+  state.apply(new Map([["count", { saved, edits: new Map(), isWhole: true }]]), { version: 1, cursor: "1" })
+  const records = ledger.plan(state) as Map<string, string>
+  assert.match(records.get("head")!, /"kind":"aggregate"/)
+  assert(new Ledger("owner", Infinity).read(records)!.changes.has("count"))
+})
+
 /** A large query and a small one of another table, which change at random. */
 function largeState(isOrdered: boolean) {
   const [state, random] = [new State(), seeded(1)]

@@ -10,8 +10,8 @@ import type { Advance, Changes, Edit, Result, State } from "../state.js"
 import { HEAD } from "./records.js"
 
 const FORMAT = 1
-/** The kind of a query that includes relations, and of each of those. */
-const RELATED = "related"
+/** A query that includes relations is `related`, and so is each of those. */
+const KINDS = [undefined, "related", "aggregate"]
 const SEGMENT_ROWS = 1000
 /** When a base is followed by this many segments, they are merged. */
 const MAX_LATER_SEGMENTS = 128
@@ -83,7 +83,7 @@ export class Ledger {
     const changes = new Map<QueryKey, Advance>()
     let used = 1
     for (const listing of queries) {
-      const found = (listing.kind ?? RELATED) === RELATED && readQuery(listing, records)
+      const found = KINDS.includes(listing.kind) && readQuery(listing, records)
       if (!found) continue
       changes.set(listing.key, { saved: listing.saved, edits: found.edits, isWhole: true })
       this.#layouts.set(listing.key, found.layout)
@@ -139,7 +139,8 @@ export class Ledger {
       this.#layouts.set(key, Object.assign(layout, { all, base: isBase ? all : layout.base }))
       room -= all.size
       const table = state.rows.get(members.keys().next().value!)?.table
-      const kind = saved.relations || isRelationKey(key) ? RELATED : undefined
+      const isAggregate = saved.columns.some(({ aggregate }) => aggregate)
+      const kind = isAggregate ? "aggregate" : saved.relations || isRelationKey(key) ? "related" : undefined
       queries.push({ kind, key, saved, table, id: layout.id, base: layout.base.count, count: all.count, sum: all.sum })
     }
     const listed = new Set(queries.map(({ key }) => key))

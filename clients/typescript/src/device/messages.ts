@@ -1,11 +1,11 @@
-// What tabs say to each other. Tabs of two builds can be open at once, so any change here, or to `Advance`, needs a
-// new `PROTOCOL`. Each build's tabs then have a leader of their own.
+// What tabs say to each other. Tabs of two builds can be open at once, so any change here or to `Advance`, and any
+// new kind of query, needs a new `PROTOCOL`. Each build's tabs then have a leader of their own.
 
 import type { Failure } from "../core.js"
 import type { QueryKey, ResumeToken } from "../delta.js"
 import type { Changes } from "../state.js"
 
-export const PROTOCOL = "sharedview 1"
+export const PROTOCOL = "sharedview 2"
 
 /** All that a follower wants, so that any one of these is enough for a new leader. The leader answers each. */
 export interface Request {
