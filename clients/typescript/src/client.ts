@@ -47,6 +47,7 @@ export class LiveClient implements Client {
   readonly #checkpointListeners = new Set<(checkpoint: Checkpoint) => void>()
   readonly #closeListeners = new Set<(nothing: undefined) => void>()
   readonly #statusListeners = new Set<(status: ClientStatus) => void>()
+  readonly #changeListeners = new Set<(nothing: undefined) => void>()
   readonly #events: Step[] = []
   readonly #closed = new AbortController()
   readonly #restored: Promise<void>
@@ -60,6 +61,7 @@ export class LiveClient implements Client {
   #held: QueryKey[] = []
   #heldSince?: number
   #isStepping = false
+  #hasRefreshed = false
   #toldStatus: ClientStatus = "idle"
   /** The last token's claims. A device's store watches them itself. */
   #rights?: string
@@ -117,6 +119,18 @@ export class LiveClient implements Client {
     this.#dispatch({ type: "restore", saved })
   }
 
+  /** For React: whether a server's state may be shown in place of this client's. It has no guesses, and only one user's rows. */
+  mayShow({ resume }: Pick<Delta, "resume">): boolean {
+    const { user = resume.user } = this.#network.token
+    const isSameUser = user === resume.user && !this.#hasRefreshed && !this.#closed.signal.aborted
+    return isSameUser && !this.#host.overlay?.pending.length
+  }
+
+  /** For React: the listener is called whenever that of any query might be. */
+  onChange(listener: () => void): () => void {
+    return listen(this.#changeListeners, listener)
+  }
+
   /** For `createWrites`. */
   lay<Made extends Overlay>(make: (parts: ClientParts) => Made): Made {
     if (this.#host.overlay) throw new Error("a client can have only one createWrites: give it all the guesses")
@@ -170,6 +184,8 @@ export class LiveClient implements Client {
   async #refresh() {
     this.#host.overlay?.refreshing()
     this.#device?.identify()
+    this.#hasRefreshed = true
+    this.#call(this.#changeListeners, undefined)
     await this.#network.token.refresh()
     this.#dispatch({ type: "refresh" })
     await this.#network.refreshTickets()
@@ -341,6 +357,7 @@ export class LiveClient implements Client {
   }
 
   #notify() {
+    this.#call(this.#changeListeners, undefined)
     for (const query of this.#queries) this.#guard(() => query.notify())
     this.#host.overlay?.notify()
     if (this.#toldStatus === this.status) return

@@ -16,6 +16,7 @@ export interface Overlay {
   readonly revision: number
   /** No rows may be shown for now. */
   readonly isLoading: boolean
+  readonly pending: readonly unknown[]
   rowsOf(key: QueryKey, isRaw: boolean, confirmed: Rows): Rows
   /** It is called before any listener is. */
   published(haveRowsChanged: boolean): void
@@ -80,6 +81,11 @@ export class LiveQuery implements Query {
   /** The key that it keeps open, which lags behind `key` while it grows. */
   get heldKey(): QueryKey {
     return this.#key
+  }
+
+  /** How many rows the engine has sent. Guesses may have changed that of `rows`. */
+  get confirmedCount(): number {
+    return (!this.#closed && this.#host.core.state.results.get(this.key)?.members.size) || 0
   }
 
   async grow(limit: number): Promise<void> {

@@ -7,6 +7,7 @@ import { createContext, createElement, useCallback, useContext, useMemo, useStat
 import type { Client, ClientStatus, NamedQuery, ProxiedQuery, Row, Snapshot, TableQuery } from "./api.js"
 import type { LiveClient } from "./client.js"
 import { limitOf } from "./keys.js"
+import type { LiveQuery } from "./query.js"
 import { LOADING, type Opener, Session } from "./react/session.js"
 import type { KnownName, OptionsOf, OtherName, PlainName, ResultOf, RowOf } from "./shapes.js"
 import type { ArgsOf, Guess, Write, Writes, WritesSnapshot } from "./writes/api.js"
@@ -75,17 +76,17 @@ export function useInfiniteQuery<Name extends KnownName, const Options extends O
 export function useInfiniteQuery<T = Row>(name: OtherName<T> | null, options: NamedQuery & Window): List<T>
 export function useInfiniteQuery(name: string | null, options: NamedQuery & Window): List<unknown> {
   const { session, key, snapshot } = useSnapshot("growing", name, options)
-  const [growth, setGrowth] = useState<{ key: string; limit: number; error?: Error }>()
-  const { limit: wanted = 0, error } = growth?.key === key ? growth : {}
-  const [step, limit] = [options.limit, limitOf(session.query(key)?.key ?? "") ?? options.limit]
-  const hasMore = snapshot.rows.length >= limit
+  const query = session.query(key) as LiveQuery | undefined
+  const [growth, setGrowth] = useState<{ query: unknown; limit: number; error?: Error }>()
+  const { limit: wanted = 0, error } = growth && growth.query === query ? growth : {}
+  const [step, limit] = [options.limit, limitOf(query?.key ?? "") ?? options.limit]
+  const hasMore = snapshot.status !== "loading" && Math.max(snapshot.rows.length, query?.confirmedCount ?? 0) >= limit
   const loadMore = useCallback(() => {
-    if (!hasMore) return
-    const asked = { key, limit: limit + step }
-    setGrowth((it) => (it?.key === key && it.limit === asked.limit && !it.error ? it : asked))
-    const growing = session.query(key)?.grow(asked.limit)
+    const asked = { query: session.query(key), limit: limit + step }
+    if (!hasMore || !asked.query) return
+    setGrowth((it) => (it && it.query === asked.query && it.limit === asked.limit && !it.error ? it : asked))
     // A `RangeError` means that the list has grown since this render.
-    growing?.then(
+    asked.query.grow(asked.limit).then(
       () => setGrowth((it) => it && { ...it }),
       (error) => error instanceof RangeError || setGrowth({ ...asked, error }),
     )
@@ -159,15 +160,16 @@ function useSnapshot(kind: string, what: Definition, options: NamedQuery | undef
   const session = useSession()
   const key = JSON.stringify([kind, what, options], keepNumbersApart)
   // The key stands for the arguments, which are new objects in every render.
-  const { subscribe, rendered } = useMemo(() => {
-    if (what === null) return { subscribe: () => () => {}, rendered: () => LOADING }
+  const { subscribe, current, rendered } = useMemo(() => {
+    if (what === null) return { subscribe: () => () => {}, current: () => LOADING, rendered: () => LOADING }
     const open: Opener = (client) => (client as LiveClient).query(what, options)
     return {
       subscribe: (listener: () => void) => session.subscribe(key, open, listener),
+      current: () => session.snapshot(key, open),
       rendered: () => session.rendered(key, open),
     }
   }, [session, key])
-  const snapshot = useSyncExternalStore(subscribe, () => session.query(key)?.snapshot ?? LOADING, rendered)
+  const snapshot = useSyncExternalStore(subscribe, current, rendered)
   return { session, key, snapshot }
 }
 

@@ -3,8 +3,8 @@
 
 import type { Client, Query, Snapshot } from "../api.js"
 import type { LiveClient } from "../client.js"
-import { hydrated } from "../hydration.js"
 import type { Timer } from "../timing.js"
+import { ServerPage } from "./server-page.js"
 
 export const LOADING: Snapshot<never> = Object.freeze({
   status: "loading",
@@ -23,32 +23,33 @@ export class Session {
   readonly #open = new Map<string, { readonly query: Query; users: number }>()
   /** The queries that no component uses, oldest first. */
   readonly #kept = new Map<string, Timer>()
-  /** What the server has rendered. It never changes, since a part of the page may hydrate long after the rest. */
-  readonly #rendered = new Map<string, Snapshot>()
-  #frozen?: Client
-  #hasResumed = false
+  readonly #page?: ServerPage
   #stopWatching?: () => void
 
   constructor(
     readonly client: Client,
     private readonly keep: number,
-    private readonly initial: string | undefined,
-  ) {}
+    initial: string | undefined,
+  ) {
+    if (initial) this.#page = new ServerPage(client as LiveClient, initial, this.#open)
+  }
 
   query(key: string): Query | undefined {
     return this.#open.get(key)?.query
   }
 
   rendered(key: string, open: Opener): Snapshot {
-    if (!this.initial) return LOADING
-    this.#frozen ??= (this.client as LiveClient).frozenAt(hydrated(this.initial))
-    if (!this.#rendered.has(key)) this.#rendered.set(key, open(this.#frozen).snapshot)
-    return this.#rendered.get(key)!
+    return this.#page?.rendered(key, open) ?? LOADING
+  }
+
+  snapshot(key: string, open: Opener): Snapshot {
+    return this.#page?.isShown ? this.rendered(key, open) : (this.query(key)?.snapshot ?? LOADING)
   }
 
   subscribe(key: string, open: Opener, listener: () => void): () => void {
-    if (this.initial && !this.#hasResumed) (this.client as LiveClient).resumeFrom(hydrated(this.initial))
-    this.#hasResumed = true
+    // Signing out closes the client, and may well mount other components before the provider goes.
+    if (this.client.status === "closed") return () => {}
+    const leavePage = this.#page?.subscribe(listener)
     // Opening it again makes it try again.
     if (this.#kept.has(key) && this.query(key)!.status === "error") this.#close(key)
     const entry = this.#open.get(key) ?? { query: open(this.client), users: 0 }
@@ -59,9 +60,9 @@ export class Session {
     this.#stopWatching ??= this.client.onClose(() => {
       for (const kept of this.#kept.keys()) this.#close(kept)
     })
-    const removers = [entry.query.subscribe(listener), this.client.onClose(listener)]
+    const removers = [entry.query.subscribe(listener), this.client.onClose(listener), leavePage]
     return () => {
-      for (const remove of removers) remove()
+      for (const remove of removers) remove?.()
       // StrictMode subscribes again at once, and so does a component that replaces this one. Neither should refetch.
       queueMicrotask(() => --entry.users === 0 && this.#release(key, entry.query))
     }

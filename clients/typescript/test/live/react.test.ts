@@ -2,12 +2,14 @@
 
 import assert from "node:assert/strict"
 import { before, type TestContext, test } from "node:test"
-import { createElement, memo } from "react"
+import { createElement, memo, useEffect, useState } from "react"
 import { renderToString } from "react-dom/server"
+import { deviceStore } from "../../src/device.js"
 import { type Client, type ClientOptions, dehydrate, type Row } from "../../src/index.js"
 import type { List, Mutation } from "../../src/react.js"
 import { ClientProvider, useInfiniteQuery, useMutation, useQuery, useStatus, useWrites } from "../../src/react.js"
 import { createWrites } from "../../src/writes.js"
+import { MemoryRecords } from "../model/records.js"
 import { Link, mount } from "./adapter-support.js"
 import { sendTo, WRITERS } from "./api.js"
 import { source, token, until } from "./support.js"
@@ -68,6 +70,31 @@ test("a list grows, keeps its rows meanwhile, and renders only the rows that are
   assert.deepEqual(statuses, new Set(["live false"]))
 })
 
+test("a list that is opened afresh is not loading more, and one that a guess has shortened has more", async (t) => {
+  const { client, page, shows } = open(t, 0)
+  const writes = createWrites(client, {
+    send: () => new Promise(() => {}),
+    guesses: { remove: (tables) => tables.delete("cards", { id: 0 }) },
+  })
+  let list!: List
+  function Cards({ orderBy }: { orderBy: string }) {
+    list = useInfiniteQuery("cards", { orderBy, limit: 2 })
+    return `${ids(list.rows)} ${list.hasMore} ${list.isLoadingMore}`
+  }
+  page.render(createElement(Cards, { orderBy: "id" }))
+  await shows("01 true false")
+  list.loadMore()
+  await shows("0123 true false")
+  page.render(createElement(Cards, { orderBy: "id DESC" }))
+  await shows("43 true false")
+  page.render(createElement(Cards, { orderBy: "id" }))
+  await until("it has rows", () => ids(list.rows) === "01")
+  assert.equal(list.isLoadingMore, false)
+  writes.run("remove")
+  await until("it has lost one", () => ids(list.rows) === "1")
+  assert.equal(list.hasMore, true)
+})
+
 test("only the last twenty closed queries are kept", async (t) => {
   const { client, page, shows } = open(t, 60_000)
   const Search = ({ id }: { id: number }) => `${id} ${useQuery("cards", { where: "id = $1", values: [id] }).status}`
@@ -111,6 +138,13 @@ test("a mutation is pending until it is confirmed or refused, and the status fol
   await until("it has been behind", () => texts.some((text) => text.startsWith("behind")))
   await client.close()
   await shows("closed,,0,false,Refusal")
+  const Mounted = () => {
+    const [text, setText] = useState("")
+    useEffect(() => setText("!"), [])
+    return text
+  }
+  page.render(createElement(Mounted), createElement(Card))
+  await shows("!closed,,0,false,")
 })
 
 test("a page that a server has rendered hydrates, and then fetches only what it missed", async (t) => {
@@ -130,15 +164,18 @@ test("a page that a server has rendered hydrates, and then fetches only what it 
   assert.deepEqual([html, initial.includes("<")], ["432", false])
 
   await source.query("DELETE FROM cards WHERE id = 4")
-  // The second browser has signed in as somebody else since the page was rendered.
-  for (const [user, text, firstSyncs] of [
-    ["1", "321", 0],
-    ["2", "5", 1],
+  // The last two browsers have signed in as somebody else since the page was rendered.
+  for (const [user, text, firstSyncs, store] of [
+    ["1", "321", 0, undefined],
+    ["1", "321", 1, deviceStore(new MemoryRecords())],
+    ["2", "5", 1, undefined],
+    ["2", "5", 1, deviceStore(new MemoryRecords())],
   ] as const) {
-    const { client, link, page, shows } = open(t, 0, { token: token(user) })
+    statuses.clear()
+    const { client, link, page, shows } = open(t, 0, { token: token(user), store })
     const element = Object.assign(page.element.cloneNode() as HTMLElement, { innerHTML: html })
     hydrateRoot(element, app(client), { onRecoverableError: (error) => link.errors.push(error) })
     await shows(text, element)
-    assert.deepEqual([link.firstSyncs, link.errors, statuses.has("loading")], [firstSyncs, [], firstSyncs > 0])
+    assert.deepEqual([link.firstSyncs, link.errors, statuses.has("loading")], [firstSyncs, [], user === "2"])
   }
 })
