@@ -6,7 +6,7 @@ import pg from "pg"
 import * as vite from "vite"
 
 const key = new TextEncoder().encode(process.env.SHAREDVIEW_JWT_SECRET)
-const pool = new pg.Pool({ connectionString: process.env.DATABASE_URL })
+const pool = new pg.Pool({ connectionString: process.env.DATABASE_URL }).on("error", (error) => console.error(error.message))
 const app = express().use(express.json())
 
 // Anyone may be anyone here. A real application checks a password first.

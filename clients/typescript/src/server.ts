@@ -41,6 +41,12 @@ export async function applyWrite(
   if (!/^[\w-]{1,64}$/.test(writer ?? "") || !Number.isSafeInteger(number) || !Number.isSafeInteger(after)) {
     throw new TypeError("this is not a write: pass the request's body, parsed as JSON")
   }
+  if (write.user !== undefined && write.user !== `${user}`) {
+    const [author, sender] = [write.user, user].map((it) => JSON.stringify(it))
+    throw new Error(
+      `the write was made by ${author}, not ${sender}. If they are one user, give createWrites an \`author\``,
+    )
+  }
   const database = await pool.connect()
   let isBroken = false
   // Without a listener, a connection that is lost ends the process. The statement fails too, which is enough.

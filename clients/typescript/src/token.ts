@@ -24,6 +24,8 @@ export class Token {
   text?: string
   /** Whom it names, once the app has answered. */
   user?: string
+  /** How often the app has answered. */
+  answers = 0
   readonly #source: ClientOptions["token"]
   readonly #events: TokenEvents
   /** The channel is sent a token only when it needs one, since over POST each costs a new request. */
@@ -47,8 +49,8 @@ export class Token {
   }
 
   /** Without one, other claims may mean another user. */
-  get hasSubject(): boolean {
-    return claimsOf(this.text)?.sub != null
+  get subject(): string | undefined {
+    return claimsOf(this.text)?.sub?.toString()
   }
 
   /** Asks the app, or shares a call that is under way. It rejects if the app's function does. */
@@ -119,6 +121,7 @@ export class Token {
     const text = given || undefined
     const former = this.text
     this.text = text
+    this.answers++
     this.user = userOf(text)
     this.#events.user(this.user)
     const isWanted = text !== this.#sent && (this.#isDue || rightsOf(text) !== rightsOf(this.#sent))

@@ -17,13 +17,16 @@ export function createWrites<Guesses extends Record<string, Guess>>(
   client: Client,
   options: WritesOptions<Guesses>,
 ): Writes<Guesses> {
-  const { url, send, guesses } = options
+  const { url, send, guesses, writers } = options
   if (!url === !send) throw new TypeError("createWrites needs either a `url` or a `send` function")
   if (!guesses || Object.values(guesses).some((guess) => typeof guess !== "function")) {
     throw new TypeError("`guesses` must have a function for each write, which may do nothing")
   }
   return (client as LiveClient).lay((parts) => {
-    const { fetch = globalThis.fetch } = parts.options
+    const { fetch = globalThis.fetch, user } = parts.options
+    if (typeof writers === "object" && "url" in writers && !user) {
+      throw new TypeError("only your proxy knows whose writes these are, so give createClient a `user`")
+    }
     return new PendingWrites(client, parts, options, (write, token, signal) => {
       if (send) return send(write, { token, signal })
       const headers = { "content-type": "application/json", ...(token && { authorization: `Bearer ${token}` }) }

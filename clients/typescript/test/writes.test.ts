@@ -27,6 +27,8 @@ async function inApp(seed: number, script: string, use: (app: App, world: World)
     await world.end()
     return world.judged
   } finally {
+    // After a failure they would go on with real timers.
+    for (const tab of app.browser.tabs) tab.crash()
     world.clock.restore()
   }
 }
@@ -86,7 +88,7 @@ test("every state is the database's plus the pending writes, and each write is a
 
 const MUTANTS: Record<string, Patch> = {
   "a guess outlasts its write": ["pending.ts", "number <= Number(", "number < Number("],
-  "guesses are not made again when rows change": ["pending.ts", "(haveRowsChanged || !this.#knowsWriters)", "false"],
+  "guesses are not made again when rows change": ["pending.ts", "(haveRowsChanged || !this.#knewWriters)", "false"],
   "rows are shown before the saved writes are read": ["pending.ts", "if (outbox?.isLoading) return true", ""],
   "a refusal passes for a confirmation": ["pending.ts", "reason == null ?", "true ?"],
   "all users share their writes": ["pending.ts", "this.#outboxes.get(identity) ??", "this.#outbox ??"],
@@ -241,6 +243,57 @@ story("a write that no token has yet named a user for is not given to the next u
   assert.deepEqual([app.decided, reported.length], [[], 1])
 })
 
+story("a write that is made while nobody is signed in fails when somebody does", async (app, first, id, world) => {
+  first.tab.crash()
+  const { tab, writes } = app.open("", { onError: () => {} })
+  let outcome: unknown
+  writes.run("mark", { id, mark: 1 }).confirmed.catch((error) => {
+    outcome = error
+  })
+  await world.run()
+  await Promise.all([tab.signIn("ada"), world.run()])
+  assert.match(`${outcome}`, /nobody was signed in/)
+  assert.deepEqual([app.decided, savedWrites(app)], [[], []])
+})
+
+story("a write is not applied as the user whose cookie it comes with", async (app, first, id, world) => {
+  const apply = app.apply.bind(app)
+  app.apply = (write) => apply(write, tokenOf("ben"))
+  const { confirmed } = first.write(id)
+  await world.run()
+  assert.deepEqual(app.decided, [])
+  app.apply = apply
+  await Promise.all([confirmed, world.run(3000)])
+  const { script, client } = app.browser.open()
+  assert.throws(() => script.createWrites(client, { url: "/", writers: { url: "/" }, guesses: {} }), /a `user`/)
+})
+
+story(
+  "a new user's write is not taken for the former's while their token is on its way",
+  async (app, first, id, world) => {
+    first.tab.crash()
+    let user = "ada"
+    const token = () => new Promise<string>((resolve) => setTimeout(() => resolve(tokenOf(user)), 300))
+    const { tab, writes, queries } = app.open("ada", { user: () => user, token, onError: () => {} })
+    await world.run(3000)
+    for (const query of Object.values(queries)) query.close()
+    user = "ben"
+    await tab.signIn(user)
+    writes.run("mark", { id, mark: 1 })
+    await world.run(5000)
+    assert.deepEqual([writes.error, writes.pending, app.decided[0]?.user], [undefined, [], "ben"])
+  },
+)
+
+story("a write that is made while another kind of store loads is sent", async (app, first, id, world) => {
+  const saved = first.tab.client.state()
+  first.tab.crash()
+  const load = () => new Promise<typeof saved>((resolve) => setTimeout(() => resolve(saved), 500))
+  app.open("ada", { store: { load, write: async () => {} } }).write(id)
+  await world.run(5000)
+  assert.equal(app.decided.length, 1)
+})
+
 story("a write that the API keeps failing on can be cancelled", async (app, first, id, world) => {
   const apply = app.apply.bind(app)
   app.apply = (write, token) =>
@@ -257,7 +310,8 @@ story("a write that the API keeps failing on can be cancelled", async (app, firs
 story("arguments come back from the store as they were, or are refused", async (app, first, _, world) => {
   const run = (writer: Writer, args: unknown) => writer.writes.run("mark", args as never)
   for (const query of Object.values(first.queries)) query.close()
-  for (const bad of [new Map(), [Number.NaN], { it: () => {} }]) assert.throws(() => run(first, bad), /must be JSON/)
+  for (const bad of [new Map(), new ArrayBuffer(1), [Number.NaN], { it: () => {} }])
+    assert.throws(() => run(first, bad), /must be JSON/)
   assert.throws(() => first.writes.run("toString" as "mark", { id: "", mark: 0 }), /no write called/)
   app.route = offline
   const args = { id: "1", 7: [2n ** 70n, "5", null], at: new Date(0), text: "1970-01-01T00:00:00.000Z \0\ud800" }

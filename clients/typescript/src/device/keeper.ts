@@ -74,7 +74,7 @@ class Keeper implements Attachment {
       this.#identity = identity
       // A token that is on its way may be the former user's.
       if (!isFirst && user === undefined) token.refresh().catch(() => {})
-      if (isSameUser && token.hasSubject) this.#changeClaims()
+      if (isSameUser && token.subject !== undefined) this.#changeClaims()
       else this.#changeUser(identity)
     }
     this.#expect(user)

@@ -26,6 +26,8 @@ export interface SentWrite {
   readonly number: number
   /** The write must wait unless the writer's row has reached this number. */
   readonly after: number
+  /** Who made it. It must not be applied as another user's, whose cookie the browser may have by now. */
+  readonly user?: string
   readonly name: string
   readonly args?: unknown
   /** The write must not be applied, and this must be recorded as the reason. */
@@ -39,6 +41,8 @@ export interface WritesOptions<Guesses> {
   send?: (write: SentWrite, request: { token?: string; signal: AbortSignal }) => Promise<Response>
   /** The query that has the user's rows of the API's table of writers. It is the named shape `writers`. */
   writers?: string | ProxiedQuery | TableQuery
+  /** The user's id as the API knows it, if that is neither the token's `sub` nor, without one, the client's `user`. */
+  author?: () => string | number | null | undefined
   guesses: Guesses
 }
 

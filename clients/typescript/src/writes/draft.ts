@@ -50,19 +50,31 @@ export class Draft {
 
   insert(name: string, row: Row, params: Readonly<Record<string, Value>> = {}) {
     const guessed = this.#guessed(name, this.#keyOf(name, row, false) ?? `${this.#write}/${++this.#inserts}`)
-    guessed.after = { ...guessed.after, ...textOf(row, guessed.columns) }
+    const former = guessed.after ?? Object.fromEntries(Array.from(guessed.columns.keys(), (column) => [column, null]))
+    guessed.after = { ...former, ...this.#textOf(row, guessed.columns) }
     const printed = Object.entries(params).map(([name, value]): [string, string] => [name, print(value)])
     guessed.scopes.add(scopeOf(name, printed))
   }
 
   update(name: string, row: Row) {
     const guessed = this.#held(name, row)
-    if (guessed?.after) guessed.after = { ...guessed.after, ...textOf(row, guessed.columns) }
+    if (guessed?.after) guessed.after = { ...guessed.after, ...this.#textOf(row, guessed.columns) }
   }
 
   delete(name: string, row: Row) {
     const guessed = this.#held(name, row)
     if (guessed) guessed.after = undefined
+  }
+
+  /** A value that cannot be parsed fails the guess here, or it would fail whoever reads the rows, even after a reload. */
+  #textOf(row: Row, columns: Columns): TextRow {
+    const given = Object.entries(row).filter(([, value]) => value !== undefined)
+    const text = Object.fromEntries(given.map(([name, value]) => [name, printed(value, columns.get(name))]))
+    reader(
+      given.flatMap(([name]) => columns.get(name) ?? []),
+      this.parsers ?? {},
+    )(text)
+    return text
   }
 
   #held(name: string, row: Row): GuessedRow | undefined {
@@ -108,11 +120,6 @@ export class Draft {
     this.#tables.set(name, { table, columns })
     return { table, columns }
   }
-}
-
-function textOf(row: Row, columns: Columns): TextRow {
-  const given = Object.entries(row).filter(([, value]) => value !== undefined)
-  return Object.fromEntries(given.map(([name, value]) => [name, printed(value, columns.get(name))]))
 }
 
 /** Writes a value as Postgres would, so that each query can parse it in its own way. */

@@ -22,6 +22,8 @@ import { Sender, type SenderHost } from "./sender.js"
 const COLUMNS = ["writer", "number", "refusals"]
 /** In milliseconds. A client that stays live for this long has heard from the engine, so an earlier position means a restore. */
 const FLOOR_TIME = 8000
+/** The identities with no token, and with no `user`. */
+const NOBODY = ["", "user null"]
 const NONE: readonly Entry[] = []
 
 interface Promised {
@@ -48,6 +50,9 @@ export class PendingWrites implements Writes, Overlay {
   readonly #closed = new AbortController()
   #refusals: Refusal[] = []
   #draft?: Draft
+  /** The token's answers up to this one came before the app's `user` last changed. */
+  #formerAnswers = -1
+  #knewWriters = false
   #failure?: Error
   #floorTimer?: Timer
   #described = { entries: NONE, snapshot: { pending: [] } as WritesSnapshot }
@@ -66,10 +71,11 @@ export class PendingWrites implements Writes, Overlay {
     const host: SenderHost = {
       // A write is not sent before its writer's row can be seen, or rows might have to be hidden until it can.
       outbox: () => (this.#knowsWriters && !this.#outbox?.isLoading ? this.#outbox : undefined),
-      token: async () => {
+      credentials: async () => {
         await token.update()
         parts.change(() => this.#identify())
-        return token.text
+        const user = options.author ? options.author() : (utf8(token.subject) ?? parts.options.user?.())
+        return { token: token.text, user: user?.toString() }
       },
       isLive: () => core.status(this.#writers) === "live",
       send,
@@ -144,7 +150,7 @@ export class PendingWrites implements Writes, Overlay {
   published(haveRowsChanged: boolean) {
     this.#identify()
     this.#watchFloor()
-    if (this.#entries.length > 0 && (haveRowsChanged || !this.#knowsWriters)) this.#revise()
+    if (this.#entries.length > 0 && (haveRowsChanged || !this.#knewWriters)) this.#revise()
   }
 
   refreshing() {
@@ -223,7 +229,7 @@ export class PendingWrites implements Writes, Overlay {
     } catch {
       return "user null"
     }
-    return token.user === undefined || token.hasSubject ? token.user : rightsOf(token.text)
+    return !token.user || token.subject !== undefined ? token.user : rightsOf(token.text)
   }
 
   #identify() {
@@ -243,15 +249,36 @@ export class PendingWrites implements Writes, Overlay {
       })
     if (outbox === this.#outbox && this.#early.length === 0) return
     // A token that is on its way may be the former user's.
-    if (options.user && this.#outbox && outbox !== this.#outbox) token.refresh().catch(() => {})
+    if (options.user && this.#outbox && outbox !== this.#outbox) {
+      this.#formerAnswers = token.answers
+      token.refresh().catch(() => {})
+    }
+    const user = (token.answers > this.#formerAnswers && (token.user || core.state.resume.user)) || undefined
+    for (const nobody of NOBODY) if (nobody !== identity) this.#abandon(nobody)
     this.#outboxes.set(identity, outbox)
     this.#outbox = outbox
     for (const { content, saved, confirmed } of this.#early.splice(0)) {
-      const added = outbox.add({ ...content, user: token.user || core.state.resume.user || undefined })
+      const added = outbox.add({ ...content, user })
       saved.settle(added.saved)
       this.#promised.set(added.entry, confirmed)
     }
     this.#revise()
+  }
+
+  /** Writes that were made while nobody was signed in cannot be the next user's, and nobody will come back for them. */
+  #abandon(identity: string) {
+    const outbox = this.#outboxes.get(identity)
+    if (!outbox?.entries.length) return
+    const error = new Error("a write was dropped, since nobody was signed in when it was made")
+    for (const entry of outbox.entries) this.#settle(entry, error)
+    this.#outboxes.delete(identity)
+    outbox.close(true).catch(this.parts.report)
+    this.parts.report(error)
+  }
+
+  #settle(entry: Entry, error: Error | undefined) {
+    this.#promised.get(entry)?.settle(error && Promise.reject(error))
+    this.#promised.delete(entry)
   }
 
   /** Drops the writes that the published state includes, and has the others guessed again. */
@@ -259,7 +286,8 @@ export class PendingWrites implements Writes, Overlay {
     const { state } = this.parts.core
     this.#draft = undefined
     this.revision++
-    if (!this.#knowsWriters || this.#entries.length === 0) return
+    this.#knewWriters = this.#knowsWriters
+    if (!this.#knewWriters || this.#entries.length === 0) return
     const rows = Array.from(state.results.get(this.#writers)!.members.keys(), (key) => state.rows.get(key)!.text)
     const writers = new Map(rows.map((row) => [row.writer, row]))
     const settled = this.#entries.filter(({ writer, number }) => number <= Number(writers.get(writer)?.number))
@@ -269,8 +297,7 @@ export class PendingWrites implements Writes, Overlay {
       const reason = refusals?.[entry.number]
       const refusal = reason == null ? undefined : new Refusal(`${reason}`, this.#unpack(entry))
       if (refusal) this.#refusals.push(refusal)
-      this.#promised.get(entry)?.settle(refusal && Promise.reject(refusal))
-      this.#promised.delete(entry)
+      this.#settle(entry, refusal)
     }
     this.#sender.wake()
   }
@@ -304,6 +331,15 @@ export class PendingWrites implements Writes, Overlay {
   }
 }
 
+/** The core reads a token's claims as bytes, since it only compares them. Those that JSON had escaped are text already. */
+function utf8(bytes: string | undefined): string | undefined {
+  try {
+    return bytes && decodeURIComponent(bytes.replace(/[%\x80-\xff]/g, (it) => `%${it.charCodeAt(0).toString(16)}`))
+  } catch {
+    return bytes
+  }
+}
+
 /** An app that does not wait for the promise must not crash. */
 function promised(): Promised {
   let settle: Promised["settle"] = () => {}
@@ -318,7 +354,7 @@ function promised(): Promised {
 function pack(given: unknown): Omit<Content, "name"> {
   let kinds = ""
   const args = JSON.stringify(given ?? null, function (name, value) {
-    const isPlain = typeof value !== "object" || /Object|Array|Null/.test({}.toString.call(value).slice(8, 14))
+    const isPlain = typeof value !== "object" || / (Object|Array|Null)]/.test({}.toString.call(value))
     if (!isPlain || typeof value === "function" || (typeof value === "number" && !Number.isFinite(value))) {
       throw new TypeError(`a write's arguments must be JSON, bigints or Dates, and ${name || "this"} is not`)
     }

@@ -22,7 +22,7 @@ export interface SenderHost {
   /** The present user's outbox, unless nothing may be sent now. */
   outbox(): Outbox | undefined
   /** Asks the app for its token, which may turn out to be another user's. */
-  token(): Promise<string | undefined>
+  credentials(): Promise<{ token?: string; user?: string }>
   isLive(): boolean
   send(write: SentWrite, token: string | undefined, signal: AbortSignal): Promise<Response>
   /** Is told why each attempt failed, or that it did not. */
@@ -97,13 +97,13 @@ export class Sender {
   }
 
   async #deliver(entry: Entry, signal: AbortSignal) {
-    const token = await this.host.token()
+    const { token, user } = await this.host.credentials()
     const entries = this.host.outbox()?.entries
     if (!entries?.includes(entry) || signal.aborted) return
     const { writer, number, name } = entry
     const after = entries.some((it) => it.writer === writer && it.number < number) ? number - 1 : 0
     const post = async (more: Partial<SentWrite>) => {
-      const response = await this.host.send({ writer, number, after, name, ...more }, token, signal)
+      const response = await this.host.send({ writer, number, after, user, name, ...more }, token, signal)
       return { isOk: response.ok, status: response.status, body: lenientJson(await response.text()) }
     }
     this.tried.add(entry)

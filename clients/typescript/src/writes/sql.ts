@@ -54,7 +54,7 @@ export function filterOf(where: string | undefined, values: readonly string[]): 
 }
 
 /** Ties are broken by the primary key, as in the engine. */
-export function orderOf(orderBy: string, primaryKey: readonly string[]): Order {
+export function orderOf(orderBy: string, primaryKey: readonly string[], isByBytes: boolean): Order {
   const terms = split(tokensOf(orderBy), ",").map(([first, ...rest]) => ({ name: nameIn(first) ?? "", rest }))
   terms.push(...primaryKey.map((name) => ({ name, rest: [] })))
   return (first, second, columns) => {
@@ -66,14 +66,14 @@ export function orderOf(orderBy: string, primaryKey: readonly string[]): Order {
         const areNullsFirst = rest.includes("nulls") ? rest.includes("first") : sign < 0
         return (a === null) === areNullsFirst ? -1 : 1
       }
-      const order = compare(a, b, columns.get(name), rest.includes('"C"'))
+      const order = compare(a, b, columns.get(name), isByBytes || rest.includes('"C"'))
       if (order !== 0) return order && sign * order
     }
     return 0
   }
 }
 
-function testOf(tokens: string[], values: readonly string[]): Test {
+export function testOf(tokens: string[], values: readonly string[]): Test {
   for (const word of ["or", "and"]) {
     const parts = split(tokens, word)
     if (parts.length === 1) continue
@@ -152,7 +152,8 @@ function negated(test: Test): Test {
 /** Values of a type that cannot be ordered here, such as an enum, are taken to differ if their texts do. */
 function equals(a: string | null | undefined, b: string | null | undefined, column: Column | undefined): Truth {
   if (a === undefined || b === undefined) return
-  return a === null || b === null ? null : compare(a, b, column, true) === 0
+  if (a === null || b === null) return null
+  return a === b || (column && compare(a, b, column, true) === 0)
 }
 
 const time = (text: string) =>

@@ -6,10 +6,10 @@ import type { Sum } from "../protocol.js"
 import type { Result, State } from "../state.js"
 import type { Definition } from "./definition.js"
 import type { Differences, Draft } from "./draft.js"
-import { nameIn, split, tokensOf } from "./sql.js"
+import { type Columns, nameIn, split, testOf, tokensOf } from "./sql.js"
 
 /** A row that is added to a group, or taken from it. */
-type Term = [row: TextRow, sign: number]
+type Term = [row: TextRow, sign: number, columns: Columns]
 
 export function totalsOf(
   key: QueryKey,
@@ -50,8 +50,8 @@ function termsOf({ scope, filter, primaryKey }: Definition, draft: Draft): Map<s
   const groups = new Map<string, Term[]>()
   for (const { before, after, columns, scopes } of draft.rows.values()) {
     const terms = [
-      [before, -1],
-      [after, 1],
+      [before, -1, columns],
+      [after, 1, columns],
     ].filter(([row]) => row) as Term[]
     const isKnown = ([row]: Term) => filter(row, columns) !== undefined && primaryKey.every((name) => name in row)
     if (!scopes.has(scope) || !terms.every(isKnown)) continue
@@ -65,11 +65,17 @@ function termsOf({ scope, filter, primaryKey }: Definition, draft: Draft): Map<s
 
 const signsOf = (terms: Term[]) => terms.reduce((sum, [, sign]) => sum + sign, 0)
 
-/** Takes the tokens of `call(argument) AS name`. Returns `undefined` if only the engine can tell. */
-function measure([call, , argument, end]: string[], terms: Term[], total?: number | Sum): string | null | undefined {
+/** Takes the tokens of `call(argument) FILTER (WHERE …) AS name`, with or without the filter. Returns `undefined` if only the engine can tell. */
+function measure(
+  [call, , argument, end, ...rest]: string[],
+  terms: Term[],
+  total?: number | Sum,
+): string | null | undefined {
   const inputOf = ([row]: Term) => (argument === "*" ? "" : row[nameIn(argument)!])
-  if (end !== ")" || terms.some((term) => inputOf(term) === undefined)) return
-  const inputs = terms.filter((term) => inputOf(term) !== null)
+  const test = rest[0] === "filter" ? testOf(rest.slice(3, -3), []) : () => rest.length === 2 || undefined
+  const passes = ([row, , columns]: Term) => test(row, columns)
+  if (end !== ")" || terms.some((term) => inputOf(term) === undefined || passes(term) === undefined)) return
+  const inputs = terms.filter((term) => inputOf(term) !== null && passes(term))
   if (call === "count") return `${Number(total ?? 0) + signsOf(inputs)}`
   if (call !== "sum") return
   const { sum = "0", counts = {} } = (total ?? {}) as Partial<Sum>

@@ -15,6 +15,7 @@ await source.query(`${WRITERS};
   CREATE TABLE things (
     id text, part int8, n int, name text, "Is it" bool, at timestamptz, mood mood, tags text[], data jsonb, cost numeric,
     PRIMARY KEY (part, id));
+  CREATE TABLE flags (id int PRIMARY KEY, is_done bool);
   CREATE TABLE boards (id int PRIMARY KEY, owner text);
   CREATE TABLE cards (id int PRIMARY KEY, board int REFERENCES boards DEFERRABLE INITIALLY DEFERRED, title text);
   CREATE TABLE members (person text, team int, PRIMARY KEY (person, team));
@@ -83,6 +84,7 @@ const NARROWINGS: Omit<TableQuery, "table">[] = [
   { where: "mood != 'cross'", orderBy: 'at, cost DESC, id COLLATE "C"', limit: 3 },
   { select: { all: "count(*)", named: "count(name)", sum: "sum(n)" } },
   { where: '"Is it"', groupBy: ["n", '"Is it"'], select: { "How many": "COUNT(*)", sum: "sum(part)" } },
+  { groupBy: ["name"], select: { big: "count(*) FILTER (WHERE n > 2)", sum: `sum(n) FILTER (WHERE ("Is it"))` } },
 ]
 
 test("random writes are guessed as Postgres then has them, through filters, orders and counts", async () => {
@@ -97,7 +99,7 @@ test("random writes are guessed as Postgres then has them, through filters, orde
   function write() {
     const key = { id: `a/"${random(8)}`, part: PART }
     const kind = !queries[0]!.rows.some(({ id }) => id === key.id) ? "insert" : random(5) ? "update" : "delete"
-    const cells = Object.entries(CHOICES).filter(() => kind === "insert" || random(3) === 0)
+    const cells = Object.entries(CHOICES).filter(() => random(6) < (kind === "insert" ? 5 : 2))
     const values = cells.map(([name, choices]) => [name, choices[random(choices.length + 1)] ?? null])
     return writes.run(kind, { table: "things", row: { ...key, ...Object.fromEntries(values) } }).confirmed
   }
@@ -112,6 +114,22 @@ test("random writes are guessed as Postgres then has them, through filters, orde
     }
   }
   assert.deepEqual(errors, [])
+})
+
+test("a guess with a value that no query could parse changes nothing", async () => {
+  const things = client.query({ table: "things" })
+  const [{ rows }, { confirmed }] = [things, writes.run("insert", { table: "things", row: { id: "b", part: 1.5 } })]
+  assert.equal(things.rows, rows)
+  assert.match(`${errors.splice(0)}`, /BigInt/)
+  await assert.rejects(confirmed, /bigint/)
+})
+
+test("a count waits for the engine if no query says how to compare the values in its filter", async () => {
+  const count = client.query({ table: "flags", where: "is_done <> $1", values: [true], select: { n: "count(*)" } })
+  await count.ready
+  const { confirmed } = writes.run("insert", { table: "flags", row: { id: 1, is_done: true } })
+  assert.deepEqual(count.rows, [{ n: 0n }])
+  await confirmed
 })
 
 test("a row enters only the queries that the client knows it to belong in", async () => {
@@ -167,6 +185,7 @@ test("the API applies a write once, in order, and records a refusal in its place
   const apply = (number: number, more: Partial<SentWrite>, user = "ben") =>
     applyWrite(source, user, { writer: "w", number, after: number - 1, name: "insert", ...more }, all)
   await assert.rejects(apply(2, { args: card(12) }), /before write 1/)
+  await assert.rejects(apply(1, { args: card(12), user: "ada" }), /made by "ada"/)
   await Promise.all([11, 21, 31].map((id) => apply(1, { args: card(id) })))
   await apply(1, { refusal: "too late" })
   await apply(1, { refusal: "another user's" }, "cy")
@@ -180,6 +199,18 @@ test("the API applies a write once, in order, and records a refusal in its place
   )
   assert.deepEqual([rows[0].number, rows[0].count], ["3", "1"])
   assert.match(rows[0].refusals, /^{"2": ".*foreign key.*", "3": "no ��"}$/)
+})
+
+test("a write names its user as the API reads the token, or else as `author` does", async (t) => {
+  for (const author of [undefined, () => 7]) {
+    const other = createClient({ url, token: token("zoë 100%") })
+    t.after(() => other.close())
+    const { user } = await new Promise<SentWrite>((resolve) => {
+      const send = (write: SentWrite) => new Promise<never>(() => resolve(write))
+      createWrites(other, { send, author, guesses: { it() {} } }).run("it")
+    })
+    assert.equal(user, author ? "7" : "zoë 100%")
+  }
 })
 
 test("a missing query of the writers is reported, and loses no write", async (t) => {

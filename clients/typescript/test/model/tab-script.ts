@@ -8,4 +8,4 @@ import { type ClientOptions, createClient } from "../../src/index.js"
 export { createWrites } from "../../src/writes.js"
 
 export const start = (options: ClientOptions, records: Records) =>
-  createClient({ ...options, store: keep(records, {}, tabsOf("app")) })
+  createClient({ store: keep(records, {}, tabsOf("app")), ...options })

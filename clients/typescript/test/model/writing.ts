@@ -38,10 +38,10 @@ export class App {
   }
 
   /** It answers a bad write as an API does that records no refusal by itself. */
-  apply({ writer, number, after, args, refusal }: SentWrite, token: string | undefined): Response {
+  apply({ writer, number, after, args, refusal, user: author }: SentWrite, token: string | undefined): Response {
     const { database, engine } = this.browser.world
     const user = engine.authorize("/writers", token)?.user
-    if (!user) return new Response("", { status: 401 })
+    if (!user || user !== (author ?? user)) return new Response("", { status: 401 })
     const row = database.result({ name: "writers", user }).find((it) => it.writer === writer)
     if (Number(row?.number ?? 0) >= number) return new Response()
     if (Number(row?.number ?? 0) < after) return new Response("", { status: 409 })
