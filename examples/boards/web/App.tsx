@@ -15,17 +15,19 @@ function App() {
   const members = useQuery("members")
   const mine = members.rows.map((member) => member.team_id).sort()
   const [team_id] = mine
+  const changing = useWrites(writes).pending.map(({ args }) => args)
   const add = (title: string) => team_id && writes.run("add", { id: crypto.randomUUID().slice(-10), team_id, title, rank: Date.now() })
   return (
     <>
       <Header />
       <nav aria-busy={teams.status === "loading" || members.status === "loading"}>
         {teams.rows.map(({ id }) => (
-          <button key={id} data-team={id} aria-pressed={mine.includes(id)} onClick={() => writes.run(mine.includes(id) ? "leave" : "join", id)}>
+          <button key={id} data-team={id} data-changing={changing.includes(id)} aria-pressed={mine.includes(id)} onClick={() => writes.run(mine.includes(id) ? "leave" : "join", id)}>
             {id}
           </button>
         ))}
-        <input type="search" placeholder="Search" onKeyUp={({ key, currentTarget: { value } }) => (key === "Enter" || !value) && setSearch(value)} />
+        <input type="search" placeholder="Search" onChange={({ target }) => target.value || setSearch("")}
+          onKeyUp={({ key, currentTarget }) => key === "Enter" && setSearch(currentTarget.value)} />
         <UserChoice none="Any assignee" value={assignee} onChange={setAssignee} />
         {team_id && <Field label={`Add a task for ${team_id}`} onEnter={add} />}
       </nav>

@@ -1,4 +1,4 @@
-import { useQuery } from "@sharedview/client/react"
+import { useQuery, useStatus } from "@sharedview/client/react"
 import { Avatar, Field, UserChoice } from "./parts"
 import { writes } from "./sync"
 
@@ -9,7 +9,8 @@ export function Detail({ id }: { id: string }) {
     include: { labels: true, comments: { orderBy: "at", include: { author: true } } },
   })
   const close = <a href="#" aria-label="Close">✕</a>
-  if (!task) return <aside>{close}<p>{status === "loading" ? "Loading…" : "This task is not in one of your teams."}</p></aside>
+  const waiting = useStatus() === "behind" ? "This task will open when you are back online." : "Loading…"
+  if (!task) return <aside>{close}<p>{status === "loading" ? waiting : "This task is not in one of your teams."}</p></aside>
   const has = (name: string) => task.labels.some((label) => label.name === name)
   return (
     <aside>
