@@ -15,7 +15,7 @@ A row takes about 40 bytes with gzip, so 5% is two bytes a row. Only the last wa
 | A Bloom filter from the client | over 1.2 | It finds no deleted row, and a false positive is a stale row. |
 | **An invertible Bloom lookup table from the node** | 0.5 | It costs only what differs, needs no order, and adds up over pages. The node reads the rows twice. |
 
-The hash is keyed afresh each time, since other users write the rows. Two rows pass for one with a chance of 2⁻⁶⁴. HalfSipHash needs only JavaScript's 32-bit arithmetic. Our two implementations agree with each other, and have not been checked against the reference's.
+The hash is keyed afresh each time, since other users write the rows. Two rows pass for one with a chance of 2⁻⁶⁴. HalfSipHash needs only JavaScript's 32-bit arithmetic. Our two implementations agree with each other. On one input the client's also agreed with a third, which with 2 and 4 rounds gives the reference's first test vector.
 
 The core is given one page with all the rows, so none of its rules changed.
 
@@ -38,3 +38,12 @@ Thirty further refetches did not repeat the failed table, so its cause is not kn
 **What it costs.** The store is read twice, or three times if the first table is too small, and a fleet that refetches at once does that together. That has not been measured. The client's part is 1.4 KB with gzip, which took the core to 20.3 KB, so the stores bring it, and a client without one must ask for it.
 
 A table that can be extended would save the first one's bytes when it is too small. Over about 3 million rows the largest table holds under 1.5%.
+
+## When the engine refuses
+
+At first any failure led to a plain download, and the old rows were forgotten once the client's 2 s of patience had withdrawn them. But a fleet that refetches at once is just what gets a 503 or a 429.
+So the copy of the rows now lasts until the query is on the channel again. A first request that gets a `Retry-After` or a 409 goes back to the core, which shows the error and tries again. A later one is repeated up to four times, since starting again could spend a user's quota for ever.
+Any other failure still leads to a download, since a gateway may refuse every POST.
+
+The guess that a lost slot would show this was wrong for one node and one client, which was refused nothing. With 100,000 rows of seven columns, the slot dropped, 0.5% or 1% of the rows changed, and once another 0.5% hidden, three refetches took 2.6% to 3.8% of the bytes before the change, and 2.1% to 2.7% after it.
+All had Postgres's rows. The difference is not the change's: twice the node sent its table in two responses, probably since it was busy for over 3 s. Only the test's injected refusals show the gain.

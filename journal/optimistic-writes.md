@@ -56,13 +56,30 @@ Reading found two more. An app's `user` can still name Ada when its token is Ben
 
 In `test/live/guesses.test.ts`, Postgres judges the guesses: what thirteen queries show before some random writes are sent must be what they have afterwards. `test/live/writes.test.ts` runs in Chromium while tabs and nodes die. One run, on a single node, judged 346 states, of which 204 had pending writes.
 
+## What a second reading found
+
+The simulation's API took its user from the write's own token, its tokens came at once, and it had one kind of store. Each of those hid a fault.
+
+| fault | cure |
+|---|---|
+| An API that knows its user by a cookie applied Ada's write as Ben's, once he had signed in in another tab. | The write names its user, and the API compares. No check in the client could do, since it cannot see the cookie. Binding a writer to its first user would leave the first write open. |
+| A write that Ben made before his token had come was marked as Ada's. It held up all of his writes for good, across reloads. | A token from before the change of `user` marks nothing. |
+| A write that was made while a store with `load` was being read waited until some row changed. | The sender wakes when the writers' rows become known. |
+| A write that was made while nobody was signed in vanished at the next sign-in, and its promise never settled. | It fails. Giving it to that user would guess who had made it. |
+| `1.5` in a guess's `bigint` column made `rows` throw for as long as the write was pending. | The guess parses its values, and so fails by itself. |
+| A count ignored its `FILTER`, groups were ordered by the browser's collation, a column that an insert left out was not NULL to a filter, and a count with no other query of its shape took `true` and `t` to differ. | The test that Postgres judges has each of them now. |
+
+These guesses were wrong. Writes that a restore undoes before their confirmation are applied again, in order. A store that `c0b884c6` had filled with 100,000 rows and a window resumed with 1.8 KB and no download.
+By reading, the other direction was unsafe: a leading tab of that build would have taken an aggregate or related rows for plain rows, on a new tab's behalf. The tabs' protocol is now 2, and a saved aggregate has a `kind`.
+
 ## React, types and the demo
 
 - The provider keeps closed queries, and at most 20, since a search box makes one for each key and a user may have 100.
-- A server's state is given to the provider, and not to `createClient`. A framework runs the page's modules on the server too, where such a client would have connected. A client with a store does not resume from it, since a cached page could replace newer rows.
+- A server's state is given to the provider, and not to `createClient`. A framework runs the page's modules on the server too, where such a client would have connected. A client with a store does not resume from it, since a cached page could replace newer rows. That made the page go blank after hydration, so the provider now shows the server's rows until the client can replace them all.
+- A list's growth was remembered by its arguments, so one that was opened afresh stayed `isLoadingMore`. A component that mounted after `close()` threw, which a test showed only on an overloaded machine.
 - An endless list as pages between fixed rows was rejected on paper: a page that overflows its limit leaves a gap. The hook grows one window, and the demo slides two.
 - `sharedview types` plans each shape without its filter, which changes no type and may need a user's values.
-- In the demo, joining a team adds 250,000 rows to a count. A debug build on a busy machine logged that as over 5 s late.
+- In the demo, joining a team adds 250,000 rows to a count. With a release build that costs the node about 0.4 s of processor time for the count, and as much for each column whose status is rare. The backlog costs 10 ms. On an overloaded machine the button took 4 to 14 s, so it now shows that it is waiting.
 
 | changed test | why |
 |---|---|

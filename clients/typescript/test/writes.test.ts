@@ -193,6 +193,24 @@ story(
   },
 )
 
+story(
+  "writes that a restore undoes before they are confirmed are applied again, in order",
+  async (app, first, id, world) => {
+    for (const query of Object.values(first.queries)) query.close()
+    const { head } = world.database
+    for (const _ of [1, 2]) first.write(id)
+    await world.clock.pass(500)
+    assert.equal(app.decided.splice(0).length, 2)
+    world.database.restore(head)
+    for (const link of world.engine.links) link.cut()
+    await Promise.all([first.write(id).confirmed, world.run(20_000)])
+    assert.match(
+      `${world.database.result({ name: "mine", user: "ada" }).find((row) => row.id === id)!.note}`,
+      /\D 1 2 3$/,
+    )
+  },
+)
+
 story("a write that cannot be saved says so, and is saved when there is room", async (app, first, id, world) => {
   app.route = offline
   app.browser.records.before = () => Promise.reject(new Error("the disk is full"))
