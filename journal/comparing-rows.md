@@ -35,7 +35,7 @@ With 3,000 rows and 1% changed it took 8.7%, since the requests and a new channe
 
 Thirty further refetches did not repeat the failed table, so its cause is not known. With three parts, two of 2,000 hashes share all their cells once in 1,300 tables. With four, which it now has, that is once in 500,000.
 
-**What it costs.** The store is read twice, or three times if the first table is too small, and a fleet that refetches at once does that together. That has not been measured. The client's part is 1.4 KB with gzip, which took the core to 20.3 KB, so the stores bring it, and a client without one must ask for it.
+**What it costs.** The store is read twice, or three times if the first table is too small, and a fleet that refetches at once does that together. It is still cheaper than encoding and compressing the rows. With 100,000 rows and 1% changed, one release node took 150 to 180 ms of processor time in four comparisons, and 220 to 240 ms in three downloads. A fleet has not been measured. The client's part is 1.4 KB with gzip, which took the core to 20.3 KB, so the stores bring it, and a client without one must ask for it.
 
 A table that can be extended would save the first one's bytes when it is too small. Over about 3 million rows the largest table holds under 1.5%.
 
