@@ -39,7 +39,7 @@ That comes before any later event is delivered, on edges too.
 
 ## Metrics
 
-A delivery adds to two counters of its shape, with no locked instruction, and one in 64 reads the clock. Each turn of the engine reads the clock twice more. Time is known only by plan, so shapes that share a plan are charged equal parts. The writer's turns are not counted while workers run beside it.
+A delivery adds to two counters of its shape, with no locked instruction, and one in 64 reads the clock. A copy of that code took 1.2 ns for each delivery in a loop with warm caches. We did not time it in a node. Each turn of the engine reads the clock twice more. Time is known only by plan, so shapes that share a plan are charged equal parts. The writer's turns are not counted while workers run beside it.
 
 ## Importing policies
 

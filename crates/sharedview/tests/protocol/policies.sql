@@ -12,7 +12,7 @@ DECLARE
 BEGIN
   PERFORM setseed(0.5);
   FOREACH name IN ARRAY string_to_array('notes members documents comments invoices reports tickets profiles boards Pages settings '
-      'shared keyed counted looping outer_joined procedural rounded sealed', ' ') LOOP
+      'shared keyed ranked counted looping outer_joined procedural rounded sealed', ' ') LOOP
     EXECUTE format($sql$
       CREATE TABLE %1$I (id int PRIMARY KEY, owner uuid, team int, parent int, name varchar, deleted bool);
       INSERT INTO %1$I SELECT id, ('00000000-0000-0000-0000-00000000000' || (random() * 9)::int)::uuid, nullif((random() * 15)::int, 0),
@@ -32,6 +32,8 @@ CREATE FUNCTION is_member(wanted int, uuid) RETURNS bool LANGUAGE sql
 CREATE FUNCTION my_role() RETURNS text LANGUAGE sql BEGIN ATOMIC SELECT role FROM users WHERE id = auth.uid(); END;
 CREATE FUNCTION owns_board(board int) RETURNS bool LANGUAGE plpgsql SECURITY DEFINER
   AS 'BEGIN RETURN board > 5 AND EXISTS (SELECT FROM boards WHERE id = board AND owner = auth.uid()); END';
+CREATE FUNCTION has_rank(wanted int, ranks text[] DEFAULT NULL, person uuid DEFAULT auth.uid()) RETURNS bool SECURITY DEFINER
+  RETURN EXISTS (SELECT FROM members WHERE team = wanted AND owner = person AND (ranks IS NULL OR name = ANY (ranks)));
 CREATE FUNCTION team_list() RETURNS int[] RETURN ARRAY(SELECT team FROM members WHERE owner = auth.uid());
 
 CREATE POLICY own ON notes USING (owner = (SELECT auth.uid()));
@@ -53,7 +55,8 @@ CREATE POLICY joined ON "Pages" USING (parent IN (SELECT n.id FROM notes n JOIN 
   OR team = ANY (team_list()));
 CREATE POLICY by_setting ON settings USING (team = current_setting('app.org')::int OR team IN (SELECT * FROM my_teams()));
 CREATE POLICY either ON shared USING (parent IN (SELECT id FROM notes UNION SELECT id FROM documents));
-CREATE POLICY by_uuid ON keyed USING (owner = (current_setting('request.jwt.claims', true)::json #>> '{app,team}')::uuid);
+CREATE POLICY by_rank ON ranked USING (has_rank(team, ARRAY['r1', 'r2', 'r3']) OR has_rank(parent));
+CREATE POLICY by_uuid ON keyed USING (owner = (nullif(current_setting('request.jwt.claims', true), '')::json #>> '{app,team}')::uuid);
 
 CREATE FUNCTION steps() RETURNS bool LANGUAGE plpgsql AS 'BEGIN IF auth.uid() IS NULL THEN RETURN false; END IF; RETURN true; END';
 CREATE FUNCTION half(int) RETURNS int LANGUAGE sql AS 'SELECT $1 / 2.0';

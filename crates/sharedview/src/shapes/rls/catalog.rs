@@ -27,9 +27,9 @@ const TABLE: &str = "SELECT json_build_object(
 
 const FUNCTIONS: &str = "SELECT to_json(ARRAY(SELECT json_build_object(
     'language', lanname, 'source', coalesce(pg_get_function_sqlbody(p.oid), prosrc), 'is_strict', proisstrict,
-    'returns_rows', proretset, 'result', format_type(prorettype, NULL), 'settings', coalesce(proconfig, '{}'),
+    'is_variadic', provariadic <> 0, 'returns_rows', proretset, 'result', format_type(prorettype, NULL), 'settings', coalesce(proconfig, '{}'),
     'definer', CASE WHEN prosecdef THEN pg_get_userbyid(proowner) END,
-    'parameters', ARRAY(SELECT ARRAY[name, format('%I %s', name, format_type(type, NULL))]
+    'parameters', ARRAY(SELECT ARRAY[name, format('%I %s', name, format_type(type, NULL)), pg_get_function_arg_default(p.oid, place::int)]
       FROM unnest(coalesce(proallargtypes, proargtypes::oid[]), proargnames, proargmodes) WITH ORDINALITY it(type, given, mode, place),
         coalesce(nullif(given, ''), 'sharedview_' || place) name
       WHERE coalesce(mode, 'i') IN ('i', 'b') ORDER BY place))
@@ -79,8 +79,9 @@ pub struct Function {
     settings: Vec<String>,
     /// The role that it runs as, if that is not its caller's.
     pub definer: Option<String>,
-    /// The name and the declaration of each.
-    pub parameters: Vec<(String, String)>,
+    is_variadic: bool,
+    /// The name, the declaration and the default of each.
+    pub parameters: Vec<(String, String, Option<String>)>,
 }
 
 impl Function {
@@ -92,8 +93,8 @@ impl Function {
     ) -> Result<Function> {
         let mut found: Vec<Function> =
             database.json(FUNCTIONS, &[schema, name, &arguments.to_string()]).await?;
-        let function = found.pop().filter(|it| found.is_empty() && it.parameters.len() == arguments);
-        function.context("it is overloaded or variadic, or is called with a default")
+        let function = found.pop().filter(|it| found.is_empty() && !it.is_variadic);
+        function.context("it is overloaded or variadic")
     }
 
     /// Its body as one `SELECT`.
@@ -123,7 +124,7 @@ impl Function {
             _ => bail!("its body is not one SELECT or RETURN"),
         };
         let parameters =
-            Vec::from_iter(self.parameters.iter().map(|(_, declaration)| &**declaration)).join(", ");
+            Vec::from_iter(self.parameters.iter().map(|(_, declaration, _)| &**declaration)).join(", ");
         let printed = reprint(database, path, &parameters, &select).await?;
         // Arrays can be compared only if their types are the same.
         for ty in [&*self.result].into_iter().chain((self.result == "text").then_some("varchar")) {

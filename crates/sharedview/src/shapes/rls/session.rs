@@ -37,6 +37,11 @@ pub fn recognise(expression: &[Item], settings: &[(String, String)]) -> Option<S
                 None => (name == "request.jwt.claims").then_some(Setting),
             }
         }
+        // The setting is empty between requests.
+        [function, Item::Parentheses(arguments)] if function.is("nullif") => {
+            let [value @ .., _, empty, _, _] = &arguments[..] else { return None };
+            recognise(value, settings).filter(|it| *it == Setting && empty.text() == Some(""))
+        }
         [function, Item::Parentheses(argument)]
             if function.is_any("jsonb_array_elements_text json_array_elements_text") =>
         {

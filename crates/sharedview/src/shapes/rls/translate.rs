@@ -194,6 +194,9 @@ impl<'a> Translator<'a> {
             [function, dot, name, ..] if function.is(FUNCTION) && dot.is(".") => {
                 (3, find(&scope.arguments, name).context("a function has an unknown parameter")?)
             }
+            [keyword, Item::Parentheses(name), ..] if keyword.is("operator") => {
+                bail!("the operator {} is not built in: cast its operands to text", print(name))
+            }
             [Item::Token(Lexeme::Param(number), _), ..] => {
                 (1, scope.arguments[*number as usize - 1].1.clone())
             }
@@ -217,7 +220,12 @@ impl<'a> Translator<'a> {
     async fn call(&mut self, call: &[Item], scope: &Scope, wants_rows: bool) -> Result<Option<Item>> {
         let [schema, _, name, Item::Parentheses(arguments)] = call else { return Ok(None) };
         let Some((schema, name)) = schema.name().zip(name.name()) else { return Ok(None) };
-        let arguments = Vec::from_iter(arguments.split(|it| it.is(",")).filter(|it| !it.is_empty()));
+        let mut depth = 0;
+        let arguments = arguments.split(|it| {
+            depth += i32::from(it.is("[")) - i32::from(it.is("]"));
+            it.is(",") && depth == 0
+        });
+        let arguments = Vec::from_iter(arguments.filter(|it| !it.is_empty()));
         let failed = || format!("{schema}.{name}() cannot be written out");
         let function =
             Function::find(self.database, schema, name, arguments.len()).await.with_context(failed)?;
@@ -231,12 +239,10 @@ impl<'a> Translator<'a> {
         self.count_expansion()?;
         let select = function.select(self.database).await.with_context(failed)?;
         let mut inner = Scope { role: function.definer.unwrap_or(scope.role.clone()), ..Scope::default() };
-        for ((name, _), argument) in function.parameters.into_iter().zip(arguments) {
-            ensure!(
-                !argument.iter().any(|it| it.is_any("=> [")),
-                "{}: it has a named argument, or an array",
-                failed()
-            );
+        for (place, (name, _, default)) in function.parameters.into_iter().enumerate() {
+            let default = parse(default.as_deref().unwrap_or_default())?;
+            let argument = arguments.get(place).copied().unwrap_or(&default);
+            ensure!(!argument.iter().any(|it| it.is("=>")), "{}: it has a named argument", failed());
             inner.arguments.push((name, enclosed(&self.expression(argument, scope).await?)));
         }
         Ok(Some(match selected(&select) {
