@@ -9,13 +9,27 @@ use sv_expr::{Expr, Function, Op};
 use super::collation::Derivation;
 use super::{Binder, Typed};
 use crate::examples::UNGIVEN;
-use crate::parse::Checked;
+use crate::parse::{Checked, TypeName};
 use crate::value::{Ty, Value};
 
 /// The name of the type, if it is one of these.
 pub fn kind(ty: &Ty) -> Option<&'static str> {
     let Ty::Opaque(name) = ty else { return None };
     ["citext", "ltree", "inet", "cidr", "macaddr"].into_iter().find(|it| it == name)
+}
+
+/// The same for the type of a cast. An extension can be in any schema.
+pub fn kind_named(name: &TypeName) -> Option<&'static str> {
+    kind(&Ty::Opaque(name.path.last().filter(|_| !name.is_array)?.clone()))
+}
+
+/// A constant of such a type is held as the text that Postgres would print.
+pub fn cast_constant(operand: Typed, kind: &'static str) -> Checked<Typed> {
+    if operand.literal().is_none() || !matches!(operand.ty, Ty::Unknown | Ty::Text | Ty::Varchar) {
+        return Err(format!("only a quoted constant or a parameter can be cast to {kind}"));
+    }
+    let text = if kind == "citext" { operand.cast(&Ty::Text)? } else { respelled(operand, kind, false)? };
+    Ok(Typed { ty: Ty::Opaque(kind.into()), ..text.resolved()? })
 }
 
 pub fn is_citext(ty: &Ty) -> bool {
@@ -29,7 +43,7 @@ fn constant(text: &str) -> Typed {
 /// The column as Postgres prints it. Postgres would look it up by its own type's rules, so only `lower` and `upper` may
 /// be given this as it is. For anything else it must be [`Typed::computed`].
 fn printed(mut operand: Typed) -> Checked<Typed> {
-    let Op::Column { ty, .. } = &mut operand.expr.op else {
+    let (Op::Column { ty, .. } | Op::Literal(ty, _)) = &mut operand.expr.op else {
         return Err(format!(
             "an expression of type {} is not supported: cast its columns to text",
             operand.ty
@@ -41,11 +55,14 @@ fn printed(mut operand: Typed) -> Checked<Typed> {
 
 impl Binder<'_> {
     pub fn cast_explicitly(&self, operand: Typed, to: &Ty) -> Checked<Typed> {
-        let Some(kind) = kind(&operand.ty).filter(|_| matches!(to, Ty::Text | Ty::Varchar)) else {
+        let kind = kind(&operand.ty);
+        let has_only_text =
+            matches!(&operand.ty, Ty::Opaque(name) if ["hstore", "macaddr8"].contains(&&**name));
+        if kind.is_none() && !has_only_text || !matches!(to, Ty::Text | Ty::Varchar) {
             return operand.cast(to);
-        };
+        }
         let text = printed(operand)?.computed();
-        if kind != "inet" {
+        if kind != Some("inet") {
             return text.cast(to);
         }
         // The cast always has the mask, which is not printed for a single host. Only IPv6 has colons.
@@ -81,12 +98,7 @@ impl Binder<'_> {
             (None, "citext") if is_own => rewrite(operand, is_list, |text| {
                 Ok(lower(constant(text).resolved()?)?.literal().flatten().unwrap_or_default().into())
             }),
-            (None, _) if is_own && operand.literal() != Some(Some(UNGIVEN)) => {
-                rewrite(operand, is_list, |text| {
-                    as_printed(own, text)
-                        .ok_or_else(|| format!("'{text:.100}' is not a {own} as Postgres prints one"))
-                })
-            }
+            (None, _) if is_own => respelled(operand, own, is_list),
             _ => Ok(operand),
         };
         let [left, right] = operands;
@@ -132,6 +144,16 @@ fn rewrite(given: Typed, is_list: bool, replace: impl Fn(&str) -> Checked<String
     })??;
     typed.expr.op = Op::Literal(ty, text);
     Ok(Typed { origin, ..typed })
+}
+
+/// [`rewrite`] with each text as Postgres prints a value of that kind.
+fn respelled(given: Typed, kind: &str, is_list: bool) -> Checked<Typed> {
+    if given.literal() == Some(Some(UNGIVEN)) {
+        return Ok(given);
+    }
+    rewrite(given, is_list, |text| {
+        as_printed(kind, text).ok_or_else(|| format!("'{text:.100}' is not a {kind} as Postgres prints one"))
+    })
 }
 
 /// How Postgres prints the value. It is `None` for the rarer spellings that Postgres accepts, such as `10/8`.

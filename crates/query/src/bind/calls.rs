@@ -45,7 +45,8 @@ impl Binder<'_> {
         };
         found?.ok_or_else(|| {
             let types: Vec<String> = types.iter().take(8).map(Ty::to_string).collect();
-            format!("{name} on ({}) is not supported in a filter", types.join(", "))
+            let refusal = format!("{name} on ({}) is not supported in a filter", types.join(", "));
+            if name.ends_with("()") { format!("{refusal}: {}", crate::parse::OWN_FUNCTION) } else { refusal }
         })
     }
 

@@ -112,7 +112,7 @@ impl<'a> Binder<'a> {
     pub fn check_comparable(&self, ty: &Ty, collation: &Derivation, orders: bool) -> Checked<TextOrder> {
         match ty.element() {
             _ if super::by_text::kind(ty).is_some() => {
-                Err(format!("{ty} cannot be ordered, or matched with a subquery: cast it to text"))
+                Err(format!("{ty} cannot be ordered: cast it to text"))
             }
             Ty::Opaque(_) => Err(format!("a value of type {ty} can only be tested with IS NULL")),
             Ty::Jsonb if ty.is_array() => Err(format!("comparing {ty} is not supported")),

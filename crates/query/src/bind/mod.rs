@@ -239,7 +239,10 @@ impl<'a> Binder<'a> {
     }
 
     fn cast(&mut self, operand: &'a Node, name: &TypeName) -> Checked<Typed> {
-        let ty = self.type_named(name)?;
+        let ty = match (self.type_named(name), by_text::kind_named(name)) {
+            (Err(_), Some(kind)) => return by_text::cast_constant(self.bind(operand)?, kind),
+            (ty, _) => ty?,
+        };
         // The cast reaches each item, which is what gives ARRAY[]::int[] and ARRAY['1']::int[] their type.
         if let (Node::Call(array, items), Ty::Array(element)) = (operand, &ty)
             && array == "ARRAY"

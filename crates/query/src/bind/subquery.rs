@@ -62,20 +62,22 @@ impl<'a> Binder<'a> {
 
     /// Postgres first gives the branches' columns one type, which must not change what a value equals.
     pub fn union(&mut self, branches: &'a [Node]) -> Checked<Expr> {
-        let (mut terms, mut types) = (Vec::new(), Vec::new());
+        let (mut terms, mut types, mut is_padded) = (Vec::new(), Vec::new(), false);
         for branch in branches {
             let Node::Subquery(syntax) = branch else {
                 unreachable!("the parser makes each branch a subquery")
             };
             let siblings = std::mem::take(&mut self.origin);
             let left = self.bind_all(&syntax.left)?;
+            // A `char(n)` ignores the trailing spaces of a `varchar`, and not those of a `text`.
+            is_padded = left.iter().any(|it| it.ty == Ty::Char);
             terms.push(self.subquery_as(syntax, Use::InBranch(left, &mut types))?);
             self.origin = self.origin.max(siblings);
         }
         let is_alike = |(a, b): (&Ty, &Ty)| {
             a == b
                 || a.is_exact() && b.is_exact()
-                || [a, b].iter().all(|it| matches!(it, Ty::Text | Ty::Varchar))
+                || !is_padded && [a, b].iter().all(|it| matches!(it, Ty::Text | Ty::Varchar))
         };
         match types.iter().flat_map(|branch| types[0].iter().zip(branch)).find(|pair| !is_alike(*pair)) {
             Some((a, b)) => {

@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::ops::Range;
 
+pub use self::refusals::OWN_FUNCTION;
 pub use aggregate::{AggregateSyntax, CallSyntax, aggregate};
 pub use lexemes::Lexeme;
 pub use order_by::{SortItem, order_by};

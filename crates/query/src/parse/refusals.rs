@@ -17,6 +17,9 @@ const RESERVED: &str = "ANALYSE ANALYZE ARRAY ASC ASYMMETRIC AUTHORIZATION BINAR
 const CLOCK: &str = "its value changes with no commit: compute it in the client, and pass it as a parameter";
 const SESSION: &str = "the engine has no session for a client: pass the value as a parameter";
 
+pub const OWN_FUNCTION: &str =
+    "write out a function of your own, or in a file of shapes put its SQL under [subqueries]";
+
 /// Words, and why each is refused. A `#` stands for the word.
 const WORDS: &[(&str, &str)] = &[
     (
@@ -103,7 +106,7 @@ pub fn of_function(name: &str) -> Option<String> {
         | "timeofday"
         | "random"
         | "gen_random_uuid" => CLOCK,
-        "current_setting" | "current_database" | "auth.uid" => SESSION,
+        "current_setting" | "current_database" | "uid" | "jwt" => SESSION,
         "count" | "sum" | "avg" | "min" | "max" | "array_agg" | "string_agg" | "bool_and" | "bool_or" => {
             "it is an aggregate: a subquery can only be asked whether it has a row, with IN or EXISTS"
         }

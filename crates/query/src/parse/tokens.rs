@@ -63,7 +63,8 @@ fn check_type_names(tokens: &[Token]) -> Checked<()> {
     (1..=tokens.len()).try_for_each(|end| match &tokens[..end] {
         [.., Token::Word(word), Token::LParen, Token::RParen] if word.keyword != Keyword::IN => {
             let name = word.value.to_ascii_lowercase();
-            Err(refusals::of_function(&name).unwrap_or(format!("{word}() is not supported in a filter")))
+            Err(refusals::of_function(&name)
+                .unwrap_or(format!("{word}() is not supported in a filter: {}", refusals::OWN_FUNCTION)))
         }
         [.., Token::RBracket, Token::SingleQuotedString(_)] => {
             Err("syntax error: write an array as in '{1,2}'::int[]".into())

@@ -105,6 +105,7 @@ async fn types_that_are_read_as_text_are_filtered_as_in_postgres() -> Result<()>
         "email IN ('ANN@x.test', 'nobody') AND other NOT IN ('BOB', 'x')",
         r#"email = ANY ('{ANN@x.test,NULL,"Q\"\\"}')"#,
         "email = other",
+        "email = 'ANN@x.test'::citext AND name = 'ann@x.test'::public.citext OR ip = '::102:304/128'::inet",
         "email = name OR email = 'ÜNAL'::text",
         "short = email",
         "email = ANY (ARRAY['Ann@X.test'])",
@@ -153,8 +154,12 @@ async fn a_union_follows_each_of_its_branches() -> Result<()> {
         let client = scene.synced(&Query::new("t", filter), Transport::LongPoll).await?;
         scene.clients.add(client);
     }
-    let padded = Query::new("t", "name IN (SELECT code FROM a UNION SELECT name FROM a)");
-    assert_eq!(scene.ask("GET", &padded, &[("offset", "-1")]).await?.status(), 400);
+    for padded in [
+        Query::new("t", "name IN (SELECT code FROM a UNION SELECT name FROM a)"),
+        Query::new("a", "code IN (SELECT name FROM b UNION SELECT name FROM a)"),
+    ] {
+        assert_eq!(scene.ask("GET", &padded, &[("offset", "-1")]).await?.status(), 400);
+    }
     for sql in [
         "INSERT INTO a VALUES (1, 1, '1'), (2, 2, 'x')",
         "INSERT INTO b VALUES (1, 1, '1'), (3, 3, '3')",
