@@ -12,6 +12,8 @@ use super::super::sql::{Item, literal, parse, print};
 
 /// The name of the temporary function. Inside a subquery, Postgres prints it before each of the function's parameters.
 pub const FUNCTION: &str = "sharedview_inlined";
+/// With this setting Postgres fails where it would have applied a policy.
+const NO_POLICIES: &str = "row_security=off";
 
 const TABLE: &str = "SELECT json_build_object(
     'is_restricted', relrowsecurity AND NOT rolsuper AND NOT rolbypassrls
@@ -26,7 +28,8 @@ const TABLE: &str = "SELECT json_build_object(
   FROM pg_class c, pg_roles r WHERE c.oid = $1::text::regclass AND rolname = $2::text";
 
 const FUNCTIONS: &str = "SELECT to_json(ARRAY(SELECT json_build_object(
-    'language', lanname, 'source', coalesce(pg_get_function_sqlbody(p.oid), prosrc), 'is_strict', proisstrict,
+    'name', proname, 'language', lanname, 'source', coalesce(pg_get_function_sqlbody(p.oid), prosrc), 'is_strict', proisstrict,
+    'is_parsed', prosqlbody IS NOT NULL, 'may_be_called', has_function_privilege($4::text, p.oid, 'EXECUTE'),
     'is_variadic', provariadic <> 0, 'returns_rows', proretset, 'result', format_type(prorettype, NULL), 'settings', coalesce(proconfig, '{}'),
     'definer', CASE WHEN prosecdef THEN pg_get_userbyid(proowner) END,
     'parameters', ARRAY(SELECT ARRAY[name, format('%I %s', name, format_type(type, NULL)), pg_get_function_arg_default(p.oid, place::int)]
@@ -36,6 +39,35 @@ const FUNCTIONS: &str = "SELECT to_json(ARRAY(SELECT json_build_object(
   FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
   WHERE nspname = $1::text AND proname = $2::text
     AND (provariadic <> 0 OR $3::text::int BETWEEN pronargs - pronargdefaults AND pronargs)))";
+
+/// Those of the role `$1`, of the database, the default, and those of each other role that can act as `$1`.
+const SEARCH_PATHS: &str = r#"SELECT json_agg(path ORDER BY rank, setdatabase DESC) FROM (
+    SELECT substr(setting, length('search_path=') + 1), CASE WHEN rolname = $1::text THEN 1 WHEN setrole = 0 THEN 2 ELSE 4 END, setdatabase
+    FROM pg_db_role_setting LEFT JOIN pg_roles r ON r.oid = setrole, unnest(setconfig) setting
+    WHERE starts_with(setting, 'search_path=') AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+      AND (setrole = 0 OR NOT rolsuper AND pg_has_role(r.oid, $1::text, 'MEMBER'))
+  UNION ALL SELECT '"$user", public', 3, 0) it(path, rank, setdatabase)"#;
+
+/// The schemas that Postgres searches, given the path `$1` and the role `$2`.
+const SEARCHED_SCHEMAS: &str = r#"SELECT to_json(coalesce(string_agg(quote_ident(nspname), ', ' ORDER BY place), ''))
+  FROM (SELECT nspname, min(place) AS place FROM regexp_matches($1::text, '"(?:[^"]|"")*"|[^\s,]+', 'g') WITH ORDINALITY it(item, place)
+    JOIN pg_namespace n ON nspname = CASE WHEN item[1] IN ('"$user"', '$user') THEN $2::text WHEN item[1] <> '""' THEN (parse_ident(item[1]))[1] END
+  WHERE has_schema_privilege($2::text, n.oid, 'USAGE') GROUP BY nspname) searched"#;
+
+const IS_OF_CITEXT: &str = "SELECT to_json(bool_and(EXISTS (SELECT FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
+    WHERE classid = 'pg_operator'::regclass AND objid = o.oid AND deptype = 'e' AND extname = 'citext')) IS TRUE)
+  FROM pg_operator o JOIN pg_namespace n ON n.oid = oprnamespace WHERE nspname = $1::text AND oprname = $2::text";
+
+/// Each `search_path` that a session of the role may begin with, the likeliest first.
+pub async fn search_paths(database: &mut Describer, role: &str) -> Result<Vec<String>> {
+    Ok(database.json(SEARCH_PATHS, &[role]).await?)
+}
+
+/// Whether every operator of this name in the schema is `citext`'s, so that a filter can leave out the schema.
+pub async fn is_of_citext(database: &mut Describer, schema: &Item, operator: &Item) -> Result<bool> {
+    let operator = print(std::slice::from_ref(operator));
+    Ok(database.json(IS_OF_CITEXT, &[schema.name().unwrap_or_default(), &operator]).await?)
+}
 
 /// What one role may read of a table.
 #[derive(Deserialize)]
@@ -71,8 +103,12 @@ impl Policy {
 
 #[derive(Deserialize)]
 pub struct Function {
+    name: String,
     language: String,
     source: String,
+    /// Whether its names were resolved when it was made, as those after `BEGIN ATOMIC` are.
+    pub is_parsed: bool,
+    pub may_be_called: bool,
     is_strict: bool,
     pub returns_rows: bool,
     result: String,
@@ -87,25 +123,73 @@ pub struct Function {
 impl Function {
     pub async fn find(
         database: &mut Describer,
-        schema: &str,
-        name: &str,
+        (schema, name): (&str, &str),
         arguments: usize,
-    ) -> Result<Function> {
+        role: &str,
+    ) -> Result<Option<Function>> {
         let mut found: Vec<Function> =
-            database.json(FUNCTIONS, &[schema, name, &arguments.to_string()]).await?;
-        let function = found.pop().filter(|it| found.is_empty() && !it.is_variadic);
-        function.context("it is overloaded or variadic")
+            database.json(FUNCTIONS, &[schema, name, &arguments.to_string(), role]).await?;
+        Ok(found.pop().filter(|it| found.is_empty() && !it.is_variadic))
     }
 
-    /// Its body as one `SELECT`.
-    pub async fn select(&self, database: &mut Describer) -> Result<Vec<Item>> {
-        ensure!(!self.is_strict || self.parameters.is_empty(), "it is STRICT");
-        let mut path = "public";
-        for setting in &self.settings {
-            path = setting.strip_prefix("search_path=").with_context(|| format!("it sets {setting}"))?;
+    /// It is empty if the function is in another language.
+    pub fn body(&self) -> Result<Vec<Item>> {
+        if matches!(&*self.language, "sql" | "plpgsql") { parse(&self.source) } else { Ok(Vec::new()) }
+    }
+
+    /// The search paths that it may run with, given those of its caller.
+    pub fn search_paths(&self, callers: &[String]) -> Result<Vec<String>> {
+        let mut paths = callers.to_vec();
+        for setting in self.settings.iter().filter(|it| *it != NO_POLICIES) {
+            paths = vec![
+                setting.strip_prefix("search_path=").with_context(|| format!("it sets {setting}"))?.into(),
+            ];
         }
-        let source =
-            if matches!(&*self.language, "sql" | "plpgsql") { parse(&self.source)? } else { Vec::new() };
+        Ok(paths)
+    }
+
+    pub fn forbids_policies(&self) -> bool {
+        self.settings.iter().any(|it| it == NO_POLICIES)
+    }
+
+    /// Its body as one `SELECT`. That must mean the same under each of the paths with which it can run at all.
+    pub async fn select(&self, database: &mut Describer, paths: &[String], role: &str) -> Result<Vec<Item>> {
+        let mut readings = Vec::new();
+        for path in paths {
+            let path = if self.is_parsed { "" } else { path };
+            let schemas: String = database.json(SEARCHED_SCHEMAS, &[path, role]).await?;
+            if readings.iter().all(|(other, _)| *other != schemas) {
+                let reading = self.select_within(database, &schemas).await;
+                readings.push((schemas, reading));
+            }
+        }
+        readings.sort_by_key(|(_, reading)| reading.is_err());
+        let (schemas, first) = readings.remove(0);
+        let first = first?;
+        match readings.iter().find(|(_, it)| it.as_ref().is_ok_and(|it| print(it) != print(&first))) {
+            Some((others, _)) => bail!(
+                "it differs with the search_path ({schemas}, or {others}): give it one by SET search_path"
+            ),
+            None => Ok(first),
+        }
+    }
+
+    /// Gives the temporary function's name to each `function.parameter`. It is `None` if a table may have the same name.
+    fn requalified(&self, items: &[Item]) -> Option<Vec<Item>> {
+        let rewrite = |at: usize| match &items[at..] {
+            [Item::Parentheses(inner), ..] => self.requalified(inner).map(Item::Parentheses),
+            [name, rest @ ..] if name.name() == Some(&self.name) => {
+                rest.first()?.is(".").then(|| Item::named(FUNCTION))
+            }
+            _ => Some(items[at].clone()),
+        };
+        (0..items.len()).map(rewrite).collect()
+    }
+
+    async fn select_within(&self, database: &mut Describer, path: &str) -> Result<Vec<Item>> {
+        ensure!(!self.is_strict || self.parameters.is_empty(), "it is STRICT");
+        let source = self.body()?;
+        let source = self.requalified(&source).unwrap_or(source);
         let statements = Vec::from_iter(source.split(|it| it.is(";")).filter(|it| !it.is_empty()));
         let statement = match statements[..] {
             [[begin, atomic, only @ ..], [end]]
@@ -126,6 +210,13 @@ impl Function {
         let parameters =
             Vec::from_iter(self.parameters.iter().map(|(_, declaration, _)| &**declaration)).join(", ");
         let printed = reprint(database, path, &parameters, &select).await?;
+        // Where a name is both a parameter's and a column's, SQL takes the column. PL/pgSQL fails, or goes by a setting.
+        for (name, ..) in self.parameters.iter().filter(|_| self.language == "plpgsql") {
+            ensure!(
+                uses_as_column(&printed, name) <= uses_as_column(statement, name),
+                "{name} is both a parameter and a column"
+            );
+        }
         // Arrays can be compared only if their types are the same.
         for ty in [&*self.result].into_iter().chain((self.result == "text").then_some("varchar")) {
             if reprint(database, path, &parameters, &format!("SELECT ARRAY({select}) = ARRAY[NULL::{ty}]"))
@@ -137,6 +228,18 @@ impl Function {
         }
         bail!("its result is converted to {}", self.result)
     }
+}
+
+/// How often the name follows that of a table.
+fn uses_as_column(items: &[Item], name: &str) -> usize {
+    let uses = |end: usize| match &items[..=end] {
+        [.., Item::Parentheses(inner)] => uses_as_column(inner, name),
+        [.., table, dot, last] => {
+            usize::from(dot.is(".") && !table.is(FUNCTION) && last.name() == Some(name))
+        }
+        _ => 0,
+    };
+    (0..items.len()).map(uses).sum()
 }
 
 async fn reprint(database: &mut Describer, path: &str, parameters: &str, select: &str) -> Result<Vec<Item>> {

@@ -12,6 +12,7 @@ use sv_http::ShapesFile;
 use sv_model::{TableName, one_line};
 use sv_ports::IngestError;
 
+use self::session::Session;
 use self::translate::{Translator, tidied};
 use super::arguments::{ImportArguments, RoleArguments};
 use super::schema::Schema;
@@ -26,6 +27,7 @@ pub async fn import(arguments: &ImportArguments) -> Result<()> {
     let role = &arguments.policies.role;
     let mut schema = Schema::open(&arguments.source.config()?, arguments.text_order.policy()).await?;
     let tables: Vec<[String; 3]> = schema.database.json(RESTRICTED_TABLES, &[]).await?;
+    let session = Session::of(&mut schema.database, &arguments.policies).await?;
     let (mut names, count) = (Vec::new(), tables.len());
     for [schema_name, name, written] in tables {
         let table = TableName { schema: schema_name, name };
@@ -39,7 +41,7 @@ pub async fn import(arguments: &ImportArguments) -> Result<()> {
         while names.contains(&name) {
             name.push('_');
         }
-        match shape_of(&name, (&table, &written), &rights, arguments, &mut schema).await {
+        match shape_of(&name, (&table, &written), (&rights, &session), arguments, &mut schema).await {
             Ok(shape) => {
                 println!("{shape}");
                 names.push(name);
@@ -59,14 +61,14 @@ pub async fn import(arguments: &ImportArguments) -> Result<()> {
 async fn shape_of(
     name: &str,
     (table, written): (&TableName, &str),
-    rights: &catalog::Rights,
-    ImportArguments { policies: RoleArguments { role, setting }, role_claim, any_token, .. }: &ImportArguments,
+    (rights, session): (&catalog::Rights, &Session),
+    ImportArguments { policies: RoleArguments { role, .. }, role_claim, any_token, .. }: &ImportArguments,
     schema: &mut Schema,
 ) -> Result<String> {
     ensure!(rights.may_use_schema, "{role} may not use its schema");
     ensure!(rights.is_restricted, "its policies do not apply to {role}, which owns it or may bypass them");
     ensure!(rights.policies.iter().any(|it| it.is_permissive), "no policy lets {role} read it");
-    let mut translator = Translator::new(&mut schema.database, setting);
+    let mut translator = Translator::new(&mut schema.database, session);
     let filter = translator.filter(table, parse(written)?.remove(0), role).await?;
 
     let policies = Vec::from_iter(rights.policies.iter().map(|it| one_line(&it.name))).join(", ");

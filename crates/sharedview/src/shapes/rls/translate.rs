@@ -7,9 +7,9 @@ use sv_model::TableName;
 use sv_postgres::Describer;
 use sv_query::Lexeme;
 
-use super::super::sql::{Item, bare, is_select, parse, print};
-use super::catalog::{self, FUNCTION, Function};
-use super::session::{self, SessionValue, claim_name, selected};
+use super::super::sql::{Item, bare, is_select, parse, print, quoted};
+use super::catalog::{self, FUNCTION, Function, Rights};
+use super::session::{self, Session, SessionValue, claim_name, selected};
 
 /// The planner allows far fewer. This bound ends policies and functions that lead back to themselves.
 const MAX_EXPANSIONS: usize = 40;
@@ -19,6 +19,13 @@ const MAX_EXPANSIONS: usize = 40;
 struct Scope {
     /// Whose policies apply.
     role: String,
+    /// Each `search_path` that may be in force.
+    paths: Vec<String>,
+    /// Whether Postgres looks up the names of tables as that role.
+    resolves_names: bool,
+    forbids_policies: bool,
+    /// The columns that the role may read, for each table of a subquery where those are not all.
+    readable: Vec<(String, Vec<String>)>,
     /// The name that each table had, and the one that it has in the filter. The innermost is last.
     tables: Vec<(String, Item)>,
     /// The parameters of the function that is being written out, with their translated values.
@@ -27,7 +34,7 @@ struct Scope {
 
 pub struct Translator<'a> {
     database: &'a mut Describer,
-    settings: &'a [(String, String)],
+    session: &'a Session,
     /// The claims of `$1`, `$2` and so on.
     pub claims: Vec<String>,
     /// No two tables of the filter have one name, so nothing that is moved into a subquery can be captured there.
@@ -74,21 +81,42 @@ pub fn tidied(items: &[Item]) -> Vec<Item> {
 }
 
 impl<'a> Translator<'a> {
-    pub fn new(database: &'a mut Describer, settings: &'a [(String, String)]) -> Translator<'a> {
-        Translator { database, settings, claims: Vec::new(), aliases: BTreeSet::new(), expansions: 0 }
+    pub fn new(database: &'a mut Describer, session: &'a Session) -> Translator<'a> {
+        Translator { database, session, claims: Vec::new(), aliases: BTreeSet::new(), expansions: 0 }
     }
 
     /// It is `None` if the role may read every row.
     pub async fn filter(&mut self, table: &TableName, alias: Item, role: &str) -> Result<Option<Vec<Item>>> {
-        self.aliases.extend(alias.name().map(String::from));
+        // PostgREST puts the table's own schema first.
+        let paths =
+            [&self.session.search_paths[..], &[format!("{}, public", quoted(&table.schema))]].concat();
         let rights = catalog::rights(self.database, table, role).await?;
-        ensure!(rights.columns.is_none_or(|it| !it.is_empty()), "{role} may not read {table}");
+        self.policies((table, &rights), alias, &Scope { role: role.into(), paths, ..Scope::default() }).await
+    }
+
+    async fn policies(
+        &mut self,
+        (table, rights): (&TableName, &Rights),
+        alias: Item,
+        Scope { role, paths, resolves_names, forbids_policies, .. }: &Scope,
+    ) -> Result<Option<Vec<Item>>> {
+        self.aliases.extend(alias.name().map(String::from));
+        ensure!(rights.columns.as_ref().is_none_or(|it| !it.is_empty()), "{role} may not read {table}");
+        ensure!(rights.may_use_schema || !resolves_names, "{role} may not use the schema of {table}");
         if !rights.is_restricted {
             return Ok(None);
         }
+        ensure!(
+            !forbids_policies,
+            "a function turns row_security off, but {role} cannot bypass it on {table}"
+        );
         self.count_expansion()?;
-        let scope =
-            Scope { role: role.into(), tables: vec![(table.name.clone(), alias)], ..Scope::default() };
+        let scope = Scope {
+            role: role.clone(),
+            paths: paths.clone(),
+            tables: vec![(table.name.clone(), alias)],
+            ..Scope::default()
+        };
         let (mut permissive, mut all) = (Vec::new(), Vec::new());
         for policy in &rights.policies {
             let condition = policy.parsed(self.database, table).await?;
@@ -138,7 +166,7 @@ impl<'a> Translator<'a> {
             [2, 4].into_iter().filter(is_call).chain([items.len()]).filter(|it| *it > 1 && !follows("."))
         {
             if let Some(SessionValue::Claim(path, ty @ ("text" | "uuid"))) =
-                session::recognise(&items[..length], self.settings)
+                session::recognise(&items[..length], self.session)
             {
                 done.extend(self.claim(&path, ty)?);
                 return Ok(length);
@@ -151,7 +179,7 @@ impl<'a> Translator<'a> {
             [Item::Parentheses(select), ..]
                 if let Some(value) = selected(select).or(selected_from_call(select)) =>
             {
-                match (session::recognise(value, self.settings), wants_rows) {
+                match (session::recognise(value, self.session), wants_rows) {
                     (Some(SessionValue::Claim(path, ty @ "text[]")), _) if follows("in") => {
                         done.splice(done.len() - 1.., parse("= ANY")?);
                         (1, Item::Parentheses(self.claim(&path, ty)?))
@@ -194,13 +222,23 @@ impl<'a> Translator<'a> {
             [function, dot, name, ..] if function.is(FUNCTION) && dot.is(".") => {
                 (3, find(&scope.arguments, name).context("a function has an unknown parameter")?)
             }
-            [keyword, Item::Parentheses(name), ..] if keyword.is("operator") => {
-                bail!("the operator {} is not built in: cast its operands to text", print(name))
-            }
+            [keyword, Item::Parentheses(name), ..] if keyword.is("operator") => match &name[..] {
+                [schema, _, sign] if catalog::is_of_citext(self.database, schema, sign).await? => {
+                    (2, sign.clone())
+                }
+                _ => bail!("the operator {} is not built in: cast its operands to text", print(name)),
+            },
             [Item::Token(Lexeme::Param(number), _), ..] => {
                 (1, scope.arguments[*number as usize - 1].1.clone())
             }
-            [table, dot, ..] if dot.is(".") && !follows(":: collate .") => {
+            [table, dot, _, ..] if dot.is(".") && !follows(":: collate .") => {
+                let readable = scope.readable.iter().rfind(|(name, _)| Some(&**name) == table.name());
+                ensure!(
+                    readable.is_none_or(|(_, columns)| columns.contains(&print(&items[2..3]))),
+                    "{} may not read {}",
+                    scope.role,
+                    print(&items[..3])
+                );
                 (1, find(&scope.tables, table).unwrap_or(table.clone()))
             }
             [name, rest @ ..]
@@ -227,18 +265,23 @@ impl<'a> Translator<'a> {
         });
         let arguments = Vec::from_iter(arguments.filter(|it| !it.is_empty()));
         let failed = || format!("{schema}.{name}() cannot be written out");
-        let function =
-            Function::find(self.database, schema, name, arguments.len()).await.with_context(failed)?;
+        let function = Function::find(self.database, (schema, name), arguments.len(), &scope.role).await?;
+        let function = function.context("it is overloaded or variadic").with_context(failed)?;
+        ensure!(function.may_be_called, "{} may not call {schema}.{name}()", scope.role);
         if function.returns_rows != wants_rows {
             return Ok(None);
         }
         ensure!(
-            session::recognise(call, self.settings).is_none(),
+            session::recognise(call, self.session).is_none(),
             "it uses the token other than by `->>` and a claim's name"
         );
         self.count_expansion()?;
-        let select = function.select(self.database).await.with_context(failed)?;
-        let mut inner = Scope { role: function.definer.unwrap_or(scope.role.clone()), ..Scope::default() };
+        let role = function.definer.as_ref().unwrap_or(&scope.role).clone();
+        let paths = function.search_paths(&scope.paths).with_context(failed)?;
+        let select = function.select(self.database, &paths, &role).await.with_context(failed)?;
+        let forbids_policies = scope.forbids_policies || function.forbids_policies();
+        let mut inner =
+            Scope { role, paths, forbids_policies, resolves_names: !function.is_parsed, ..Scope::default() };
         for (place, (name, _, default)) in function.parameters.into_iter().enumerate() {
             let default = parse(default.as_deref().unwrap_or_default())?;
             let argument = arguments.get(place).copied().unwrap_or(&default);
@@ -324,7 +367,9 @@ impl<'a> Translator<'a> {
                         new = Item::named(&format!("{known_as:.12}_{number}"));
                     }
                     let found = TableName { schema: schema_name.into(), name: table_name.into() };
-                    policies.extend(Box::pin(self.filter(&found, new.clone(), &scope.role)).await?);
+                    let rights = catalog::rights(self.database, &found, &scope.role).await?;
+                    policies.extend(Box::pin(self.policies((&found, &rights), new.clone(), scope)).await?);
+                    scope.readable.extend(rights.columns.map(|columns| (known_as.into(), columns)));
                     done.extend(
                         table[..3].iter().chain(Some(&new).filter(|it| it.name() != name.name())).cloned(),
                     );
