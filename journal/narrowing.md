@@ -76,5 +76,5 @@ These guesses were wrong:
 
 These stay open, and none was measured:
 
-- A user's lists and plans are bounded only by their number of queries. Removing a plan visits every sieve.
+- A user's lists and plans are bounded only by their number of queries ([since closed](filter-memory.md)). Removing a plan visits every sieve.
 - A window under a keyed subquery ignores `AccessPath::only`, and the store is not given a client's filter. So a selective narrowed window reads all of its user's rows up to its last.

@@ -32,7 +32,7 @@ Only the last was built.
 | The catalog has *the* shapes | Nodes for customers would begin to serve the file for staff. A node that crashed with an old file would undo a tightening. |
 | **The catalog says which file replaced which** | An old file leads to the newest, and an unrelated one is left alone. |
 
-A version's number is the greater of the clock and its predecessor's plus one. The clock matters only for a node that restarts with a changed file after it has missed a change. If it is behind by more than the time between the two, the node serves the log's version and warns.
+A version's number is the greater of the clock and its predecessor's plus one. The clock matters only for a node that restarts with a changed file after it has missed a change. If it is behind by more than the time between the two, the node serves the log's version and warns. [The numbers alone were not enough](#second-reading).
 
 Streams could have ended by a flag that each one watches, as for a drain. That costs a waker for each client, and a delivery can overtake it. Instead a subscription knows its named shape, and `change_catalog` sends its clients away, as it does for a new incarnation.
 That comes before any later event is delivered, on edges too.
@@ -49,3 +49,29 @@ Whatever it does not know is left for the planner to refuse. Functions are writt
 ## Changed tests
 
 `UNION` after `IN` was in the list of refusals. That case is now refused for its missing `FROM`, and a `UNION` that is used as one value was added.
+
+## Second reading
+
+A model that wrote none of this tried to break it, and [unique keys](unique-keys.md), `citext` and `UNION`. Each bug has a test. Those of changes were found by reading, and the others were first seen on the unrepaired build.
+
+| bug | fix |
+|---|---|
+| The import read a function's tables in `public`, where Postgres inherits the caller's `search_path`, or takes `"$user"` for the function's owner. | It tracks the path and the role. Where the path is unknown it tries each that is configured, and leaves the table out if they differ. |
+| It took any `auth.role()` for Supabase's, even one that reads a table. | Only a body that does nothing but read the claim counts. Any other is written out. |
+| It gave rows where Postgres gives an error: for a function or a column that the role may not use, and for a name that PL/pgSQL finds ambiguous. | Those tables are left out. |
+| A deploy of file B that reached a node after B had been replaced by C undid C everywhere, since its number was the greater. | A version loses to one that has replaced its file and that it has not heard of. A rollback has heard of what it undoes, so it still works. |
+| A proposal that lost was not recorded, so its node went on serving it with no warning. | The winner records the loser's files. |
+| A standby that took over in a new epoch served the shapes that it had started with. | It reads the data directory's record when it gets the lock. |
+| `char(n) IN (SELECT text … UNION SELECT varchar …)` gave other rows than Postgres, which gives both branches the first one's type. | It is refused. |
+| The log of refusals had the values in `select` and `include`. | They are cut out as for `where`. |
+
+Leaving out every function whose names also exist in some other schema would have been simpler. But Supabase has `auth.users`, and many applications have `public.users`.
+
+These guesses were wrong:
+
+- *The import's rewriting captures names, or loses a restrictive policy or a NULL.* Of 73 awkward policies, 43 were imported. A running node gave three users Postgres's rows for 39 of them, and refused the other four for a claim that was missing or of the wrong kind.
+- *`citext` and `inet` differ from Postgres in some locale or spelling.* About 960 answers were compared in four locales. Apart from the `UNION` above, only ties on a `citext` key differed, as [is documented](../docs/windows.md).
+- *A duplicate gets through if it is in the transaction that drops the index.* Plain shapes, windows, counts and related rows all ended first.
+- *The database's owner can write a change of shapes to the log.* It may not call the functions.
+
+A `citext` column still cannot be matched with a subquery's. A view's output must be a plain key, and `lower()` can fail on a row.

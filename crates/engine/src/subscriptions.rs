@@ -33,9 +33,8 @@ pub struct Subscriptions {
     constant_bytes: usize,
 }
 
-/// A key is kept in the constants, and again in routing's indexes.
 fn constant_bytes(params: &Params) -> usize {
-    6 * params.bytes()
+    Params::COPIES * params.bytes()
 }
 
 impl Subscriptions {

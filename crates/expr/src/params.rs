@@ -19,6 +19,9 @@ enum Contents {
 }
 
 impl Params {
+    /// A subscription takes about this many times [`Params::bytes`], since its keys are also in routing's indexes.
+    pub const COPIES: usize = 6;
+
     pub fn new(constants: Vec<Vec<Key>>) -> Params {
         let sorted = |mut keys: Vec<Key>| {
             keys.sort_unstable();

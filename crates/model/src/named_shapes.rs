@@ -34,8 +34,7 @@ pub struct ShapeName {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ShapesVersion {
-    /// Of two versions that have a file in common, the one with the greater number is in force. It is zero for a file
-    /// that has replaced none.
+    /// See [`ShapesVersion::is_after`]. It is zero for a file that has replaced none.
     pub number: u64,
     pub text: String,
     /// This file, and then those that it replaces, the latest first.
@@ -49,10 +48,24 @@ impl ShapesVersion {
         self.files.iter().any(|file| other.files.contains(file))
     }
 
+    /// Which of two related versions is in force. A node that was away can propose a file that has been replaced meanwhile,
+    /// and with a greater number. So the numbers decide only if the lists of files do not.
+    pub fn is_after(&self, other: &ShapesVersion) -> bool {
+        let has_overtaken =
+            |a: &Self, b: &Self| a.files.contains(&b.files[0]) && !b.files.contains(&a.files[0]);
+        has_overtaken(self, other) || !has_overtaken(other, self) && self.number > other.number
+    }
+
+    /// Whether going from one of its files to another only follows the changes that have been made.
+    pub fn leads_from(&self, from: FileId, to: FileId) -> bool {
+        self.files.iter().skip_while(|it| **it != to).any(|it| *it == from)
+    }
+
     pub fn note_replaced(&mut self, earlier: &ShapesVersion) {
         for file in &earlier.files {
-            let is_needed =
-                self.files.len() <= MAX_EARLIER_FILES || self.defined_in.values().any(|it| it == file);
+            let is_needed = self.files.len() <= MAX_EARLIER_FILES
+                || *file == earlier.files[0]
+                || self.defined_in.values().any(|it| it == file);
             if is_needed && !self.files.contains(file) {
                 self.files.push(*file);
             }
@@ -71,14 +84,18 @@ impl Catalog {
         self.shapes_for(*file).is_some_and(|version| version.defined_in.get(name) != Some(file))
     }
 
-    /// Whether the catalog has neither this version nor a later one.
+    /// Whether the catalog has yet to take this version, or to record that a later one replaces it.
     pub fn lacks_shapes(&self, new: &ShapesVersion) -> bool {
-        self.named_shapes.iter().all(|old| old.number < new.number || !old.is_related_to(new))
+        self.shapes_for(new.files[0]).is_none_or(|old| new.is_after(old))
     }
 
     pub fn change_shapes(&mut self, mut new: ShapesVersion) {
         if self.lacks_shapes(&new) {
             for old in Vec::from_iter(self.named_shapes.extract_if(.., |old| old.is_related_to(&new))) {
+                let mut old = Arc::unwrap_or_clone(old);
+                if !new.is_after(&old) {
+                    std::mem::swap(&mut new, &mut old);
+                }
                 new.note_replaced(&old);
             }
             self.named_shapes.insert(0, Arc::new(new));
@@ -100,13 +117,22 @@ mod tests {
             defined_in: [("tasks".into(), FileId::of(files[0]))].into(),
         };
         let mut catalog = Catalog::default();
-        for (number, files) in
-            [(1, ["b", "a"]), (3, ["c", "a"]), (2, ["b", "a"]), (3, ["d", "c"]), (1, ["y", "x"])]
-        {
+        for (number, files) in [
+            (1, ["b", "a"]),
+            (3, ["c", "a"]),
+            (2, ["b", "a"]),
+            (4, ["b", "a"]),
+            (3, ["d", "c"]),
+            (1, ["y", "x"]),
+        ] {
             catalog.change_shapes(version(number, &files));
+            assert!(!catalog.lacks_shapes(&version(number, &files)));
         }
         let is_withdrawn =
             |file| catalog.has_withdrawn(&ShapeName { name: "tasks".into(), file: FileId::of(file) });
-        assert_eq!(["a", "b", "c", "x", "y", "z"].map(is_withdrawn), [true, true, false, true, false, false]);
+        assert_eq!(
+            ["a", "b", "c", "d", "x", "y", "z"].map(is_withdrawn),
+            [true, true, false, true, true, false, false]
+        );
     }
 }

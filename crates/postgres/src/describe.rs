@@ -17,7 +17,9 @@ const DESCRIBE: &str = "SELECT coalesce((
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace,
       coalesce(pg_temp.why_unsupported(c.oid), pg_temp.why_unreadable(c.oid)) AS problem
     WHERE nspname = $1::text AND relname = $2::text
-  ), json_build_object('Err', format('the table %I.%I does not exist', $1::text, $2::text)))";
+  ), json_build_object('Err', format('the table %I.%I does not exist%s', $1::text, $2::text, (
+    SELECT min(format(': for %I, include the double quotes', relname)) FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE nspname = $1::text AND lower(relname) = $2::text))))";
 
 /// The table, or why it cannot be synced. The engine's functions are in the schema `functions`.
 pub async fn table(

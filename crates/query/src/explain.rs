@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use sv_model::{JsonStep, KeyForm, KeySpec, Slot, Table, one_line};
 
 use crate::narrowing::{among, conjuncts};
-use crate::{AccessPath, Keys, Params, Plan, SelectId};
+use crate::{AccessPath, Keys, Params, Plan, RelationPlan, SelectId};
 
 const SHOWN_KEYS: usize = 5;
 
@@ -20,12 +20,31 @@ impl Plan {
             lines.push(String::new());
             self.explain_select(id, params, &mut lines);
         }
+        if let Some(aggregate) = &self.aggregate {
+            let columns = Vec::from_iter(aggregate.columns.iter().map(|it| &*it.name));
+            lines.extend([String::new(), format!("those rows are folded into {}", columns.join(", "))]);
+        }
+        for RelationPlan { link, parent_key, plan, looked_up, implied } in &self.relations {
+            let own = names(&plan.table, &plan.selects[Plan::OUTER].paths[0].index.by);
+            let parents = names(&self.of_relation(link.parent).table, parent_key);
+            lines.extend([String::new(), format!("relation {}: rows of {}", link.name, plan.table.name)]);
+            lines.push(format!("  by {own} = the parent's {parents}"));
+            for (id, table) in plan.tables.iter().enumerate().skip(1) {
+                let how = match (implied.contains(&id), looked_up.contains(&id)) {
+                    (true, _) => "holds for every row that has a parent, and is not read",
+                    (_, true) => "is looked up for each row",
+                    _ if plan.selects[id].paths.is_empty() => continue,
+                    _ => "is read as in a query of that shape",
+                };
+                lines.push(format!("  its subquery of {} {how}", table.name));
+            }
+        }
         for table in BTreeSet::from_iter(self.tables_scanned_for(params)) {
             lines.push(String::new());
             lines.push(format!("this query scans {table}, which --refuse-scans would not allow:"));
             lines.push("  the engine copies the whole table, and reads all of it for a first sync".into());
         }
-        let missing = self.missing_indexes();
+        let missing = BTreeSet::from_iter(self.with_relations().flat_map(Plan::missing_indexes));
         if !missing.is_empty() {
             lines.push(String::new());
             lines.push("the first read of a group scans the source's table, unless you add:".into());

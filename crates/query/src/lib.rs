@@ -14,6 +14,7 @@ mod dependencies;
 mod estimates;
 mod examples;
 mod explain;
+mod footprint;
 mod lookups;
 mod narrowing;
 mod null_sides;

@@ -152,6 +152,7 @@ struct Parsed {
     tables: Vec<TableName>,
     filter: Node,
     filter_bytes: usize,
+    max_constant_bytes: Option<usize>,
     columns: Option<BTreeSet<String>>,
     replica: ReplicaMode,
     window: Option<(OrderBy, NonZeroU32)>,
@@ -207,6 +208,7 @@ impl Query {
             tables,
             filter,
             filter_bytes: shape.filter_bytes(),
+            max_constant_bytes: shape.max_constant_bytes(),
             columns,
             replica: shape.replica,
             window,
@@ -234,6 +236,7 @@ impl Query {
             tables: vec![table.name.clone()],
             filter: narrowing::parse(filter, params)?,
             filter_bytes: filter_bytes(filter, params),
+            max_constant_bytes: None,
             columns: Some(key.collect()),
             replica: ReplicaMode::Default,
             window: None,
@@ -261,6 +264,10 @@ impl Query {
     /// it must be the same on every node and in every build.
     pub fn hash(&self) -> u64 {
         self.0.hash
+    }
+
+    pub(crate) fn max_constant_bytes(&self) -> Option<usize> {
+        self.0.max_constant_bytes
     }
 
     pub(crate) fn has_client_params(&self) -> bool {

@@ -177,7 +177,10 @@ fn access(
     let tokens =
         Tokens { keys, issuer: arguments.jwt_issuer.clone(), audience: arguments.jwt_audience.clone() };
     let shapes = Arc::new(Keeper::open(path, all)?);
-    Ok((access.with_named_shapes(&shapes.own.file, shapes.in_force.clone(), tokens), Some(shapes)))
+    Ok((
+        access.with_named_shapes(&shapes.own.file, shapes.in_force.clone(), tokens, all.limits.view_bytes),
+        Some(shapes),
+    ))
 }
 
 struct Node {
@@ -194,6 +197,7 @@ impl Node {
         let running = match taken {
             Some(lock) => {
                 standby::wait_for_directory(lock, &arguments.source.config()?, &self.before_start).await?;
+                self.shapes.iter().try_for_each(|shapes| shapes.take_over())?;
                 standby::inherit(async || Running::start(arguments).await).await?
             }
             None => Running::start(arguments).await?,

@@ -72,19 +72,26 @@ impl ShapesInForce {
     /// It fails only if this build cannot read the file that is in the catalog.
     pub fn current(&self) -> Result<Arc<LoadedShapes>, AccessError> {
         let catalog = self.serve.get().map(Serve::catalog);
-        // If two changes have one number, the log decides.
-        let later = |LoadedShapes { version: own, .. }: &LoadedShapes| {
+        // If neither of two versions is after the other, the log decides.
+        self.advance(|own| {
             let is_later = |it: &&Arc<ShapesVersion>| {
-                it.number > own.number || it.number == own.number && it.defined_in != own.defined_in
+                it.is_after(own) || !own.is_after(it) && it.defined_in != own.defined_in
             };
             catalog.as_ref()?.shapes_for(own.files[0]).filter(is_later).cloned()
-        };
+        })
+    }
+
+    /// Changes over to the version, if any, that `later` gives for the one in force.
+    pub fn advance(
+        &self,
+        later: impl Fn(&ShapesVersion) -> Option<Arc<ShapesVersion>>,
+    ) -> Result<Arc<LoadedShapes>, AccessError> {
         let current = self.current.read().clone();
-        if later(&current).is_none() {
+        if later(&current.version).is_none() {
             return Ok(current);
         }
         let mut current = self.current.write();
-        if let Some(version) = later(&current) {
+        if let Some(version) = later(&current.version) {
             let mut new = LoadedShapes::of(version)?;
             // A shape that has not changed keeps its count of open requests.
             let unchanged =

@@ -123,19 +123,6 @@ impl NamedShape {
         self.narrowed(shape, added).map_err(|error| AccessError(error.message))
     }
 
-    /// The same from a token's claims, and the parameters in the URL.
-    pub fn for_user(
-        &self,
-        claims: &Value,
-        request: &[(String, String)],
-        added: Shape,
-    ) -> Result<Shape, AccessError> {
-        let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(request).finish();
-        let shape = Parameters::parse(&query).and_then(|parameters| self.shape(claims, &parameters));
-        let shape = shape.and_then(|shape| Ok(self.narrowed(shape, added)?));
-        shape.map_err(|problem| AccessError(format!("the request gets a {problem}")))
-    }
-
     fn permission(&self) -> Permission {
         let Definition { params, require, public, .. } = &self.definition;
         let has_claim = params.iter().any(|param| matches!(param, Param::Claim(_))) || !require.is_empty();

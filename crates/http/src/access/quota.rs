@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -28,6 +28,10 @@ const SPARE_CONNECTIONS: usize = 100;
 const REQUESTS: usize = 1000;
 /// Those share a few channels, so by default a user may have far fewer connections.
 const CONNECTIONS: usize = 200;
+/// The default of `filter_bytes_per_user` is this part of `--view-bytes`, half of which is for all users' filters.
+const FILTER_SHARE: usize = 32;
+/// But it is always enough for a thousand short filters.
+const LEAST_FILTER_BYTES: usize = 8 << 20;
 /// What looking a row up by a unique key is charged, whether or not there is one.
 const LOOKUP_BYTES: u64 = 1024;
 /// How long a request that is over a limit waits for another to finish closing.
@@ -57,6 +61,9 @@ pub struct Limits {
     /// What the source may read in a minute, for shapes in which the user chooses a value.
     #[serde(deserialize_with = "parsed")]
     source_bytes_per_user: ByteSize,
+    /// The memory that may go to queries which the user has a part in writing.
+    #[serde(deserialize_with = "some_size")]
+    filter_bytes_per_user: Option<usize>,
     /// How old an offset may be.
     #[serde(deserialize_with = "some_duration")]
     pub max_offset_age: Option<Duration>,
@@ -68,12 +75,19 @@ impl Default for Limits {
             requests_per_user: None,
             shapes_per_user: 2000,
             source_bytes_per_user: ByteSize::mib(64),
+            filter_bytes_per_user: None,
             max_offset_age: None,
         }
     }
 }
 
 impl Limits {
+    /// Fills in the default that depends on the size of the node.
+    pub fn on_node_with(self, view_bytes: usize) -> Limits {
+        let share = (view_bytes / FILTER_SHARE).max(LEAST_FILTER_BYTES);
+        Limits { filter_bytes_per_user: self.filter_bytes_per_user.or(Some(share)), ..self }
+    }
+
     fn requests(&self) -> usize {
         self.requests_per_user.map_or(REQUESTS, |most| most as usize)
     }
@@ -87,6 +101,10 @@ fn parsed<'de, D: Deserializer<'de>, T: std::str::FromStr<Err: std::fmt::Display
     from: D,
 ) -> Result<T, D::Error> {
     String::deserialize(from)?.parse().map_err(de::Error::custom)
+}
+
+fn some_size<'de, D: Deserializer<'de>>(from: D) -> Result<Option<usize>, D::Error> {
+    parsed::<D, ByteSize>(from).map(|size| Some(size.as_u64() as usize))
 }
 
 fn some_duration<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Duration>, D::Error> {
@@ -189,6 +207,7 @@ pub struct User {
 
 struct Recent {
     shapes: Vec<RecentShape>,
+    filters: Vec<HeldFilter>,
     /// A leaky bucket: the time at which all that the source has read for the user will have drained away.
     source_drained_at: Instant,
     /// The [`Account`]s to which a fill may still be charged. Each holds a deposit.
@@ -202,6 +221,26 @@ struct RecentShape {
     is_hydrated: bool,
 }
 
+/// A query that counts towards `filter_bytes_per_user`. It does while it is open, and while its subscription may linger.
+struct HeldFilter {
+    id: ShapeId,
+    bytes: usize,
+    requests: Weak<FilterHold>,
+    /// When it was last known to be in use.
+    used: Instant,
+}
+
+/// All of a user's open requests for one query share this.
+pub struct FilterHold(Arc<User>, ShapeId);
+
+impl Drop for FilterHold {
+    fn drop(&mut self) {
+        if let Some(held) = self.0.recent.lock().filters.iter_mut().find(|it| it.id == self.1) {
+            held.used = Instant::now();
+        }
+    }
+}
+
 impl User {
     fn new(number: u32, limits: Limits, now: Instant) -> User {
         User {
@@ -213,7 +252,12 @@ impl User {
             requests: RequestLimit::new(limits.requests()),
             metered_reads: Arc::new(Semaphore::new(METERED_READS)),
             limits,
-            recent: Mutex::new(Recent { shapes: Vec::new(), source_drained_at: now, open_accounts: 0 }),
+            recent: Mutex::new(Recent {
+                shapes: Vec::new(),
+                filters: Vec::new(),
+                source_drained_at: now,
+                open_accounts: 0,
+            }),
         }
     }
 
@@ -226,6 +270,7 @@ impl User {
             && recent.source_drained_at <= now
             && recent.open_accounts == 0
             && recent.shapes.iter().all(|shape| shape.requested + WINDOW <= now)
+            && recent.filters.iter().all(|filter| filter.used + WINDOW <= now)
     }
 
     /// Counts a request for the shape, until the result is dropped.
@@ -245,6 +290,28 @@ impl User {
             return Err(too_many("different shapes from this user"));
         }
         Ok(())
+    }
+
+    /// Charges a query's memory. The user can exceed the limit by one query, so none is too large to be served alone.
+    pub fn hold_filter(
+        self: &Arc<Self>,
+        id: ShapeId,
+        bytes: impl FnOnce() -> usize,
+    ) -> Result<Arc<FilterHold>, Problem> {
+        let (filters, now) = (&mut self.recent.lock().filters, Instant::now());
+        filters.retain(|it| it.used + WINDOW > now || it.requests.strong_count() > 0);
+        let place = filters.iter().position(|it| it.id == id).unwrap_or(filters.len());
+        if place == filters.len() {
+            let taken: usize = filters.iter().map(|it| it.bytes).sum();
+            if self.limits.filter_bytes_per_user.is_some_and(|most| taken >= most) {
+                return Err(too_many("long filters from this user (filter_bytes_per_user)"));
+            }
+            filters.push(HeldFilter { id, bytes: bytes(), requests: Weak::new(), used: now });
+        }
+        let held = &mut filters[place];
+        let hold = held.requests.upgrade().unwrap_or_else(|| Arc::new(FilterHold(self.clone(), id)));
+        held.requests = Arc::downgrade(&hold);
+        Ok(hold)
     }
 
     pub fn has_hydrated(&self, id: ShapeId) -> bool {
@@ -401,6 +468,19 @@ mod tests {
             assert!(limit.enter("requests").await.is_err());
         }
         assert_eq!(began.elapsed(), CLOSING_TIME);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_filter_counts_once_while_it_is_open_and_for_a_minute_afterwards() {
+        let user = Quotas::new(Limits::default().on_node_with(0)).user("ann").ok().unwrap();
+        let hold = |id| user.hold_filter(ShapeId(id), || LEAST_FILTER_BYTES / 2).ok();
+        let mut held = [1, 1, 1, 2].map(hold);
+        sleep(2 * WINDOW).await;
+        assert!(held.iter().all(Option::is_some) && hold(3).is_none() && hold(1).is_some());
+        held[3] = None;
+        assert!(hold(3).is_none());
+        sleep(WINDOW).await;
+        assert!(hold(3).is_some());
     }
 
     #[tokio::test(start_paused = true)]

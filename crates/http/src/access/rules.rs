@@ -18,8 +18,7 @@ use tokio::time::Instant;
 use super::holder::Holder;
 use super::in_force::{CountedClient, ShapesInForce};
 use super::parameters::Parameters;
-use super::quota::{Quotas, ShapeId, User};
-use super::relations;
+use super::quota::{FilterHold, Quotas, ShapeId, User};
 use super::secret::{HttpSecret, LINE_ENDS};
 use super::shapes_file::ShapesFile;
 use super::tables::AllowedTables;
@@ -60,6 +59,7 @@ pub struct Grant {
     /// Counts the request towards its user's limit and its shape's, until the response has been sent.
     permits: SmallVec<[OwnedSemaphorePermit; 2]>,
     counted: Option<CountedClient>,
+    filter: Option<Arc<FilterHold>>,
 }
 
 impl Access {
@@ -87,9 +87,15 @@ impl Access {
     }
 
     /// Opens named shapes to the holders of tokens. The limits are those in the node's `own` file.
-    pub fn with_named_shapes(self, own: &ShapesFile, shapes: Arc<ShapesInForce>, tokens: Tokens) -> Access {
+    pub fn with_named_shapes(
+        self,
+        own: &ShapesFile,
+        shapes: Arc<ShapesInForce>,
+        tokens: Tokens,
+        view_bytes: usize,
+    ) -> Access {
         let named = Named { tokens, shapes, max_offset_age: own.limits.max_offset_age };
-        Access { quotas: Quotas::new(own.limits), named: Some(named), ..self }
+        Access { quotas: Quotas::new(own.limits.on_node_with(view_bytes)), named: Some(named), ..self }
     }
 
     /// How far back a token may read, if the file of named shapes says.
@@ -117,10 +123,15 @@ impl Access {
     ) -> Result<(Shape, Grant), Problem> {
         let shapes = self.named.as_ref().ok_or_else(no_such_shape)?.shapes.having(name).await?;
         let (named, shape_name) = shapes.get(name).ok_or_else(no_such_shape)?;
-        let mut shape = Shape { name: Some(shape_name.clone()), ..named.shape(&token.claims, parameters)? };
-        shape.relations = relations::included(&shapes.file.shapes, named, (&token.claims, parameters))?;
+        let shape = Shape {
+            name: Some(shape_name.clone()),
+            ..shapes.file.requested(named, &token.claims, parameters)?
+        };
         let holder = Holder::of_token(&self.cipher, &shape, &token.user);
         let mut grant = self.grant(&token.user, holder, &shape, token.expiry).await?;
+        if grant.metered.is_some() || shape.narrowing.is_some() || !shape.relations.is_empty() {
+            grant.filter = Some(grant.user.hold_filter(grant.shape, || shape.footprint())?);
+        }
         grant.permits.push(named.enter().await?);
         grant.counted = Some(CountedClient::of(name));
         grant.claims = Some(self.quotas.claims_id(&token.claims));
@@ -171,6 +182,7 @@ impl Access {
             metered,
             permits,
             counted: None,
+            filter: None,
         })
     }
 }

@@ -9,8 +9,11 @@ use toml::de::{DeTable, DeValue};
 
 use super::error::AccessError;
 use super::named::{Definition, NamedShape};
+use super::parameters::Parameters;
 use super::quota::Limits;
+use super::relations;
 use super::subqueries::{Subqueries, Subquery};
+use crate::transport::problem::Problem;
 
 /// A misspelt key is an error, since a `where` that was ignored would open the whole table.
 #[derive(Deserialize)]
@@ -70,6 +73,32 @@ impl ShapesFile {
         let named = &self.shapes[name];
         let including = named.relations().iter().map(|(name, it)| it.example(name, named, &self.shapes));
         [named.example()].into_iter().chain(including).collect()
+    }
+
+    /// The query that a request for one of its shapes would get, from a token's claims and the parameters in the URL.
+    /// `added` has the client's filter, window and aggregate.
+    pub fn for_user(
+        &self,
+        named: &NamedShape,
+        claims: &serde_json::Value,
+        request: &[(String, String)],
+        added: Shape,
+    ) -> Result<Shape, AccessError> {
+        let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(request).finish();
+        let shape =
+            Parameters::parse(&query).and_then(|parameters| self.requested(named, claims, &parameters));
+        let shape = shape.and_then(|shape| Ok(named.narrowed(shape, added)?));
+        shape.map_err(|problem| AccessError(format!("the request gets a {problem}")))
+    }
+
+    pub(crate) fn requested(
+        &self,
+        named: &NamedShape,
+        claims: &serde_json::Value,
+        parameters: &Parameters,
+    ) -> Result<Shape, Problem> {
+        let shape = named.shape(claims, parameters)?;
+        Ok(Shape { relations: relations::included(&self.shapes, named, (claims, parameters))?, ..shape })
     }
 
     pub fn has_limits_of(&self, other: &ShapesFile) -> bool {

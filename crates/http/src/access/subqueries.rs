@@ -98,10 +98,13 @@ impl Subqueries {
                     if has_at(&tokens, at + 1, "( )") && !has_at(&tokens, at.wrapping_sub(1), ".") =>
                 {
                     let Some(called) = self.find(name, callers)? else { continue };
-                    let body = called.sql.trim_ascii().trim_end_matches(';');
+                    let body = called.sql.trim_ascii();
                     let body = self.expand_within(body, &called.params, all, &[callers, &[name]].concat())?;
                     let end_of_comment = if body.contains("--") { "\n" } else { "" };
                     (with_wrapping(&tokens, at..at + 3), format!("({body}{end_of_comment})"))
+                }
+                _ if token.is(";") && at + 1 == tokens.len() && !callers.is_empty() => {
+                    (at..at + 1, String::new())
                 }
                 _ => continue,
             };
@@ -163,7 +166,7 @@ mod tests {
     fn subqueries() -> Subqueries {
         let file = r#"
             my_teams = { sql = "SELECT t FROM m WHERE u = $1;", params = [{ claim = "sub" }] }
-            mine = { sql = "o = $1 OR t IN my_teams() -- $2", params = [{ claim = "org" }] }
+            mine = { sql = "o = $1 OR t IN my_teams(); -- $2", params = [{ claim = "org" }] }
             ring = { sql = "round()" }
             round = { sql = "NOT ring()" }
             escapes = { sql = "a) OR (true" }

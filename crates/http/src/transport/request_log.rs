@@ -52,11 +52,17 @@ pub fn answered(shape: &Shape, time: Duration) {
     }
 }
 
-/// A message about a filter puts a value in single quotes, and a piece of the filter in backquotes.
+/// A message about SQL puts a value in single quotes, and a piece of the SQL in backquotes. A parser says what it found last.
 fn without_values(problem: &Problem) -> String {
     let mut text = problem.to_string();
-    if let Problem::Invalid("where" | "params" | "subset", _) = problem {
-        text.truncate(text.find(", found: ").unwrap_or(text.len()));
+    if let Problem::Invalid(
+        "where" | "params" | "subset" | "select" | "group_by" | "order_by" | "include",
+        _,
+    ) = problem
+    {
+        for mark in [", found: ", ": invalid type: ", ": invalid value: "] {
+            text.truncate(text.find(mark).unwrap_or(text.len()));
+        }
         if let Some((first, last)) = text.find(['\'', '`']).zip(text.rfind(['\'', '`'])) {
             text.replace_range(first..if last > first { last + 1 } else { text.len() }, "…");
         }

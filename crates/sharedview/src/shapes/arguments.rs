@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use serde_json::Value;
-use sv_query::{Shape, Window};
+use sv_query::{Grouping, Shape, Window};
 
 use crate::arguments::{SourceArguments, TableArguments, TextOrderArgument};
 
@@ -102,6 +102,15 @@ pub struct ExplainArguments {
     /// The limit of a window.
     #[arg(long, value_name = "ROWS")]
     pub limit: Option<String>,
+    /// The columns by which an aggregate groups.
+    #[arg(long, value_name = "SQL")]
+    pub group_by: Option<String>,
+    /// Its aggregates, such as 'count(*)'.
+    #[arg(long, value_name = "SQL")]
+    pub select: Option<String>,
+    /// The relations of --shape that the query includes, such as '{"comments": {}}'.
+    #[arg(long, value_name = "JSON", requires = "shape", conflicts_with = "shape_param")]
+    pub include: Option<String>,
     /// A named shape, which is planned as it is for the holder of a token.
     #[arg(long, value_name = "NAME", requires = "shapes")]
     pub shape: Option<String>,
@@ -133,14 +142,19 @@ impl ExplainArguments {
             params: (1..).zip(self.param.iter().cloned()).collect(),
             columns: self.columns.clone(),
             window: Window::new(self.order_by.clone(), self.limit.as_deref())?,
+            grouping: Grouping::new(self.group_by.as_deref(), self.select.as_deref(), None)?,
             ..Shape::default()
         };
         let Some((name, path)) = self.shape.as_ref().zip(self.shapes.as_ref()) else { return Ok(given) };
         let file = super::read(path)?;
         let named = file.get(name)?;
-        let shape = match (&self.claims, &self.request[..]) {
+        let include = self.include.iter().map(|json| ("include".into(), json.clone()));
+        let request = Vec::from_iter(self.request.iter().cloned().chain(include));
+        let shape = match (&self.claims, &request[..]) {
             (None, []) => named.with_values(&self.shape_param, given),
-            (claims, request) => named.for_user(claims.as_ref().unwrap_or(&Value::Null), request, given),
+            (claims, request) => {
+                file.for_user(named, claims.as_ref().unwrap_or(&Value::Null), request, given)
+            }
         };
         shape.with_context(|| name.clone())
     }

@@ -52,7 +52,8 @@ pub async fn check(
                     message: one_line(&file.about(name, key, &message)),
                 });
             }
-            if verdict == Verdict::Refused {
+            // A relation that is refused says nothing about the shape's other relations.
+            if verdict == Verdict::Refused && shape.relations.is_empty() {
                 break;
             }
         }
@@ -68,9 +69,11 @@ async fn judge(
 ) -> Result<Option<(Verdict, &'static str, String)>> {
     Ok(match plan(shape, rules, schema).await {
         Ok((plan, params)) => {
-            let cost = match shape.relations.is_empty() {
-                true => cost(&plan, plan.tables_scanned_for(&params).collect()),
-                false => cost(plan.of_relation(1), BTreeSet::new()),
+            let cost = match shape.relations.first() {
+                None => cost(&plan, plan.tables_scanned_for(&params).collect()),
+                Some(it) => {
+                    cost(plan.of_relation(1), BTreeSet::new()).map(|cost| format!("{}: {cost}", it.link.name))
+                }
             };
             cost.map(|cost| (Verdict::Costly, "where", cost))
         }

@@ -50,6 +50,10 @@ fn save(data_dir: &Path, record: Option<&Record>) -> std::io::Result<()> {
     fs::rename(new, data_dir.join(RECORD))
 }
 
+fn recall(data_dir: &Path) -> Option<Option<Record>> {
+    serde_json::from_slice(&fs::read(data_dir.join(RECORD)).ok()?).ok()
+}
+
 /// Records that the node has no shapes, so that it will know any to be new.
 pub fn note_absence(data_dir: &Path) {
     _ = save(data_dir, None);
@@ -88,9 +92,9 @@ struct Warnings {
 impl Keeper {
     pub fn open(path: &Path, arguments: &ServeArguments) -> Result<Keeper> {
         let (own, data_dir, tables) = (load(path)?, arguments.data_dir.clone(), &arguments.access.tables);
-        let record: Option<Option<Record>> =
-            fs::read(data_dir.join(RECORD)).ok().and_then(|json| serde_json::from_slice(&json).ok());
-        let is_new = record.as_ref().map(|it| it.as_ref().is_none_or(|it| it.own != own.version.files[0]));
+        let (record, file) = (recall(&data_dir), own.version.files[0]);
+        let is_news = |it: &Record| it.own != file && !it.in_force.leads_from(it.own, file);
+        let is_new = record.as_ref().map(|it| it.as_ref().is_none_or(is_news));
         let earlier = record.flatten().and_then(|it| LoadedShapes::of(it.in_force).ok());
         let version = match earlier {
             Some(earlier) if is_new == Some(false) => earlier.version,
@@ -134,6 +138,13 @@ impl Keeper {
             self.path.display(),
             typos.join("\n  ")
         );
+        Ok(())
+    }
+
+    /// Takes the changes that the directory's last owner saw while this process stood by. A new epoch's log lacks them.
+    pub fn take_over(&self) -> Result<()> {
+        let saved = recall(&self.data_dir).flatten().map(|it| it.in_force);
+        self.in_force.advance(|own| saved.clone().filter(|it| it.is_related_to(own) && it.is_after(own)))?;
         Ok(())
     }
 

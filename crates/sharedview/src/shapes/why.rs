@@ -13,6 +13,10 @@ const SHOWN_VALUES: usize = 8;
 #[tokio::main(flavor = "current_thread")]
 pub async fn why(WhyArguments { row, query }: &WhyArguments) -> Result<()> {
     let (shape, source) = (query.shape()?, query.source.config()?);
+    ensure!(
+        shape.relations.is_empty(),
+        "for a related row, give its own shape as --shape, and its link as --where"
+    );
     let (plan, _) = Schema::open(&source, query.text_order.policy()).await?.plan(&shape).await?;
     let (table, row) = (&*plan.table, print(&sql::parse(row)?));
     let mut inquiry =

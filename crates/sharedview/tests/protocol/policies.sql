@@ -12,7 +12,7 @@ DECLARE
 BEGIN
   PERFORM setseed(0.5);
   FOREACH name IN ARRAY string_to_array('notes members documents comments invoices reports tickets profiles boards Pages settings '
-      'shared keyed ranked counted looping outer_joined procedural rounded sealed', ' ') LOOP
+      'shared keyed ranked counted looping outer_joined procedural rounded sealed inherited unclear staffed invited ambiguous uncalled unread unsecured', ' ') LOOP
     EXECUTE format($sql$
       CREATE TABLE %1$I (id int PRIMARY KEY, owner uuid, team int, parent int, name varchar, deleted bool);
       INSERT INTO %1$I SELECT id, ('00000000-0000-0000-0000-00000000000' || (random() * 9)::int)::uuid, nullif((random() * 15)::int, 0),
@@ -25,7 +25,7 @@ CREATE TABLE users (id uuid PRIMARY KEY, role varchar, team int);
 INSERT INTO users VALUES ('00000000-0000-0000-0000-000000000001', 'admin', 1), ('00000000-0000-0000-0000-000000000002', 'user', 2);
 GRANT SELECT ON users TO authenticated;
 
-CREATE FUNCTION my_teams() RETURNS SETOF int LANGUAGE sql STABLE SECURITY DEFINER SET search_path = ''
+CREATE FUNCTION my_teams() RETURNS SETOF int LANGUAGE sql STABLE SECURITY DEFINER SET search_path = '' SET row_security = off
   AS 'SELECT team FROM public.members WHERE owner = auth.uid(); -- even those that were deleted';
 CREATE FUNCTION is_member(wanted int, uuid) RETURNS bool LANGUAGE sql
   AS 'select exists (select 1 from members where team = wanted and owner = $2)';
@@ -65,3 +65,37 @@ CREATE POLICY itself ON looping USING (parent IN (SELECT id FROM looping));
 CREATE POLICY lonely ON outer_joined USING (id IN (SELECT notes.id FROM notes LEFT JOIN members ON members.id = notes.id));
 CREATE POLICY stepwise ON procedural USING (steps());
 CREATE POLICY halved ON rounded USING (half(id) = 1);
+
+-- A name can mean a table of another schema than `public`.
+CREATE ROLE keeper;
+CREATE SCHEMA keeper AUTHORIZATION keeper CREATE TABLE users (id uuid PRIMARY KEY, team int);
+INSERT INTO keeper.users VALUES ('00000000-0000-0000-0000-000000000003', 3);
+GRANT USAGE ON SCHEMA auth, keeper TO keeper, authenticated;
+GRANT SELECT ON users, keeper.users TO keeper, authenticated;
+CREATE FUNCTION my_team() RETURNS int LANGUAGE sql AS 'SELECT team FROM users WHERE id = auth.uid()';
+CREATE FUNCTION team_by_path() RETURNS int LANGUAGE sql SET search_path = keeper, public AS 'SELECT my_team()';
+CREATE FUNCTION team_by_owner() RETURNS int LANGUAGE sql SECURITY DEFINER SET search_path = "$user", public
+  AS 'SELECT team FROM users WHERE id = auth.uid()';
+CREATE FUNCTION either_team() RETURNS int LANGUAGE sql SECURITY DEFINER AS 'SELECT my_team()';
+ALTER FUNCTION team_by_owner OWNER TO keeper;
+ALTER FUNCTION either_team OWNER TO keeper;
+CREATE POLICY by_path ON inherited USING (team = team_by_path() OR parent = team_by_owner());
+CREATE POLICY by_path ON unclear USING (team = either_team());
+
+-- This one is not Supabase's.
+CREATE FUNCTION auth.role() RETURNS text LANGUAGE sql AS 'SELECT role FROM users WHERE id = auth.uid()';
+CREATE POLICY by_role ON staffed USING (auth.role() <> 'user');
+
+CREATE EXTENSION citext;
+ALTER TABLE invited ALTER name TYPE citext;
+CREATE POLICY by_address ON invited USING (name = (auth.jwt() ->> 'email')::citext OR name = 'R0');
+
+-- Postgres answers each of these with an error.
+CREATE FUNCTION is_in(team int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN EXISTS (SELECT FROM users WHERE id = auth.uid() AND team > 0); END';
+CREATE POLICY clash ON ambiguous USING (is_in(team));
+CREATE FUNCTION anybody() RETURNS bool RETURN true;
+REVOKE EXECUTE ON FUNCTION anybody FROM PUBLIC;
+CREATE POLICY revoked ON uncalled USING (anybody());
+CREATE POLICY hidden ON unread USING (team IN (SELECT team FROM profiles));
+CREATE FUNCTION has_notes() RETURNS bool SET row_security = off RETURN EXISTS (SELECT FROM notes);
+CREATE POLICY unable ON unsecured USING (has_notes());

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use jsonwebtoken::{EncodingKey, Header, get_current_timestamp};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
@@ -33,14 +33,14 @@ fn file_of(shapes: &str) -> Result<(NamedTempFile, EngineOptions)> {
     Ok((file, flags.flag("--peer-secret", "the-secret-of-the-peers")))
 }
 
-fn token() -> String {
-    let claims = json!({ "sub": "1", "exp": get_current_timestamp() + 3600 });
+fn token_of(sub: &str) -> String {
+    let claims = json!({ "sub": sub, "exp": get_current_timestamp() + 3600 });
     jsonwebtoken::encode(&Header::default(), &claims, &EncodingKey::from_secret(KEY.as_bytes()).unwrap())
         .unwrap()
 }
 
 fn user(engine: &Engine) -> Client {
-    Client::new(engine.port()).with("authorization", format!("Bearer {}", token()))
+    Client::new(engine.port()).with("authorization", format!("Bearer {}", token_of("1")))
 }
 
 async fn rows(engine: &Engine, shape: &str) -> Result<Vec<u32>> {
@@ -96,7 +96,7 @@ async fn a_change_reaches_every_node_that_has_the_file_and_ends_only_the_streams
         let first = client.get("/v1/shapes/mine?offset=-1").await;
         assert_eq!(ids(&first.messages()), [1, 2]);
         let channel =
-            Channel::of(&Client::new(node.port()), Transport::WebSocket, Some(&token()), &urls).await;
+            Channel::of(&Client::new(node.port()), Transport::WebSocket, Some(&token_of("1")), &urls).await;
         streams.push((client.events(urls[0], &first).await, channel, first));
     }
 
@@ -188,6 +188,76 @@ async fn a_typo_in_a_new_file_stops_a_start_and_nothing_else_does() -> Result<()
 }
 
 #[tokio::test]
+async fn neither_a_late_deploy_nor_a_standby_undoes_a_tightening() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    postgres.execute(TASKS).await?;
+    let (file, flags) = file_of(LOOSE)?;
+    let mut engine = Engine::start_with(flags.flag("--database-url", postgres.url())).await?;
+    let record = engine.data_dir().join("shapes-in-force.json");
+    let record_with = async |text: &str| {
+        let read =
+            async || Some(fs::read_to_string(&record)?).filter(|it| it.contains(text)).context("not yet");
+        eventually("the record", PATIENCE, read).await
+    };
+    let first_record = record_with("retired").await?;
+    let mut standby = engine.twin()?;
+    logs(&standby, "standing by").await?;
+    let second = format!("# The second{LOOSE}");
+    for (shapes, mark) in [(&second, "The second"), (&tight(), "added")] {
+        change(&engine, &file, shapes)?;
+        record_with(mark).await?;
+    }
+    standby.pause();
+    engine.stop().await?;
+    let drop_slots = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots";
+    eventually("a new epoch", PATIENCE, || postgres.execute(drop_slots)).await?;
+    standby.resume();
+    standby.wait_until_healthy().await?;
+    assert_eq!(eventually("rows", PATIENCE, || rows(&standby, "mine")).await?, [1]);
+
+    // This node was down during both changes, and comes back with the first of them.
+    change(&standby, &file, &format!("# The fourth{}", tight()))?;
+    record_with("The fourth").await?;
+    standby.stop().await?;
+    fs::write(&record, first_record)?;
+    fs::write(&file, second)?;
+    standby.restart().await?;
+    assert_eq!(eventually("rows", PATIENCE, || rows(&standby, "mine")).await?, [1]);
+    warns(&standby, "is not in force").await
+}
+
+#[tokio::test]
+async fn one_users_lists_leave_room_for_others_on_a_small_node() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    postgres.execute(TASKS).await?;
+    let (_file, flags) = file_of(LOOSE)?;
+    let engine =
+        Engine::start_with(flags.flag("--database-url", postgres.url()).flag("--view-bytes", "32MiB"))
+            .await?;
+    let ask = async |sub, filter: &str, from: u32, separator| {
+        let list = Vec::from_iter((from..from + 5000).map(|it| it.to_string())).join(separator);
+        let client = Client::new(engine.port()).with("authorization", format!("Bearer {}", token_of(sub)));
+        client.get(&format!("/v1/shapes/mine?offset=-1&where={filter}&params[1]=%7B{list}%7D")).await
+    };
+    for (sub, filter, served) in [("1", "id=ANY($1)", 6), ("2", "id=ANY($1)+OR+owner=ANY($1)", 3)] {
+        for from in 0..served {
+            assert_eq!(ask(sub, filter, from, ",").await.status, 200);
+        }
+        let refused = ask(sub, filter, served, ",").await;
+        assert!(refused.status == 429 && refused.text().contains("filter_bytes_per_user"), "{refused:?}");
+        assert_eq!(ask(sub, filter, 0, ",").await.status, 200);
+    }
+    assert!(
+        ask("3", "title=ANY(string_to_array($1,'x'))", 0, "x")
+            .await
+            .text()
+            .contains("far more than its text")
+    );
+    assert_eq!(ask("3", "id=ANY($1)", 0, ",").await.status, 200);
+    Ok(())
+}
+
+#[tokio::test]
 async fn metrics_and_logs_name_the_shape_and_show_no_secret() -> Result<()> {
     let postgres = Postgres::start().await?;
     postgres.execute(TASKS).await?;
@@ -218,6 +288,11 @@ async fn metrics_and_logs_name_the_shape_and_show_no_secret() -> Result<()> {
             "/v1/shapes/mine?offset=-1&where=id=$1&params[1]=private".into(),
             "shape=mine answer=400: where: … is not a valid int4",
         ),
+        (
+            "/v1/shapes/mine?offset=-1&select=count(*)+FILTER+(WHERE+id='private')".into(),
+            "answer=400: select: … is not a valid int4",
+        ),
+        ("/v1/shapes/mine?offset=-1&include=%7B%22a%22:%22private%22%7D".into(), "answer=400: include"),
         ("/v1/shape?table=tasks?secret=private".into(), "shape=tasks answer=401"),
         (format!("/v1/shapes/kept?{}", first.place()), "shape=kept answer=409"),
     ] {

@@ -75,6 +75,25 @@ async fn why_tests_each_condition_on_the_row() {
 }
 
 #[tokio::test]
+async fn explain_takes_an_aggregate_and_related_rows() {
+    let postgres = Postgres::start().await.unwrap();
+    postgres.execute(SCHEMA).await.unwrap();
+    let shapes = format!("{GOOD}relations.alike = {{ shape = 'mine', on.title = 'title' }}");
+    let claims = format!(r#"{{"sub": "{ANN}", "moods": ["calm"]}}"#);
+    let command = ["explain", "--shape", "mine", "--claims", &claims, "--request", "day=2021-01-01"];
+    for (more, expected) in [
+        (["--group-by=team", "--select=sum(points)"], "folded into team, sum"),
+        (["--select", "sum(title)"], "sum(text) is not supported"),
+        (["--include", r#"{"alike": {}}"#], r#"by ("title") = the parent's ("title")"#),
+        (["--include", r#"{"alike": {}}"#], r#"CREATE INDEX CONCURRENTLY ON "public"."issues" ("title")"#),
+        (["--include", r#"{"others": {}}"#], "not among the shape's relations"),
+    ] {
+        let (_, said) = with_file(&postgres, &shapes, &[&command[..], &more].concat());
+        assert!(said.contains(expected), "{said}");
+    }
+}
+
+#[tokio::test]
 async fn imported_policies_give_each_user_the_same_rows_and_drift_is_noticed() {
     let postgres = Postgres::start().await.unwrap();
     postgres.execute(include_str!("policies.sql")).await.unwrap();
@@ -85,12 +104,17 @@ async fn imported_policies_give_each_user_the_same_rows_and_drift_is_noticed() {
     println!("{shapes}");
     let left_out = Vec::from_iter(shapes.lines().filter_map(|line| line.strip_prefix(r#"# "public"."#)));
     let reasons = [
+        ("ambiguous", "team is both a parameter and a column"),
         ("counted", "aggregate"),
         ("looping", "lead back to themselves"),
         ("outer_joined", "inner joins"),
         ("procedural", "not one SELECT"),
         ("rounded", "converted to integer"),
         ("sealed", "no policy lets"),
+        ("uncalled", "may not call public.anybody()"),
+        ("unclear", "differs with the search_path"),
+        ("unread", "may not read profiles.team"),
+        ("unsecured", "cannot bypass"),
     ];
     assert_eq!(left_out.len(), reasons.len());
     assert!(
@@ -102,7 +126,7 @@ async fn imported_policies_give_each_user_the_same_rows_and_drift_is_noticed() {
 
     let users = (1..=4).map(|n| {
         let sub = ANN.replace('1', &n.to_string());
-        format!(r#"--claims={{"sub": "{sub}", "role": "authenticated", "app": {{"org": {n}, "team": "{sub}"}}, "regions": ["r{n}", "r0"]}}"#)
+        format!(r#"--claims={{"sub": "{sub}", "role": "authenticated", "email": "R{n}", "app": {{"org": {n}, "team": "{sub}"}}, "regions": ["r{n}", "r0"]}}"#)
     });
     let command = Vec::from_iter(
         ["shapes", "check", "--against-rls", "--setting=app.org=/app/org"]
@@ -169,6 +193,14 @@ async fn the_check_names_the_line_of_each_mistake_and_each_scan() {
     ] {
         assert!(!succeeded && said.contains(error), "{error}: {said}");
     }
+
+    postgres.execute(r#"CREATE TABLE "User" (id int PRIMARY KEY)"#).await.unwrap();
+    let slips = "shapes.a.table = 'User'\nshapes.b = { table = 'issues', where = 'is_mine(team)' }";
+    let (_, said) = with_file(&postgres, slips, &["shapes", "check"]);
+    assert!(
+        said.contains(r#"for "User", include the double quotes"#) && said.contains("[subqueries]"),
+        "{said}"
+    );
 
     let relations = r#"[shapes.mine.relations]
         good = { shape = "mine", on = { team = "team" } }

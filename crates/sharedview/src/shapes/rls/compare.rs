@@ -27,7 +27,7 @@ pub async fn differences(
         let real = arguments
             .claims
             .iter()
-            .find_map(|it| named.for_user(it, &arguments.request, Shape::default()).ok());
+            .find_map(|it| file.for_user(named, it, &arguments.request, Shape::default()).ok());
         if real.is_none() {
             println!(
                 "warning: {}",
@@ -43,18 +43,20 @@ pub async fn differences(
     }
     drop(schema);
     let (mut database, mut found) = (Describer::read_only(&arguments.source.config()?).await?, Vec::new());
+    let path = super::catalog::search_paths(&mut database, &arguments.policies.role).await?.remove(0);
     for claims in &arguments.claims {
-        let (session, mut tables) = (session_of(claims, &arguments.policies), BTreeMap::new());
+        let (session, mut tables) = (session_of(claims, &path, &arguments.policies), BTreeMap::new());
         database.json_after::<()>(&session, "SELECT NULL", &[]).await.context("cannot act as --role")?;
         for (name, plan) in &plans {
             let table = &plan.table;
-            let given: Keys = match file.get(name)?.for_user(claims, &arguments.request, Shape::default()) {
-                Ok(shape) => {
-                    let unfiltered = ["SET LOCAL row_security = off".into()];
-                    database.json_after(&unfiltered, &keys(table, &sql::condition(&shape)?), &[]).await?
-                }
-                Err(_) => Keys::new(),
-            };
+            let given: Keys =
+                match file.for_user(file.get(name)?, claims, &arguments.request, Shape::default()) {
+                    Ok(shape) => {
+                        let unfiltered = ["SET LOCAL row_security = off".into()];
+                        database.json_after(&unfiltered, &keys(table, &sql::condition(&shape)?), &[]).await?
+                    }
+                    Err(_) => Keys::new(),
+                };
             // Naming the shape's columns has Postgres check the role's privileges on them.
             let columns = file.get(name)?.example().columns.unwrap_or("*".into());
             let may_read = format!("NOT EXISTS (SELECT {columns} FROM {} WHERE false)", table.name);
@@ -94,7 +96,11 @@ pub async fn differences(
 }
 
 /// The commands with which PostgREST would begin a request of the user's.
-fn session_of(claims: &Value, RoleArguments { role, setting }: &RoleArguments) -> Vec<String> {
+fn session_of(
+    claims: &Value,
+    search_path: &str,
+    RoleArguments { role, setting }: &RoleArguments,
+) -> Vec<String> {
     let single = claims
         .as_object()
         .into_iter()
@@ -108,7 +114,9 @@ fn session_of(claims: &Value, RoleArguments { role, setting }: &RoleArguments) -
         let text = value.as_str().map_or_else(|| value.to_string(), String::from);
         format!("SELECT set_config({}, {}, true)", literal(&name), literal(&text))
     };
-    let settings = single.chain(own).chain([("request.jwt.claims".into(), claims)]).map(set);
+    let search_path = Value::from(search_path);
+    let general = [("request.jwt.claims".into(), claims), ("search_path".into(), &search_path)];
+    let settings = single.chain(own).chain(general).map(set);
     settings
         .chain(["SET LOCAL row_security = on".into(), format!("SET LOCAL ROLE {}", quoted(role))])
         .collect()

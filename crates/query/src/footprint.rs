@@ -1,0 +1,47 @@
+//! Estimates from a query's text how much memory its constants will take, so that a user can be charged before it is planned.
+
+use std::collections::BTreeMap;
+
+use crate::{Params, Shape};
+
+/// What a query takes however short it is.
+const QUERY_BYTES: usize = 1024;
+/// What an item of a list takes besides its text, as a constant and as a key.
+const ITEM_BYTES: usize = 48;
+/// An access path by a range, or by several columns, has keys that the text does not show.
+const UNSEEN_BYTES: usize = 8 << 10;
+
+/// A parameter counts each time that it is used.
+fn of_filter(filter: Option<&str>, params: &BTreeMap<u32, String>) -> usize {
+    let of_text = |text: &str| text.len() + ITEM_BYTES * text.matches(',').count();
+    let sizes = BTreeMap::from_iter(params.iter().map(|(number, value)| (*number, of_text(value))));
+    let filter = filter.unwrap_or_default();
+    let numbers = filter
+        .split('$')
+        .skip(1)
+        .filter_map(|it| it.split(|it: char| !it.is_ascii_digit()).next()?.parse().ok());
+    of_text(filter) + numbers.filter_map(|number| sizes.get(&number)).sum::<usize>()
+}
+
+impl Shape {
+    /// About how much of a serve node's memory the query takes, apart from rows.
+    pub fn footprint(&self) -> usize {
+        Params::COPIES * self.constant_bytes()
+            + self.relations.iter().map(|it| it.shape.footprint()).sum::<usize>()
+    }
+
+    /// A client's filter is refused if its constants come to more, as those of `string_to_array` can.
+    pub(crate) fn max_constant_bytes(&self) -> Option<usize> {
+        self.narrowing.as_ref()?.filter.as_ref()?;
+        Some(2 * self.constant_bytes() + UNSEEN_BYTES)
+    }
+
+    fn constant_bytes(&self) -> usize {
+        let of_client = self.narrowing.as_ref().map_or(0, |it| of_filter(it.filter.as_deref(), &it.params));
+        let of_aggregate = self.grouping.iter().flat_map(|it| [&it.group_by, &it.select]);
+        QUERY_BYTES
+            + of_filter(self.filter.as_deref(), &self.params)
+            + of_client
+            + of_aggregate.map(|sql| of_filter(sql.as_deref(), &BTreeMap::new())).sum::<usize>()
+    }
+}
