@@ -63,7 +63,8 @@ The simulation's API took its user from the write's own token, its tokens came a
 | fault | cure |
 |---|---|
 | An API that knows its user by a cookie applied Ada's write as Ben's, once he had signed in in another tab. | The write names its user, and the API compares. No check in the client could do, since it cannot see the cookie. Binding a writer to its first user would leave the first write open. |
-| A write that Ben made before his token had come was marked as Ada's. It held up all of his writes for good, across reloads. | A token from before the change of `user` marks nothing. |
+| As Ben replaced Ada, a write during `refresh()` was kept for Ada and sent at her next sign-in. One that itself made the client notice Ben, as a delayed autosave might, was sent as his. | Either user may have made these, so they fail. After nobody, or if the user stays, they go on. |
+| With `user`, a write that Ben made before his token had come was marked as Ada's. It held up all of his writes for good, across reloads. | A token from before the change of `user` marks nothing. |
 | A write that was made while a store with `load` was being read waited until some row changed. | The sender wakes when the writers' rows become known. |
 | A write that was made while nobody was signed in vanished at the next sign-in, and its promise never settled. | It fails. Giving it to that user would guess who had made it. |
 | `1.5` in a guess's `bigint` column made `rows` throw for as long as the write was pending. | The guess parses its values, and so fails by itself. |

@@ -182,11 +182,12 @@ export class LiveClient implements Client {
   }
 
   async #refresh() {
-    this.#host.overlay?.refreshing()
     this.#device?.identify()
     this.#hasRefreshed = true
     this.#call(this.#changeListeners, undefined)
-    await this.#network.token.refresh()
+    const answered = this.#network.token.refresh()
+    this.#host.overlay?.refreshing(answered)
+    await answered
     this.#dispatch({ type: "refresh" })
     await this.#network.refreshTickets()
   }

@@ -20,8 +20,8 @@ export interface Overlay {
   rowsOf(key: QueryKey, isRaw: boolean, confirmed: Rows): Rows
   /** It is called before any listener is. */
   published(haveRowsChanged: boolean): void
-  /** The user may have changed. */
-  refreshing(): void
+  /** The user may have changed, which is known when the app's `token` has answered. */
+  refreshing(answered: Promise<void>): void
   /** Calls its own listeners. */
   notify(): void
   close(erase: boolean): Promise<void>

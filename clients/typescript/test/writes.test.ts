@@ -274,6 +274,38 @@ story("a write that is made while nobody is signed in fails when somebody does",
   assert.deepEqual([app.decided, savedWrites(app)], [[], []])
 })
 
+for (const [from, to, isRefreshed, author] of [
+  ["ada", "ben", true, undefined],
+  ["ada", "ben", false, undefined],
+  ["ada", "ada", true, "ada"],
+  ["", "ben", true, "ben"],
+  ["", "ben", false, "ben"],
+] as const) {
+  const when = isRefreshed ? "while a token is on its way" : "before the client has noticed"
+  story(
+    `as ${from || "nobody"} becomes ${to}, a write ${when} is ${author ?? "nobody"}'s`,
+    async (app, first, id, world) => {
+      first.tab.crash()
+      let user: string = from
+      const now = () => user && tokenOf(user)
+      const later = () => new Promise<string>((resolve) => setTimeout(() => resolve(now()), 300))
+      const { tab, writes, queries } = app.open(from, { token: isRefreshed ? later : now, onError: () => {} })
+      for (const query of Object.values(queries)) query.close()
+      await world.run(3000)
+      user = to
+      if (isRefreshed) void tab.client.refresh()
+      let isDropped = false
+      writes.run("mark", { id, mark: 1 }).confirmed.catch(() => {
+        isDropped = true
+      })
+      await world.run(3000)
+      for (const query of Object.values(app.open("ada").queries)) query.close()
+      await world.run(5000)
+      assert.deepEqual([app.decided[0]?.user, isDropped], [author, !author])
+    },
+  )
+}
+
 story("a write is not applied as the user whose cookie it comes with", async (app, first, id, world) => {
   const apply = app.apply.bind(app)
   app.apply = (write) => apply(write, tokenOf("ben"))

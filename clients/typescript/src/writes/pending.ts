@@ -31,6 +31,15 @@ interface Promised {
   settle(outcome?: Promise<void>): void
 }
 
+/** A write that waits for a token to say whose it is. */
+interface Early {
+  readonly content: Content
+  readonly saved: Promised
+  readonly confirmed: Promised
+  /** Whose rows were shown when it was made, if that was known. */
+  owner?: string
+}
+
 export class PendingWrites implements Writes, Overlay {
   revision = 0
   readonly #placing: Placing
@@ -40,8 +49,11 @@ export class PendingWrites implements Writes, Overlay {
   /** By user. A user who signs out may come back, and their writes then go on. */
   readonly #outboxes = new Map<string, Outbox>()
   #outbox?: Outbox
-  /** The writes that wait for the first token to say whose they are. */
-  #early: { content: Content; saved: Promised; confirmed: Promised }[] = []
+  /** Whose the outbox is. */
+  #owner?: string
+  #early: Early[] = []
+  /** While a `refresh` waits for its token: how many answers came before it. */
+  #refresh?: { answers: number }
   readonly #promised = new Map<Entry, Promised>()
   readonly #unpacked = new WeakMap<Entry, PendingWrite>()
   readonly #reported = new WeakSet<object>()
@@ -108,7 +120,10 @@ export class PendingWrites implements Writes, Overlay {
   run(name: string, args?: unknown): Write {
     if (this.#closed.signal.aborted) throw new Error("the client has been closed")
     if (!Object.hasOwn(this.options.guesses, name)) throw new TypeError(`\`guesses\` has no write called ${name}`)
-    const write = { content: { name, ...pack(args) }, saved: promised(), confirmed: promised() }
+    const write: Early = { content: { name, ...pack(args) }, saved: promised(), confirmed: promised() }
+    this.parts.change(() => {
+      write.owner = this.#owner
+    })
     // A token that is given at once says at once whose write this is.
     if (this.#identity() === undefined) this.parts.token.update().catch(() => {})
     this.parts.token.checkUser()
@@ -153,15 +168,34 @@ export class PendingWrites implements Writes, Overlay {
     if (this.#entries.length > 0 && (haveRowsChanged || !this.#knewWriters)) this.#revise()
   }
 
-  refreshing() {
-    const error = new Error("a write was dropped, since the user may have changed before any token said whose it was")
-    if (this.#early.length > 0) this.parts.report(error)
-    this.#dropEarly(error)
+  refreshing(answered: Promise<void>) {
+    const { options, token, change } = this.parts
+    const refresh = { answers: token.answers }
+    this.#doubt(({ owner }) => owner === undefined)
+    if (!options.user) this.#refresh = refresh
+    token.checkUser()
+    change(() => this.#identify())
+    const finish = () => {
+      if (this.#refresh === refresh) this.#refresh = undefined
+      change(() => this.#identify())
+    }
+    answered.then(finish, finish)
   }
 
-  #dropEarly(error: Error) {
-    for (const write of this.#early.splice(0))
-      for (const it of [write.saved, write.confirmed]) it.settle(Promise.reject(error))
+  /** Fails the early writes that either of two users may have made. */
+  #doubt(isDoubtful: (write: Early) => boolean) {
+    if (!this.#early.some(isDoubtful)) return
+    const error = new Error(
+      "a write was dropped, since the user may have changed as it was made: await refresh() first",
+    )
+    this.#dropEarly(error, isDoubtful)
+    this.parts.report(error)
+  }
+
+  #dropEarly(error: Error, isChosen = (_: Early) => true) {
+    for (const { saved, confirmed } of this.#early.filter(isChosen))
+      for (const it of [saved, confirmed]) it.settle(Promise.reject(error))
+    this.#early = this.#early.filter((write) => !isChosen(write))
   }
 
   notify() {
@@ -235,7 +269,9 @@ export class PendingWrites implements Writes, Overlay {
   #identify() {
     const { core, options, token, change, report } = this.parts
     const identity = this.#identity()
-    if (identity === undefined) return
+    if (identity === undefined || this.#refresh?.answers === token.answers) return
+    this.#doubt(({ owner = identity }) => owner !== identity && !NOBODY.includes(owner))
+    this.#owner = identity
     const outbox =
       this.#outboxes.get(identity) ??
       new Outbox(`${WRITES}${options.url} ${identity} `, options.store?.device, {
