@@ -51,6 +51,7 @@ The last is probably one `indexOf` for each guessed row, and was not profiled. W
 | 43 | A tab that had been frozen gave a new tab rows from before a write that was already removed. | The store keeps the position of the last removal, and earlier rows count as loading. Eight seconds of being live below it mean a restore. |
 | 103 | A tab crashed between saving a write and announcing it, so a third tab sent a later one first. | A tab announces all that it knows. |
 | 331 | A write that was made before the first token was given to the next user. | It asks for the token at once, and fails if `refresh()` comes before the answer. |
+| 697 | A user signed out and in again, and got older rows from a tab that had been frozen, so a confirmed write vanished. | Signing out raises the floor of seed 43 to the last confirmation. |
 
 Reading found two more. An app's `user` can still name Ada when its token is Ben's, so each write keeps whom the token named. And a connection that died inside `applyWrite` would have ended the API's process.
 

@@ -11,8 +11,8 @@ import { App, type Writer } from "./model/writing.js"
 const SCRIPT = await scriptWith()
 const [FIRST, COUNT] = [Number(process.env.SEED ?? 0), Number(process.env.SEEDS ?? 16)]
 // In 43, a tab that was frozen hands a new one its old rows. In 103, one crashes between saving a write and telling of it.
-// In 331, a tab writes and changes its user before it has asked for a token.
-const seeds = [...Array.from({ length: COUNT }, (_, index) => FIRST + index), 43, 103, 331]
+// In 331, a tab writes and changes its user before it has asked for a token. In 697, a user comes back to a frozen tab's rows.
+const seeds = [...Array.from({ length: COUNT }, (_, index) => FIRST + index), 43, 103, 331, 697]
 const offline = () => Promise.reject(new TypeError("fetch failed"))
 const savedWrites = ({ browser }: App) =>
   [...browser.records.byOwner.keys()].filter((it) => /^writes .*(?<!floor)$/.test(it))

@@ -112,9 +112,14 @@ export class Outbox {
     this.#syncSoon()
   }
 
+  /** The client has dropped this user's rows, and may be given older ones if they come back. */
+  leave() {
+    if (this.#settledAt > this.floor) this.floor = this.#settledAt
+  }
+
   /** A restore of Postgres has undone that position. */
   dropFloor() {
-    this.floor = 0n
+    this.floor = this.#settledAt = 0n
     void this.#inTurn(async () => void (await this.device!.records.write(this.prefix + FLOOR, new Map())))
   }
 

@@ -291,6 +291,7 @@ export class PendingWrites implements Writes, Overlay {
     }
     const user = (token.answers > this.#formerAnswers && (token.user || core.state.resume.user)) || undefined
     for (const nobody of NOBODY) if (nobody !== identity) this.#abandon(nobody)
+    if (outbox !== this.#outbox) this.#outbox?.leave()
     this.#outboxes.set(identity, outbox)
     this.#outbox = outbox
     for (const { content, saved, confirmed } of this.#early.splice(0)) {
