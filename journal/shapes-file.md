@@ -52,7 +52,7 @@ Whatever it does not know is left for the planner to refuse. Functions are writt
 
 ## Second reading
 
-A model that wrote none of this tried to break it, and [unique keys](unique-keys.md), `citext` and `UNION`. Each bug has a test. Those of changes were found by reading, and the others were first seen on the unrepaired build.
+A model that wrote none of this tried to break it, and [unique keys](unique-keys.md), `citext` and `UNION`. Each bug has a test. The three about the order of changes were found by reading, and the others were first seen on the unrepaired build.
 
 | bug | fix |
 |---|---|
@@ -63,6 +63,8 @@ A model that wrote none of this tried to break it, and [unique keys](unique-keys
 | A proposal that lost was not recorded, so its node went on serving it with no warning. | The winner records the loser's files. |
 | A standby that took over in a new epoch served the shapes that it had started with. | It reads the data directory's record when it gets the lock. |
 | `char(n) IN (SELECT text … UNION SELECT varchar …)` gave other rows than Postgres, which gives both branches the first one's type. | It is refused. |
+| A file with a character that the database's encoding lacks never came into force. | The event is written in ASCII. |
+| A `request` called `select` or `group_by` worked in `2b732361`, and now got a 400. | A name that a shape declares stays its own. |
 | The log of refusals had the values in `select` and `include`. | They are cut out as for `where`. |
 
 Leaving out every function whose names also exist in some other schema would have been simpler. But Supabase has `auth.users`, and many applications have `public.users`.
@@ -72,6 +74,7 @@ These guesses were wrong:
 - *The import's rewriting captures names, or loses a restrictive policy or a NULL.* Of 73 awkward policies, 43 were imported. A running node gave three users Postgres's rows for 39 of them, and refused the other four for a claim that was missing or of the wrong kind.
 - *`citext` and `inet` differ from Postgres in some locale or spelling.* About 960 answers were compared in four locales. Apart from the `UNION` above, only ties on a `citext` key differed, as [is documented](../docs/windows.md).
 - *A duplicate gets through if it is in the transaction that drops the index.* Plain shapes, windows, counts and related rows all ended first.
+- *What `2b732361` stored no longer opens.* A client resumed across the upgrade, a change of shapes and a kill, with no refetch.
 - *The database's owner can write a change of shapes to the log.* It may not call the functions.
 
 A `citext` column still cannot be matched with a subquery's. A view's output must be a plain key, and `lower()` can fail on a row.

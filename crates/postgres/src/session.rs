@@ -312,6 +312,13 @@ impl SessionState {
     }
 }
 
+/// A file of shapes can have characters that the database's encoding lacks.
+fn in_ascii(json: &serde_json::Value) -> String {
+    let write =
+        |unit: u16| if unit < 0x80 { char::from(unit as u8).into() } else { format!("\\u{unit:04x}") };
+    json.to_string().encode_utf16().map(write).collect()
+}
+
 #[async_trait]
 impl SourceSession for Session {
     fn follow(&self, catalog: Arc<Catalog>) {
@@ -350,7 +357,7 @@ impl SourceSession for Session {
             let sql = "SELECT NULL FROM @name@.write_watermark()";
             return Ok(self.0.call(Priority::Move, sql, &[]).await?);
         };
-        let message = serde_json::json!({ "Fact": catalog_event }).to_string();
+        let message = in_ascii(&serde_json::json!({ "Fact": catalog_event }));
         if let CatalogEvent::Omitted(_) = catalog_event {
             // A leader that has lost the slot does not know which uses its successor has confirmed.
             let sql = "SELECT NULL FROM @name@.require_slot($2, $3), @name@.emit($1)";

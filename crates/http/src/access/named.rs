@@ -172,11 +172,12 @@ impl NamedShape {
         if let Some(parameter) = parameters.defines_a_shape() {
             return Err(Problem::invalid(parameter, "a named shape has its own: leave it out"));
         }
-        parameters.check_spelling(|name| self.requested().any(|own| own == name))?;
+        let is_declared = |name: &str| self.requested().any(|own| own == name);
+        parameters.check_spelling(is_declared)?;
         let shape = self.whole(claims, parameters)?;
         let explain =
             |error: QueryError| if self.window.is_some() { has_own_limit(error.parameter) } else { error };
-        Ok(self.narrowed(shape, parameters.narrowing().map_err(explain)?)?)
+        Ok(self.narrowed(shape, parameters.narrowing(is_declared).map_err(explain)?)?)
     }
 
     pub(crate) fn narrowed(

@@ -183,7 +183,7 @@ impl<'a> Parameters<'a> {
     }
 
     /// The filter, values, window and aggregate by which the request narrows a named shape.
-    pub fn narrowing(&self) -> Result<Shape, QueryError> {
+    pub fn narrowing(&self, is_declared: impl Fn(&str) -> bool) -> Result<Shape, QueryError> {
         let given = [("where", &self.filter), ("order_by", &self.order_by), ("limit", &self.limit)];
         given.iter().try_for_each(|(name, text)| refuse_blank(name, text.as_deref()))?;
         self.check_params_are_used()?;
@@ -193,15 +193,19 @@ impl<'a> Parameters<'a> {
             filter,
             params: self.params.clone(),
             window,
-            grouping: self.grouping()?,
+            grouping: self.grouping(is_declared)?,
             ..Shape::default()
         })
     }
 
-    fn grouping(&self) -> Result<Option<Box<Grouping>>, QueryError> {
-        refuse_blank("group_by", self.group_by.as_deref())?;
-        refuse_blank("select", self.select.as_deref())?;
-        Grouping::new(self.group_by.as_deref(), self.select.as_deref(), self.spare_values.as_deref())
+    /// A named shape may have declared one of these names before it had a meaning of ours, and then keeps it.
+    fn grouping(&self, is_declared: impl Fn(&str) -> bool) -> Result<Option<Box<Grouping>>, QueryError> {
+        let [group_by, select, spare] =
+            [("group_by", &self.group_by), ("select", &self.select), ("spare_values", &self.spare_values)]
+                .map(|(name, text)| text.as_deref().filter(|_| !is_declared(name)));
+        refuse_blank("group_by", group_by)?;
+        refuse_blank("select", select)?;
+        Grouping::new(group_by, select, spare)
     }
 
     fn check_params_are_used(&self) -> Result<(), QueryError> {
@@ -256,7 +260,7 @@ impl<'a> Parameters<'a> {
             columns,
             replica,
             window,
-            grouping: self.grouping()?,
+            grouping: self.grouping(|_| false)?,
             ..Shape::default()
         })
     }

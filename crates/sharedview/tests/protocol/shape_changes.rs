@@ -227,6 +227,24 @@ async fn neither_a_late_deploy_nor_a_standby_undoes_a_tightening() -> Result<()>
 }
 
 #[tokio::test]
+async fn a_file_may_have_any_character_and_a_parameter_called_select() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    postgres
+        .execute("CREATE DATABASE latin TEMPLATE template0 ENCODING 'LATIN1' LOCALE 'C' LOCALE_PROVIDER libc")
+        .await?;
+    let url = postgres.url_of("latin");
+    sv_testbed::connect(&url).await?.batch_execute(TASKS).await?;
+    let (file, flags) = file_of(LOOSE)?;
+    let engine = Engine::start_with(flags.flag("--database-url", url)).await?;
+    let shapes =
+        "shapes.one = { table = 'tasks', where = 'id = $1', params = [{ request = 'select' }] } # 一 🙂";
+    change(&engine, &file, shapes)?;
+    logs(&engine, "a new file of shapes is in force").await?;
+    assert_eq!(ids(&user(&engine).get("/v1/shapes/one?offset=-1&select=2").await.messages()), [2]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn one_users_lists_leave_room_for_others_on_a_small_node() -> Result<()> {
     let postgres = Postgres::start().await?;
     postgres.execute(TASKS).await?;
