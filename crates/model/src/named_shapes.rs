@@ -122,7 +122,7 @@ mod tests {
             (3, ["c", "a"]),
             (2, ["b", "a"]),
             (4, ["b", "a"]),
-            (3, ["d", "c"]),
+            (3, ["d", "a"]),
             (1, ["y", "x"]),
         ] {
             catalog.change_shapes(version(number, &files));
