@@ -27,6 +27,6 @@ Only the last was built.
 | **Estimate from the text, and have the planner refuse what far exceeds the estimate** | The charge comes first, on any node, and is a bound. |
 
 The estimate counts commas, and counts a parameter at each use. It charged a plain list 3.8 MB where the engine counted 1.6 MB, since it cannot know whether a list will also become keys.
-The planner allows twice the estimate and 8 KiB. So short filters that are made to use all of that can take ten times their charge, which is under a third of `--view-bytes` on a node of 256 MiB or more.
+The planner allows twice the estimate and 8 KiB. So short filters that are made to use all of that can take ten times their charge, which is under a third of `--view-bytes` on a node of 256 MiB or more. The first version forgot the lists in an aggregate's `FILTER`, which are in the plan.
 
 A query is charged once however many tabs have it open, and until a minute after the last closes, since its subscription lingers. One that has been admitted is never refused later. Tickets are not charged, since a proxy wrote their filters.

@@ -11,6 +11,9 @@ const ITEM_BYTES: usize = 48;
 /// An access path by a range, or by several columns, has keys that the text does not show.
 const UNSEEN_BYTES: usize = 8 << 10;
 
+pub const OUTGROWN: &str =
+    "the filter's constants come to far more than its text: pass a list as an array, as in id = ANY($1)";
+
 /// A parameter counts each time that it is used.
 fn of_filter(filter: Option<&str>, params: &BTreeMap<u32, String>) -> usize {
     let of_text = |text: &str| text.len() + ITEM_BYTES * text.matches(',').count();
@@ -32,8 +35,8 @@ impl Shape {
 
     /// A client's filter is refused if its constants come to more, as those of `string_to_array` can.
     pub(crate) fn max_constant_bytes(&self) -> Option<usize> {
-        self.narrowing.as_ref()?.filter.as_ref()?;
-        Some(2 * self.constant_bytes() + UNSEEN_BYTES)
+        let has_clients_sql = self.narrowing.as_ref()?.filter.is_some() || self.grouping.is_some();
+        has_clients_sql.then(|| 2 * self.constant_bytes() + UNSEEN_BYTES)
     }
 
     fn constant_bytes(&self) -> usize {

@@ -54,7 +54,7 @@ pub fn plan(
     if selects.len() > MAX_SELECTS || nodes > MAX_NODES || params.bytes() > MAX_PARAMS_BYTES {
         return Err("the filter is too large: use fewer terms and subqueries, or shorter lists".into());
     } else if query.max_constant_bytes().is_some_and(|most| params.bytes() > most) {
-        return Err("the filter's constants come to far more than its text: pass a list as an array, as in id = ANY($1)".into());
+        return Err(crate::footprint::OUTGROWN.into());
     }
 
     let returned: Vec<&Column> = columns.iter().filter_map(|slot| table.column(*slot)).collect();

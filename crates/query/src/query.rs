@@ -378,7 +378,11 @@ impl Query {
         let Some(syntax) = &self.0.aggregate else { return Ok(None) };
         let visible = Arc::new(narrowing::visible_part(table, columns, None)?);
         let allowance = Allowance::new(PLANNING_STEPS).into();
-        let aggregate = bind::aggregate(syntax, &visible, collations, dependencies, allowance)?;
+        let mut aggregate = bind::aggregate(syntax, &visible, collations, dependencies, allowance)?;
+        let list_bytes: usize = aggregate.parts().0.iter().map(|it| it.list_bytes()).sum();
+        if self.0.max_constant_bytes.is_some_and(|most| list_bytes > most) {
+            return Err(QueryError { parameter: "select", message: crate::footprint::OUTGROWN.into() });
+        }
         columns.retain(|slot| aggregate.reads.contains(slot) || table.primary_key.contains(slot));
         Ok(Some(aggregate))
     }

@@ -43,6 +43,10 @@ impl Formula {
         Evaluator { row, subscription: Some((&self.lists, &NoSubqueries(&drop))), memo: None, allowance }
     }
 
+    pub fn list_bytes(&self) -> usize {
+        self.lists.bytes()
+    }
+
     pub fn is_true(&self, row: &Row, allowance: &Allowance) -> Evaluated<bool> {
         self.evaluator(row, allowance).is(&self.expr, true)
     }

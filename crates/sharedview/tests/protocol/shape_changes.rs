@@ -271,6 +271,12 @@ async fn one_users_lists_leave_room_for_others_on_a_small_node() -> Result<()> {
             .text()
             .contains("far more than its text")
     );
+    let items = String::from_iter((0..2000).map(|it| format!("{it}x")));
+    let count = format!(
+        "/v1/shapes/mine?offset=-1&select=count(*)+FILTER+(WHERE+title=ANY(string_to_array('{items}','x')))"
+    );
+    let fourth = Client::new(engine.port()).with("authorization", format!("Bearer {}", token_of("4")));
+    assert!(fourth.get(&count).await.text().contains("far more than its text"));
     assert_eq!(ask("3", "id=ANY($1)", 0, ",").await.status, 200);
     Ok(())
 }
