@@ -143,6 +143,15 @@ impl Table {
         }
     }
 
+    /// Whether the columns differ in nothing but their statistics.
+    pub fn has_same_columns(&self, other: &Table) -> bool {
+        let bare = |column: &Column| {
+            let (revisions, indexed, distinct, hints) = Default::default();
+            Column { revisions, indexed, distinct, hints, ..column.clone() }
+        };
+        self.columns == other.columns || self.columns.iter().map(bare).eq(other.columns.iter().map(bare))
+    }
+
     /// Returns the row's primary key. Its text is not made canonical, because clients tell rows apart by that
     /// text.
     pub fn primary_key_of(&self, row: &Row) -> Key {

@@ -149,7 +149,7 @@ impl<'a> Writer<'a> {
     fn change_catalog(&mut self, catalog: Arc<Catalog>, at: Position) -> Result<(), DiskError> {
         let (replica, before) = (self.replica, self.replica.coverage().catalog.clone());
         let mut tables = before.tables.iter();
-        if tables.any(|(id, old)| catalog.tables.get(id).is_some_and(|new| new.columns != old.columns)) {
+        if tables.any(|(id, old)| catalog.tables.get(id).is_some_and(|new| !new.has_same_columns(old))) {
             let mut migrated_at = replica.migrated_at.lock();
             *migrated_at = at.max(*migrated_at);
         }

@@ -270,6 +270,19 @@ async fn rows_from_before_a_rewrite_go_only_to_a_reader_that_has_heard_of_it() {
     assert_eq!(having_heard(rewritten).await.unwrap().len(), 10);
 }
 
+/// A serve node that is draining a backlog could not hear of them until it had been given the rows.
+#[tokio::test(start_paused = true)]
+async fn new_statistics_keep_no_rows_from_a_reader_that_is_behind() {
+    let (cluster, _) = alone(Config::default()).await;
+    let at = cluster.database.put(0..10, 1);
+    cluster.database.commit(Default::default(), |catalog, _, _| {
+        Arc::make_mut(catalog.tables.get_mut(&TABLES[0]).unwrap()).columns[1].distinct = Some(12_345);
+    });
+    cluster.settle(0).await;
+    let read = sv_ports::Read { heard: at, ..cluster.request(&by_a(1..2), Want::Rows { at }, 4096) };
+    assert_eq!(cluster.read(&[0], read).await.unwrap().len(), 10);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_disk_that_is_full_when_an_epoch_begins_still_gets_all_of_its_history() {
     let (cluster, disk) = alone(Config::default()).await;
