@@ -168,6 +168,7 @@ impl Driver {
     /// Does one slice of the engine's work, and starts the reads that it wants.
     fn work(&mut self) {
         let (mut state, began) = (self.node.state.write(), Instant::now());
+        let before = self.intake.is_full().then(|| state.backlog());
         state.woken = 0;
         self.fetches.next().now_or_never().into_iter().for_each(|fetched| state.step(fetched));
         self.node.errands.take_some(ERRANDS_PER_STEP).into_iter().for_each(|errand| errand(&mut state));
@@ -180,8 +181,8 @@ impl Driver {
         if !self.is_in_wave {
             self.fetches.start(&mut state.engine);
         }
-        if self.intake.is_held() {
-            self.intake.review(state.backlog(), &self.lag);
+        if let Some(before) = before {
+            self.intake.note_slice([before, state.backlog()], state.engine.has_work(), &self.lag);
         }
         self.behind_clients.1 += state.woken;
         (self.has_work, self.worked_for) = (state.engine.has_work(), self.worked_for + began.elapsed());

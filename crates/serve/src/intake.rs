@@ -48,6 +48,12 @@ pub(crate) struct Backlog {
     pub work: u64,
 }
 
+impl Backlog {
+    fn has_delivered_since(&self, then: &Backlog) -> bool {
+        (self.events - then.events) * MOST_WORK_PER_EVENT > self.work - then.work
+    }
+}
+
 #[derive(Default)]
 enum State {
     #[default]
@@ -58,8 +64,8 @@ enum State {
         is_general: bool,
         last_delivery: (Instant, Backlog),
     },
-    /// The buffer is still full, but holding the log has not helped.
-    Futile,
+    /// The buffer is still full, but holding the log has not helped. It then waits only for what can be delivered at once.
+    Futile { is_delivering: bool },
 }
 
 #[derive(Default)]
@@ -89,7 +95,20 @@ impl Intake {
     }
 
     pub fn is_held(&self) -> bool {
-        matches!(self.state, State::Held { .. })
+        matches!(self.state, State::Held { .. } | State::Futile { is_delivering: true })
+    }
+
+    /// Whether the buffer was full when it was last reviewed.
+    pub fn is_full(&self) -> bool {
+        !matches!(self.state, State::Open)
+    }
+
+    /// The engine has had a slice of work, while the buffer was full.
+    pub fn note_slice(&mut self, [before, after]: [Backlog; 2], has_work: bool, lag: &Lag) {
+        if let State::Futile { is_delivering } = &mut self.state {
+            *is_delivering = has_work && after.has_delivered_since(&before);
+        }
+        self.review(after, lag);
     }
 
     /// `share` is how much of the time since the last tick the driver has had, if it still has work.
@@ -124,7 +143,7 @@ impl Intake {
                     State::Held { since: now, is_general: false, last_delivery: (now + GRACE, backlog) };
             }
             State::Held { since, is_general, last_delivery: (delivered, then) } => {
-                if (backlog.events - then.events) * MOST_WORK_PER_EVENT > backlog.work - then.work {
+                if backlog.has_delivered_since(then) {
                     (*delivered, *then) = (now.max(*delivered), backlog);
                 }
                 *is_general |= lag.of_many_in_engine() >= GRACE / 2 || lag.log > GRACE + 2 * PATIENCE;
@@ -133,10 +152,10 @@ impl Intake {
                         is_general,
                         "holding the log has not emptied the buffer: taking it in again"
                     );
-                    self.state = State::Futile;
+                    self.state = State::Futile { is_delivering: false };
                 }
             }
-            State::Futile => {}
+            State::Futile { .. } => {}
         }
     }
 }
@@ -144,6 +163,23 @@ impl Intake {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_log_that_was_held_in_vain_still_waits_for_deliveries() {
+        let (mut intake, lag) = (Intake::default(), Lag::default());
+        let full = |events, work| Backlog { can_drain: true, events, work, ..Backlog::default() };
+        intake.review(full(0, 0), &lag);
+        tokio::time::advance(2 * GRACE).await;
+        for (after, has_work, is_open) in [
+            (full(0, 0), false, true),
+            (full(100, 1000), true, false),
+            (full(1, 100_000), true, true),
+            (full(100, 1000), false, true),
+        ] {
+            intake.note_slice([full(0, 0), after], has_work, &lag);
+            assert_eq!(intake.is_open(), is_open);
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn the_log_rests_in_proportion_to_its_cost_and_only_while_there_is_other_work() {
