@@ -223,7 +223,7 @@ impl CatchUps {
             let id = self.running.insert_with_key(|id| {
                 let task = worker.task(class.plan, Job::CatchUp(id));
                 worker.scheduler.wake(task);
-                (class, Cohort::new(shared, task, class.read_priority(), members))
+                (class, Cohort::new(shared, task, (class.read_priority(), class.lag > 0), members))
             });
             worker.counters.cohorts += 1;
             waiting.newest = is_waited_for.then_some((id, worker.now)).or(waiting.newest);

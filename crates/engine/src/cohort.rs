@@ -45,6 +45,7 @@ use crate::worker::Worker;
 pub struct Cohort {
     task: Task,
     priority: Priority,
+    is_far_behind: bool,
     /// Those that have not been answered, by subscription. Each list is in the order of `from`.
     members: BTreeMap<SubscriptionId, Vec<Member>>,
     /// Members that the page did not reach.
@@ -100,7 +101,12 @@ enum Stage {
 
 impl Cohort {
     /// The members must be in the order of `from`.
-    pub fn new(shared: &Shared, task: Task, priority: Priority, all: Vec<Member>) -> Cohort {
+    pub fn new(
+        shared: &Shared,
+        task: Task,
+        (priority, is_far_behind): (Priority, bool),
+        all: Vec<Member>,
+    ) -> Cohort {
         let (mut start, pages) = (all[0].from.clone(), pages_for(all.len()));
         if Operator::of(shared.plans.get(task.plan)).takes_cuts() {
             start = Progress::Through(start.complete());
@@ -112,6 +118,7 @@ impl Cohort {
         Cohort {
             task,
             priority,
+            is_far_behind,
             members,
             passed_over: Vec::new(),
             start,
@@ -229,7 +236,7 @@ impl Cohort {
             Span { after: self.start.complete(), through: self.target },
         );
         let (mut reach, unopened) =
-            live.hydrate_unopened(shared, worker, (self.asker(), span), &ids, budget)?;
+            live.hydrate_unopened(shared, worker, (self.asker(), span), (&ids, self.is_far_behind), budget)?;
         self.unopened.extend(unopened);
         if self.start.cursor().is_some() {
             reach.span = span;
@@ -543,7 +550,9 @@ impl Cohort {
                 0 => events.clone(),
                 known => events[known..].into(),
             };
-            self.continuing += usize::from(end.complete() < self.target);
+            let is_short = end.complete() < self.target;
+            self.continuing += usize::from(is_short);
+            worker.subscriptions.get_mut(id).into_iter().for_each(|it| it.is_stranded &= is_short);
             worker.effects.push(Effect::CaughtUp { request: member.request, events, reached: end.clone() });
         }
     }

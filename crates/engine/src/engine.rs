@@ -338,7 +338,16 @@ impl Engine {
         let (identity, began) = (identity(*epoch, catalog, query, &plan), shared.frontier());
         let Engine { writer, workers, .. } = self;
         let (plan, delivered, fell_behind) = (writer.share_plan(plan), None, None);
-        let subscription = Subscription { plan, params, identity, began, delivered, fell_behind, user: 0 };
+        let subscription = Subscription {
+            plan,
+            params,
+            identity,
+            began,
+            delivered,
+            fell_behind,
+            is_stranded: false,
+            user: 0,
+        };
         let id = workers.add(&writer.shared().tuning, subscription);
         let params = &workers.subscription(id).expect("it was just added").params;
         let is_new_plan = writer.add_subscriber(plan, id, params);

@@ -20,6 +20,8 @@ pub struct Subscription {
     pub delivered: Option<Position>,
     /// When live delivery last gave it up.
     pub fell_behind: Option<Duration>,
+    /// Whether no client has caught up since then. Live events would be for nobody, unless they are soon to be reached.
+    pub is_stranded: bool,
     /// Whose share of the engine its first syncs take.
     pub user: u32,
 }

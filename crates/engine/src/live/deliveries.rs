@@ -429,6 +429,7 @@ impl Deliveries {
         State::take_live(worker, id);
         if let Some(subscription) = worker.subscriptions.get_mut(id).filter(|it| it.delivered.is_some()) {
             (subscription.delivered, subscription.fell_behind) = (None, Some(worker.now));
+            subscription.is_stranded = true;
             worker.effects.push(Effect::FellBehind { subscription: id, cause });
         }
     }

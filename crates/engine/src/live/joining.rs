@@ -94,7 +94,7 @@ impl Live<'_> {
         budget: &mut Budget,
     ) -> Option<Reach> {
         let (reach, unopened) =
-            self.hydrate_unopened(shared, worker, (asker, at_least), subscriptions, budget)?;
+            self.hydrate_unopened(shared, worker, (asker, at_least), (subscriptions, false), budget)?;
         Live::wake_openings(worker, asker.task.plan, unopened);
         Some(reach)
     }
@@ -106,13 +106,14 @@ impl Live<'_> {
     }
 
     /// [`Live::hydrate`] for a caller that may soon [have their states](Live::open_with). It also returns the subscriptions
-    /// that lack one, which deliver nothing until the caller has [woken](Live::wake_openings) them.
+    /// that lack one, which deliver nothing until the caller has [woken](Live::wake_openings) them. A caller that is far
+    /// behind makes no [stranded](Subscription::is_stranded) subscription live.
     pub fn hydrate_unopened(
         &mut self,
         shared: &Shared,
         worker: &mut Worker,
         (asker, at_least): (Asker, Span),
-        subscriptions: &[SubscriptionId],
+        (subscriptions, is_far_behind): (&[SubscriptionId], bool),
         budget: &mut Budget,
     ) -> Option<(Reach, Vec<SubscriptionId>)> {
         if worker.park_until_commit(shared, asker.task) {
@@ -139,8 +140,9 @@ impl Live<'_> {
             }
         };
         let mut unopened = Vec::new();
+        let goes_live = |it: &&mut Subscription| it.delivered.is_none() && !(is_far_behind && it.is_stranded);
         for &id in subscriptions {
-            if let Some(subscription) = worker.subscriptions.get_mut(id).filter(|it| it.delivered.is_none()) {
+            if let Some(subscription) = worker.subscriptions.get_mut(id).filter(goes_live) {
                 subscription.delivered = Some(frontier);
                 worker.effects.push(Effect::Live { subscription: id, since: frontier });
                 if Operator::of(plan).has_state() {

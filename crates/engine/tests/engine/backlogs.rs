@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use sv_engine::{Effect, Input, Limits, Progress, SubscriptionId, TICK};
+use sv_engine::{Effect, Input, Limits, Progress, SubscriptionId, TICK, Threshold, Tuning};
 use sv_model::{Mark, Position};
 
 use crate::database::{Database, Write};
+use crate::moves::follow;
 use crate::node::{LIMITS, Node};
 use crate::stories::{TABLES, VISIBLE};
 
@@ -393,4 +394,35 @@ fn known_issue_a_tiny_buffer_multiplies_the_reads_of_a_deep_plan() {
     let [usual, tiny] = [LIMITS.buffer_bytes, 2048].map(reads_under_three_levels);
     assert_eq!(usual.0, tiny.0);
     assert!(tiny.1 <= 2 * usual.1, "its clients must catch up: {} reads against {}", tiny.1, usual.1);
+}
+
+#[test]
+fn a_dropped_subscription_is_not_evaluated_twice_while_it_is_far_behind() {
+    let limits = Limits { page_bytes: 4 << 10, buffer_bytes: 16 << 10, ..LIMITS };
+    let mut tuning = Tuning::default().with_limits(limits);
+    tuning.short_lag = Threshold::new(1);
+    let mut node = Node::tuned(Database::new(&TABLES), tuning);
+    let subscription = follow(&mut node, "project = 1");
+    let mut from = Progress::Through(node.engine.mark().frontier());
+    (0..1000).for_each(|id| commit(&mut node, [put(0, id, 1, 0)]));
+    let (mut commits, mut events) = (1000, 0);
+    while node.engine.position_of(subscription).is_none() {
+        let request = node.new_request();
+        node.step(Input::CatchUp { request, subscription, from: from.clone() });
+        node.settle();
+        commit(&mut node, [put(0, commits, 1, 0)]);
+        commits += 1;
+        node.settle();
+        for effect in std::mem::take(&mut node.effects) {
+            match effect {
+                Effect::CaughtUp { events: page, reached, .. } => {
+                    (events, from) = (events + page.len(), reached)
+                }
+                Effect::Deliver { events: live, .. } => events += live.len(),
+                _ => {}
+            }
+        }
+        assert!(commits < 1100, "it never goes live");
+    }
+    assert_eq!(events, commits as usize, "it went live before its client could use that");
 }
