@@ -79,7 +79,8 @@ struct Entry {
     checked_through: Position,
     is_moving: bool,
     spare: Option<spares::Spare>,
-    was_swept: bool,
+    /// How many sweeps in a row have found that it should have a spare.
+    sweeps_lacking: u32,
 }
 
 impl Entry {

@@ -90,8 +90,12 @@ impl State {
         }
         let due =
             frontiers.front().filter(|it| is_old(it)).map_or(Position::default(), |(_, frontier)| *frontier);
-        let condition = |it: &Upstream| match it.frontier.get() < due {
-            is_late if now - it.heard > LAG || is_late && now - it.advanced > LAG => {
+        let is_late = |it: &Upstream| it.frontier.get() < due;
+        // An overloaded node holds the log for seconds at a time. Its work would only bring down another that is overloaded.
+        let is_any_fit = (self.upstreams.values())
+            .any(|it| it.is_trusted() && it.condition == Condition::Fit && !is_late(it));
+        let condition = |it: &Upstream| match is_late(it) {
+            is_late if now - it.heard > LAG || is_late && is_any_fit && now - it.advanced > LAG => {
                 it.condition.max(Condition::Stuck)
             }
             true => it.condition.max(Condition::Busy),
@@ -321,7 +325,7 @@ impl Edge {
             checked_through: offer.seen,
             is_moving: false,
             spare: None,
-            was_swept: false,
+            sweeps_lacking: 0,
         });
         let (lineage, plan) = (self.front.catalog().lineage.clone(), offer.plan.plan.clone());
         let mut shared = Shared::new((id, self.requests.clone()), identity, lineage, plan, *paths);

@@ -19,6 +19,8 @@ use crate::wire::{Condition, Note, Paths, Start};
 
 /// A subscription gets a spare at the second sweep that finds it, so one that is soon closed costs none.
 const SWEEP_PAUSE: Duration = Duration::from_secs(1);
+/// An attempt can load large views before it fails, so the pause between attempts doubles up to this.
+const MOST_SWEEPS_PER_ATTEMPT: u32 = 64;
 /// Nobody waits for them, and a node that has just started is filled no faster than it answers.
 const CONCURRENT_SPARES: usize = 4;
 
@@ -42,11 +44,13 @@ impl State {
     }
 
     fn sweep_for_spares(&mut self) -> Vec<SubscriptionId> {
-        let entries = self.subscriptions.iter_mut();
-        let mut ids = Vec::from_iter(
-            entries.filter_map(|(id, entry)| std::mem::replace(&mut entry.was_swept, true).then_some(id)),
-        );
-        ids.retain(|id| self.lacking_spare(*id).is_some());
+        let mut ids = Vec::from_iter(self.subscriptions.keys());
+        ids.retain(|id| {
+            let lacks = self.lacking_spare(*id).is_some();
+            let sweeps = &mut self.subscriptions[*id].sweeps_lacking;
+            *sweeps = if lacks { *sweeps + 1 } else { 0 };
+            *sweeps > 1 && (sweeps.is_power_of_two() || sweeps.is_multiple_of(MOST_SWEEPS_PER_ATTEMPT))
+        });
         ids
     }
 

@@ -24,9 +24,9 @@ impl State {
         let (now, former_bytes) = (Instant::now(), self.tails.bytes());
         if let Some(upstream) = self.upstreams.get_mut(&node) {
             upstream.heard = now;
-            // Spares are the first work that an overloaded node can do without.
-            if std::mem::replace(&mut upstream.condition, update.condition) != Condition::Busy
-                && update.condition == Condition::Busy
+            // Spares are the first work that an overloaded node can do without, and one that is leaving waits for them to go.
+            if std::mem::replace(&mut upstream.condition, update.condition) != update.condition
+                && matches!(update.condition, Condition::Busy | Condition::Leaving)
             {
                 self.drop_spares_on(node);
             }

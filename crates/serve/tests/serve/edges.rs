@@ -446,3 +446,65 @@ async fn a_node_that_returns_gets_its_share_and_costs_a_slower_one_no_session() 
         assert_eq!(next_tasks(feed, 1).await, [1]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_spare_that_is_behind_or_ahead_of_the_edge_gives_each_change_once() {
+    for (lost_has, spare_has) in [(3, 1), (1, 3)] {
+        let rig = Rig::new().await;
+        let mut feeds = rig.users().await;
+        pass_time(&rig.world, 4).await;
+        rig.world.0.lock().held_back = Some(Vec::new());
+        (0..4).for_each(|id| _ = rig.world.commit([put(TASKS, id, 1, 0)]));
+        let batches = rig.world.0.lock().held_back.take().unwrap();
+        let send =
+            |node, some: &[Batch]| some.iter().for_each(|it| rig.world.0.lock().send_to(node, it.clone()));
+        send(0, &batches[..lost_has]);
+        send(1, &batches[..spare_has]);
+        sleep(MOMENT).await;
+        rig.set([Wire::Cut, Wire::Open]);
+        sleep(MOMENT).await;
+        send(1, &batches[spare_has..]);
+        for feed in &mut feeds {
+            assert_eq!(next_tasks(feed, 4).await, [0, 1, 2, 3]);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_spare_that_cannot_be_made_is_tried_less_and_less_often() {
+    let rig = Rig::new().await;
+    let _feed = live(&rig.edge, &visible_to(1)).await;
+    rig.world.0.lock().most_group_rows = Some(0);
+    rig.world.0.lock().reads = 0;
+    pass_time(&rig.world, 100).await;
+    let reads = rig.world.0.lock().reads;
+    assert!((1..10).contains(&reads), "{reads} reads");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_stopping_is_not_kept_waiting_by_its_spares() {
+    let rig = Rig::new().await;
+    let _feeds = rig.users().await;
+    pass_time(&rig.world, 4).await;
+    let relay = rig.nodes.relays.lock()[0].clone();
+    timeout(10 * MOMENT, relay.leave()).await.expect("the edge has kept some subscriptions");
+}
+
+/// Both nodes take the log 8 s late, and one takes none of it for 2 s, as when its buffer is full.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_holds_the_log_is_not_emptied_into_another_that_is_overloaded() {
+    let rig = Rig::with_edge(Config { spares: false, ..Config::default() }).await;
+    let (_feeds, shares, mut sent) = (rig.users().await, rig.counts(), [0; 2]);
+    rig.world.0.lock().held_back = Some(Vec::new());
+    for step in 0..400 {
+        (0..2).for_each(|_| _ = rig.world.commit([]));
+        for (node, sent) in sent.iter_mut().enumerate().skip(usize::from(step >= 360)) {
+            let world = rig.world.0.lock();
+            world.send_to(node, world.held_back.as_ref().unwrap()[*sent].clone());
+            *sent += 1;
+        }
+        sleep(MOMENT).await;
+    }
+    assert!(rig.serves[1].overload().is_some());
+    assert_eq!(rig.counts(), shares);
+}
