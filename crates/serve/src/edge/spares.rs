@@ -21,8 +21,8 @@ use crate::wire::{Condition, Note, Paths, Start};
 const SWEEP_PAUSE: Duration = Duration::from_secs(1);
 /// An attempt can load large views before it fails, so the pause between attempts doubles up to this.
 const MOST_SWEEPS_PER_ATTEMPT: u32 = 64;
-/// Nobody waits for them, and a node that has just started is filled no faster than it answers.
-const CONCURRENT_SPARES: usize = 4;
+/// Each takes two of the node's updates. A node that has just started is filled no faster than it answers.
+const CONCURRENT_SPARES: usize = 32;
 
 pub(super) struct Spare {
     pub link: Arc<Link>,
