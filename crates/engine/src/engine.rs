@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sv_model::{Batch, Catalog, Epoch, Group, Mark, Position, Priority};
+use sv_model::{Batch, Catalog, Epoch, Group, Mark, Position, Priority, Slot, Want};
 use sv_query::{Params, Plan};
 
 use self::relations::Relations;
@@ -258,6 +258,13 @@ impl Engine {
             return None;
         };
         Some(request)
+    }
+
+    /// The only columns that a read needs, if it is a catch-up's read of changes and its plan has no use for the others.
+    pub fn columns_for(&self, read: ReadId) -> Option<Arc<[Slot]>> {
+        let Read { task, request, .. } = self.workers.get(read.worker()).reads.get(read)?;
+        let (Job::CatchUp(_), Want::Changes { .. }) = (task.job, &request.want) else { return None };
+        self.shared().plans.find(task.plan)?.used_slots.clone()
     }
 
     /// How many rows a subscription's access paths are expected to find.

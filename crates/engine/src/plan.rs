@@ -1,11 +1,12 @@
 //! A plan as the engine uses it: its access paths are numbered, and each subquery's is tied to its views.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use smallvec::SmallVec;
-use sv_model::{Group, Order, Row};
+use sv_model::{Group, Order, Row, Slot};
 use sv_query::{AccessPath, Index, Keys, Plan, Select, SelectId, Term};
 
 use crate::ids::{FamilyId, PathId};
@@ -22,6 +23,8 @@ pub struct SharedPlan {
     routes: Vec<Vec<PathId>>,
     /// By relation, by select and by access path.
     pub related_families: Vec<Vec<Vec<FamilyId>>>,
+    /// The columns of the outer table that it reads or returns, unless that is all of them.
+    pub used_slots: Option<Arc<[Slot]>>,
     /// The work of deciding one narrow row.
     row_cost: usize,
     /// The greatest limit that any of its subscriptions has had.
@@ -72,7 +75,10 @@ impl SharedPlan {
             .map(|route| route.iter().map(&mut number).collect())
             .collect();
         let row_cost = 1 + plan.selects.iter().map(Select::size).sum::<usize>() / 8;
+        let used = plan.used_columns().filter_map(|(table, slot)| (table == plan.table.id).then_some(slot));
+        let used = BTreeSet::from_iter(used.chain(plan.table.primary_key.iter().copied()));
         SharedPlan {
+            used_slots: (used.len() < plan.table.columns.len()).then(|| used.into_iter().collect()),
             plan,
             tuning,
             paths,

@@ -89,7 +89,7 @@ impl Reads {
             self.running.remove(&id).map_or((Instant::now(), None), |(_, at, tab)| (at, tab));
         let (gateway, tab) = (self.gateway.clone(), first_tab.or(tab));
         let kept_tab = tab.clone();
-        let is_filtered_later = engine.first_sync_of(id).is_some();
+        let (is_filtered_later, columns) = (engine.first_sync_of(id).is_some(), engine.columns_for(id));
         let payer = asker.and_then(shared).unwrap_or_default();
         let task = self.tasks.spawn(async move {
             if !delay.is_zero() {
@@ -105,7 +105,7 @@ impl Reads {
                 priority,
                 tab,
                 filter,
-                columns: None,
+                columns,
             };
             let charge = |dropped: Page| {
                 if let Some(payer) = payer.upgrade() {

@@ -175,12 +175,24 @@ impl Database {
 
     /// Answers as the store would.
     pub fn read(&self, groups: &[Group], want: Want, after: Option<&Cursor>, limit_bytes: usize) -> Page {
+        self.read_columns((groups, None), want, after, limit_bytes)
+    }
+
+    pub fn read_columns(
+        &self,
+        (groups, columns): (&[Group], Option<&[Slot]>),
+        want: Want,
+        after: Option<&Cursor>,
+        limit_bytes: usize,
+    ) -> Page {
         assert!(groups.is_sorted_by(|a, b| a < b) && !groups.iter().any(|group| group.key.has_null()));
         let mut all = BTreeMap::new();
         for (index, group) in (0..).zip(groups) {
             for (position, primary_key, old, new) in self.items(group, &want) {
                 let xid = if matches!(want, Want::Changes { .. }) { position.0 as Xid } else { 0 };
                 let cursor = Cursor { position, group: group.clone(), primary_key };
+                let narrow = |row: Row| columns.map(|columns| row.keep(columns)).unwrap_or(row);
+                let [old, new] = [old, new].map(|row| row.map(narrow));
                 all.insert(cursor, Item { position, group: index, xid, old, new });
             }
         }

@@ -63,8 +63,7 @@ fn resume_beside(bytes: usize) -> Cost {
 }
 
 #[test]
-#[should_panic(expected = "its pages are full of a column that it does not select")]
-fn known_issue_a_resume_reads_the_whole_of_each_wide_row() {
+fn a_resume_reads_only_the_columns_that_its_query_uses() {
     let [narrow, wide] = [1, 9000].map(resume_beside);
     assert_eq!([narrow.events, wide.events], [1000; 2]);
     assert!(

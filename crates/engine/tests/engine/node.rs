@@ -104,7 +104,13 @@ impl Node {
     /// It leaves out every item that the read's filter allows it to.
     pub fn answer(&mut self, index: usize) {
         let (read, ReadRequest { groups, want, after, limit_bytes, filter, .. }) = self.reads.remove(index);
-        let mut page = self.database.read(&groups, want.clone(), after.as_ref(), limit_bytes);
+        let columns = self.engine.columns_for(read);
+        let mut page = self.database.read_columns(
+            (&groups, columns.as_deref()),
+            want.clone(),
+            after.as_ref(),
+            limit_bytes,
+        );
         if let Some(filter) = filter {
             if let (Want::Ordered { range, .. }, Some(_)) = (&want, &page.more) {
                 page.last_seen = page.last_row().map(|row| row.keep(&range.order.slots()));

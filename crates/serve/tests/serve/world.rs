@@ -204,7 +204,8 @@ impl Store for World {
         if !matches!(read.want, Want::Changes { .. }) && inner.most_group_rows.is_some_and(is_too_large) {
             return Err(StoreError::Invalid("the group is too large".into()));
         }
-        let page = inner.database.read(&read.groups, read.want, read.after.as_ref(), read.limit_bytes);
+        let wanted = (&read.groups[..], read.columns.as_deref());
+        let page = inner.database.read_columns(wanted, read.want, read.after.as_ref(), read.limit_bytes);
         // As if each group were filled for every read, and had one byte.
         let Some(tab) = &read.tab else { return Ok(Page { filled_bytes: read.groups.len() as u64, ..page }) };
         tab.charge(read.groups.len() as u64);

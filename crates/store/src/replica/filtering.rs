@@ -111,9 +111,19 @@ pub fn apply(
         (Some(sieve), _) => sieve.sift(&mut page),
         (None, _) => {}
     }
-    if let Some(columns) = &read.columns {
-        let rows = page.items.iter_mut().flat_map(|item| item.old.iter_mut().chain(&mut item.new));
-        rows.for_each(|row| *row = row.keep(columns));
+    if !is_narrowed_at_once(read) {
+        page.items.iter_mut().for_each(|item| narrow(read, item));
     }
     Ok(ReadOutcome::Page(page))
+}
+
+/// Whether its columns are left out as the page is filled, so that they take no room in it. A filter may need them.
+pub fn is_narrowed_at_once(read: &Read) -> bool {
+    matches!((&read.want, &read.filter), (Want::Changes { .. }, None))
+}
+
+pub fn narrow(read: &Read, Item { old, new, .. }: &mut Item) {
+    if let Some(columns) = &read.columns {
+        old.iter_mut().chain(new).for_each(|row| *row = row.keep(columns));
+    }
 }

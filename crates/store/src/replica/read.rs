@@ -7,6 +7,7 @@ use sv_ports::{Cursor, Item, Page, Read, Want};
 
 use super::cached_rows::{KeyedRows, Versions};
 use super::coverage::Footprint;
+use super::filtering;
 use super::old_rows::Origin;
 use super::resident::{Location, stored_bytes};
 use super::rollback::{EarlierRows, Rollback};
@@ -110,8 +111,16 @@ impl<'a> PageBuilder<'a> {
         let (first, groups) = self.read.remaining_groups();
         let footprint = Footprint::of(groups);
         let catalog = &replica.check_history(&footprint, after)?.catalog;
+        let mut scanned_bytes = 0;
         for change in replica.history.changes(HistoryQuery { catalog, groups, after, through, cursor }) {
-            let (item, primary_key) = change?;
+            let (mut item, primary_key) = change?;
+            scanned_bytes += bytes_of(&item);
+            if scanned_bytes > MAX_PAGE_BYTES {
+                self.limit_bytes = 0;
+            }
+            if filtering::is_narrowed_at_once(self.read) {
+                filtering::narrow(self.read, &mut item);
+            }
             if self.push(Item { group: item.group + first as u32, ..item }, primary_key).is_break() {
                 break;
             }
@@ -233,7 +242,7 @@ impl<'a> PageBuilder<'a> {
     }
 
     fn push(&mut self, item: Item, primary_key: Key) -> ControlFlow<Interruption> {
-        self.bytes += (stored_bytes(item.old.as_ref()) + stored_bytes(item.new.as_ref())) as usize;
+        self.bytes += bytes_of(&item);
         let (position, index) = (item.position, item.group as usize);
         self.page.items.push(item);
         if self.bytes <= self.limit_bytes {
@@ -247,6 +256,10 @@ impl<'a> PageBuilder<'a> {
         self.page.more = Some(Cursor { position, group: self.read.groups[index].clone(), primary_key });
         ControlFlow::Break(Interruption::PageIsFull)
     }
+}
+
+fn bytes_of(item: &Item) -> usize {
+    (stored_bytes(item.old.as_ref()) + stored_bytes(item.new.as_ref())) as usize
 }
 
 fn present(RowRange { rows, end }: RowRange) -> (KeyedRows, Option<Key>) {

@@ -78,3 +78,16 @@ fn a_damaged_filter_is_refused_or_can_be_evaluated() {
     }
     assert!(refused > 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn columns_that_are_left_out_of_changes_take_no_room_in_a_page() {
+    let ((cluster, _), groups) = (alone(Config::default()).await, by_a(0..1));
+    let want = Want::Changes { after: START, through: cluster.database.put(0..1000, 0) };
+    let whole = cluster.request(&groups, want.clone(), 4096);
+    let narrow = Read { columns: Some([0].into()), ..whole.clone() };
+    let mut expected = cluster.database.state.lock().answer(&groups, &want);
+    expected.iter_mut().for_each(|item| item.new = item.new.as_ref().map(|row| row.keep(&[0])));
+    assert!(cluster.read(&[0], narrow.clone()).await.unwrap() == expected);
+    let first_page = async |read| cluster.call(0, async |node| node.read(read).await).await.unwrap().unwrap();
+    assert!(first_page(narrow).await.items.len() > first_page(whole).await.items.len());
+}
