@@ -76,7 +76,8 @@ impl Overload {
     }
 
     fn serve_config(self) -> sv_serve::Config {
-        let mut config = sv_serve::Config::default();
+        // All the rows would fit, and a move would then never need a store.
+        let mut config = sv_serve::Config { hot_group_bytes: 0, ..Default::default() };
         config.page_bytes /= SCALE;
         config.buffer_bytes = if self.bounds_memory { config.buffer_bytes / SCALE } else { 1 << 40 };
         config.lease *= if self.bounds_time { 1 } else { 100 };
@@ -182,8 +183,9 @@ impl Rig {
         self.settle(1.0, DELIVERY, "SetUp")?;
         self.world.trace(format_args!("the overload begins"));
         slow.iter().for_each(|node| self.running[*node].slow_down(slowness, Duration::from_secs(seconds)));
-        for _ in 0..seconds {
-            self.second(load)?;
+        let lags = (0..seconds).try_fold(Vec::new(), |_, _| self.second(load))?;
+        if !slow.is_empty() && lags[USERS / 2] <= DELIVERY {
+            self.world.violate("SetUp: the slow nodes have not made most clients late".into());
         }
         self.world.trace(format_args!("the overload ends"));
         self.settle(1.0, RECOVERY, "NoRecovery")?;
