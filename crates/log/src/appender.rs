@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::backlog::Backlog;
 use crate::batch_log::LogContext;
-use crate::format::{Envelope, Payload, Pointer, Record, Summary, piece_bytes, seal, split};
+use crate::format::{Envelope, Payload, Pointer, Record, Summary, Tip, piece_bytes, seal, split};
 use crate::{Freshness, Records, replay};
 
 const RETRY: Duration = Duration::from_millis(100);
@@ -89,6 +89,7 @@ pub struct Appender {
     /// The furthest that the saved log has been seen to reach.
     saved: Mark,
     end: Option<End>,
+    has_appended: bool,
     catalog: Option<SavedCatalog>,
     next_append: Instant,
     /// When some records were written, and their sequence numbers, oldest first. The log is trimmed at these.
@@ -111,6 +112,7 @@ impl Appender {
             confirmed,
             saved: Mark::whole(saved.checkpoint.position),
             end: None,
+            has_appended: false,
             catalog: None,
             next_append: Instant::now(),
             milestones: VecDeque::new(),
@@ -193,6 +195,12 @@ impl Appender {
         if group.as_ref().map_or(self.saved, |(envelopes, _)| envelopes[0].from) > tip.to {
             return Ok(AppendOutcome::Lost(Conflict::Truncated));
         }
+        if !self.has_appended && group.as_ref().is_some_and(|(envelopes, _)| contradicts(&envelopes[0], tip))
+        {
+            // Stepping down is not enough, since the next leader would be proved against this one's broadcasts.
+            self.shared.report_fork(self.epoch);
+            return Ok(AppendOutcome::Lost(Conflict::OtherHistory));
+        }
         released.send_modify(|released| *released = Ok(tip.releases()));
         // This comes before any append, which a full disk would refuse.
         self.trim(&end).await;
@@ -217,7 +225,7 @@ impl Appender {
         end.append(&*records, Payload::Envelopes, &envelopes, summary).await?;
         *self.confirmed.lock() = started;
         histogram!("sharedview_log_append_seconds").record(started.elapsed());
-        self.end = Some(end);
+        (self.end, self.has_appended) = (Some(end), true);
         Ok(AppendOutcome::Appended)
     }
 
@@ -285,4 +293,11 @@ impl Appender {
             }
         }
     }
+}
+
+/// Whether the batch follows another transaction than the one that the saved log ends with. A leader has proved its
+/// source only against the log as it last read it, and its predecessor may have saved more since.
+fn contradicts(next: &Envelope, end: Tip) -> bool {
+    let last = next.decode().ok().and_then(|batch| next.last_at(&batch, end.to));
+    end.anchor.position <= end.to.position && last.is_some_and(|last| last != end.anchor)
 }

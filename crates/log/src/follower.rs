@@ -155,8 +155,7 @@ impl Follower {
         // A new leader verifies the source against every broadcast that it knows of. But this reader may have
         // received more from the old leader, and a restore may have undone that. So the reader's last transaction
         // must also be the last one before its mark in the new leader's stream.
-        let behind = batch.transactions.iter().take_while(|it| it.position <= mark.position).last();
-        let previous = behind.map(Anchor::of).or(envelope.previous);
+        let previous = envelope.last_at(batch, mark);
         let agrees = self.last.zip(previous).map(|(last, previous)| last == previous);
         self.lineage = match (self.lineage_after(mark, envelope, batch), agrees) {
             (Some(lineage), None | Some(true)) => lineage,

@@ -86,6 +86,12 @@ impl Envelope {
         (self.from <= mark || planted!("gap-accepted")) && mark < self.tip.to
     }
 
+    /// The last transaction at or before a mark that the batch continues from, if the writer knew it.
+    pub fn last_at(&self, batch: &Batch, mark: Mark) -> Option<Anchor> {
+        let behind = batch.transactions.iter().take_while(|it| it.position <= mark.position).last();
+        behind.map(Anchor::of).or(self.previous)
+    }
+
     pub fn decode(&self) -> Result<Batch, DecodeError> {
         let batch = Batch::decode(&self.encoded)?;
         let as_labelled = (batch.epoch, batch.from, batch.to) == (self.tip.epoch, self.from, self.tip.to);

@@ -44,6 +44,8 @@ pub enum Conflict {
     LostRace,
     #[error("a reader was given another history by an earlier leader")]
     Forked,
+    #[error("an earlier leader has saved a transaction that the source lacks")]
+    OtherHistory,
     #[error("another epoch has begun")]
     NewEpoch,
     #[error("a leader on another of the source's servers has taken the log over")]
