@@ -18,8 +18,8 @@ const LATE: Duration = Duration::from_secs(2);
 const STANDSTILL: Duration = Duration::from_secs(3);
 /// The leader must lose ground in this many periods in a row, so that one large transaction cannot account for it.
 const STRIKES: u32 = 2;
-/// An ingester that has led judges no successor for this long, doubled for each slow leader that it has lately evicted. If
-/// all are equally slow, the slot therefore changes hands ever more rarely.
+/// A slow leader's successor is left alone for this long, doubled for each other that has lately been replaced. Every
+/// standby keeps that count, whoever evicted them. If all are equally slow, the slot therefore changes hands ever more rarely.
 const RESTRAINT: Duration = Duration::from_secs(30);
 const MOST_DOUBLINGS: u32 = 5;
 const EVICTION_MEMORY: Duration = Duration::from_secs(3600);
@@ -27,9 +27,11 @@ const EVICTION_MEMORY: Duration = Duration::from_secs(3600);
 #[derive(Default)]
 pub struct SlowLeaderWatch {
     leader: Option<Watched>,
-    /// How many slow leaders this ingester has lately evicted, and when it last did.
+    /// How many slow leaders this ingester has lately seen go, and when it last did.
     evictions: Option<(u32, Instant)>,
     not_before: Option<Instant>,
+    /// A leader is not told why it lost the slot. If it finds a successor, it takes itself to have been slow.
+    has_led: bool,
 }
 
 struct Watched {
@@ -60,7 +62,13 @@ impl SlowLeaderWatch {
         period: Duration,
     ) -> bool {
         let (now, HeldStream { walsender, head, is_idle }) = (Instant::now(), stream);
-        self.leader.take_if(|leader| leader.walsender != walsender);
+        let replaced = self.leader.take_if(|leader| leader.walsender != walsender);
+        if replaced.and_then(|leader| leader.period).is_some_and(|period| period.strikes > 0) {
+            self.note_eviction();
+        }
+        if std::mem::take(&mut self.has_led) {
+            self.note_eviction();
+        }
         let new =
             || Watched { walsender, heads: HeadAges::default(), frontier, advanced_at: now, period: None };
         let leader = self.leader.get_or_insert_with(new);
@@ -85,15 +93,14 @@ impl SlowLeaderWatch {
     }
 
     pub fn note_eviction(&mut self) {
-        (self.evictions, self.leader) = (Some((self.recent_evictions() + 1, Instant::now())), None);
+        let now = Instant::now();
+        let earlier =
+            self.evictions.filter(|(_, last)| now - *last < EVICTION_MEMORY).map_or(0, |(count, _)| count);
+        self.not_before = Some(now + RESTRAINT * (1 << earlier.min(MOST_DOUBLINGS)));
+        (self.evictions, self.leader) = (Some((earlier + 1, now)), None);
     }
 
     pub fn note_end_of_leading(&mut self) {
-        self.not_before =
-            Some(Instant::now() + RESTRAINT * (1 << self.recent_evictions().min(MOST_DOUBLINGS)));
-    }
-
-    fn recent_evictions(&self) -> u32 {
-        self.evictions.filter(|(_, last)| last.elapsed() < EVICTION_MEMORY).map_or(0, |(count, _)| count)
+        self.has_led = true;
     }
 }

@@ -156,7 +156,8 @@ pub fn database_of(identity: &str) -> &str {
 #[async_trait]
 pub trait Source: Send + Sync + 'static {
     /// Takes the slot, which is the leader lock: [`IngestError::NotLeader`] if another ingester has it.
-    /// With `evict`, that ingester's stream is ended first. Dropping the result gives the slot up.
+    /// With `evict`, that ingester's stream is ended first, unless the previous call was refused because of another.
+    /// Dropping the result gives the slot up.
     async fn open(&self, evict: bool) -> Result<OpenedSource, IngestError>;
 
     /// What [`OpenedSource::start`] would have been, when `open` last found that another ingester had the slot.

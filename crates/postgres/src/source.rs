@@ -123,7 +123,7 @@ impl PostgresSource {
     async fn take_slot(&self, address: &Arc<Address>, evict: bool) -> Result<OpenedSource> {
         let kept = self.waiting.lock().take().filter(|(kept, _)| Arc::ptr_eq(kept, address));
         let kept = kept.and_then(|(_, mut kept)| kept.is_reusable().then_some(kept));
-        let was_waiting = kept.is_some();
+        let (was_waiting, judged) = (kept.is_some(), self.held_stream.lock().take());
         let mut control = match kept {
             Some(connection) => connection,
             None => Connection::open(address).await?,
@@ -143,6 +143,9 @@ impl PostgresSource {
             if !was_waiting {
                 answered(self.check_standby(&mut control, &server)).await?;
             }
+            // Another standby may have come to the same verdict a moment sooner.
+            let evict =
+                evict && judged.zip(slot.stream).is_none_or(|(then, now)| then.walsender == now.walsender);
             // Making a slot can take long, and evicting its maker would only start the wait again.
             if !(evict || slot.is_abandoned) || slot.confirmed.is_none() {
                 *self.waiting.lock() = Some((address.clone(), control));

@@ -198,15 +198,19 @@ impl Connection {
 impl Source for Connection {
     async fn open(&self, evict: bool) -> Result<OpenedSource, IngestError> {
         self.call(if evict { "evict" } else { "open" }).await;
+        let evicted = self.database.state().holder.filter(|_| evict);
         if evict {
             sleep(EVICTION_TIME).await;
         }
-        if self.database.state().holder.is_some() && !evict {
+        if self.database.state().holder.is_some_and(|holder| Some(holder) != evicted) {
             let delay = self.database.state().refusal_delay;
             sleep(delay).await;
             return Err(IngestError::NotLeader);
         }
-        self.database.set(|state| state.holder = Some((self.process, state.calls.len())));
+        self.database.set(|state| {
+            state.calls.push("hold");
+            state.holder = Some((self.process, state.calls.len()));
+        });
         let state = self.database.state();
         let next = state.log.partition_point(|(position, _)| *position <= state.slot);
         let sender =

@@ -93,6 +93,25 @@ async fn a_standby_on_another_server_waits_for_the_saved_log() {
     until_leading(&standby).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_standby_that_took_over_from_memory_does_not_append_to_another_history() {
+    let (world, [leader, standby], _reader) = under_load(true).await;
+    world.memory.medium().cut_off = vec![2, 3];
+    let snapshot = world.database.state().clone();
+    sleep(millis(300)).await;
+    world.memory.medium().electing = true;
+    drop(leader);
+    world.database.restore(snapshot);
+    until_leading(&standby).await;
+    sleep(seconds(2)).await;
+
+    // No reader has seen both histories, so only the saved log can show that there are two.
+    world.memory.medium().cut_off = vec![2];
+    world.memory.medium().electing = false;
+    sleep(seconds(3)).await;
+    assert_eq!(world.chain().tail().await.unwrap().saved.unwrap().checkpoint.epoch.number, 2);
+}
+
 /// At this delay a stream carries half of the load.
 const HALF: u64 = 670;
 
@@ -123,10 +142,13 @@ async fn a_leader_stays_if_postgres_is_slow_or_it_stands_still_or_it_is_catching
 }
 
 #[tokio::test(start_paused = true)]
-async fn ingesters_that_are_all_slow_change_places_ever_more_rarely() {
-    let (world, _ingesters, _reader) = under_load(true).await;
-    world.database.set(|state| state.slow_links = [1, 3].map(|process| (process, millis(HALF))).into());
-    sleep(seconds(300)).await;
-    let evictions = world.database.calls("evict");
-    assert!((2..=5).contains(&evictions), "{evictions}");
+async fn ingesters_that_are_all_slow_change_places_ever_more_rarely_however_many_they_are() {
+    for more in [0, 1, 8] {
+        let (world, _ingesters, _reader) = under_load(true).await;
+        let _others = Vec::from_iter((0..more).map(|_| world.ingester()));
+        world.database.set(|state| state.slow_links = (1..20).map(|it| (it, millis(HALF))).collect());
+        sleep(seconds(150)).await;
+        let handovers = world.database.calls("hold") - 1;
+        assert!((2..=3).contains(&handovers), "{handovers} among {}", more + 2);
+    }
 }

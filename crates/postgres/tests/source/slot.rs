@@ -44,7 +44,10 @@ async fn the_slot_is_a_lock_that_can_be_broken(options: PostgresOptions) -> Resu
     assert_eq!(errors, [IngestError::NotLeader, IngestError::NotLeader]);
 
     let mut old = Follower::of(leaders.remove(0)?, Catalog::default());
+    let slower = source();
+    assert_eq!(slower.open(false).await.err(), Some(IngestError::NotLeader));
     let mut new = Follower::of(source().open(true).await?, Catalog::default());
+    assert_eq!(slower.open(true).await.err(), Some(IngestError::NotLeader), "it judged the old holder");
     old.end().await?;
     assert!(old.opened.session.emit(None).await.is_err());
     assert_eq!(new.opened.identity, old.opened.identity);
