@@ -57,10 +57,10 @@ impl Options {
     async fn for_client(
         &self,
         servers: &[ServerAddr],
+        turn: Arc<AtomicUsize>,
         last_error: LastError,
     ) -> Result<ConnectOptions, ConnectError> {
         // Take the servers in turn, so that one that has stopped answering is not tried again first.
-        let turn = AtomicUsize::new(rand::random::<u16>().into());
         let next_server = move |servers: Vec<Server>, _| {
             let index = turn.fetch_add(1, Ordering::Relaxed).checked_rem(servers.len());
             std::future::ready(
@@ -158,18 +158,21 @@ impl Nats {
         let servers = servers.map_err(malformed)?;
         let addresses: Vec<_> = servers.iter().filter_map(without_secrets).collect();
         let last_error = LastError::default();
-        let mut connected = options.for_client(&servers, last_error.clone()).await?.connect(&addresses).await;
+        let turn = Arc::new(AtomicUsize::new(rand::random::<u16>().into()));
+        let for_client = || options.for_client(&servers, turn.clone(), last_error.clone());
+        // Each attempt tries only one server.
+        let mut connected = for_client().await?.connect(&addresses).await;
+        for _ in 1..addresses.len() {
+            if connected.as_ref().is_err_and(is_transient) && !options.patient {
+                connected = for_client().await?.connect(&addresses).await;
+            }
+        }
         if let Err(error) = &connected
             && is_transient(error)
             && options.patient
         {
             tracing::warn!(%error, "cannot reach NATS yet");
-            connected = options
-                .for_client(&servers, last_error.clone())
-                .await?
-                .retry_on_initial_connect()
-                .connect(&addresses)
-                .await;
+            connected = for_client().await?.retry_on_initial_connect().connect(&addresses).await;
         }
         let client = connected.map_err(|error| ConnectError(format!("cannot connect to NATS: {error}")))?;
         Ok(Nats { client, prefix: options.prefix, last_error })

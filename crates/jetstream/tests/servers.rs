@@ -15,7 +15,7 @@ use sv_jetstream::{Nats, Options};
 use sv_log::{BatchLog, Config};
 use sv_model::{Epoch, Mark};
 use sv_ports::{Log, LogError, LogEvent, LogWriter};
-use sv_testbed::{NatsOptions, eventually};
+use sv_testbed::{NatsOptions, eventually, free_port};
 use tokio::time::{sleep, timeout};
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -423,6 +423,16 @@ async fn settings_under_which_the_log_cannot_be_saved_are_put_right() -> Result<
             Ok(())
         };
         eventually(&format!("a save under {config:?}"), PATIENCE / 4, saves).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_command_finds_the_one_server_that_is_up() -> Result<()> {
+    let (server, [one, other]) = (sv_testbed::Nats::start(1).await?, [free_port()?, free_port()?]);
+    let urls = format!("nats://127.0.0.1:{one},nats://127.0.0.1:{other},{}", server.url());
+    for _ in 0..10 {
+        Nats::connect(Options { patient: false, ..Options::new(&urls) }).await?;
     }
     Ok(())
 }
