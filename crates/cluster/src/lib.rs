@@ -28,6 +28,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use sv_ports::{Health, NodeId, Outage, Peers, Priority, Shard};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 pub use node::{ClusterNode, LocalIngester};
 pub use relief::{Offers, Punctuality, Relief};
@@ -81,8 +82,20 @@ impl Cluster {
         }
     }
 
+    /// For calls that are frequent and usually take no work, and so show how far away the node is.
+    async fn timed_call(
+        &self,
+        to: &Announcement,
+        request: NodeRequest,
+    ) -> Option<Result<NodeReply, Unreachable>> {
+        let began = Instant::now();
+        Some(
+            self.call(to, request).next().await?.inspect(|_| self.roster.note_answer(to.id, began.elapsed())),
+        )
+    }
+
     async fn ask_health(&self, member: &Announcement, request: NodeRequest) -> Health {
-        match self.call(member, request).next().await {
+        match self.timed_call(member, request).await {
             Some(Ok(NodeReply::Health(health))) => health,
             Some(Err(Unreachable(reason))) => Outage::Peer(reason).into(),
             _ => Outage::Peer(format!("{} did not report its health", member.address)).into(),
@@ -100,6 +113,10 @@ impl Peers for Cluster {
         Some(holders[..count].iter().map(|member| member.id).filter(|id| *id != self.id).collect())
     }
 
+    fn is_beyond_source(&self, node: NodeId) -> bool {
+        self.roster.is_beyond_leader(node)
+    }
+
     async fn ask(&self, node: NodeId, priority: Priority, request: Bytes) -> Result<Bytes, Outage> {
         let (member, _) = self.roster.member(node).ok_or(Outage::Peer("that node has gone".into()))?;
         let reply = tokio::select! {
@@ -108,7 +125,7 @@ impl Peers for Cluster {
             () = self.roster.silenced(node), if priority != Priority::Background => {
                 return Err(Outage::Peer(format!("{} has gone silent", member.address)));
             }
-            reply = async { self.call(&member, NodeRequest::Copy { priority, request }).next().await } => reply,
+            reply = self.timed_call(&member, NodeRequest::Copy { priority, request }) => reply,
         };
         match reply {
             Some(Ok(NodeReply::Copy(reply))) => Ok(reply),

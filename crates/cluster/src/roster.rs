@@ -24,6 +24,8 @@ pub(crate) const ABSENT: Duration = Duration::from_secs(5);
 const PENALTY: Duration = Duration::from_secs(1);
 /// Within this long, every node that is up has announced itself.
 const SETTLED: Duration = Duration::from_millis(700);
+/// Round trips within a region differ by less than this.
+const ANOTHER_REGION: Duration = Duration::from_millis(15);
 
 pub type MemberInfo = Arc<Announcement>;
 
@@ -67,6 +69,8 @@ struct RosterEntry {
     has_moved: bool,
     suspected: Option<Instant>,
     liveness: Liveness,
+    /// Its quickest answer at this address, which shows its distance whatever the load.
+    round_trip: Option<Duration>,
 }
 
 impl RosterEntry {
@@ -78,6 +82,7 @@ impl RosterEntry {
             has_moved: false,
             suspected: None,
             liveness: Liveness::Quiet,
+            round_trip: None,
         }
     }
 }
@@ -161,7 +166,9 @@ impl Roster {
             tracing::info!(node = %format_args!("{:016x}", member.id.0), member.address, "a node has joined");
         }
         let mut changed = node.member != member;
-        node.has_moved |= node.member.address != member.address;
+        if node.member.address != member.address {
+            (node.has_moved, node.round_trip) = (true, None);
+        }
         let has_moved = node.has_moved;
         (node.member, node.heard, node.met) = (member.clone(), *clock, true);
         node.suspected.take_if(|since| now - *since >= PENALTY);
@@ -229,6 +236,20 @@ impl Roster {
                 (node.liveness, state.placement) = (Liveness::Suspected, None);
             }
         }
+    }
+
+    pub(crate) fn note_answer(&self, id: NodeId, after: Duration) {
+        if let Some(node) = self.state.lock().nodes.get_mut(&id) {
+            node.round_trip = Some(node.round_trip.map_or(after, |least| least.min(after)));
+        }
+    }
+
+    /// Whether the node is known to be a region further away than the leading ingester.
+    pub(crate) fn is_beyond_leader(&self, id: NodeId) -> bool {
+        let state = self.state.lock();
+        let leaders = state.nodes.values().filter(|node| node.member.leading == Some(true));
+        let excess = state.nodes.get(&id).and_then(|node| node.round_trip?.checked_sub(ANOTHER_REGION));
+        excess.is_some_and(|excess| leaders.filter_map(|node| node.round_trip).any(|leader| leader < excess))
     }
 
     /// Whether this node has listened for long enough to know of every node that is up, and of every node that is

@@ -96,6 +96,11 @@ pub trait Peers: Send + Sync + 'static {
     /// known. This node's copy is not complete until each of them has answered, or has left this list.
     fn holders(&self, shard: Shard) -> Option<Vec<NodeId>>;
 
+    /// Whether that node is so much further away than the source that rows are sooner read than asked about.
+    fn is_beyond_source(&self, _node: NodeId) -> bool {
+        false
+    }
+
     /// Calls [`StoreCopy::answer`] on that node, and fails soon if it is dead or paused. Requests and replies are at
     /// most a few megabytes, plus one row.
     async fn ask(&self, node: NodeId, priority: Priority, request: Bytes) -> Result<Bytes, Outage>;

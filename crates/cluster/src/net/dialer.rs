@@ -13,7 +13,6 @@ use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use sv_ports::{NodeId, Priority};
-use tokio::time::timeout;
 
 use super::{CALL_WINDOW_BYTES, CONNECTION_WINDOW_BYTES, Credentials, HTTP2_FRAME_BYTES, describe, messages};
 use crate::wire::{MAX_REPLY_BYTES, NodeReply, NodeRequest, frame};
@@ -21,8 +20,8 @@ use crate::{Announcement, PeerTransport, Replies, Unreachable};
 
 /// A peer that has calls outstanding is pinged after this much silence.
 const PING_AFTER: Duration = Duration::from_millis(150);
-/// How long a peer may take to accept a connection or to answer a ping. Bulk work gets longer, because more is wasted
-/// by giving up on it.
+/// How long a peer may take over each step of connecting, or to answer a ping. Bulk work gets longer, because more is
+/// wasted by giving up on it.
 const URGENT_PATIENCE: Duration = Duration::from_millis(600);
 const BULK_PATIENCE: Duration = Duration::from_secs(3);
 /// An edge turns to another serve node by itself, and much sooner. Ending its session would only make it take all its
@@ -56,8 +55,10 @@ impl Dialer {
         tokio::spawn(async move {
             let patience = route.patience;
             let open = async {
-                let socket =
-                    credentials.dial(&route.address, route.id).await.map_err(|error| error.to_string())?;
+                let socket = credentials
+                    .dial(&route.address, route.id, patience)
+                    .await
+                    .map_err(|error| error.to_string())?;
                 let mut builder = Builder::new(TokioExecutor::new());
                 builder.timer(TokioTimer::new()).keep_alive_interval(PING_AFTER).keep_alive_timeout(patience);
                 builder.initial_stream_window_size(CALL_WINDOW_BYTES).max_frame_size(HTTP2_FRAME_BYTES);
@@ -65,7 +66,7 @@ impl Dialer {
                 builder.max_local_error_reset_streams(None).max_concurrent_reset_streams(4096);
                 builder.handshake(TokioIo::new(socket)).await.map_err(describe)
             };
-            match timeout(patience, open).await.unwrap_or_else(|_| Err("connecting timed out".to_owned())) {
+            match open.await {
                 Ok((sender, running)) => {
                     opened.send(Ok(sender)).ok();
                     running.await.ok();

@@ -7,10 +7,12 @@
 use std::io::{self, Error, ErrorKind};
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use sv_ports::NodeId;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig, crypto};
@@ -20,6 +22,7 @@ use crate::wire::{Secret, VERSION};
 
 const MAGIC: &[u8; 6] = b"svpeer";
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-sharedview-peer";
+const TWIN_PATIENCE: Duration = Duration::from_secs(2);
 /// Every nonce of this process ends with these bytes, so that it can tell when it has called itself.
 static NONCE_END: LazyLock<[u8; 4]> = LazyLock::new(rand::random);
 
@@ -72,6 +75,10 @@ impl PeerTls {
     }
 }
 
+async fn within<T>(patience: Duration, step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    timeout(patience, step).await.map_err(|_| Error::new(ErrorKind::TimedOut, "connecting timed out"))?
+}
+
 fn hung_up(guess: &str) -> Error {
     Error::new(ErrorKind::UnexpectedEof, format!("it hung up, and {guess}"))
 }
@@ -85,17 +92,28 @@ pub struct Credentials {
 }
 
 impl Credentials {
-    pub(super) async fn dial(&self, address: &str, expected: NodeId) -> io::Result<Box<dyn PeerSocket>> {
-        Ok(self.call(address, expected).await?.0)
+    /// It takes up to four round trips, and `patience` is for each.
+    pub(super) async fn dial(
+        &self,
+        address: &str,
+        expected: NodeId,
+        patience: Duration,
+    ) -> io::Result<Box<dyn PeerSocket>> {
+        Ok(self.call(address, expected, patience).await?.0)
     }
 
     /// Whether another process answers with this node's id. A node's former address may still lead to the node itself.
     pub async fn finds_twin(&self, address: &str) -> bool {
-        self.call(address, self.id).await.is_ok_and(|(_, hello)| !hello.ends_with(&*NONCE_END))
+        self.call(address, self.id, TWIN_PATIENCE).await.is_ok_and(|(_, hello)| !hello.ends_with(&*NONCE_END))
     }
 
-    async fn call(&self, address: &str, expected: NodeId) -> io::Result<(Box<dyn PeerSocket>, Hello)> {
-        let tcp = TcpStream::connect(address).await?;
+    async fn call(
+        &self,
+        address: &str,
+        expected: NodeId,
+        patience: Duration,
+    ) -> io::Result<(Box<dyn PeerSocket>, Hello)> {
+        let tcp = within(patience, TcpStream::connect(address)).await?;
         tcp.set_nodelay(true)?;
         let (mut socket, binding): (Box<dyn PeerSocket>, _) = match &self.tls {
             None => (Box::new(tcp), Binding::default()),
@@ -103,18 +121,18 @@ impl Credentials {
                 let host =
                     address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
                 let name = ServerName::try_from(host.to_owned()).map_err(Error::other)?;
-                let stream = tls.connector.connect(name, tcp).await?;
+                let stream = within(patience, tls.connector.connect(name, tcp)).await?;
                 let binding = stream.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, None);
                 (Box::new(stream), binding.map_err(Error::other)?)
             }
         };
-        let (id, hellos) = self.greet(&mut socket).await?;
+        let (id, hellos) = within(patience, self.greet(&mut socket)).await?;
         if id != expected {
             return Err(Error::other("another node now listens at that address"));
         }
         let transcript = [&hellos[0][..], &hellos[1], &binding].concat();
         self.prove(&mut socket, b"caller", &transcript).await?;
-        self.check(&mut socket, b"callee", &transcript).await?;
+        within(patience, self.check(&mut socket, b"callee", &transcript)).await?;
         Ok((socket, hellos[1]))
     }
 

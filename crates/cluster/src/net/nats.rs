@@ -23,7 +23,6 @@ use crate::wire::{Announcement, Secret};
 use crate::{ClusterNode, Roster, until_displaced};
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
-const TWIN_DIAL_TIME: Duration = Duration::from_secs(2);
 const CONCURRENT_REPORTS: usize = 16;
 
 /// The NATS subjects of one cluster. Each of its asynchronous methods runs until it is dropped.
@@ -63,9 +62,7 @@ impl AnnouncementChannel {
         let Announcement { id, address, .. } = node.announcement();
         let messages = self.subscribe("members").await;
         let announcements = messages.filter_map(|message| ready(self.secret.open(&message.payload).ok()));
-        let is_there = |twin: String| async move {
-            timeout(TWIN_DIAL_TIME, credentials.finds_twin(&twin)).await == Ok(true)
-        };
+        let is_there = |twin: String| async move { credentials.finds_twin(&twin).await };
         until_displaced(id, &address, announcements, is_there).await
     }
 

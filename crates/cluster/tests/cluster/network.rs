@@ -136,6 +136,15 @@ async fn a_paused_peer_fails_its_calls_and_a_slow_call_does_not() {
 }
 
 #[tokio::test]
+async fn a_peer_on_the_other_side_of_the_world_is_reached() {
+    let tls = self_signed();
+    let (to, _, proxy) = start(credentials("", Some(tls.clone()))).await;
+    proxy.set(Link { delay: Duration::from_millis(150), ..Link::default() });
+    let dialer = Dialer::new(credentials("", Some(tls)));
+    eventually("a connection", LONG, || head(&dialer, &to)).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_fill_that_nobody_reads_stops_and_holds_up_nothing() {
     let (to, ingest, _proxy) = start(credentials("", None)).await;
     let dialer = Dialer::new(credentials("", None));

@@ -31,6 +31,8 @@ struct Network {
     /// They announce nothing, and a new call to one fails after a second, or three if it is bulk work.
     paused: Vec<u64>,
     cut_off: Option<u64>,
+    /// Their answers take 80 ms.
+    far: Vec<u64>,
     nats_is_down: bool,
     calls_fail: bool,
     member_list: (u64, Bytes),
@@ -58,6 +60,11 @@ impl PeerTransport for World {
             Some(node) if network.cut_off == Some(to.id.0) => {
                 node.clone().answer(request).take(1).map(|_| Err(Unreachable("cut off".into()))).boxed()
             }
+            Some(node) if network.far.contains(&to.id.0) => node
+                .clone()
+                .answer(request)
+                .then(|reply| sleep(80 * SECOND / 1000).map(|()| Ok(reply)))
+                .boxed(),
             Some(node) => node.clone().answer(request).map(Ok).boxed(),
             None => futures::stream::iter([Err(Unreachable("down".into()))]).boxed(),
         }
@@ -507,4 +514,23 @@ async fn stores_are_out_of_reach_only_if_they_are_heard_and_do_not_answer() {
     world.pause(&[0, 1]);
     sleep(3 * SECOND).await;
     assert!(!cluster.is_out_of_reach().await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_store_that_is_always_further_than_the_leader_is_beyond_the_source() {
+    for (far, beyond) in [(vec![2], [false, true]), (vec![0, 1], [false, false])] {
+        let (world, ingest) =
+            (World::default(), Arc::new(ModelIngest { leads: true.into(), ..Default::default() }));
+        world.start(0, Some(ingest.ingester()), None);
+        let (_stores, cluster) = ([1, 2].map(|id| world.store(id)), world.serve());
+        sleep(2 * SECOND).await;
+        for slow in [far, vec![0, 1, 2]] {
+            world.network.lock().far = slow;
+            Ingest::health(&cluster).await;
+            for id in [1, 2] {
+                cluster.ask(NodeId(id), Priority::Background, Bytes::new()).await.unwrap();
+            }
+            assert_eq!([1, 2].map(|id| cluster.is_beyond_source(NodeId(id))), beyond);
+        }
+    }
 }
