@@ -191,7 +191,11 @@ impl Campaign {
         let (has_handovers, limits) =
             (self.handovers > 0 && self.is_chosen("Handover"), self.latency.limits());
         let cluster_round = async |name: String, workload, timetable: &Timetable| {
-            let timed = timetable.episodes.iter().filter(|episode| episode.allowance().is_some()).count();
+            let timed = timetable
+                .episodes
+                .iter()
+                .filter(|episode| episode.allowance(self.workload.edges).is_some())
+                .count();
             println!("delays are judged in {timed} of {} episodes", timetable.episodes.len());
             self.round(&name, async |folder| {
                 round::run(workload, role, timetable, seed, limits, folder).await

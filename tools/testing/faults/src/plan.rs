@@ -244,9 +244,10 @@ impl Fault {
 
     /// How much later than usual a change may arrive if this is the only thing wrong. It is `None` where
     /// docs/deployment.md gives no time.
-    fn allowance(self) -> Option<Duration> {
+    fn allowance(self, has_edges: bool) -> Option<Duration> {
         use {Fault::*, Node::*, Trouble::*};
         let seconds = match self {
+            _ if has_edges && self.is_hidden_by_edges() => 3,
             Everyday(operation) => return operation.delay,
             ClockJump(..) | HarmlessMigration | RewritingMigration(_) | StallClients | ReconnectWave => 0,
             MigrationStorm | RollingRestarts => 0,
@@ -271,6 +272,12 @@ impl Fault {
             _ => return None,
         };
         Some(Duration::from_secs(seconds))
+    }
+
+    /// Whether it stalls a serve node, and not the edge that takes the place of the third.
+    fn is_hidden_by_edges(self) -> bool {
+        use {Fault::*, Node::Serve};
+        matches!(self, Pause(Serve(0 | 1)) | Starve(Serve(0 | 1)) | Lose(Casualty { is_silent: true, .. }))
     }
 
     /// Whether it takes nothing away from the cluster, so that it cannot make another fault dearer.
@@ -315,10 +322,10 @@ impl Episode {
     }
 
     /// How much later than usual a change may arrive. The documents give no time for two failures at once.
-    pub fn allowance(&self) -> Option<Duration> {
+    pub fn allowance(&self, has_edges: bool) -> Option<Duration> {
         match self.faults.iter().filter(|fault| !fault.is_free()).collect::<Vec<_>>()[..] {
             [] => Some(Duration::ZERO),
-            [only] => only.allowance(),
+            [only] => only.allowance(has_edges),
             _ => None,
         }
     }
@@ -352,8 +359,8 @@ impl Episode {
         })
     }
 
-    pub fn times_only_channels(&self) -> bool {
-        self.faults.iter().any(|fault| {
+    pub fn times_only_channels(&self, has_edges: bool) -> bool {
+        self.faults.iter().filter(|fault| !(has_edges && fault.is_hidden_by_edges())).any(|fault| {
             matches!(
                 fault,
                 Fault::Pause(Node::Serve(_)) | Fault::Lose(Casualty { is_zone: true, is_silent: true })
@@ -443,12 +450,16 @@ fn what_is_no_failure_excuses_no_delay_and_no_refusal() {
         &[operation("rails_add_column"), ReconnectWave],
     ];
     for episode in routine.map(episode) {
-        assert_eq!((episode.allowance(), episode.is_routine()), (Some(Duration::ZERO), true), "{episode:?}");
+        assert_eq!(
+            (episode.allowance(false), episode.is_routine()),
+            (Some(Duration::ZERO), true),
+            "{episode:?}"
+        );
     }
     let with_a_failure = episode(&[MigrationStorm, Kill(Node::Store(0))]);
     assert_eq!(
-        (with_a_failure.allowance(), with_a_failure.is_routine()),
+        (with_a_failure.allowance(false), with_a_failure.is_routine()),
         (Some(Duration::from_secs(1)), false)
     );
-    assert_eq!(episode(&[operation("role_timeouts")]).allowance(), Some(Duration::from_secs(1)));
+    assert_eq!(episode(&[operation("role_timeouts")]).allowance(false), Some(Duration::from_secs(1)));
 }

@@ -41,6 +41,7 @@ struct Round {
     world: World,
     health: HealthWatch,
     excused_for: Option<Duration>,
+    has_edges: bool,
 }
 
 /// Leaves the record and every log in `folder`.
@@ -55,8 +56,8 @@ pub async fn run(
     let recorder = Recorder::create(folder)?;
     let mut world = World::start(workload, role, recorder.clone(), seed, timetable).await?;
     world.writers = workload.write(&world.postgres.url(), seed);
-    let mut round =
-        Round { health: HealthWatch::start(&mut world)?, world, excused_for: timetable.excused_for };
+    let health = HealthWatch::start(&mut world)?;
+    let mut round = Round { health, world, excused_for: timetable.excused_for, has_edges: workload.edges };
     let played = round.play(workload, timetable).await;
     round.keep_logs(folder)?;
     let violations = round.world.violations.take();
@@ -198,8 +199,8 @@ impl Round {
         };
         let recovered = timeout(RECOVERY, waiting).await.is_ok();
         // The first episode has no faults, and is the cluster's cold start.
-        let allowance = episode.allowance().filter(|_| recovered && !episode.faults.is_empty());
-        let only_channels_are_timed = episode.times_only_channels();
+        let allowance = episode.allowance(self.has_edges).filter(|_| recovered && !episode.faults.is_empty());
+        let only_channels_are_timed = episode.times_only_channels(self.has_edges);
         let whom = if only_channels_are_timed { " for channels" } else { "" };
         let judged = allowance.map_or("any".to_owned(), |allowance| format!("{allowance:?}{whom}"));
         let what = format!("{:?} for {:?}, delay allowed: {judged}", episode.faults, episode.duration);

@@ -67,6 +67,8 @@ pub fn machines() -> Vec<(&'static str, Episode)> {
         ("machines of a zone killed", lose(true, false)),
         ("machines of a zone silent", lose(true, true)),
         ("machine of the leader slow", episode(&[Fault::SlowLeader], 40)),
+        ("machine of a serve node silent", episode(&[Fault::Pause(Node::Serve(0))], 12)),
+        ("machine of a serve node slow", episode(&[Fault::Starve(Node::Serve(1))], 12)),
         ("machine with clients slow", episode(&[Fault::Starve(Node::Serve(2))], 30)),
     ]
 }

@@ -232,8 +232,8 @@ impl Run {
     /// leading ingester.
     fn lose_zone(&mut self, any: usize) -> Option<Heal> {
         let node = self.leader().filter(|_| self.random.random_ratio(3, 4)).unwrap_or(any);
-        let zone_of = |node: usize| self.world.zone_of(node).unwrap_or(node);
-        let is_lost = |it: &usize| zone_of(*it) == zone_of(node) && !self.suffering.contains(it);
+        let is_lost =
+            |it: &usize| self.world.zones.lock().fail_together(*it, node) && !self.suffering.contains(it);
         let (lost, is_silent) =
             (Vec::from_iter(self.running.keys().copied().filter(is_lost)), self.random.random());
         let mut heals = Vec::from_iter(self.trouble_jetstream(true));

@@ -51,6 +51,7 @@ pub mod streams;
 mod totals;
 mod transcripts;
 mod world;
+mod zones;
 
 pub use round::{Round, round};
 pub use run::{Outcome, run};

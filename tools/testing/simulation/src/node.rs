@@ -19,6 +19,7 @@ use crate::process::{Process, Running};
 use crate::session;
 use crate::short_log::ShortLog;
 use crate::world::{Place, World};
+use crate::zones::Flags;
 
 pub const PEER_PATIENCE: Duration = Duration::from_secs(30);
 const FOR_EVER: Duration = Duration::from_secs(24 * 3600);
@@ -63,9 +64,8 @@ impl Machine {
         let (random, retention) = (&mut random, self.retention.unwrap_or(FOR_EVER));
         let config = sv_log::Config { max_age: retention, seed: random.random(), ..Default::default() };
         let log = BatchLog::new(port.clone(), Some(port.clone()), config);
-        let roster = Arc::new(
-            Roster::new(PEER_PATIENCE).in_zone(port.world.zone_of(self.number).map(|it| it.to_string())),
-        );
+        let Flags { zone, copies } = port.world.zones.lock().start(self.number);
+        let roster = Arc::new(Roster::new(PEER_PATIENCE).in_zone(zone.map(|it| it.to_string())));
         let cluster = Arc::new(Cluster::new(self.id, roster.clone(), port.clone()));
         let (is_drawn, is_edge) = (self.serve_config.is_none(), self.is_edge());
         let ingester = self.ingests.then(|| {
@@ -102,7 +102,8 @@ impl Machine {
         let copy = store.clone().map(|store| store as Arc<dyn StoreCopy>);
         let node = Arc::new(
             ClusterNode::new(self.id, self.number.to_string(), ingester, copy, roster.clone())
-                .with_relay(relay),
+                .with_relay(relay)
+                .with_copies(copies),
         );
         let channels = serve.clone().map(session::channels);
         let roles = Arc::new(Roles { id: self.id, node, store, serve, channels });

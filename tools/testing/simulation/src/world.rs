@@ -17,6 +17,7 @@ use crate::database::Database;
 use crate::network::Bus;
 use crate::process::{Cancellations, Process};
 use crate::short_log::Salvage;
+use crate::zones::Zones;
 
 /// How long each process runs before the next has its turn, and so about the least delay between two.
 pub const TICK: Duration = Duration::from_millis(10);
@@ -61,7 +62,7 @@ pub struct World {
     pub clients_keep_witnesses: bool,
     /// In a third of the seeds some clients include related rows.
     pub has_relations: bool,
-    has_zones: bool,
+    pub zones: Mutex<Zones>,
     /// Every tuning that an engine has been given, and the dice for the next. No other draw depends on those.
     tunings: Mutex<(Vec<Tuning>, StdRng)>,
 }
@@ -85,14 +86,9 @@ impl World {
             revisions_left: Mutex::new(if seed % 2 == 1 { 14 } else { 0 }),
             clients_keep_witnesses: seed % 4 >= 2,
             has_relations: seed % 3 == 2,
-            has_zones: seed % 16 >= 8,
+            zones: Mutex::new(Zones::new(seed)),
             tunings: Mutex::new((Vec::new(), StdRng::seed_from_u64(!seed))),
         })
-    }
-
-    /// In half of the seeds the machines are dealt to three zones in turn.
-    pub fn zone_of(&self, machine: usize) -> Option<usize> {
-        self.has_zones.then_some(machine % 3)
     }
 
     /// The true time, whatever a process's own clock says.
