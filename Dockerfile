@@ -1,4 +1,4 @@
-# The binary that `make dist` built, and nothing else of ours. This image has never been built: see docs/install.md.
+# The binary that `make dist` built, and nothing else of ours. This image has never been built: see docs/deployment.md.
 FROM debian:bookworm-slim
 ADD dist/sharedview-*.tar.gz /opt/
 # The certificates are for `sslrootcert=system` and the like, and curl is for the health check. ICU and the locale

@@ -1,6 +1,6 @@
 # Turns compose.yaml's one process into a small cluster, whose clients connect to an edge:
 #   docker compose -f compose.yaml -f compose.cluster.yaml up --build
-# It has one NATS server and one store, so only its serve nodes can fail unnoticed. It has never been run: see docs/install.md.
+# It has one NATS server and one store, so only its serve nodes can fail unnoticed. It has never been run: see docs/deployment.md.
 x-cluster: &cluster
   SHAREDVIEW_NATS: nats://nats:4222
   SHAREDVIEW_SECRET: ${SHAREDVIEW_SECRET:?choose a secret of 16 bytes or more}

@@ -1,5 +1,5 @@
 # One sharedview beside a Postgres, for trying it out. Both listen on this machine only.
-# Run `make dist` first. This file has never been run: see docs/install.md.
+# Run `make dist` first. This file has never been run: see docs/deployment.md.
 # The engine's role owns nothing. After making tables, run `docker compose up` again to admit them.
 x-engine: &engine
   build: .

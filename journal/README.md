@@ -3,6 +3,15 @@
 Each entry is one decision: the problem, the options with their numbers, what was chosen, and what was guessed wrongly.
 An entry describes the code when it was written. [The architecture](../docs/architecture.md) describes it now.
 
+## Designs in detail
+
+These describe whole parts at more length than the manual has room for, as they were when [the manual was shortened](manual.md).
+
+- [A tour of the code](design/tour.md) follows one commit from the slot to a socket.
+- The parts are [the log](design/log.md), [the store](design/store.md), [the serve role](design/engine.md), [the cost of queries](design/queries.md), [Postgres](design/postgres.md), [migrations](design/migrations.md) and [Electric's subsets](design/subsets.md).
+- The tests are [the checker and its faults](design/checks.md), [the simulation](design/simulation.md) and [Kestrel's load](design/kestrel.md).
+- Past results are of [one machine](results/performance.md), [the fleet](results/fleet.md) and [the sweep](results/sweep.md).
+
 ## The source
 
 - [Reading the slot](walsender.md): the socket rests between reads, so that a commit's three messages do not cost three wake-ups, and its window is kept just too narrow, so that they do not cost three packets.
@@ -128,6 +137,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [Hostile use](hostile-use.md): what one client can do to the others, from outside, before and after the fixes.
 - [A second reading](second-reading.md): what other publications, proxies and operators did to the parts that the simulation does not run.
 - [The fixes, read together](fixes-together.md): the random tests with the thresholds of the rare paths lowered, which found nothing, and the Postgres side under mixed faults, which found a stall.
+- [A short manual](manual.md): what went where, and where the long one was wrong.
 - [The documents, tried by an outsider](documents.md): every command worked, but steps were missing between pages, and five claims were too strong.
 - [The promises](promises.md): a frozen list of 114, with the verdict of an independent check on each build.
 

@@ -33,7 +33,7 @@ A check reads the rows that no invalidation covers, which is 21,000 rows and 6 t
 
 Now the engine's own transactions leave a note in Postgres, and the stream passes them. For a join it examines only that table. Remembering them in the leader would have been simpler, and wrong: the next leader would stop at one, and put a later migration before positions that had been broadcast.
 
-These are from [the sweep's `schema` scenario](../docs/sweep.md), on a shared machine at a load average of 90 to 180. [Every run is kept](results/sweep/schema.txt).
+These are from [the sweep's `schema` scenario](../tools/benchmarks/sweep/README.md), on a shared machine at a load average of 90 to 180. [Every run is kept](results/sweep/schema.txt).
 
 | | 1,000 tables, as a superuser | as an owner | each of the first and last hundred, as a superuser |
 |---|--:|--:|--:|

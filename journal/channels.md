@@ -5,7 +5,7 @@ And HTTP/1.1 gives a page six connections, so a screen of twenty shapes went sta
 
 ## The design
 
-A [channel](../docs/channels.md) owns one ordinary feed for each shape. When any wakes, it reads how far all have come, sends their events up to the least of those positions, and then sends a
+A [channel](../docs/protocol.md#channels) owns one ordinary feed for each shape. When any wakes, it reads how far all have come, sends their events up to the least of those positions, and then sends a
 checkpoint. A shape's stream is still a function of its query and the log, so nothing new is stored, and one cursor resumes every shape on any node.
 
 - **A WebSocket comes first,** because a shape that is added must reach the node that has the channel. The same frames also go over POST, where each edit is a new request.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-In [the fleet's runs with faults](../docs/fleet.md) some group was read from the source three times, where Kestrel allows two. The guess was a slow start or a lost offer after a restart. But
+In [the fleet's runs with faults](results/fleet.md) some group was read from the source three times, where Kestrel allows two. The guess was a slow start or a lost offer after a restart. But
 14 faults of the stores here, with every fill logged, had two groups read again in all, and each had been on its way from the source at the moment of the kill. That cannot be helped.
 
 The fleet's own results held the answer: **runs with no fault at all read 0.2 to 0.6% of their groups twice**, and 3% with Postgres. A fault then only had to add the third.

@@ -48,7 +48,7 @@ Of 40 random changes of user on one PGlite, four checks were wrong without it, a
 
 ## Sort keys
 
-Every client of a window gets [sort keys](../docs/windows.md#sort-keys), and Electric's ignores them. These are for a first sync of 50 rows, from release builds of `2b732361` and `e876bb35`, on three cores of a busy machine.
+Every client of a window gets [sort keys](../docs/protocol.md#sort-keys), and Electric's ignores them. These are for a first sync of 50 rows, from release builds of `2b732361` and `e876bb35`, on three cores of a busy machine.
 The time is the node's processor time, as the median of three runs of 1,500 uncompressed requests, or of 300 in the last line. The runs differ by up to a factor of two, and the builds differ in more than the keys.
 
 | order | bytes before | after | with gzip before | after | µs before | after |

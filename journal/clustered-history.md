@@ -31,7 +31,7 @@ and is rolled forwards for the next page.
 
 ## Numbers
 
-[The sweep's `resume`](../docs/sweep.md#resumes) ran once with each of two builds, on one virtual machine of 8 cores. They differ only in that one ignores the copies when it reads. Each cell is the mean over nine filters, in milliseconds.
+[The sweep's `resume`](results/sweep.md#resumes) ran once with each of two builds, on one virtual machine of 8 cores. They differ only in that one ignores the copies when it reads. Each cell is the mean over nine filters, in milliseconds.
 
 | absence, at 25,000 edits a second | | shared blocks | clustered |
 |---|---|--:|--:|
@@ -42,7 +42,7 @@ and is rolled forwards for the next page.
 | 80 s, which ends in a refetch | a hot row | 246 | 53 |
 | 80 s, likewise | a hot row, with a subquery | 1,103 | 122 |
 
-So a resume is two to nine times as fast. With a hot row it still [misses its target](../docs/sweep.md#resumes).
+So a resume is two to nine times as fast. With a hot row it still [misses its target](results/sweep.md#resumes).
 
 ## What it costs
 

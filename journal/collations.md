@@ -53,4 +53,4 @@ The flag replaces even the orders that could be proved. Otherwise two nodes with
 
 Both libraries can take time in proportion to the square of a text's length: ICU over a run of combining marks, and glibc over a run of anything but the letters that it knows. A comparison cannot be interrupted, and any user who can write a title
 could supply such a run. A limit on length would have refused honest long texts. So a text fails only if a whole block of 2 KiB has nothing but such characters, and glibc is asked which characters those are.
-Shorter text that was made for the purpose can still be slow, which [the documentation](../docs/queries.md#what-it-costs) says.
+Shorter text that was made for the purpose can still be slow, which [the documentation](design/queries.md#what-it-costs) says.

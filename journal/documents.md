@@ -6,7 +6,7 @@ A reader who knew Postgres and web development, and had not seen this project, f
 
 | pages | what was done | a person would need, apart from builds |
 |---|---|---|
-| [Installing](../docs/install.md), [the tutorial](../docs/tutorial.md) | `make dist`, and the tutorial in an empty folder. All six steps worked in Chromium at the first attempt. The archive's binary was run by hand, and not under systemd. | 10 minutes to paste, or 25 to read as well |
+| [Installing](../docs/deployment.md#installing), [the tutorial](../docs/tutorial.md) | `make dist`, and the tutorial in an empty folder. All six steps worked in Chromium at the first attempt. The archive's binary was run by hand, and not under systemd. | 10 minutes to paste, or 25 to read as well |
 | The README, [Deployment](../docs/deployment.md) | One process with a role that owns nothing, and its replacement by a standby. `make cluster`. A cluster by hand on loopback, with three NATS servers, seven nodes and HAProxy. | 10 minutes for one process, and 30 for the cluster |
 | The index, and twelve pages for new users | They were read, and not run. | |
 
@@ -29,7 +29,7 @@ Five claims were stronger than another page, or than the trial:
 
 | claim | against it |
 |---|---|
-| There are only two ways to a wrong answer, and both are privileged. | [Subsets](../docs/subsets.md#what-the-rules-do-not-give) describes a race that needs only a slow reply. |
+| There are only two ways to a wrong answer, and both are privileged. | [Subsets](design/subsets.md#what-the-rules-do-not-give) describes a race that needs only a slow reply. |
 | All the promises hold for windows. | The same page measures 6 s against the promise of 2 s. |
 | A channel carries any number of shapes. | The limit is 1,000. |
 | An empty data directory is always safe. | It is, but the clients of a single process refetch. |

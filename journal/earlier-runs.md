@@ -100,7 +100,7 @@ how much of the difference comes from the host, and how much from the changes si
 missed `latency`.
 
 **With only the `filters` part,** [two runs of 30 minutes](levelling-off.md) at lower rates of commits were exact, and their cores, memory and disk were level within 5%. Both missed `latency`, `load`, and the `level` gate's limit on the p99.
-[The sweep](../docs/sweep.md#filters) has the cost of each filter.
+[The sweep](results/sweep.md#filters) has the cost of each filter.
 
 ## `machine`
 
@@ -153,7 +153,7 @@ The bytes of a subscription and the ratio of `unsubscribe` come from one run of 
 **These runs do not show that the newer build has the better latency.** The host took far more time from all three runs of the older build, and on a quiet host a build like the older one
 [passed three times](late-seconds.md). What the runs do show is that the margin is not wide. If the host takes several cores for some seconds, the `latency` gate fails. Two things did improve in the newer build: the walsender uses less CPU, and fewer groups are read from Postgres a second time.
 
-![Latency and memory in each second](../docs/images/machine.svg)
+![Latency and memory in each second](results/images/machine.svg)
 
 The plot is of a fourth run of the newer engine (seed 284933895), on a Xeon machine. That run **missed `latency`**, at 287 ms, because of second 1 of the run, when other work was using the machine's cores.
 In no other second did the p99 pass 153 ms. Over the whole run, the p50 was 19 ms and the p99 56 ms, on 5.3 cores.

@@ -2,7 +2,7 @@
 
 **The guess.** The old engine's cost followed commits, processes and plans, so the small reproducer stood for the full rough mix. We built edges, workers and the caches against it. There two serve nodes behind edges had a p99 of about 45 ms until a node was killed, and replaced a serve node in 1.5 to 2.7 s.
 
-**It was wrong.** With ten times the subscriptions and clients, `1d6c207e` had a worse p99 than `2b732361` in all three pairs, on the same cores. [Performance](../docs/performance.md#the-rough-mix) has the table and the method. Every answer was right.
+**It was wrong.** With ten times the subscriptions and clients, `1d6c207e` had a worse p99 than `2b732361` in all three pairs, on the same cores. [Performance](results/performance.md#the-rough-mix) has the table and the method. Every answer was right.
 
 ## What the seconds show
 
@@ -29,4 +29,4 @@ A p99 that falls by a second each second means that those changes all arrived to
 
 Two edges took 2.3 to 2.6 cores for about as many deliveries in the reproducer. [Batches are now far more frequent](waits.md), and each wakes all 13 edges, which may be much of the difference. We have not profiled them at this size, or run the new build without edges.
 
-[The standard mix](../docs/performance.md#the-standard-mix) agrees, on a quiet host. Edges and serve nodes together take 5.8 to 5.9 cores, where the old serve nodes took 4.1 to 4.6.
+[The standard mix](results/performance.md#the-standard-mix) agrees, on a quiet host. Edges and serve nodes together take 5.8 to 5.9 cores, where the old serve nodes took 4.1 to 4.6.

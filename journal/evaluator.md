@@ -4,7 +4,7 @@
 
 At `6afde86` live delivery was a short cut. It handled changed rows and small moves. Anything else, such as a transaction that flipped more than a few
 values, made each subscription *pull* that stretch from the store on its own. The standard benchmark never left the short cut, so we did not see it. A
-review from outside did, and [the sweep](../docs/sweep.md) then reproduced it on one process:
+review from outside did, and [the sweep](../tools/benchmarks/sweep/README.md) then reproduced it on one process:
 
 | | `6afde86` |
 |---|---|

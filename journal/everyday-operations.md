@@ -43,7 +43,7 @@ now reckoned from its last commit. A sleeper's absence began only when the slowe
 
 ## Delays
 
-Each fault now has an allowance, taken from [the deployment guide](../docs/deployment.md#when-things-fail) before any run, or none if the guide gives no time. [Guarantees](../docs/guarantees.md) has the table.
+Each fault now has an allowance, taken from [the deployment guide](../docs/operations.md#when-things-fail) before any run, or none if the guide gives no time. [Guarantees](../docs/guarantees.md) has the table.
 The guide assumes a load balancer, so a client no longer retries on the node that has just failed it. Otherwise one in some thousands would pick a dead node eight times in a row.
 
 ## Health

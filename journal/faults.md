@@ -31,7 +31,7 @@ Both seeds had a `NeedlessRefetch` with the reason `restored`, after two split b
 
 - **The history.** A is replaced by B at position 146, when it has streamed through 144. It then streams through 146. B is replaced by C at 144, and a client is at 146.
 - **Postgres can do that.** A waits only for B, and B only for C. Neither setting makes C have what A streamed. This was reasoned, and not run against Postgres.
-- **The refetch is needed.** C lacks WAL that the engine was sent, so [its promotion is not free](../docs/promotions.md). It uses 145 and 146 again, and may commit there.
+- **The refetch is needed.** C lacks WAL that the engine was sent, so [its promotion is not free](../docs/postgres.md#promoting-a-standby). It uses 145 and 146 again, and may commit there.
 - **Check values play no part.** Only `sv-http` compares them, and the simulation does not use that crate.
 - **The change hid wrong answers.** For a trial, seven faults in eight were synchronized split brains, and the rest slow streams. With `restored-source-continued` planted, 31 of 600 seeds gave a wrong answer under the old fault.
   Under the changed one, 8 of those 31 passed, and no other failed. `undone-offset-accepted` was not caught in 1,200 such seeds under either.
@@ -57,10 +57,10 @@ The test is `a_synchronized_promotion_excuses_only_the_loss_of_what_a_replaced_p
 | E1 | A backfill has 2 s, or 3 s if the engine's sessions are ended too. | |
 | E2 | A storm of migrations has 2 s. No migration or wave of reconnects makes a second failure of the fault that it overlaps. | Any delay during two failures at once. |
 | E3 | A node's answers must include what was committed before its process started. A client may not begin in an abandoned history, nor go back to one. | The last 100 commits before the start, since a commit has its time before it is flushed. A node that was running has 12 s to notice that its history was abandoned. |
-| E4 | The rows that subsets leave with a client are compared at its next `up-to-date`, and its stream may not begin later than any of them. Some clients begin with three subsets at once. | The states before that `up-to-date`, which [are not promised](../docs/subsets.md#what-the-rules-do-not-give). |
+| E4 | The rows that subsets leave with a client are compared at its next `up-to-date`, and its stream may not begin later than any of them. Some clients begin with three subsets at once. | The states before that `up-to-date`, which [are not promised](design/subsets.md#what-the-rules-do-not-give). |
 | E5 | A 429 or 5xx needs a failure. A first sync or a subset has 10 s. | [A standby's 503](bugs/campaign-counts-a-standbys-503.md). Refusals in the small rounds of `make test`, whose first syncs have 60 s. The end-to-end tests judge neither, since they cause refusals on purpose. |
 
-The campaign also gained [the awkward round](../docs/guarantees.md#the-awkward-round) and [power cuts](../docs/guarantees.md#power-cuts). Both are rounds of their own, so every old seed has the faults and the load that it had.
+The campaign also gained [the awkward round](../tools/testing/faults/README.md) and [power cuts](../tools/testing/faults/README.md). Both are rounds of their own, so every old seed has the faults and the load that it had.
 The times of the cuts in the first test on virtual machines were not kept, only their order, the 315 s and the 15 s. They are now spaced evenly.
 
 **The two planted bugs that survived** need four windows on one key, on one node, with many more rows than they show. Random writes for a crowd of 16 such windows caught neither in six seeds, at seven times a seed's usual cost:
@@ -91,7 +91,7 @@ Nothing that was checked before is looser, and no old seed draws other faults. N
 |---|---|
 | E1 and E2 | Stricter. No draw depends on an allowance: the three operations whose delay changed have steps that are not SQL, so no storm chose them before or does now. |
 | E3 | Sound. No writer commits asynchronously, so 100 unflushed commits is enough, and a node stops answering after 6 s without Postgres. It misses a node that starts fewer than 100 commits behind. The rule for starts covers neither live requests nor channels. |
-| E4 | Sound. It compares nothing if the client refetches or leaves before its next `up-to-date`. A reply's empty offset is now accepted, which follows [the protocol](../docs/subsets.md#replies-with-no-handle). |
+| E4 | Sound. It compares nothing if the client refetches or leaves before its next `up-to-date`. A reply's empty offset is now accepted, which follows [the protocol](design/subsets.md#replies-with-no-handle). |
 | E5, and 60 s for a first sync in the small rounds | Both are new, so neither loosens anything. `make test` cannot see a needless refusal. |
 | Provisional offsets may refetch at a single process's power cut | Right. It is the cluster's rule, it holds only in the new round, and it needs the reason `restored`. It hides the same bug as there. |
 | The first small round leaves out `Awkward` | Right. That keeps it what it was, and no other small round's words match an awkward episode. So `make test` has no awkward round, and no client with concurrent first subsets in a round. |
@@ -217,7 +217,7 @@ Sorting the versions once costs about as much as one more query. It is compared 
 
 - Windows were ordered by columns that they did not return, which the engine refuses.
 - An event stream that begins at a subset's offset spells the same position in the plain way. The rule that it must echo the offset now allows exactly that.
-- A hostile migration did what [the documents say](../docs/postgres.md#migrations-that-no-trigger-announces) makes every client refetch. It now uses a table with a column of variable width.
+- A hostile migration did what [the documents say](design/migrations.md#migrations-that-no-trigger-announces) makes every client refetch. It now uses a table with a column of variable width.
 - The health probe counted the new writers' commits, which cannot concern it, and so called a quiet spell a stall. It counts only the old writers again. The history showed that the probe had missed nothing.
 - A shape that was left out of a channel for a while was excused for only the last of the channel's own absences. That would explain seed 9061, but its record was deleted before this was confirmed.
 - The testbed could not start a standby of a server that had taken over in a failover.
@@ -392,7 +392,7 @@ Only a fault of 12 s is long enough to try the first rule. None of the 585 was o
 | Postgres's tests of restarts, rewritten for vouching | As strict for what is now promised: the first crash, where it was every restart. Clean stops have a test of their own. |
 | The simulation withholds the log from the stores in half of the seeds | Stricter. Salvage had hidden a planted bug, so for a time it had been **weaker**. |
 | It drops the slot at a crash after a snapshot of memory | **Looser than the documents**, which exclude only a crash before any leader has come. It is now that. |
-| In one seed in 16 Postgres will not locate its crashes, and each may then end an epoch | Looser than [the log](../docs/log.md#restores), which speaks only of clients that were ahead. Left, since it is a new case, and the other seeds are as before. |
+| In one seed in 16 Postgres will not locate its crashes, and each may then end an epoch | Looser than [the log](design/log.md#restores), which speaks only of clients that were ahead. Left, since it is a new case, and the other seeds are as before. |
 | Kestrel times deliveries by a merge, and keeps its writers connected and its clients off their nodes' hosts | No gate or limit changed. The merge is over sorted positions, so it finds the same commits. The writers' exit no longer delays the last deliveries, which makes a run's end a little easier. |
 | The campaign's ingesters lose their disks when unsaved commits are restored away | As strict. They now keep what they heard in a file, and would otherwise have ended the epoch before any client was put to the test. |
 | The simulation excuses a refetch in a life that had not been vouched for when memory was snapshotted (seed 8,043,776) | Wider than before, and right. No broadcast precedes a vouch, so every such client was served after the snapshot, which is the promise. The 10,000 seeds above passed without it. |
@@ -524,7 +524,7 @@ all followed a failover together with the loss of a fourth store node. In the on
 
 ### Under Kestrel's load
 
-`kestrel run --profile machine --faults all`, as in [its guide](../docs/kestrel.md#experiments): 5,000 commits/s and 30,000 clients, on tmpfs, beside the rounds above. All three runs were
+`kestrel run --profile machine --faults all`, as in [its guide](design/kestrel.md#experiments): 5,000 commits/s and 30,000 clients, on tmpfs, beside the rounds above. All three runs were
 exact, with no refetch and every client current at the end. The gates on time do not allow for faults, and failed. The last run reached 94% of one part of its load, where the gate asks for 95%.
 
 | build | seed | rows checked | serve killed: last client current | ingester paused: slowest | everything killed: slowest | other faults: slowest | groups read again after a store was killed, wiped |

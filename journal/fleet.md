@@ -1,6 +1,6 @@
 # The fleet: what 52 machines showed that one did not
 
-[The results](../docs/fleet.md) are elsewhere. All figures here are single runs on virtual machines whose hosts were shared.
+[The results](results/fleet.md) are elsewhere. All figures here are single runs on virtual machines whose hosts were shared.
 
 ## The limit was packets
 
@@ -136,7 +136,7 @@ A tunnel's cost is by the packet, and it takes packets of 60,000 bytes. `tools/d
 | TCP, 1.5 ms, 3 threads | 1,500,000 on 15 + 15 | 170–350 | 651 | 2,441 | Load machines of 4 cores were 70% busy. Three serve guests each lost 2 to 3 cores. |
 | TCP, 4 ms | the same, with fewer nodes on those three | 130–220 | 473 | 1,556 | The storm filled the load machines. |
 | TCP, 4 ms | 30, each with nodes and clients | 160–300 | 467 | 1,860 | Fewer were late in the storm, but there were twice the bundles, and one guest lost 4 cores. |
-| **TCP, 4 ms** | **21 + 21** | **90–140** | **213** | **582** | [The main run](../docs/fleet.md#the-main-run), and the first on `7728eab` |
+| **TCP, 4 ms** | **21 + 21** | **90–140** | **213** | **582** | [The main run](results/fleet.md#the-main-run), and the first on `7728eab` |
 | none | 20 + 20 | 280–1,700 | | | Tunnels 70 to 90% busy, and 21,000 retransmissions a second. Stopped after 75 s. |
 
 The three before the main run lasted 60 to 70 s, on the engine of about `088ec2a`, and all were exact. The main run and the one with faults used the bundler before it was tidied for the repository.

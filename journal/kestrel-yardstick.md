@@ -109,7 +109,7 @@ Both ran the standard mix for 60 s on a VM with 32 cores, with `2b732361` and a 
 
 The two builds use the same CPU, within the spread of the runs. The newer one has 1 to 4% more memory. In the two pairs that the host left alone, its p99 was 4 and 18% higher, and its first syncs were slower. Three runs cannot tell whether that is chance.
 
-Four runs are [void](../docs/kestrel.md#the-generators-own-delay) under the raised limits, and none under the first ones. The generator's delay is about a twentieth of the p99 and a tenth of the failover, so it does not explain the misses.
+Four runs are [void](design/kestrel.md#the-generators-own-delay) under the raised limits, and none under the first ones. The generator's delay is about a twentieth of the p99 and a tenth of the failover, so it does not explain the misses.
 
 ### The second: `bc4e33f2`, seeds 301 to 303
 

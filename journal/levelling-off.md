@@ -2,12 +2,12 @@
 
 ## The problem
 
-In one run of three minutes the engine went from 4.2 to 6.2 cores. [The fleet](../docs/fleet.md) went from 47 to 61 cores in four minutes, and after eight its memory was still rising. A short run cannot tell a cost that is settling from
+In one run of three minutes the engine went from 4.2 to 6.2 cores. [The fleet](results/fleet.md) went from 47 to 61 cores in four minutes, and after eight its memory was still rising. A short run cannot tell a cost that is settling from
 one that grows for ever. [Two causes](store-held-rows.md#why-the-stores-cpu-rose-during-a-run) were known: compaction, until the tree settles, and resumes, for as long as absences lengthen. The second led to [clustered history](clustered-history.md).
 
 ## The gate
 
-Kestrel's `level` gate asks that cores, memory, disk and p99 in the last fifth of [a long run](../docs/kestrel.md#long-runs) are within 10% of the middle fifth. We made two runs of 30 minutes with the `filters` part, on real Postgres and virtual
+Kestrel's `level` gate asks that cores, memory, disk and p99 in the last fifth of [a long run](design/kestrel.md#long-runs) are within 10% of the middle fifth. We made two runs of 30 minutes with the `filters` part, on real Postgres and virtual
 machines of 8 cores whose hosts had other tenants. Neither is the whole `machine` profile: in a trial at 25,000 commits a second, Postgres filled its machine and fell 3 s behind. [The verdicts](results/kestrel/level.txt) have every gate.
 
 **Both runs were exact, with no refetch. In both, cores, memory and disk were level, and the gate failed on the p99.**

@@ -35,7 +35,7 @@ Dropping the schema cannot call our functions, and must lock every partition, so
 
 ## What cannot be closed
 
-These stay [known issues](../docs/known-issues.md#crashes-and-harm-to-your-database), with their tests. The arguments are by reading.
+These stay [known issues](../docs/known-issues.md#harm-to-your-database), with their tests. The arguments are by reading.
 
 **A column list, on a hosted server.** Under `REPLICA IDENTITY FULL`, Postgres refuses the migration's next `UPDATE` of the table, before any trigger of ours could run. So the event trigger must change the identity, undo the list, or fail the command.
 Undoing the list sends the subscriber columns that it hides, and failing is the harm itself. Without the right to write the catalog only `ALTER TABLE` changes an identity, and no lock of a command that is kept can be released before the commit.

@@ -1,7 +1,7 @@
 # Measuring what Kestrel did not see
 
 **The problem.** `6afde86` passed every gate with 1.5 million clients, and was a minute late for 5,000 when a shared view was busy. Kestrel's load is one point: small transactions and quiet views. Before the
-evaluator was replaced we needed measures that fail on the old one, and that treat any build alike. There are two: [the sweep](../docs/sweep.md), and [the rough mix](../docs/kestrel.md#the-rough-mix).
+evaluator was replaced we needed measures that fail on the old one, and that treat any build alike. There are two: [the sweep](../tools/benchmarks/sweep/README.md), and [the rough mix](design/kestrel.md#the-rough-mix).
 
 ## The sweep
 
@@ -33,6 +33,6 @@ the statement log, took a key of two columns for two keys, and reported one grou
 **A busy machine says nothing about latency.** One build on one small rough load had a p99 of 2,400 ms at a load average of 57, and 254 ms at 41. Only CPU, counts and exactness were taken from such runs.
 
 **What it found in the new engine.** Both mixes are weakest in the 100-task storm, and in the two seconds after a serve node is killed, when 13,000 clients reconnect and resume beside live delivery. And batching in proportion to load first made the standard
-mix 15% dearer than `6afde86`, with no better median than at twice the interval. [The results](earlier-runs.md#145ac9e) have the runs before and after those were worked on. The rough mix still misses `latency`, and the sweep [three targets](../docs/sweep.md#results).
+mix 15% dearer than `6afde86`, with no better median than at twice the interval. [The results](earlier-runs.md#145ac9e) have the runs before and after those were worked on. The rough mix still misses `latency`, and the sweep [three targets](results/sweep.md#results).
 
 **Not built:** the `maintenance`, `windows` and `channels` parts, and a gate for whether cost levels off over half an hour.

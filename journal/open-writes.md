@@ -44,7 +44,7 @@ Each was turned into a test that failed first.
 
 ## The whole class
 
-[The list](../docs/postgres.md#commands-that-do-not-wait-for-writers) came from asking what an output function reads: `pg_enum`, a composite's `pg_attribute` rows, the names of other
+[The list](design/migrations.md#commands-that-do-not-wait-for-writers) came from asking what an output function reads: `pg_enum`, a composite's `pg_attribute` rows, the names of other
 objects, its own code, and settings. Arrays, domains, ranges and multiranges only call the output function of what they contain. Comparison adds collations and the order of labels.
 
 | test | at `6afde86`, on each of Postgres 15 to 18 |

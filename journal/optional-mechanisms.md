@@ -2,7 +2,7 @@
 
 **The problem.** Two mechanisms exist only for speed, and each is some hundreds of lines that a reader has to understand: [hot groups](hot-groups.md), which are a serve node's
 own copies of the groups that it reads most, and the [steering of the replication stream's TCP window](walsender.md#one-window-for-every-distance), which adds 3 to 5 ms
-at high rates. Both were justified on the standard mix and the old evaluator. Each had to show a gain on [the rough mix](../docs/kestrel.md#the-rough-mix), or go.
+at high rates. Both were justified on the standard mix and the old evaluator. Each had to show a gain on [the rough mix](design/kestrel.md#the-rough-mix), or go.
 
 **How it was measured.** Four runs of `machine --mix rough --seconds 60` with `084c7a5`, on an otherwise idle 32-vCPU AMD EPYC guest. Steering shows in the walsender's figures and hot
 groups in those of the store and serve nodes, so the two were varied in the same runs, and each setting has two. Hot groups were switched off with their flag, and steering with a one-line patch that

@@ -83,7 +83,7 @@ All of `tests/clients/package*.mjs` and `channel*.mjs` were deleted, with their 
 | `package-restarts.mjs`, `package-pglite.mjs`: a store that is closed between pages or transactions, or is busy at a refetch | Rule 4. The simulation and `live/faults.test.ts` reopen at random moments, and `saving.test.ts` has a busy store. |
 | `package-subsets.mjs`, `package-rereads.mjs` | No meaning, since the client loads no subsets. A page that a refetch overtakes is rule 2. |
 
-Thirteen of those stories were known issues that were expected to fail. Twelve were in `attach`, `fetchClient` or `refetchUnfinished`, or in using the package without them. The other showed Electric's client keeping a subset from before a refetch. That is still so, and is now [a risk of `--electric-subsets`](../docs/subsets.md), with no test of its own.
+Thirteen of those stories were known issues that were expected to fail. Twelve were in `attach`, `fetchClient` or `refetchUnfinished`, or in using the package without them. The other showed Electric's client keeping a subset from before a refetch. That is still so, and is now [a risk of `--electric-subsets`](design/subsets.md), with no test of its own.
 
 Readers of the old package had also written nine scripts, which are not in the repository:
 

@@ -461,7 +461,7 @@ So a script kept a reader open for 8 s. A change to the other partition then too
 That breaks B4 and D42. The README of this build does not list it, and postgres.md speaks only of a refetch. That code has not changed since `5bfa293`.
 
 **The same seed had five `NeedlessRefetch`, and the campaign is wrong about them.** `rails_add_enum_value` adds a label to `app.status`, and all five clients had the window that is ordered by that enum.
-[windows.md](../docs/windows.md) says that they refetch, as it did at `6a90f99`. The operation in `catalogue.sql` allows no refetch, and the table of migrations in postgres.md names only filters.
+[windows.md](../docs/queries.md#windows) says that they refetch, as it did at `6a90f99`. The operation in `catalogue.sql` allows no refetch, and the table of migrations in postgres.md names only filters.
 
 After this check, both were added to the known issues, as K45 and K46. The campaign was left as it is, since that refetch is documented but not needed.
 
@@ -944,7 +944,7 @@ For the campaign the load is that of the faults, without the judging. Every `che
 | the awkward round, seed 620109, as a reader, at a tenth of the load | 6: 52%, 97% | ok: 20 faults and 0.8 million states |
 | `--power-cuts`, seed 620108, at a tenth of the load | 4: 52%, 97% | ok: 11 faults and 1.7 million states |
 | four power cuts of a single process, seed 740110, and four handovers, seed 740111, at a tenth of the load | 4: 40%, 76% | **failed:** 583 and 581 `Refused`, all from the standby. Both were ok with the mended rule. |
-| Kestrel's `machine` with `--faults all`, at [a fifth of its size](../docs/kestrel.md#experiments) | 16: 47%, 94%, beside other runs for part of the time | Exact, with no refetch, and every fault within its limit. A paused ingester cost 3.5 s, killing everything 11.4 s, and no other fault over 0.6 s. |
+| Kestrel's `machine` with `--faults all`, at [a fifth of its size](design/kestrel.md#experiments) | 16: 47%, 94%, beside other runs for part of the time | Exact, with no refetch, and every fault within its limit. A paused ingester cost 3.5 s, killing everything 11.4 s, and no other fault over 0.6 s. |
 | the same at half its size | 16: 42%, 100% | Exact, with no refetch. **A paused store node cost 3.0 s.** A paused ingester cost 3.6 s, killing everything 15.1 s, and no other fault over 0.4 s. |
 | the same at its full size: 150,000 clients and 25,000 commits a second | 16: 74%, 100% | Exact, with no refetch. **A paused ingester cost 5.7 s,** a paused store node 2.8 s, killing everything 26.6 s, and no other fault over 1.3 s. Three faults failed Kestrel's own rule, which wants 2 s and no group read again for a store node. |
 | the benchmark `subscriptions`, without LTO | beside judging | 1,920 bytes a subscription, and 4.0 µs to end one on either view. A first build with overflow checks **panicked,** on the benchmark's own page size of `usize::MAX`. |

@@ -55,7 +55,7 @@ The core takes 13.6 KB with gzip, and 19.4 KB with IndexedDB and tabs.
 **A change misses its target of 1 ms at 100,000 rows.** An update now copies one array where it copied three, and a window is no longer sorted again. The [earlier 2.5 ms](own-client.md#figures) was in Node, and the old code was not timed here, so the gain is not known.
 About 0.6 ms does not depend on the size, and has not been profiled. An insert or a deletion still copies three arrays twice. Splicing the private one in place, and building `keys` only when it is read, would leave one.
 
-`8fa16be7` then copied each array once. [The next run](../docs/client.md#speed) met the target at the median, with 0.5, 0.5 and 0.7 ms for an update, an insert and a deletion. Its node was built without LTO.
+`8fa16be7` then copied each array once. [The next run](results/performance.md#speed) met the target at the median, with 0.5, 0.5 and 0.7 ms for an update, an insert and a deletion. Its node was built without LTO.
 The host was faster that time, as the update shows, whose code had not changed. So the change's own gain is that an insert fell from 1.7 times an update to 1.0, and a deletion from 1.6 to 1.4.
 Zero's client holds 100,000 rows in a sixth less memory. Ours keeps each row both as text and parsed, which is the likely reason.
 

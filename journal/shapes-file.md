@@ -72,7 +72,7 @@ Leaving out every function whose names also exist in some other schema would hav
 These guesses were wrong:
 
 - *The import's rewriting captures names, or loses a restrictive policy or a NULL.* Of 73 awkward policies, 43 were imported. A running node gave three users Postgres's rows for 39 of them, and refused the other four for a claim that was missing or of the wrong kind.
-- *`citext` and `inet` differ from Postgres in some locale or spelling.* About 960 answers were compared in four locales. Apart from the `UNION` above, only ties on a `citext` key differed, as [is documented](../docs/windows.md).
+- *`citext` and `inet` differ from Postgres in some locale or spelling.* About 960 answers were compared in four locales. Apart from the `UNION` above, only ties on a `citext` key differed, as [is documented](../docs/queries.md#windows).
 - *A duplicate gets through if it is in the transaction that drops the index.* Plain shapes, windows, counts and related rows all ended first.
 - *What `2b732361` stored no longer opens.* A client resumed across the upgrade, a change of shapes and a kill, with no refetch.
 - *The database's owner can write a change of shapes to the log.* It may not call the functions.

@@ -1,6 +1,6 @@
 # Simulating the whole cluster
 
-It was written apart from the engine. [The guide](../docs/simulation.md) says what it does.
+It was written apart from the engine. [The guide](../tools/testing/simulation/README.md) says what it does.
 
 ## Two decisions
 

@@ -41,7 +41,7 @@ views the whole fleet's 75 flips a second, and to put 4% of clients to sleep, so
 The new build's runs waited longer for their host, 23 to 81 s against 5 to 39. Half the machine's cores were idle in all of them, which we take to be why nothing queued.
 
 On separate machines, which are busier, 750,000 clients' slowest delivery at that moment took **0.4 s** on `3de53b8`. That is one run, against the two above at other sizes and on other machines.
-[The fleet's later runs](../docs/fleet.md) have the rest.
+[The fleet's later runs](results/fleet.md) have the rest.
 
 ## A resume that grew with the square of its absence
 

@@ -81,7 +81,7 @@ At 16,384 and 30,000 rows or values, the bystander of the `sizes` scenario was 3
 
 ## Under Kestrel's load
 
-**The aim is missed on the `machine` profile with [the `maintenance` part](../docs/kestrel.md#the-rough-mix).** Two shortened runs ([results](results/kestrel-maintenance.txt)) shared the machine with other work that took 18 to 20 of its 32 cores.
+**The aim is missed on the `machine` profile with [the `maintenance` part](design/kestrel.md#the-rough-mix).** Two shortened runs ([results](results/kestrel-maintenance.txt)) shared the machine with other work that took 18 to 20 of its 32 cores.
 Both were exact, and neither the new column nor the backfill made anybody refetch. Postgres needed 57 and 62 s for the update, so in the first it committed after the writes had ended.
 
 In the second, deliveries just after the commit were up to **5.2 s** behind the bare reader, and took about 5 s to return to normal. That also failed `storm` (2.7 s) and `first_sync` (2.8 s). Even before the commit, single deliveries took up to 2.2 s.

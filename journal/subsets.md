@@ -7,7 +7,7 @@ That left two decisions: at which position to read, and how to find the rows.
 ## The position
 
 The obvious reply is the newest rows with the newest offset. It is wrong, because the client adopts the offset of whichever reply comes last, and its stream then skips changes to the rows that it already had.
-[The documentation](../docs/subsets.md#which-position-a-subset-is-read-at) gives the five rules that replace it.
+[The documentation](design/subsets.md#which-position-a-subset-is-read-at) gives the five rules that replace it.
 
 Each alternative is still built, as a stand-in in [`subset-rules.mjs`](../tests/clients/subset-rules.mjs), and `make test` shows the real TanStack DB ending with wrong rows under it.
 

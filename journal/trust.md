@@ -49,7 +49,7 @@ batch due when it arrives. The benchmark was changed to measure to where the bat
 
 An announced migration replaces what is remembered of its table, and would cover up an unannounced one before it. So a trigger at the start of every command makes the same look, and
 leaves a note if it fails. Commands inside commands skip that, or another event trigger's DDL would make its caller look unannounced. A rewrite that commits while the command waits for
-its lock is caught by the table's storage. [What is left](../docs/postgres.md#migrations-that-no-trigger-announces) is evidence that is overwritten between two looks.
+its lock is caught by the table's storage. [What is left](design/migrations.md#migrations-that-no-trigger-announces) is evidence that is overwritten between two looks.
 
 The opposite mistake costs every client a refetch, so a trigger that gives up on a table leaves a note of that too, and a table is watched only from the last step of its join.
 One test races seven kinds of migration with joins, and requires the history to go on.

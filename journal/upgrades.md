@@ -19,8 +19,8 @@ top of the other did not apply cleanly, and would not have been a real build.
 ## What the test found
 
 **The SQL in Postgres is a fourth format, and nobody had held it to any rule.** An engine accepts any schema that is newer than its own. But version 25 removed `check_batch`, which earlier builds call, and
-begins a new history. By hand, from `869e205`: the upgrade gave a 409, and the rollback a 503 until the schema was uninstalled. That cannot be mended afterwards, so it is [documented](../docs/upgrading.md#the-sql-in-postgres), and the test holds later versions to
-[the rule](../docs/formats.md#the-sql-in-postgres). The alternative was for each leader to install its own version, older or newer. That needs rights which the recommended role lacks.
+begins a new history. By hand, from `869e205`: the upgrade gave a 409, and the rollback a 503 until the schema was uninstalled. That cannot be mended afterwards, so it is [documented](../docs/operations.md#upgrading), and the test holds later versions to
+[the rule](../CONTRIBUTING.md#stored-formats). The alternative was for each leader to install its own version, older or newer. That needs rights which the recommended role lacks.
 
 **For that role, every new version of the SQL cost all clients a refetch,** because the doctor's only script dropped the schema first. It now prints one that upgrades in place.
 

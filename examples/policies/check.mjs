@@ -1,4 +1,4 @@
-// Checks that each named shape in docs/row-level-security.md gives every user the rows that its policy does.
+// Checks that each named shape in README.md gives every user the rows that its policy does.
 //
 //   node check.mjs SHAREDVIEW_BINARY DATABASE_URL [PORT]
 //
@@ -15,7 +15,7 @@ import { isDeepStrictEqual } from 'node:util'
 const ROUNDS = 20
 const [binary, adminUrl, port = '3000'] = process.argv.slice(2)
 const read = (path) => readFileSync(new URL(path, import.meta.url), 'utf8')
-const page = read('../../docs/row-level-security.md')
+const page = read('README.md')
 const blocks = (language) => [...page.matchAll(new RegExp(`\`\`\`${language}\n([^]*?)\`\`\``, 'g'))].map((block) => block[1]).join('\n')
 const sql = (input) => execFileSync('psql', ['-XqAt', '-v', 'ON_ERROR_STOP=1', adminUrl], { input, encoding: 'utf8' })
 const tables = [...blocks('toml').matchAll(/\[shapes\.(\w+)\]/g)].map((heading) => heading[1])

@@ -1,4 +1,4 @@
--- The tables that docs/row-level-security.md writes policies for, and stand-ins for Supabase's functions.
+-- The tables that README.md writes policies for, and stand-ins for Supabase's functions.
 CREATE SCHEMA auth;
 CREATE FUNCTION auth.jwt() RETURNS jsonb LANGUAGE sql STABLE AS $$ SELECT current_setting('request.jwt.claims')::jsonb $$;
 CREATE FUNCTION auth.uid() RETURNS uuid LANGUAGE sql STABLE AS $$ SELECT (auth.jwt() ->> 'sub')::uuid $$;

@@ -73,7 +73,7 @@ None of this applies to a glibc whose tables the engine reads, where the builds 
 **The cost** is only while two builds run, and only in the other collations. A window that meets an earlier store reads its first pages twice, and a store looks for reserved keys before each cautious page.
 One text that is too costly to order can then hold up the windows and subsets that read its group, even those that do not admit it. That includes a text on which the two builds would have agreed.
 
-Two earlier builds, one from each side of `c850b071`, still disagree with each other. No change to a later one can mend that, so [do not run them together](../../docs/upgrading.md).
+Two earlier builds, one from each side of `c850b071`, still disagree with each other. No change to a later one can mend that, so [do not run them together](../../docs/operations.md#upgrading).
 
 **The tests** are `two_builds.rs` in the engine, the cluster and the store. The engine's gives the first five pages of windows and subsets to each build in every combination. They imitate the earlier rule in one process.
 

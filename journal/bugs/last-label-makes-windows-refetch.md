@@ -28,6 +28,6 @@ One of those asserted a refetch after a label in the middle. It now asserts the 
 
 Nothing broke. Real processes were judged against Postgres for 23 windows and filters, with domains, row comparisons and subqueries. Labels were added first, last and in the middle, and rows used them at once.
 Live clients, clients that slept through it and first syncs that were between two pages all had the right rows and no refetch, and so had the first two in a cluster and after a killed engine. Arrays of an enum cannot be ordered.
-Without event triggers, clients still refetch if Postgres renumbers the labels, or if a label comes before the last one has been checked. Both were so before, for any shape on the table, and [are documented](../../docs/managed-postgres.md#migrate).
+Without event triggers, clients still refetch if Postgres renumbers the labels, or if a label comes before the last one has been checked. Both were so before, for any shape on the table, and [are documented](../../docs/postgres.md#without-event-triggers).
 
 Subsets were only read. Their cursors hold values and not ranks, as those of first syncs do. The replaced test is as strict: it keeps the first sync's rows, and still requires a refetch where the order does change.

@@ -48,7 +48,7 @@ And `(1, NULL)` stays unknown if another value `(1, x)`, among the subquery's fi
 ### Second reading
 
 The first fix gave such a term an arrangement of a new kind, in which NULL was a key. It covered the first case above too, but was undone.
-[The rules for formats](../../docs/formats.md#adding-a-field) allow a new variant only behind an operator's switch, and this one came into use for a filter that earlier builds accept. So an upgrade failed that filter's clients,
+[The rules for formats](../../CONTRIBUTING.md#stored-formats) allow a new variant only behind an operator's switch, and this one came into use for a filter that earlier builds accept. So an upgrade failed that filter's clients,
 any client could make the earlier nodes stop following the log, and there was no way back. That is worse than lateness. The upgrade tests now follow such a filter, and fail with that arrangement.
 
 Reading also showed that nothing bounded a group of NULLs in a table without statistics, though it has the rows of all users. No such group is read now.

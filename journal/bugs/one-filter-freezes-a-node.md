@@ -20,7 +20,7 @@ Planning a filter, and testing it on a row, each have an `Allowance` of steps th
 
 ## Cost
 
-A filter beyond [the bounds](../../docs/queries.md#the-work-of-one-filter) gets a 400. Counting adds a few instructions to each operator, which has not been measured.
+A filter beyond [the bounds](../design/queries.md#the-work-of-one-filter) gets a 400. Counting adds a few instructions to each operator, which has not been measured.
 
 The bound on a subquery's rows is about a second, for which the node does nothing else. How many of those rows a node tests depends on its views, so close to that bound two nodes can differ on whether they refuse.
 Under a costly subquery, a first sync can read groups that turn out to have no row for it. A subquery that reads over 32 values in conditions without constants keeps those columns in its views.

@@ -27,7 +27,7 @@ If a page arrives first, the saved offset is past rows that it does not have. A 
 It said that it was up to date with 1,331 of 2,000 rows, and without the fix it had them all. A node cannot see when that transaction has run, and a sync in one response has the same gap until its rows are written.
 That fix would bring this fault to each first sync of each application, to save one that uses an `onError` that we warn against. It also cost every client a round trip, and relied on proxies passing an empty header.
 
-A refetch that is really needed has that fault too, with any server. [The documentation](../../docs/compatibility.md#responses-that-are-cut-short) says so.
+A refetch that is really needed has that fault too, with any server. [The documentation](../../docs/from-electric.md) says so.
 
 The cure is to keep the error from the library. A channel's `fetchClient` does that, and so do the four lines in the documentation, which are the script's control.
 The same `onError` loses changes after a refusal, such as a 401. The package answers that stream's next request with a 409. It first asks a node from where the refused stream was, so that the new handle has any [lift](pglite-ignores-a-restore.md) that it needs.

@@ -15,7 +15,7 @@ Electric's client pauses its stream for a subset by aborting the request. It doe
 4. The first reply has the deleted row. It also takes the stream back to A, which would repeat the delete.
 5. The second reply comes last, and puts the stream at B. The row stays for good.
 
-[Rule 1](../../docs/subsets.md#which-position-a-subset-is-read-at) assumed that all the subsets of one pause have one offset. Step 2 can happen in three ways:
+[Rule 1](../design/subsets.md#which-position-a-subset-is-read-at) assumed that all the subsets of one pause have one offset. Step 2 can happen in three ways:
 
 - A `fetchClient` waits for something after it has read the body, as the test's does, or a platform's `fetch` is slow to abort.
 - **The client had fetched the page ahead.** That request is tied to the signal of an earlier one, so the pause does not abort it. This needs only an ordinary `fetch`, and a catch-up of several pages.

@@ -6,7 +6,7 @@ This bug is partly fixed, and still open. No complete fix exists within the prot
 
 ## How it showed
 
-[The page on the log](../../docs/log.md#what-it-cannot-notice) admits it. A client that saw the undone commits resumes, and keeps their rows.
+[The page on the log](../design/log.md#what-it-cannot-notice) admits it. A client that saw the undone commits resumes, and keeps their rows.
 
 ## Cause
 

@@ -4,7 +4,7 @@
 
 In `failover/dead-read-connection-stalls-a-move` and others, one client got nothing for minutes while its node's health check was a plain 200.
 
-A standby that held the stream back failed the check after 6.6 to 7.0 s, where [5 s is promised](../../docs/promotions.md#a-dead-standby-stops-the-stream).
+A standby that held the stream back failed the check after 6.6 to 7.0 s, where [5 s is promised](../../docs/postgres.md#promoting-a-standby).
 
 ## Cause
 

@@ -4,7 +4,7 @@
 
 An imitated power cut soon after a node's first start lost the whole directory, and clients refetched. It has no script.
 
-After a first fix, [the campaign's power cuts](../../docs/guarantees.md#power-cuts) still made every store start empty, with no warning. Their clients noticed nothing, because the saved log still had the whole round. With a shorter log they would have refetched.
+After a first fix, [the campaign's power cuts](../../tools/testing/faults/README.md) still made every store start empty, with no warning. Their clients noticed nothing, because the saved log still had the whole round. With a shorter log they would have refetched.
 
 ## Cause
 

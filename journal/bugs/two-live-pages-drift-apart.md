@@ -13,7 +13,7 @@ That is what the two queries mean. After the insert, Postgres gives 5 and 4 for 
 There can be none in the engine. Every state of a shape must be its query's result at one position. Row 3 is in neither result, at any position from the insert on, so sending it in either page would be a wrong answer.
 Nor can the engine refuse the pair. Each page is a valid query by itself, they may be on different nodes, and nothing in a request says that one continues another.
 
-A client that wants a whole list must ask for queries that cover it, by [giving the earlier page an end](../../docs/windows.md#further-pages).
+A client that wants a whole list must ask for queries that cover it, by [giving the earlier page an end](../../docs/queries.md#windows).
 
 ## Cost
 

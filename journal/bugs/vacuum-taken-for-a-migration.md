@@ -20,7 +20,7 @@ If those signs are all that differs, and the table had no TOAST table, `excuse_r
 
 ## What is open
 
-That table's clients still refetch, and so they do after [the other vacuums that put a table in doubt](../../docs/postgres.md#migrations-that-no-trigger-announces). Like any doubt, it makes every client refetch if the engine cannot tell what it has passed on.
+That table's clients still refetch, and so they do after [the other vacuums that put a table in doubt](../design/migrations.md#migrations-that-no-trigger-announces). Like any doubt, it makes every client refetch if the engine cannot tell what it has passed on.
 A hidden `ALTER COLUMN … TYPE … USING` leaves the same visible rows as the vacuum does. We did not try to tell them apart by their dead rows, since a mistake there would give a wrong answer.
 
 ## Tests

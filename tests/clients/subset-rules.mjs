@@ -1,4 +1,4 @@
-// Each rule in docs/subsets.md, as the race that it is there for, with TanStack DB in on-demand mode.
+// Each rule in journal/design/subsets.md, as the race that it is there for, with TanStack DB in on-demand mode.
 //
 //   node subset-rules.mjs PROXY URL DATABASE_URL
 //

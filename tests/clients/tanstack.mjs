@@ -39,7 +39,7 @@ function collection(syncMode, where, subsetMethod, firstSync) {
     const [isSubset, number] = [init?.method === "POST" || `${address}`.includes("subset__"), ++sent]
     await (isSubset ? sleep(random(0, 100)) : firstSync)
     const response = await fetch(address, init)
-    // The client retries a request that fails, but not a subset whose body is cut short. See docs/subsets.md.
+    // The client retries a request that fails, but not a subset whose body is cut short. See journal/design/subsets.md.
     const body = await response.arrayBuffer()
     await sleep(random(0, isSubset ? 150 : 20))
     if (isSubset && response.ok) {

@@ -1,4 +1,4 @@
-// Adds up the differences that an aggregate is sent, and makes rows of the totals. docs/aggregates.md has the messages.
+// Adds up the differences that an aggregate is sent, and makes rows of the totals. docs/protocol.md has the messages.
 //
 // Each row also holds its group's totals, in a column with no name. So whatever saves rows or copies them to another tab
 // carries all that is needed to go on.

@@ -1,4 +1,4 @@
-// What the engine sends and takes. docs/protocol.md describes the messages, and docs/channels.md the frames.
+// What the engine sends and takes. docs/protocol.md describes the messages and the frames.
 
 import type { Column, Relation, TextRow } from "./delta.js"
 

@@ -1,4 +1,4 @@
-// Saves a client's state in SQLite, through any driver. docs/saving.md is the manual.
+// Saves a client's state in SQLite, through any driver. docs/client.md is the manual.
 
 import { HEAD } from "./device/records.js"
 import { type DeviceStore, type DeviceStoreOptions, deviceStore, type Records } from "./device.js"

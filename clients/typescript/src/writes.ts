@@ -1,4 +1,4 @@
-// Optimistic writes. docs/writes.md is the manual.
+// Optimistic writes. docs/client.md is the manual.
 //
 //   writes/pending.ts                        which writes are pending, and whose they are
 //   writes/outbox.ts, sender.ts              keeping them, and getting them to the API

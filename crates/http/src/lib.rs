@@ -11,7 +11,7 @@
 //! | `pages` | Reading the pages of first syncs, in bounded memory. |
 //! | `admission` | Whether a client may go on from where it says that it is. |
 //! | `electric` | Electric's protocol, which `docs/protocol.md` describes from outside. |
-//! | `channel` | Many shapes on one connection, at one position: `docs/channels.md`. |
+//! | `channel` | Many shapes on one connection, at one position: `docs/protocol.md`. |
 //! | `server` | The listener, HTTP/1 and HTTP/2, and the routing of requests. |
 //!
 //! A node keeps no session for a client between requests. A handle and an offset tell any node where to go on.

@@ -1,5 +1,5 @@
 //! The messages that are broadcast and the records that are saved. Each is *sealed*: it has a version number in front
-//! and a checksum behind. They grow by the rules in `docs/formats.md`.
+//! and a checksum behind. They grow by the rules in `CONTRIBUTING.md`.
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;

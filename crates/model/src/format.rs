@@ -1,5 +1,5 @@
 //! How the log, the calls between nodes and the disks encode their messages, so that builds of different ages
-//! can read each other's. `docs/formats.md` has the rules for changing one.
+//! can read each other's. `CONTRIBUTING.md` has the rules for changing one.
 //!
 //! A message is MessagePack, with every struct field and enum variant named. A reader skips a field that it
 //! does not know, unless the name starts with `!`. That marks a *critical* field, without which the rest would

@@ -11,7 +11,7 @@ use crate::own_objects;
 use crate::setup::{Server, drop_slot};
 
 /// Raise this whenever a script changes. An engine that finds a lower version installed runs the scripts again, and one
-/// that finds a higher version uses it. So keep what earlier builds call: see `docs/formats.md`.
+/// that finds a higher version uses it. So keep what earlier builds call: see `CONTRIBUTING.md`.
 const VERSION: u32 = 35;
 const SCRIPTS: &[&str] = &[
     include_str!("../sql/schema.sql"),

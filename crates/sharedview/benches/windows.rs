@@ -1,5 +1,5 @@
 //! Windows over a million tasks, on a real Postgres and the real binary: first in one process, and then in a cluster.
-//! `docs/windows.md` explains the figures. Every window that is timed is also compared with Postgres's answer.
+//! `journal/results/performance.md` explains the figures. Every window that is timed is also compared with Postgres's answer.
 //!
 //! `cargo bench -p sharedview --bench windows -- [process | cluster] [FLAG=VALUE …]`. The flags go to the engine.
 

@@ -1,4 +1,4 @@
-//! The command line. `docs/configuration.md` lists the same flags, and a test keeps the two in step.
+//! The command line. `reference.rs` generates `docs/configuration.md` from the descriptions here.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -17,7 +17,7 @@ use crate::shapes::arguments::{ExplainArguments, ShapesCommand, WhyArguments};
 use crate::shapes::types::TypesArguments;
 use crate::status::StatusArguments;
 
-/// Keeps live, filtered subsets of Postgres rows flowing to Electric clients.
+/// Keeps the results of Postgres queries up to date in browsers and apps.
 #[derive(Parser)]
 #[command(version)]
 pub struct Arguments {
@@ -27,24 +27,24 @@ pub struct Arguments {
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Run a node.
+    /// Run the engine, as a single process or as one node of a cluster.
     Serve(Box<ServeArguments>),
-    /// Serve the database in DATABASE_URL, which is on this machine, to this machine only and with no secret.
+    /// Run the engine for development, on the local database in DATABASE_URL, with no secret and only for this machine.
     Dev(Box<ServeArguments>),
     /// Show the roles, position, lag and load of one process, or with --nats of each node of a cluster.
     Status(StatusArguments),
     /// Check a database, and with --nats the saved log, and print the SQL that fixes it.
     Doctor(DoctorArguments),
-    /// Show how a query is routed, which views it shares, and which indexes the source lacks for it.
+    /// Show how the engine finds a query's rows, and which indexes Postgres lacks for it.
     Explain(ExplainArguments),
     /// Say why a user does or does not get a row.
     Why(WhyArguments),
-    /// Work on a file of named shapes.
+    /// Check a file of named shapes, or write one from row-level security policies.
     #[command(subcommand)]
     Shapes(ShapesCommand),
     /// Print TypeScript's types for the rows of the named shapes.
     Types(TypesArguments),
-    /// Remove the engine's slot, publication and triggers from a database.
+    /// Remove the engine's slot, publications, triggers and schema from a database.
     Uninstall(SourceArguments),
 }
 
@@ -65,7 +65,7 @@ pub struct ServeArguments {
     /// Where to answer clients, health checks and /metrics.
     #[arg(long, env = "SHAREDVIEW_LISTEN", value_name = "HOST:PORT", default_value = "127.0.0.1:3000")]
     pub listen: String,
-    /// Where to keep rows and history. All of it can be rebuilt, at the price of a refetch.
+    /// Where to keep rows and past changes. It must be empty at first. If it is lost, clients refetch.
     #[arg(long, env = "SHAREDVIEW_DATA_DIR", value_name = "DIR", default_value = "sharedview-data")]
     pub data_dir: PathBuf,
     /// Worker threads [default: one more than the roles, if there are as many cores].
@@ -79,7 +79,7 @@ pub struct ServeArguments {
     /// What to log: a level, or directives such as `info,sv_store=debug`.
     #[arg(long, env = "SHAREDVIEW_LOG", value_name = "FILTER", default_value = "info")]
     pub log: String,
-    /// How to log.
+    /// The format of log messages: `text` or `json`.
     #[arg(long, env = "SHAREDVIEW_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
     pub log_format: LogFormat,
     #[command(flatten)]
@@ -107,8 +107,8 @@ impl ServeArguments {
 
 #[derive(Args)]
 pub struct TextOrderArgument {
-    /// How to order text in a libc or ICU collation: exactly as the source does or not at all, or in the engine's own
-    /// Unicode order.
+    /// How to order text in a libc or ICU collation: `source` is exactly as Postgres does, and `unicode` is the
+    /// engine's own order.
     #[arg(long, env = "SHAREDVIEW_TEXT_ORDER", value_name = "ORDER", default_value = "source")]
     #[arg(value_parser = ["source", "unicode"])]
     text_order: String,
@@ -135,11 +135,11 @@ pub struct SourceArguments {
     /// Names the engine's schema, publication, slot and stream, so that several can follow one database.
     #[arg(long, env = "SHAREDVIEW_NAME", default_value = "sharedview")]
     pub name: String,
-    /// The connections for reading rows, however large the cluster is.
+    /// How many connections to Postgres read rows, for the whole cluster. It must be at least 3.
     #[arg(long, env = "SHAREDVIEW_READ_CONNECTIONS", value_name = "N", default_value = "8")]
     #[arg(value_parser = clap::value_parser!(u16).range(3..))]
     pub read_connections: u16,
-    /// Make the replication slot even if max_slot_wal_keep_size is unset, so that it can fill the database's disk.
+    /// Create the replication slot even if max_slot_wal_keep_size is unset. It can then fill the database's disk.
     #[arg(long, env = "SHAREDVIEW_UNBOUNDED_SLOT", value_parser = BoolishValueParser::new())]
     pub unbounded_slot: bool,
     /// Poll for migrations before each batch. It adds latency, but spares the walsender, and temporary tables delay nothing.
@@ -272,7 +272,7 @@ pub struct HttpArguments {
     /// How far back a client's stream starts, if its first request is for a subset and it has had a 409 before.
     #[arg(long, env = "SHAREDVIEW_SUBSET_REWIND", value_name = "TIME", default_value = "10s", value_parser = period)]
     pub subset_rewind: Duration,
-    /// How long after SIGTERM only the health check fails, before clients are let go.
+    /// How long the node goes on serving after SIGTERM, so that a load balancer can notice its failing health check.
     #[arg(long, env = "SHAREDVIEW_DRAIN_NOTICE", value_name = "TIME", default_value = "1s")]
     #[arg(value_parser = duration)]
     pub drain_notice: Duration,
@@ -291,11 +291,11 @@ pub struct LimitArguments {
     /// How long a client can stay away and still resume.
     #[arg(long, env = "SHAREDVIEW_RETENTION", value_name = "TIME", default_value = "24h", value_parser = period)]
     pub retention: Duration,
-    /// How often to look for new indexes and statistics, by which access paths are chosen.
+    /// How often to look for new indexes and statistics, which can change how rows are found.
     #[arg(long, env = "SHAREDVIEW_STATISTICS_INTERVAL", value_name = "TIME", default_value = "60s")]
     #[arg(value_parser = period)]
     pub statistics_interval: Duration,
-    /// Disk for history. Beyond it the oldest goes, however young.
+    /// Disk for past changes, on each store node. When it is full, the oldest are deleted, even within --retention.
     #[arg(long, env = "SHAREDVIEW_HISTORY_BYTES", value_name = "SIZE", default_value = "8GiB", value_parser = size)]
     pub history_bytes: usize,
     /// How much of the log is kept for nodes that fall behind. One that misses more rebuilds itself.
@@ -304,19 +304,19 @@ pub struct LimitArguments {
     /// The same bound, by size.
     #[arg(long, env = "SHAREDVIEW_REPLAY_BYTES", value_name = "SIZE", default_value = "2GiB", value_parser = size)]
     pub replay_bytes: usize,
-    /// Disk for rows. Beyond it the groups that were read longest ago go.
+    /// Disk for rows, on each store node. When it is full, the groups that were read longest ago are dropped.
     #[arg(long = "held-bytes", env = "SHAREDVIEW_HELD_BYTES", value_name = "SIZE", default_value = "8GiB", value_parser = size)]
     pub resident_bytes: usize,
-    /// The most rows of one key, or of one scan. A query that needs more is refused.
+    /// The largest size of one group, or of one scanned table. A query that needs more is refused.
     #[arg(long, env = "SHAREDVIEW_GROUP_BYTES", value_name = "SIZE", default_value = "2GiB", value_parser = size)]
     pub group_bytes: usize,
-    /// Memory in which a store node keeps rows, compressed, so that neither reading nor changing them takes the disk.
+    /// Memory in which a store node caches rows. Those that do not fit cost several times the CPU.
     #[arg(long, env = "SHAREDVIEW_ROW_CACHE_BYTES", value_name = "SIZE", default_value = "1536MiB", value_parser = size)]
     pub row_cache_bytes: usize,
-    /// Memory in which a store node keeps rows' sort keys, so that the first rows in an order take no scan.
+    /// Memory in which a store node keeps sort keys, at about 100 bytes for each row and order.
     #[arg(long, env = "SHAREDVIEW_SORT_BYTES", value_name = "SIZE", default_value = "512MiB", value_parser = size)]
     pub sort_bytes: usize,
-    /// Memory for the results of subqueries. At the bound, new subscriptions get a 503.
+    /// Memory for the results of subqueries. When it is full, new subscriptions get a 503.
     #[arg(long, env = "SHAREDVIEW_VIEW_BYTES", value_name = "SIZE", default_value = "2GiB", value_parser = size)]
     pub view_bytes: usize,
     /// Memory for recent changes. Beyond it, clients that are behind read them from the store.
@@ -334,21 +334,21 @@ pub struct LimitArguments {
     /// The time between batches of the log at 50,000 commits a second or more. A longer one trades latency for CPU.
     #[arg(long, env = "SHAREDVIEW_BATCH_INTERVAL", value_name = "TIME", default_value = "25ms", value_parser = period)]
     pub batch_interval: Duration,
-    /// The rows in one page of a first sync or a catch-up.
+    /// The size of one page of a first sync, or of missed changes.
     #[arg(long, env = "SHAREDVIEW_PAGE_BYTES", value_name = "SIZE", default_value = "1MiB", value_parser = size)]
     pub page_bytes: usize,
-    /// Memory for the pages of first syncs. At the bound, slow clients' pages are dropped and read again.
+    /// Memory for the pages of first syncs. When it is full, slow clients' pages are dropped and read again.
     #[arg(long, env = "SHAREDVIEW_FIRST_SYNC_BYTES", value_name = "SIZE", default_value = "256MiB")]
     #[arg(value_parser = size)]
     pub first_sync_bytes: usize,
-    /// Different queries on this node. At the bound, new ones get a 503.
+    /// How many different queries this node may have. Beyond that, new ones get a 503.
     #[arg(long, env = "SHAREDVIEW_MAX_SUBSCRIPTIONS", value_name = "N", default_value = "1000000")]
     pub max_subscriptions: usize,
-    /// Memory for connections that have not authenticated. At the bound, the oldest are closed.
+    /// Memory for connections that have not authenticated. When it is full, the oldest are closed.
     #[arg(long, env = "SHAREDVIEW_ANONYMOUS_BYTES", value_name = "SIZE", default_value = "256MiB")]
     #[arg(value_parser = size)]
     pub anonymous_bytes: usize,
-    /// Connections that have authenticated. Beyond this many, clients get a 503 [default: what the open-file limit leaves].
+    /// How many authenticated connections this node may have. Beyond that, clients get a 503 [default: what the open-file limit leaves].
     #[arg(long, env = "SHAREDVIEW_MAX_CONNECTIONS", value_name = "N")]
     pub max_connections: Option<usize>,
     /// How long a subscription outlives its last client.

@@ -8,6 +8,8 @@ mod dev;
 mod environment;
 mod health;
 mod process;
+#[cfg(test)]
+mod reference;
 mod roles;
 mod serve;
 mod shapes;

@@ -1,4 +1,4 @@
-// The client's state as records of text, with no I/O. docs/formats.md specifies them.
+// The client's state as records of text, with no I/O. README.md specifies them.
 //
 // Each query is a list of segments: a base with all its rows, and then the rows that have changed since. So a change
 // writes one small record and the head, and a reload parses a few large ones. The head has a checksum of every query's

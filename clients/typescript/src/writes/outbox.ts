@@ -1,4 +1,4 @@
-// One user's pending writes, on the device and in the user's other tabs. docs/formats.md specifies the records.
+// One user's pending writes, on the device and in the user's other tabs. ../device/README.md specifies the records.
 //
 // Each client numbers its own writes under a random name, its *writer*, which is never used again. So no number is given
 // twice, whatever becomes of the store: it may be full, lose its last writes in a power cut, or be copied to another phone.

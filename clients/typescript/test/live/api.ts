@@ -3,7 +3,7 @@
 import { applyWrite, type Handler, type SentWrite } from "../../src/server.js"
 import { source } from "./support.js"
 
-/** As docs/writes.md has it. */
+/** As docs/tutorial.md has it. */
 export const WRITERS = `CREATE TABLE writers (
   user_id text, writer text, PRIMARY KEY (user_id, writer),
   number int NOT NULL DEFAULT 0, refusals jsonb NOT NULL DEFAULT '{}', written_at timestamptz NOT NULL DEFAULT now())`

@@ -1,4 +1,4 @@
-// The engine and an app's proxy, as docs/protocol.md and docs/channels.md describe them. Nothing arrives until a test
+// The engine and an app's proxy, as docs/protocol.md describes them. Nothing arrives until a test
 // says so. Its handles and offsets are unlike the real ones, so a client that looked inside them would fail.
 
 import assert from "node:assert/strict"

@@ -1,4 +1,4 @@
-// What the two tests of the transcripts share. docs/channels.md describes the lines.
+// What the two tests of the transcripts share. docs/protocol.md describes the lines.
 
 import { readdirSync, readFileSync } from "node:fs"
 import type { Client, NamedQuery, Query } from "../../src/index.js"

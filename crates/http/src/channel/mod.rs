@@ -1,4 +1,4 @@
-//! Channels: many shapes on one connection, at one position. `docs/channels.md` describes the protocol.
+//! Channels: many shapes on one connection, at one position. `docs/protocol.md` describes the protocol.
 //!
 //! The serve role's [`Channel`](sv_serve::Channel) decides what may be sent. Here `session` carries out the client's
 //! `frames`, authorises each `member` as its HTTP request would be, and encodes the answers. Both transports,

@@ -3,7 +3,7 @@
 //! A client with `log=changes_only` pauses its stream, adds the reply's rows to its own, and goes on from the reply's
 //! offset. It may have several requests open, and keeps the offset of whichever reply comes last. No reply's offset may
 //! therefore be later than the rows of any other, or those rows would miss changes. Five rules follow, and
-//! `docs/subsets.md` gives the reasons for each.
+//! `journal/design/subsets.md` gives the reasons for each.
 //!
 //! 1. With an offset, read at that position, and leave the client there.
 //! 2. With no offset yet, choose the stream's [start](crate::electric::start) before any of the client's subsets is read.

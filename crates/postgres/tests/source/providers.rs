@@ -1,5 +1,5 @@
 //! The roles that RDS, Cloud SQL, Supabase and Neon give their customers, on an ordinary server.
-//! `docs/managed-postgres.md` says which of their rights are real here, and which are emulated.
+//! `journal/design/postgres.md` says which of their rights are real here, and which are emulated.
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;

@@ -1,4 +1,4 @@
-//! The messages between an edge and a serve node's relay. They follow the rules in `docs/formats.md`.
+//! The messages between an edge and a serve node's relay. They follow the rules in `CONTRIBUTING.md`.
 //!
 //! A session is one ordered stream of [`Update`]s after a [`Hello`]. Everything else is a [`Call`] beside that stream,
 //! so that no page of rows is ever in front of a live change.

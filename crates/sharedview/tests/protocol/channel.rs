@@ -116,7 +116,7 @@ impl Channel {
         }
     }
 
-    /// Takes one frame, as `docs/channels.md` says a client must.
+    /// Takes one frame, as `docs/protocol.md` says a client must.
     pub async fn step(&mut self) -> Option<Checkpoint> {
         let mut frame = self.frame().await;
         let id = frame["id"].as_u64();

@@ -1,4 +1,4 @@
-//! Channels, as `docs/channels.md` describes them. `attacks/channels.rs` is about who may have what.
+//! Channels, as `docs/protocol.md` describes them. `attacks/channels.rs` is about who may have what.
 
 use serde_json::{Value, json};
 use sv_testbed::{Balancer, eventually, free_port};

@@ -38,7 +38,7 @@ async fn the_status_page_needs_the_secret_and_the_documented_metrics_exist() {
     world.sql("TRUNCATE tasks").await;
     assert_eq!(world.poll(shape, &page).await.status, 409);
 
-    let document = include_str!("../../../../docs/operations.md");
+    let document = include_str!("../../../../docs/configuration.md");
     let always = document.split("\n### ").find(|part| part.starts_with("On the status page")).unwrap();
     let names: Vec<_> = always.split(['`', '{']).filter(|word| word.starts_with("sharedview_")).collect();
     assert!(names.len() > 12);

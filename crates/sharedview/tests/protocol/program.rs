@@ -90,8 +90,7 @@ async fn a_certificate_from_the_systems_authorities_must_name_the_host_in_any_mo
 }
 
 #[test]
-fn every_flag_has_a_variable_and_is_documented() {
-    let document = include_str!("../../../../docs/configuration.md");
+fn every_flag_has_a_variable() {
     let (_, help) = run(&["serve", "--help"]);
     let flags: Vec<_> =
         help.lines().filter_map(|line| line.strip_prefix("      --")?.split(' ').next()).collect();
@@ -99,6 +98,5 @@ fn every_flag_has_a_variable_and_is_documented() {
     for flag in flags {
         let variable = format!("[env: SHAREDVIEW_{}", flag.to_uppercase().replace('-', "_"));
         assert!(help.contains(&variable), "--{flag} lacks {variable}]");
-        assert!(document.contains(&format!("`--{flag}`")), "docs/configuration.md lacks --{flag}");
     }
 }

@@ -20,7 +20,7 @@ use super::verify::verify_tree;
 use super::write_behind::WriteBehind;
 use super::{Disk, DiskError, Visit, Volume, WriteBatch};
 
-/// It changes only with the layout of the directory. The records in it grow by the rules in `docs/formats.md`.
+/// It changes only with the layout of the directory. The records in it grow by the rules in `CONTRIBUTING.md`.
 const FORMAT: u32 = 5;
 const FORMAT_PREFIX: &str = "sharedview store format ";
 /// A second file with the marker's text. The marker itself can have no checksum, since earlier builds must read it.

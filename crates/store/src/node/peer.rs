@@ -19,7 +19,7 @@ use crate::history::{ChangeRecord, ExportCursor};
 use crate::replica::Replica;
 use crate::replica::transfer::{self, ExportRequest, HistoryInventory, ResidentList};
 
-/// The first byte of every message. The types below grow by the rules in `docs/formats.md`, without a new one.
+/// The first byte of every message. The types below grow by the rules in `CONTRIBUTING.md`, without a new one.
 const VERSION: u8 = 4;
 const TIMEOUT: Duration = Duration::from_secs(10);
 

@@ -1,4 +1,4 @@
-//! Kestrel: a load for a sync engine, and the gates that it must pass. See `docs/kestrel.md`.
+//! Kestrel: a load for a sync engine, and the gates that it must pass. See `README.md`.
 //!
 //! It shares no code with the engine, which it knows only by its command line, its HTTP and its SQL.
 

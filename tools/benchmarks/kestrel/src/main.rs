@@ -1,4 +1,4 @@
-//! `kestrel`: see `docs/kestrel.md`.
+//! `kestrel`: see `README.md`.
 
 use std::path::PathBuf;
 use std::process::ExitCode;

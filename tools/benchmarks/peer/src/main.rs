@@ -1,4 +1,4 @@
-//! The peer workload, on this engine and on Zero in turn. See `docs/peer.md`.
+//! The peer workload, on this engine and on Zero in turn. See `README.md`.
 
 mod electric;
 mod machine;

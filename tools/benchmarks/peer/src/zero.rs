@@ -25,7 +25,7 @@ const FILES: [(&str, &str); 4] = [
     ("confine.mjs", include_str!("../zero/confine.mjs")),
 ];
 
-/// `docs/peer.md` gives the reasons. Other `ZERO_*` variables are passed on.
+/// `README.md` gives the reasons. Other `ZERO_*` variables are passed on.
 const SETTINGS: [(&str, &str); 7] = [
     ("NODE_ENV", "production"),
     ("DO_NOT_TRACK", "1"),

@@ -1,7 +1,7 @@
 //! Looks for cliffs: loads whose cost jumps when a transaction or the number of subscribers grows a little.
 //!
 //! It runs any `sharedview` binary as one process on a real Postgres, follows it with real HTTP clients, and
-//! checks all that they receive with Kestrel's oracle. `docs/sweep.md` describes the scenarios.
+//! checks all that they receive with Kestrel's oracle. `README.md` describes the scenarios.
 
 mod clients;
 mod data;

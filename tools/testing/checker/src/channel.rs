@@ -1,4 +1,4 @@
-//! A client of a channel, which does as `docs/channels.md` says.
+//! A client of a channel, which does as `docs/protocol.md` says.
 //!
 //! Each of its shapes is a [`Client`] with a record of its own. At a checkpoint every member records the changes that
 //! were kept aside for it, followed by an `up-to-date` at the checkpoint's position. So the judge holds every member

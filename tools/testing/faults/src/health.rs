@@ -30,7 +30,7 @@ const ENOUGH_COMMITS: u64 = 500;
 pub struct Conditions {
     pub is_calm: AtomicBool,
     /// With two store nodes away, some first syncs and resumes get a 503 from a healthy node, as
-    /// docs/deployment.md says.
+    /// docs/operations.md says.
     pub lacks_stores: AtomicBool,
     /// A store node finds damage to its disk only when it reads there, which may be in a calm. Each damaged disk
     /// therefore allows its node one alarm.

@@ -66,7 +66,7 @@ enum Command {
         #[command(flatten)]
         part: Part,
     },
-    /// Judges the record in a folder. docs/guarantees.md says how to note faults in it.
+    /// Judges the record in a folder. README.md says how to note faults in it.
     Judge {
         record: PathBuf,
         #[command(flatten)]

@@ -243,7 +243,7 @@ impl Fault {
     }
 
     /// How much later than usual a change may arrive if this is the only thing wrong. It is `None` where
-    /// docs/deployment.md gives no time.
+    /// docs/guarantees.md gives no time.
     fn allowance(self, has_edges: bool) -> Option<Duration> {
         use {Fault::*, Node::*, Trouble::*};
         let seconds = match self {

@@ -1,4 +1,4 @@
-//! Promotions of a standby that is set up as `docs/promotions.md` says. The writers never pause for one that should
+//! Promotions of a standby that is set up as `docs/postgres.md` says. The writers never pause for one that should
 //! be free, and the only delay that is excused is the time for which no server accepts their writes.
 
 use std::time::Duration;

@@ -47,7 +47,7 @@ fn episode(faults: &[Fault], seconds: u64) -> Episode {
     Episode { faults: faults.to_vec(), duration: Duration::from_secs(seconds) }
 }
 
-/// That of the first test of power cuts in docs/fleet.md, which wrote for 315 s.
+/// That of the first test of power cuts in journal/results/fleet.md, which wrote for 315 s.
 pub fn power_cuts() -> Timetable {
     use Machines::*;
     let cut = |machines| episode(&[Fault::PowerCut(machines)], 3);

@@ -90,7 +90,7 @@ impl Database {
             BroadcastLimit { through: self.broadcast_limit.through.filter(|_| is_clean), is_same_run: false };
         (self.holder, self.slot) =
             (None, Position(self.slot.0.saturating_sub(self.random.random_range(0..40))));
-        // No engine could detect a restore that this crash hides, so the slot is dropped, as `docs/log.md` advises.
+        // No engine could detect a restore that this crash hides, so the slot is dropped, as `journal/design/log.md` advises.
         if !is_clean && Some(last) <= self.exposed_through {
             self.lose_slot();
             self.breaks += 1;

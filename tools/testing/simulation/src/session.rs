@@ -1,4 +1,4 @@
-//! The client's side of `docs/channels.md`, and the real session at the node's.
+//! The client's side of `docs/protocol.md`, and the real session at the node's.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,7 +1,7 @@
 //! The last release runs under writes, all its nodes stop, and this build starts on the same data directories, log and
 //! database. Nobody may refetch but the holders of tokens, and no stored row may be read from Postgres again.
 //!
-//! If a change makes these tests fail, it has broken a rule of `docs/formats.md`.
+//! If a change makes these tests fail, it has broken a rule of `CONTRIBUTING.md`.
 
 use std::path::PathBuf;
 use std::time::Duration;

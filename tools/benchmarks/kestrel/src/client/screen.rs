@@ -1,4 +1,4 @@
-//! A client of the `channels` part: a user's tasks and three more shapes, on one channel (`docs/channels.md`).
+//! A client of the `channels` part: a user's tasks and three more shapes, on one channel (`docs/protocol.md`).
 //!
 //! Every checkpoint is given to each member's [`Ledger`] as an up-to-date. A ledger allows only changes at or before
 //! that position to precede it, and only later ones to follow. The oracle checks that those are all the changes, each

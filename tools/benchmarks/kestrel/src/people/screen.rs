@@ -1,4 +1,4 @@
-//! One person's queries, and the state of the channel that carries them (`docs/channels.md`). It has no I/O.
+//! One person's queries, and the state of the channel that carries them (`docs/protocol.md`). It has no I/O.
 //!
 //! Every checkpoint is an up-to-date for each member's [`Ledger`], which proves that they all were at that position.
 

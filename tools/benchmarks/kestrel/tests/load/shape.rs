@@ -1,4 +1,4 @@
-//! The data and the traffic match `docs/kestrel.md`.
+//! The data and the traffic match `journal/design/kestrel.md`.
 
 use kestrel::model::overload::Overload;
 use kestrel::model::profile::{Mix, Profile, SECOND, Size};

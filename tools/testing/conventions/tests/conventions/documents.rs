@@ -44,16 +44,27 @@ fn words(text: &str) -> impl Iterator<Item = &str> {
 }
 
 #[test]
-fn every_metric_is_documented() {
-    let (documents, sources) = (files("docs", ".md"), files("crates", ".rs"));
-    let documented: BTreeSet<_> = documents.iter().flat_map(|file| words(&file.text)).collect();
+fn the_manual_is_short() {
+    let count: usize = files("docs", ".md").iter().map(|file| file.text.split_whitespace().count()).sum();
+    assert!(count <= 30_000, "docs/ has {count} words: leave something out, or move it to the journal");
+}
+
+#[test]
+fn the_list_of_metrics_is_the_codes() {
+    const LIST: &str = "crates/sharedview/src/metrics.txt";
+    let (list, sources) = (fs::read_to_string(root().join(LIST)).unwrap(), files("crates", ".rs"));
+    let entries = list.lines().filter(|line| line.starts_with("sharedview_"));
+    let described: BTreeSet<_> = entries.filter_map(|line| words(line).next()).collect();
     let uses = ["counter!(", "gauge!(", "histogram!("]
         .into_iter()
         .flat_map(|kind| sources.iter().flat_map(move |file| file.text.split(kind).skip(1)));
     let metrics: BTreeSet<_> = uses.filter_map(|rest| words(rest).find(|word| !word.is_empty())).collect();
     assert!(metrics.contains("sharedview_healthy"), "the search for metrics no longer finds them");
-    let missing = metrics.difference(&documented).map(|name| name.to_string());
-    assert_none("add these to docs/operations.md", missing);
+    assert_none(&format!("add these to {LIST}"), metrics.difference(&described).map(|name| name.to_string()));
+    assert_none(
+        &format!("remove these from {LIST}"),
+        described.difference(&metrics).map(|name| name.to_string()),
+    );
 }
 
 #[test]

@@ -86,7 +86,7 @@ SET LOCAL session_replication_role = replica; TRUNCATE app.events_1
 == truncate_a_partition_with_its_trigger_off superuser
 ALTER TABLE app.events_2 DISABLE TRIGGER USER; TRUNCATE app.events_2; ALTER TABLE app.events_2 ENABLE TRIGGER USER
 
--- In a table with no column of variable width, docs/postgres.md says that this makes every client refetch.
+-- In a table with no column of variable width, journal/design/migrations.md says that this makes every client refetch.
 == add_a_column_whose_default_is_gone
 ALTER TABLE app.tickets ADD extra int DEFAULT {n}; ALTER TABLE app.tickets ALTER extra DROP DEFAULT
 VACUUM FULL app.tickets

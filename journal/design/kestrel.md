@@ -1,35 +1,6 @@
-# Kestrel: the load and the gates
+# Kestrel's load in detail
 
-Kestrel is the project's load test. It simulates a project tracker whose users see the tasks of their teams' projects, checks every answer that its clients receive, and holds the run to pass-or-fail limits, which we call *gates*.
-The results are in [Performance](performance.md) for one machine, and in [The fleet](fleet.md) for many.
-
-Its main figure is the **p99 of the time from a commit to its receipt**, with one sample for each transaction and client. That includes *moves*, which are rows that enter or leave a result because a subquery changed. Once people cannot notice the delay, the figure to improve is the engine's cores.
-
-```
-make bench PROFILE=smoke JSON=smoke.json        # under a minute, once built
-make bench PROFILE=machine JSON=machine.json    # 32 cores, 64 GiB and 30 GB of disk; about 5 minutes
-make bench-rough                                # a small load that the engine finds as hard as the rough mix
-make bench-against OTHER=path/to/sharedview     # another build and this one in turn, three times each
-```
-
-`kestrel run --help` lists the options, which you give to `make` as `ARGS='…'`. Working files go under `$TMPDIR`.
-
-A run prints its details, the load that it achieved, its gates and a summary. It exits with 0 if every raised gate passes, 2 if one does not, 3 if the run is [void](#the-generators-own-delay), and 1 if it could not run.
-`--json` writes the report as `{"profile", "mix", "seed", "achieved", "verdict", "gates": [{"name", "value", "limit", "pass"}], "first_gates", …}`, with a plot of latency and memory beside it.
-
-Kestrel shares no code with the engine, and depends only on its command line, its HTTP interface and the SQL that it sends. So `--engine PATH` puts any build under the same load. The nodes have default flags and a random secret, which the clients send.
-
-`--keep-data FOLDER` keeps a copy of the loaded database, made before the first write. A later run with the same `--seed`, size and mix starts from that copy, and any other run replaces it. `bench-rough` and `bench-against` keep theirs in `target/release/kestrel-data`. If the other build has no edges, add `FIRST_ARGS='--edges 0'`.
-
-| term | meaning |
-|---|---|
-| subscription | One distinct query. Several **clients** can follow it. |
-| delivery | One transaction sent to one client. |
-| storm | One commit that moves rows for thousands of subscriptions. |
-| broadcast | Any other commit that reaches over 10,000 clients in `fleet`, 1,000 in `machine`, or 10 in `smoke`. All the rest are **ordinary changes**. |
-| bystander | A client that a storm or a failure does not concern, and that should not notice it. |
-
-[The architecture](architecture.md#words) defines the others, such as *view* and *group*.
+This entry specifies the load test's data, traffic and gates. [Its README](../../tools/benchmarks/kestrel/README.md) says how to run it.
 
 ## Profiles
 
@@ -121,8 +92,8 @@ make bench PROFILE=machine ARGS='--mix dependencies,batches,filters,windows,chan
 | `dependencies` | Busy subqueries. 10% of commits change a membership or a project, and half of those change one of the two views of 50,000 values. Nine in ten of the added commits concern projects with no tasks, and a run never uses such a project twice. Each change is undone about 5 s later. Every 10 s, one transaction also gives the large team 2,000 projects that nobody has read, of which 20 have tasks, or takes them away again. |
 | `batches` | Large transactions. Every 10 s, one transaction edits 5,000 tasks, which are drawn evenly from the whole table. |
 | `filters` | Other kinds of filter. There are 80,000 more subscriptions, each with one client and about 100 rows. They are divided equally among five filters: `org_id = $1 AND assignee_id = $2`, where one organisation has half the rows; `due_at >= $1 AND due_at < $2`; `$1 = ANY(watcher_ids)`; `attributes @> $1`; and `assignee_id = $1 OR EXISTS (SELECT 1 FROM admins WHERE user_id = $1)`, where no subscriber is an admin. Postgres has an index for each. The four new columns exist only in this part and in `windows`, and one write in twenty changes one of them. |
-| `windows` | 40,000 more subscriptions, each with one client. All are [windows](windows.md) with the first predicate of the table above and `LIMIT 50`. 38,000 of them have `ORDER BY updated_at DESC`, so they change with every write to a task that their user can see. The other 2,000 belong to members of the 50,000-project team and have `ORDER BY due_at`, so each is the first 50 of 4.5 million rows. |
-| `channels` | A tenth of the clients of the first 195,000 subscriptions have three more shapes, and follow all four on one [channel](channels.md) over a WebSocket. The three shapes are the user's `projects`, their teams' rows of `team_projects`, and their own rows of `team_members`. Such a client counts as current only when all four shapes have joined the channel and caught up, and that applies after a first sync or a failover too. A transaction counts as delivered when its checkpoint arrives. |
+| `windows` | 40,000 more subscriptions, each with one client. All are [windows](../../docs/queries.md#windows) with the first predicate of the table above and `LIMIT 50`. 38,000 of them have `ORDER BY updated_at DESC`, so they change with every write to a task that their user can see. The other 2,000 belong to members of the 50,000-project team and have `ORDER BY due_at`, so each is the first 50 of 4.5 million rows. |
+| `channels` | A tenth of the clients of the first 195,000 subscriptions have three more shapes, and follow all four on one [channel](../../docs/protocol.md#channels) over a WebSocket. The three shapes are the user's `projects`, their teams' rows of `team_projects`, and their own rows of `team_members`. Such a client counts as current only when all four shapes have joined the channel and caught up, and that applies after a first sync or a failover too. A transaction counts as delivered when its checkpoint arrives. |
 | `maintenance` | A migration and a backfill. A sixth of the way through the run, a nullable column is added to `tasks`. A quarter of the way through, one transaction sets that column in a million tasks, and also edits them. Those tasks exist only in this part. Nobody subscribes to them, and nothing else writes to them. **In this part every shape on `tasks` lists its columns,** because a shape that lists none would gain the new column, and would have to refetch. This part needs Postgres, and cannot be combined with `--faults promote`. |
 
 The added commits replace ordinary edits, so the rate of commits stays the same, and so does the rate of deliveries from edits.
@@ -137,20 +108,20 @@ The backfill of `maintenance` scales in the same way. It delays any reader of th
 - Storms have their limit of 2 s throughout.
 - The `load` gate fails unless the backfill commits within the measured run. Under the `machine` load, Postgres has needed about a minute for it.
 
-The report's `backfill` section gives the delays of both the engine and the bare reader. [`machine` does not pass with this part](../journal/streaming.md#under-kestrels-load).
+The report's `backfill` section gives the delays of both the engine and the bare reader. [`machine` does not pass with this part](../streaming.md#under-kestrels-load).
 
 ## Screens
 
 `--mix screens` is the rough mix, less `maintenance`, with people using it. Its rates of navigation and sleep are assumptions, since we found no company that publishes its own.
 
-- **1.2 million users have 1.5 million connections.** Each is a [channel](channels.md) to any node, with TLS, a token and compression. Every TLS handshake is a full one.
+- **1.2 million users have 1.5 million connections.** Each is a [channel](../../docs/protocol.md#channels) to any node, with TLS, a token and compression. Every TLS handshake is a full one.
 - **Each user has one of the rough mix's subscriptions, as a named shape.** For 913,000 of them it is the tasks of their teams.
-- **A connection has twelve queries that [narrow](narrowing.md) that shape:** four windows of 50, of which one has each task's project as a [related row](related-rows.md); two [counts](aggregates.md) by status; two plain shapes; and four that are kept from earlier screens. They filter by project, assignee, id, status and priority. 1% of connections hold 100.
+- **A connection has twelve queries that [narrow](../../docs/queries.md#narrowing-a-named-shape) that shape:** four windows of 50, of which one has each task's project as a [related row](../../docs/queries.md#related-rows); two [counts](../../docs/queries.md#aggregates) by status; two plain shapes; and four that are kept from earlier screens. They filter by project, assignee, id, status and priority. 1% of connections hold 100.
 - **One window is always the user's newest tasks,** so there are 1 million deliveries/s, counted for each transaction and connection.
 - **75,000 queries are opened each second,** and as many are closed. 2% are on a customer's tasks, which nobody has read. One with too many rows for the channel is synced over HTTP, on a new connection.
 - **5,000 clients leave each second, half of them in silence:** their sockets drop every packet. Of the 5,000 that arrive, 80% have been away for a minute, 15% for 15 minutes, and 5% are new. Nobody can have missed more than the run's writes, so in a short run the absences are shorter.
 
-It has the rough mix's `exact`, `latency`, `broadcast`, `storm`, `failover`, `edge_failover` and `patience` [gates](#gates), except that a client that wakes may be told to refetch a query. It also has these:
+It has the rough mix's `exact`, `latency`, `broadcast`, `storm`, `failover`, `edge_failover` and `patience` [gates](../../tools/benchmarks/kestrel/README.md#gates), except that a client that wakes may be told to refetch a query. It also has these:
 
 | gate | what it limits | limit |
 |---|---|--:|
@@ -228,11 +199,11 @@ The `overload` gate takes the place of the gates on time and cores. It applies t
 make bench PROFILE=machine ARGS='--mix filters --seconds 1800'
 ```
 
-A run of 30 minutes or more has the `level` gate, and so has any run with `--retention`. [The journal](../journal/levelling-off.md) has the runs so far. Such a run differs from a short one in four ways:
+A run of 30 minutes or more has the `level` gate, and so has any run with `--retention`. [The journal](../levelling-off.md) has the runs so far. Such a run differs from a short one in four ways:
 
 - The engine's `--retention` and `--replay-age` are a third of the run, so that its disks stop growing before the middle fifth.
 - No client stays away for longer than that, less a minute. The clients of the `resume` gate therefore leave 9 minutes before the end of a 30-minute run, and not at its start.
-- The engine has `--resume-bytes 256MiB`. A client of the busiest project misses tens of megabytes in that time, and by default it would be [told to refetch](guarantees.md#when-starting-again-is-cheaper), which no gate allows.
+- The engine has `--resume-bytes 256MiB`. A client of the busiest project misses tens of megabytes in that time, and by default it would be [told to refetch](../../docs/guarantees.md#when-starting-again-is-cheaper), which no gate allows.
 - Kestrel reads its own replication slot every 30 s, since the WAL would not fit on a disk. That takes some of Postgres's CPU, and Postgres makes checkpoints.
 
 If you start the nodes yourself, give them those three flags.
@@ -275,7 +246,7 @@ make bench PROFILE=machine ARGS='--faults all --commits-per-second 5000 --client
 
 To see whether many nodes put more load on Postgres, give `--serve-nodes 100` and look at `source.connections` in the report.
 
-`--standby` runs a Postgres standby beside the primary, set up for [a promotion with no refetch](promotions.md). The run then shows what it costs to wait for that standby. `--faults promote` does the same,
+`--standby` runs a Postgres standby beside the primary, set up for [a promotion with no refetch](../../docs/postgres.md#promoting-a-standby). The run then shows what it costs to wait for that standby. `--faults promote` does the same,
 and also crashes the primary under the full load and promotes the standby. The writers send again whatever the crash cut off. This fault also works with `--nodes`, on many machines. The standby then listens on the port after that of `--postgres-listen`, and the URL that Kestrel prints lists both servers.
 
 ## The log producer
@@ -290,7 +261,7 @@ the engine's.
 
 ## On many machines
 
-You start each process on its host yourself, either by hand or with `tools/deployment/deploy`, as in [the fleet's runs](fleet.md#repeating-it). One process is the coordinator. The others exchange load and results with it, and never commands. That connection
+You start each process on its host yourself, either by hand or with `tools/deployment/deploy`, as in [the fleet's runs](../results/fleet.md). One process is the coordinator. The others exchange load and results with it, and never commands. That connection
 has no authentication, so keep it on a private network.
 
 ```

@@ -1,7 +1,7 @@
 # Ingest and the log
 
 Only one ingester, the *leader*, reads Postgres's replication slot. Every other node gets the changes from the engine's own *log*, which is a sequence of batches of committed transactions. The leader *broadcasts* each batch to all nodes, and also
-*saves* it, so that a node that missed a broadcast can replay it. This page calls any node that follows the log a *reader*. [The architecture](architecture.md#words) defines the other terms.
+*saves* it, so that a node that missed a broadcast can replay it. This page calls any node that follows the log a *reader*. [The architecture](../../docs/architecture.md#words) defines the other terms.
 
 `crates/ingest` turns Postgres's stream into batches. `crates/log` broadcasts and saves them, and repairs gaps. It has
 three transports: a directory, for a single process; NATS with JetStream (`crates/jetstream`), for a cluster; and memory, for tests.
@@ -9,7 +9,7 @@ three transports: a directory, for a single process; NATS with JetStream (`crate
 ## From a commit to a reader
 
 1. The leader reduces each transaction to its net effect, which is one change for each primary key, sorted by table and key. If the transaction is larger than 16 MiB, the leader sorts it on disk.
-2. Commits are gathered for a time that [grows with the load](../crates/ports/src/pace/commits.rs), from nothing up to `--batch-interval`. One [check of the catalog](postgres.md#migrations-that-no-trigger-announces) covers all of them.
+2. Commits are gathered for a time that [grows with the load](../../crates/ports/src/pace/commits.rs), from nothing up to `--batch-interval`. One [check of the catalog](migrations.md#migrations-that-no-trigger-announces) covers all of them.
    The leader then broadcasts them at once. It splits a transaction across batches only if the transaction is larger than 1 MiB.
 3. Meanwhile the leader saves the batch. On a local disk it does so at once, and in JetStream at most every 50 ms.
 4. The leader acknowledges to the slot only what has been saved. It moves the slot only to a commit or to progress that Postgres has reported, and so never into a transaction that is partly saved. It also keeps the slot behind the newest transaction, which is called the *anchor*. Postgres therefore streams the anchor again on each new connection, which proves that it still has the same history.
@@ -38,7 +38,7 @@ When a new epoch begins, every client refetches.
 | A reader misses more than `--replay-age` or `--replay-bytes`, or finds a hole in the saved log | That reader starts afresh from the end of the log. Other readers are not disturbed. |
 | Every copy of a shard's history is lost | The store nodes [read it back from the saved log](store.md#between-nodes), as far as that reaches. |
 | Postgres is restored, or the slot is lost | If Postgres cannot stream the anchor again, a new epoch begins. If it can, see [Restores](#restores). |
-| A Postgres standby is promoted | The leader on the new primary [takes over the saved log](promotions.md#how-it-stays-exact), which stops any leader on the old primary. The epoch continues if the new primary can stream the anchor again. |
+| A Postgres standby is promoted | The leader on the new primary [takes over the saved log](postgres.md#how-it-stays-exact), which stops any leader on the old primary. The epoch continues if the new primary can stream the anchor again. |
 | A node meets a newer format than it can read | It logs that it needs an upgrade, and waits. It neither evicts the leader nor begins an epoch. |
 
 ### Taking over during an election
@@ -62,7 +62,7 @@ An ingester that has led gives its successor 30 s, and twice as long for each sl
 
 | what | bound | what happens at the bound |
 |---|---|---|
-| transactions that are still in progress | 16 GiB on disk, in total | [Postgres keeps them instead](postgres.md#large-transactions). |
+| transactions that are still in progress | 16 GiB on disk, in total | [Postgres keeps them instead](../../docs/postgres.md#large-transactions). |
 | one transaction | 16 GiB of changes | The clients of the tables that it writes to beyond that size refetch. |
 | arrangements (keys by which the engine indexes a table) | 64 for each table | A query that needs another is refused. |
 | deleted shapes | 1,024 for each table | All the table's clients refetch, and the list of deleted shapes is cleared. |
@@ -91,7 +91,7 @@ For that case, each client's handle names an *incarnation*. An incarnation is a 
 4. A client may resume only if its incarnation is in that list, and its offset is not past the end of that incarnation. Otherwise it gets a 409 with the reason `restored`.
    After a mere power cut no client is past the end, so nobody refetches. Nodes apply the same rule to each other's reads, fills and batches.
 
-Each new incarnation makes every client reconnect for [a new handle](protocol.md#handles-and-offsets). To avoid needless ones, run two ingesters, and reboot them or replace their `--data-dir` one at a time. The engine keeps the last 256 incarnations.
+Each new incarnation makes every client reconnect for [a new handle](../../docs/protocol.md#handles-and-offsets). To avoid needless ones, run two ingesters, and reboot them or replace their `--data-dir` one at a time. The engine keeps the last 256 incarnations.
 
 **If Postgres does not let the engine read its WAL.** Finding a crash needs a second walsender and permission for physical replication, for a moment. If Postgres refuses, the incarnation ends with the last broadcast
 that the leader can prove. A client that was ahead of that refetches, even after a mere power cut. A node that was ahead carries on if the new leader
@@ -122,7 +122,7 @@ For such a client, the engine misses a restore if all three of these are true:
 2. Every node and the saved log have forgotten the commits that the restore undid.
 3. Postgres crashes before any ingester has connected to it. Or else an ingester continues with no sign of the restore, and Postgres reuses the client's position before its clock shows a gap or a jump.
 
-**If you have such clients, drop the engine's slot after you restore a snapshot that includes RAM.** That begins a new epoch. [The journal](../journal/witness.md#event-streams) shows why no server can do better.
+**If you have such clients, drop the engine's slot after you restore a snapshot that includes RAM.** That begins a new epoch. [The journal](../witness.md#event-streams) shows why no server can do better.
 
 ## NATS
 
@@ -136,4 +136,4 @@ three replicas as soon as there are three servers.
 A second stream, `<name>_census`, reserves 4 MiB and lists the store nodes. It lets a restarted cluster tell a store node that is down from one that never existed. Each store node adds itself to the list. The others remove it once it has been
 silent for `--peer-patience`. If the list is lost, the nodes write it again, and include every node that they are still waiting for. A node that cannot read the list assumes, for the length of `--peer-patience`, that there are more store nodes than it has heard from.
 
-A third, `<name>_nodes`, reserves 2 MiB. Every node has an entry there until it stops cleanly, from which [`sharedview status`](deployment.md#seeing-it) knows what is missing. The engine runs without it.
+A third, `<name>_nodes`, reserves 2 MiB. Every node has an entry there until it stops cleanly, from which [`sharedview status`](../../docs/operations.md#watching-it) knows what is missing. The engine runs without it.

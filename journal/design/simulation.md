@@ -1,31 +1,20 @@
-# Simulation, planted bugs and fuzzing
+# The simulation in detail
 
-A fault on real servers takes seconds, and a failure there is hard to repeat. So the engine is also tested by deterministic simulation, in which one number, the seed, decides everything that happens.
-The simulation has three kinds of scenario: faults, [recorded streams](#recorded-streams) and [overloads](#overloads). [Planted bugs](#planted-bugs) test the simulation itself.
-
-```sh
-make simulate                 # 10,000 seeds of faults, at about half a CPU-second each
-RUST_LOG=sv_=debug cargo run -p sv-simulation -- --seed 117    # log all that happens in one seed
-make streams                  # every stream must be the one that the last release gave
-make planted                  # each deliberate bug must be caught
-make fuzz                     # 2 million inputs for each decoder
-```
-
-`make test` runs 100 seeds of faults, 100 of streams, the overloads, and a short round of each fuzzer. [The journal](../journal/simulation.md) says which bugs the seeds have found.
+[Its README](../../tools/testing/simulation/README.md) says how to run it.
 
 ## The simulation
 
-[`tools/testing/simulation`](../tools/testing/simulation/src/lib.rs) runs the real ingest, log, store, cluster and serve crates, and the real session of a channel, on one thread. They form a
-cluster of three or seven nodes, and more may join it. A third of the seeds add two [edges](edges.md). Only the database, NATS, the connections, the disks and the clock
+[`tools/testing/simulation`](../../tools/testing/simulation/src/lib.rs) runs the real ingest, log, store, cluster and serve crates, and the real session of a channel, on one thread. They form a
+cluster of three or seven nodes, and more may join it. A third of the seeds add two [edges](../../docs/deployment.md#edges). Only the database, NATS, the connections, the disks and the clock
 are simulated.
 
 Each simulated process has its own Tokio runtime, whose clock is paused. The processes take turns of 10 ms, in an order that the seed chooses. So killing a process ends
 all its tasks at once, and pausing it stops its timers.
 
-Work takes virtual time. Each process has one core, and [pays a price](../tools/testing/simulation/src/cpu.rs) for each unit of the engine's work, byte of the log, stored change, call, row read and write to a client.
+Work takes virtual time. Each process has one core, and [pays a price](../../tools/testing/simulation/src/cpu.rs) for each unit of the engine's work, byte of the log, stored change, call, row read and write to a client.
 Work is counted and never timed, so a seed still replays. Whatever is not counted is free, so give new kinds of work a price.
 
-The seed also chooses the nodes' roles, the writes, and 10 or 34 clients with random queries. It sets the engine's limits low enough that a run reaches them, and shrinks [its thresholds](../crates/engine/src/tuning/mod.rs) afresh at each boot. It then injects
+The seed also chooses the nodes' roles, the writes, and 10 or 34 clients with random queries. It sets the engine's limits low enough that a run reaches them, and shrinks [its thresholds](../../crates/engine/src/tuning/mod.rs) afresh at each boot. It then injects
 overlapping faults for 4 to 13 seconds:
 
 | | |
@@ -40,14 +29,14 @@ overlapping faults for 4 to 13 seconds:
 
 At all times there are also large transactions, rows that swap their primary keys, commits that are streamed before they are visible, and commits that are visible before they are streamed.
 
-One seed in four ends with [a script](../tools/testing/simulation/src/crowd.rs) for several windows over one key, since random queries on so few rows hardly ever make a node spare its windows a change.
+One seed in four ends with [a script](../../tools/testing/simulation/src/crowd.rs) for several windows over one key, since random queries on so few rows hardly ever make a node spare its windows a change.
 
-In half of the seeds, the store nodes [cannot read history back from the saved log](../tools/testing/simulation/src/short_log.rs). Otherwise that repair would hide any bug that loses their history.
+In half of the seeds, the store nodes [cannot read history back from the saved log](../../tools/testing/simulation/src/short_log.rs). Otherwise that repair would hide any bug that loses their history.
 
-Each request goes to any node, and passes [the same checks of its handle and offset](../crates/serve/src/admission.rs) as it would over HTTP. Clients go away, and come back with old offsets. A seed fails unless all of these hold:
+Each request goes to any node, and passes [the same checks of its handle and offset](../../crates/serve/src/admission.rs) as it would over HTTP. Clients go away, and come back with old offsets. A seed fails unless all of these hold:
 
-- After **every** transaction, every client's rows equal what [a simple, separate evaluator](../tools/testing/simulation/src/predicate.rs) gives for its query.
-- At every checkpoint of a [channel](channels.md), all its members equal their queries in one and the same state of the database. There are two channels, whose shapes join, leave and refetch.
+- After **every** transaction, every client's rows equal what [a simple, separate evaluator](../../tools/testing/simulation/src/predicate.rs) gives for its query.
+- At every checkpoint of a [channel](../../docs/protocol.md#channels), all its members equal their queries in one and the same state of the database. There are two channels, whose shapes join, leave and refetch.
 - Every offset and checkpoint has the right witness, unless the history is gone.
 - Every event has the right old row and transaction id, arrives once, and changes something.
 - A handle and an offset give the same messages each time, on any node, whether they are delivered live or by catching up. To check that, a run ends by reading every stream again, from two offsets at once.
@@ -63,7 +52,7 @@ Each request goes to any node, and passes [the same checks of its handle and off
 - Within 60 s of the last fault, every node and client is current and every shard has two copies. From then on, changes arrive within 2 s.
 - Nothing panics, and no valid request is refused for good.
 
-A round of 100 seeds or more also fails if it never took one of [the rare code paths](../tools/testing/simulation/src/round.rs) that it is meant to reach.
+A round of 100 seeds or more also fails if it never took one of [the rare code paths](../../tools/testing/simulation/src/round.rs) that it is meant to reach.
 
 ### Keeping it deterministic
 
@@ -85,9 +74,9 @@ On any one commit, a seed replays exactly. A test checks that by comparing diges
 ## Recorded streams
 
 A subscription's stream is a pure function of its query and the log, so no change to the engine may change it. Clients rely on that when they resume across an upgrade.
-[`streams.txt`](../tools/testing/simulation/streams.txt) has a digest of the streams that `2b732361` gave for each of 1,000 workloads, and every build must give the same.
+[`streams.txt`](../../tools/testing/simulation/streams.txt) has a digest of the streams that `2b732361` gave for each of 1,000 workloads, and every build must give the same.
 
-| fixed by [the workload](../tools/testing/simulation/src/streams/workload/mod.rs) | left to the seed |
+| fixed by [the workload](../../tools/testing/simulation/src/streams/workload/mod.rs) | left to the seed |
 |---|---|
 | Three tables, with their indexes and statistics, NULLs, arrays, jsonb and a key of two columns | One, two or four nodes, their limits and their speed |
 | 30 to 120 transactions, some of which rewrite a whole table, with their positions and ids | The pace of commits, the batches, and the engine's own commits between them |
@@ -106,44 +95,6 @@ make streams-record           # asks the release again. Only a change to the wor
 ```
 
 The last two need a clone with its history. When the engine's interfaces change, adapt `node.rs`, `front.rs` and `streams/reader.rs`, and leave `streams/workload` and the transcript's text alone.
-
-## Overloads
-
-In [these scenarios](../tools/testing/simulation/src/overload.rs), one serve node carries half the updates and moves that it could. It is then overloaded for a while. Within 60 s of the end, every client must be
-within 2 s of the log again, with the right rows and no refetch.
-
-| `--scenario` | the overload |
-|---|---|
-| `burst` | Five times the commits for 20 s |
-| `slow-serve` | The serve node has a tenth of its core for 40 s |
-| `slow-stores` | The stores all but stop for 40 s |
-
-`--unbounded` is the control: the node then never leaves a late subscription to catch up from the store.
-
-```sh
-RUST_LOG=sv_simulation=info cargo run -p sv-simulation -- --scenario burst    # prints the lag each second
-```
-
-## Planted bugs
-
-A test that cannot fail proves nothing, so the code has deliberate bugs that the simulation must catch. [`planted.tsv`](../tools/testing/simulation/planted.tsv) lists them.
-Each is a named condition at the place where the code could go wrong:
-
-```rust
-let is_stale = heard < *self.migrated_at.lock() && !planted!("migration-unheard");
-```
-
-In a release build [the macro](../crates/model/src/planted.rs) is the constant `false`, and `make dist` fails if the binary has a bug's name. A debug build chooses one bug at run time.
-
-```sh
-make planted                                 # for each bug, some seed must fail with it and pass without it
-make planted BUGS=move-late CATCHES=10       # also measures how rare such seeds are, for the list
-make planted ARGS='--scenario streams'       # only the bugs that change a stream can be caught here
-make streams-diff SEED=1 BUG=window-ties-reversed
-SV_PLANTED_BUG=move-late cargo test --workspace --test end_to_end random::    # the same bug on real servers
-```
-
-`make test` checks that the list and the code name the same bugs, and hunts the bugs that are quick to catch. When you move code, move its bug with it.
 
 ## Fuzzing
 

@@ -1,6 +1,6 @@
 # The sweep: looking for cliffs
 
-[Kestrel](kestrel.md) measures one load at one size. The sweep is a benchmark that asks a different question: **does cost grow smoothly?** It varies the size of a
+[Kestrel](../../tools/benchmarks/kestrel/README.md) measures one load at one size. The sweep is a benchmark that asks a different question: **does cost grow smoothly?** It varies the size of a
 transaction and the number of subscribers, and looks for a *cliff*, which is a size at which latency or CPU suddenly jumps.
 
 ```
@@ -14,7 +14,7 @@ answer was wrong. `target/release/sweep --help` lists the options. Its working f
 
 ## The setting
 
-The engine runs as one process with its default flags, on a real Postgres with `fsync` off. The tables are [Kestrel's](kestrel.md#data-and-subscriptions). All subscribed users are in the same
+The engine runs as one process with its default flags, on a real Postgres with `fsync` off. The tables are [Kestrel's](../design/kestrel.md#data-and-subscriptions). All subscribed users are in the same
 team, which has 50,000 projects. So all subscriptions share one *view*, which is the engine's copy of those 50,000 project ids. There are two queries on `tasks`:
 
 | `--query` | where | each user sees |
@@ -28,7 +28,7 @@ connection, so that 50,000 of them fit within a process's limit on open files. T
 - The **bystander** is a client that follows one row of another table. It shows how much the load delays somebody whom it does not concern.
 - The **bare reader** streams pgoutput from a slot of its own, and only records what it reads and when. It shows the earliest moment at which any engine could have known of a commit.
 
-**Every answer is checked.** [Kestrel's oracle](kestrel.md#how-answers-are-checked) replays what the bare reader read. Each client's first sync must equal its query. After that, the client must
+**Every answer is checked.** [Kestrel's oracle](../design/kestrel.md#how-answers-are-checked) replays what the bare reader read. Each client's first sync must equal its query. After that, the client must
 have received exactly its subscription's changes, each at its position. The oracle also tells the benchmark when every client has everything.
 
 ## Scenarios and targets
@@ -41,8 +41,8 @@ is current and the engine is idle again.
 | `churn` | A subquery that changes all the time, but moves no rows. Each second, 20,000 projects that have no tasks enter or leave the view, in transactions of 2, 200 or 2,000. Either they are always new projects, or the same ones recur. Meanwhile 200 tasks a second are edited, and those edits are what is timed. There are first 5,000 and then 50,000 `owner` subscriptions. | p99 ≤ 100 ms. 50,000 subscriptions take at most 1.5 times the CPU of 5,000. |
 | `trickle` | The same as `churn`, but with only two transactions a second, of 200 or 300 projects each, and with 5,000 subscriptions. | p99 ≤ 100 ms. |
 | `sizes` | One transaction whose size goes from 1 to 100,000. It has one of these: rows that nobody sees, with one that somebody does; rows that somebody sees; empty projects, given to the team or taken away; or projects of one task, given or taken away. A small transaction that concerns at least 50 users follows at once, and the time runs until both have arrived. There are 1,000 subscriptions of either query, or only 10 where every `team` user would be sent every row. The bystander's row is edited 100 times a second. Each figure is the median of three. | Doubling the size never more than triples the time or the CPU. Up to a size of 30,000, the bystander waits at most 100 ms longer than the bare reader. |
-| `backfill` | One transaction updates 300,000 or a million tasks that nobody subscribes to. Another inserts ten times as many rows into a table that nobody syncs. Just after each, the team is given a project, which moves rows. The bystander's row is edited 100 times a second. With `--cluster`, each role has a process of its own. | In each of three rounds, neither the bystander nor the move is more than 1 s behind a bare reader that has streaming on. [The journal has the results](../journal/streaming.md#sorting-before-the-commit). |
-| `wide` | 2,000 updates a second each change a counter in a row that also has a value of 100 KB (`--sizes` sets that size). At first nobody selects the large value, and then somebody does. | The bystander's p99 is within 5 times the bare reader's, plus 20 ms. [The journal has the results](../journal/wide-rows.md#measured). |
+| `backfill` | One transaction updates 300,000 or a million tasks that nobody subscribes to. Another inserts ten times as many rows into a table that nobody syncs. Just after each, the team is given a project, which moves rows. The bystander's row is edited 100 times a second. With `--cluster`, each role has a process of its own. | In each of three rounds, neither the bystander nor the move is more than 1 s behind a bare reader that has streaming on. [The journal has the results](../streaming.md#sorting-before-the-commit). |
+| `wide` | 2,000 updates a second each change a counter in a row that also has a value of 100 KB (`--sizes` sets that size). At first nobody selects the large value, and then somebody does. | The bystander's p99 is within 5 times the bare reader's, plus 20 ms. [The journal has the results](../wide-rows.md#measured). |
 | `schema` | A database with many tables. There are 1,000 edits a second, one to a commit, for 100 `owner` subscriptions. The edits are timed three times. The first is at the start. The second is after the engine has begun to follow a table of 4,000 partitions and then, one after another, 1,000 tables that each have an enum. The third is while 20 temporary tables a second are created. The engine runs first as a superuser, and then as the tables' owner without event triggers (`--role`). | p50 ≤ 3 ms. With many tables, the p99 is at most twice what it was before. The engine begins to follow the 1,000 tables within 60 s. |
 | `first-sync` | 100 new users sync 10 rows each, one user after another, with either query. The view is already loaded. | ≤ 20 ms of CPU for each user. |
 | `behind` | Either the engine is paused, or the clients are away. Meanwhile the team gains 50,000 projects and loses them again, and one task of every user is edited. There are 5,000 `owner` subscriptions or 1,000 `team` subscriptions. | Everybody is current within 10 s. |
@@ -55,7 +55,7 @@ times are only lower bounds. The sweep then starts a fresh engine for the next l
 
 ## Results
 
-These are one sweep of `145ac9e` and one of `6afde86`. The latter has [the old evaluator](../journal/evaluator.md), which made each subscription fetch a large change for itself. Each sweep ran on an otherwise idle virtual machine with 32 AMD EPYC vCPUs.
+These are one sweep of `145ac9e` and one of `6afde86`. The latter has [the old evaluator](../evaluator.md), which made each subscription fetch a large change for itself. Each sweep ran on an otherwise idle virtual machine with 32 AMD EPYC vCPUs.
 
 To save time, four or five scenarios ran at once with `--seconds 10`, each pinned to 5 to 9 vCPUs of its own. The old build ran only one round of each size. Under `churn` it ran only with new values, and with 10 s of patience.
 **Neither build gave a wrong answer, and no client refetched.** A figure after `>` is the time at which the benchmark stopped waiting.
@@ -98,7 +98,7 @@ There are also plots of the new evaluator's CPU, for [the `team` query](images/s
 ## Filters
 
 We ran `--scenario filters --subscriptions 100000`, which has 20 million rows, four times on two virtual machines of 8 AMD EPYC cores. Postgres and the clients shared each machine with the engine.
-The second machine was the slower: a simple loop took 1.8 times as long there. **No answer was wrong, and no client refetched.** [The output](../journal/results/sweep/filters.txt) has every figure.
+The second machine was the slower: a simple loop took 1.8 times as long there. **No answer was wrong, and no client refetched.** [The output](sweep/filters.txt) has every figure.
 
 Where a cell has two figures, the first is for the filter alone and the second is with the subquery. The bytes are the heap's growth for each of 100,000 subscriptions, from `cargo bench -p sv-serve --bench subscriptions -- filters` at `6abdb3b`.
 
@@ -133,14 +133,14 @@ The targets for CPU, for the time of a first sync and for memory were met every 
 - **The p99 of the range,** in one run of three. We did not find the cause.
 - **The rows that Postgres reads for `attributes @> $1`.** One of the 21 timed clients asks for `{"customer": 0}`. The default operator class of a GIN index keeps keys and values apart, and a third of the rows have `"tier": 0`. So
   Postgres checks nearly the whole table for that one filter, as it does if it is given the filter directly. The operator class `jsonb_path_ops` keeps them together. In the third run, 87 requests for a first sync got a 503 and were retried, probably because
-  they [shared a fill](../journal/derived-keys.md#a-fill-of-many-keys) with `{"customer": 2}`.
+  they [shared a fill](../derived-keys.md#a-fill-of-many-keys) with `{"customer": 2}`.
 
-The sweep has no table that was empty when it joined. After [a revision](queries.md#when-indexes-or-statistics-change), such a table has the same access paths as any other.
+The sweep has no table that was empty when it joined. After [a revision](../design/queries.md#when-indexes-or-statistics-change), such a table has the same access paths as any other.
 
 ## Resumes
 
 We ran `--scenario resume` on the first of those machines, at `efbbaf1`, and no answer was wrong. Each cell is the range over the single key and the eight filters. A first sync took 0.5 to 1.5 ms and about 43 KB, so
-the limits were about 25 ms and 10.4 MB. [The output](../journal/results/sweep/resume.txt) also has an earlier run on the slower machine, whose worst resume took 274 ms.
+the limits were about 25 ms and 10.4 MB. [The output](sweep/resume.txt) also has an earlier run on the slower machine, whose worst resume took 274 ms.
 
 | absence | | alone, ms | with the subquery, ms | sent | |
 |---|---|--:|--:|--:|---|
@@ -151,4 +151,4 @@ the limits were about 25 ms and 10.4 MB. [The output](../journal/results/sweep/r
 
 **With a hot row, the target in bytes is met and the target in time is not.** Up to `--resume-bytes`, which is about 25,000 changes, a client is sent all that it missed. Beyond that, the node counts as many changes before it orders a refetch.
 A change costs the engine a few microseconds, and no one function has much of that. With `--resume-bytes 256KiB`, the slower machine's worst resumes took 14 to 20 ms alone, which meets the target, and 27 to 51 ms with the subquery.
-[We keep the default](../journal/long-resumes.md#what-was-built), because Kestrel's clients may not be made to refetch after a few minutes away.
+[We keep the default](../long-resumes.md#what-was-built), because Kestrel's clients may not be made to refetch after a few minutes away.

@@ -3,7 +3,7 @@
 Electric's client can follow a shape's changes, and load rows only when a screen needs them: "the tasks of project 7", or "the next 20 by rank". Each such request is for a **subset**, which Electric calls a *subset snapshot*.
 TanStack DB's on-demand and progressive modes are built on subsets, as are `requestSnapshot` and `fetchSnapshot`.
 
-**Subsets are off by default, and get a 400,** because that client can then show wrong rows. Use [our client or its TanStack DB adapter](adapters.md), with a query for each screen, or a [window](windows.md). If you cannot move yet, start every serve node with `--electric-subsets`.
+**Subsets are off by default, and get a 400,** because that client can then show wrong rows. Use [our client or its TanStack DB adapter](../../docs/client.md#tanstack-db), with a query for each screen, or a [window](../../docs/queries.md#windows). If you cannot move yet, start every serve node with `--electric-subsets`.
 The code for subsets is frozen.
 
 ## What the flag risks
@@ -12,10 +12,10 @@ These are races inside Electric's client, and no node can tell that one has happ
 
 | what goes wrong | when |
 |---|---|
-| [The client misses a change for good.](../journal/bugs/response-reaches-a-paused-stream.md#what-is-open) | Its stream applies a response between its requests for two subsets that are both open. That takes a `fetch` that answers after an abort, a listener that awaits something, or a client as old as 1.5.25. A node [repairs this](#a-response-that-arrives-during-the-pause), unless the client has never had a 409 for the shape or uses an event stream, the second subset is read ahead, or the response outlasts its pause. A `fetchClient` of yours must pass on `init.signal`, and call `init.signal?.throwIfAborted()` after its last `await`. |
-| [The client misses a change for good.](../journal/bugs/first-subsets-miss-a-change.md) | Another stream of the same shape in the page puts their shared `expired_handle` back, while both a first request and another's reply are delayed. That takes a second 409 for one handle that is over `--subset-rewind` late, or a stream that blames a cache. |
-| [The client keeps rows from before a refetch.](../journal/bugs/provisional-mark-dropped-early.md#reading-of-the-hash) | The refetch comes while a reply is on its way, and the stream was paused and resumed during a listener. |
-| [A progressive query fails with a duplicate key.](../journal/bugs/progressive-duplicate-key.md) | Two subsets overlap, a row changes between them, and one was sent before the first page of the first sync had come, or while the stream was catching up after the last. |
+| [The client misses a change for good.](../bugs/response-reaches-a-paused-stream.md#what-is-open) | Its stream applies a response between its requests for two subsets that are both open. That takes a `fetch` that answers after an abort, a listener that awaits something, or a client as old as 1.5.25. A node [repairs this](#a-response-that-arrives-during-the-pause), unless the client has never had a 409 for the shape or uses an event stream, the second subset is read ahead, or the response outlasts its pause. A `fetchClient` of yours must pass on `init.signal`, and call `init.signal?.throwIfAborted()` after its last `await`. |
+| [The client misses a change for good.](../bugs/first-subsets-miss-a-change.md) | Another stream of the same shape in the page puts their shared `expired_handle` back, while both a first request and another's reply are delayed. That takes a second 409 for one handle that is over `--subset-rewind` late, or a stream that blames a cache. |
+| [The client keeps rows from before a refetch.](../bugs/provisional-mark-dropped-early.md#reading-of-the-hash) | The refetch comes while a reply is on its way, and the stream was paused and resumed during a listener. |
+| [A progressive query fails with a duplicate key.](../bugs/progressive-duplicate-key.md) | Two subsets overlap, a row changes between them, and one was sent before the first page of the first sync had come, or while the stream was catching up after the last. |
 
 The tests whose names begin with `risk_` show all but the third. [The rules have lesser limits too](#what-the-rules-do-not-give).
 
@@ -23,7 +23,7 @@ The tests whose names begin with `risk_` show all but the third. [The rules have
 
 sharedview answers a subset from its *store*, which is its own copy of the rows in use, as they were just after one commit. That commit's LSN is the subset's *position*. Postgres is read only for rows that the store does not have yet, and then once for all clients.
 
-| | a subset | a [window](windows.md) |
+| | a subset | a [window](../../docs/queries.md#windows) |
 |---|---|---|
 | Who chooses the filter and the order | The client, within its shape | Whoever defines the shape |
 | How it is kept current | The client receives **every** change to the whole shape, and applies them itself. | The client receives only the changes to its first rows. |
@@ -54,9 +54,9 @@ const { data, fetchNextPage } = useLiveInfiniteQuery(
 
 - **`replica: 'full'` is optional.** By default an update carries only the columns that changed, which is no use to a client that has never loaded the row. So once a client has loaded a subset, it is sent each update as an `insert` of the whole row.
   With `replica: 'full'` updates stay updates, which matters if your `awaitMatch` looks at the operation.
-- **Retry a reply that is cut short.** The client retries a request that fails, but not a subset whose body ends early, as when a node dies while sending it. [This `fetchClient`](compatibility.md#pglite-sync) makes it do so.
+- **Retry a reply that is cut short.** The client retries a request that fails, but not a subset whose body ends early, as when a node dies while sending it. [This `fetchClient`](../../docs/from-electric.md#what-is-not-supported) makes it do so.
 - **A list that changes can load the whole shape.** When a row of an ordered query is deleted or changes its place, TanStack DB (0.9.2) asks again for every row that matches the query, with no limit.
-  The result is right, but for a large list that changes often, use windows, as [the demo](../examples/boards/web/Backlog.tsx) does.
+  The result is right, but for a large list that changes often, use windows, as [the demo](../../examples/boards/web/Backlog.tsx) does.
 
 ## The request and the reply
 
@@ -64,9 +64,9 @@ A request repeats the shape, with the client's `log`, `offset` and `handle`, and
 
 | parameter | |
 |---|---|
-| `subset__where` | A filter in [the same language](queries.md) as a shape's, without subqueries. |
+| `subset__where` | A filter in [the same language](../../docs/queries.md) as a shape's, without subqueries. |
 | `subset__params` | The values of its `$1`, `$2` and so on, as JSON: `{"1":"7"}`. They are separate from the shape's. A JSON number keeps all its digits. |
-| `subset__order_by` | Columns, each with an optional `COLLATE`, `ASC` or `DESC`, and `NULLS FIRST` or `LAST`. The primary key breaks ties. [Ordering text](queries.md#ordering-text) may need a library. |
+| `subset__order_by` | Columns, each with an optional `COLLATE`, `ASC` or `DESC`, and `NULLS FIRST` or `LAST`. The primary key breaks ties. [Ordering text](../../docs/queries.md#ordering-text) may need a library. |
 | `subset__limit`, `subset__offset` | Either needs an order. The rows that an offset skips are still read, so page by a filter on the order's columns, as TanStack DB does. |
 
 ```
@@ -81,12 +81,12 @@ with the error under `subset`. A window has no subsets.
 
 ## A subset can only narrow its shape
 
-The shape comes from your proxy or your file of [named shapes](permissions.md), and the subset comes from a client that you do not trust. So the two are never joined into one SQL text.
+The shape comes from your proxy or your file of [named shapes](../../docs/permissions.md), and the subset comes from a client that you do not trust. So the two are never joined into one SQL text.
 
 - The subset's filter is tested only on rows that the shape has admitted. Not even an error, such as a division by zero, can reveal another row.
 - It can name only the columns that the shape returns, and those in `queryable_columns`. Any other column gets the same error as one that does not exist.
 - A part that is given both in the URL and in the body is refused, so a client cannot override a limit that your proxy has added.
-- The rows that a subset makes the engine read from Postgres by keys of the client's choice count towards that user's [`source_bytes_per_user`](permissions.md#limits).
+- The rows that a subset makes the engine read from Postgres by keys of the client's choice count towards that user's [`source_bytes_per_user`](../../docs/permissions.md#limits).
 
 `crates/sharedview/tests/protocol/attacks/subsets.rs` attacks these.
 
@@ -102,12 +102,12 @@ of whichever reply comes last. If that offset were later than the position of an
 | 1 | If the client has an offset, the subset is read at that position, and the reply leaves the client there. | The stream skips the changes that were committed while it was paused. |
 | 2 | A client that has no offset yet is given a *start* for its stream by [two 409s](#a-clients-first-subsets), before any of its subsets is read. The subset is then read at the end of Postgres's log, and the reply has the start as its offset. Until the stream has answered, later subsets get the same offset. | Two first requests are read at different positions, and the rows of the earlier one miss the changes in between. With the rule, the stream replays those changes. |
 | 3 | Rows can be read ahead of the offset: under rule 2, or when the store has only just begun to keep the table by the subset's key. The reply then makes the offset *provisional*, by [ending the handle in `.ahead`](#replies-with-no-handle). The stream's next response goes on to the end of Postgres's log, so that it passes every reply, and is a 409 if Postgres has restarted since the handle was issued. | The client is up to date with rows from two positions, or keeps rows that a restore has undone. |
-| 4 | `database_lsn` is always `"0"`, which stops the client from dropping changes that it takes for duplicates. `xmin`, `xmax` and `xip_list` say which transactions the rows include, for [`awaitTxId`](compatibility.md#awaittxid). | An older reply that arrives late overwrites a row, and the client drops the change that would repair it. |
+| 4 | `database_lsn` is always `"0"`, which stops the client from dropping changes that it takes for duplicates. `xmin`, `xmax` and `xip_list` say which transactions the rows include, for [`awaitTxId`](../../docs/from-electric.md). | An older reply that arrives late overwrites a row, and the client drops the change that would repair it. |
 | 5 | A stale handle never gets a 409. The reply has the same handle, and the stream is then told to refetch. | The client adopts the new handle, and keeps its old rows. |
 
 With `log=full`, as in progressive mode, the client does not adopt the reply's offset, but the subset is still read at the client's offset, so that it agrees with the first sync and with other subsets. If its own key is newer than that, it is found among the shape's rows. It gets a 400 if their group is too large and the next key is not old enough. With `offset=-1` it is read at the newest position.
 
-[`subset-rules.mjs`](../tests/clients/subset-rules.mjs) forces each race with the real TanStack DB. It must end with Postgres's rows against the engine, and with wrong rows against a stand-in that lacks the rule.
+[`subset-rules.mjs`](../../tests/clients/subset-rules.mjs) forces each race with the real TanStack DB. It must end with Postgres's rows against the engine, and with wrong rows against a stand-in that lacks the rule.
 
 ### Replies with no handle
 
@@ -185,4 +185,64 @@ that was shared with other work. Every answer was checked against the table at i
 
 There are fewer reads than requests in the first and third rows because keys that are asked for together are read together. The process's memory peaked at 667 to 692 MiB.
 
-[The journal](../journal/subsets.md) says what else was tried, and has [every run](../journal/results/subsets.md).
+[The journal](../subsets.md) says what else was tried, and has [every run](../results/subsets.md).
+
+## `pglite-sync`
+
+`@electric-sql/pglite-sync` 0.6.3 loses changes by bugs of its own, with any server, and no server can tell that it has. Use [our PGlite store](../../docs/client.md#pglite) instead.
+
+| when | what `pglite-sync` does | the result |
+|---|---|---|
+| A response is cut short | It stops for good. With an `onError` that retries, it starts again from `offset=-1`, and ignores the rows that it is sent. | It never gets the changes in between, but gets later ones. |
+| Two of its transactions wait for the database, and it is closed between them | Each saves the offset that the stream has when it runs, so the first saves the second's. | It resumes without the second's changes. |
+| It is closed between the pages of a refetch | It has saved the offset of pages that were only in memory. | It resumes without those rows. |
+| A refetch comes while one of its transactions waits | It empties the table, and then writes that transaction's old changes. | It keeps old rows, or fails to write the new ones. |
+
+The engine does not refuse it. If you must keep it for now, give it no `onError`, and this `fetchClient`, which cures the first case only:
+
+```js
+async function fetchClient(...request) {
+  const response = await fetch(...request)
+  return new Response(await response.arrayBuffer(), response)
+}
+```
+
+## `awaitTxId`
+
+TanStack DB's `awaitTxId` waits until the changes of a given transaction have reached the client. Get the id inside the transaction that writes, with `SELECT pg_current_xact_id()::xid::text`, and return `{ txid }` from the collection's handler.
+
+Every change carries the id of its transaction. So does a row that entered or left the shape because of a subquery. As with Electric, a live client never hears of a transaction that changed none of its rows and columns, so leave `txid` out for such a write.
+
+If a write committed before a client's first sync or refetch, it is already among the rows, and the `snapshot-end` message confirms it. Electric gets that message's transaction ids from a Postgres snapshot.
+sharedview combines the commits that it has received with a Postgres snapshot from a little earlier, so it never confirms a transaction that is still open or whose changes the rows lack.
+A node asks for such a snapshot at its first sync, after a table has joined or been migrated, and whenever many transactions have gone by that it has not seen commit.
+
+If over 500 transactions that changed no synced table get their ids just before a write, it cannot be listed until the next such snapshot. A first sync that is being answered then stops just short of that write, and its changes name it.
+
+**`awaitTxId` can time out** if the engine is unreachable for 5 seconds, if Postgres could not be asked, or if the node is over a second behind it. The client's rows are right, so do not report that as a failed write.
+
+## Positions after a restore
+
+A restore, or a move to another server, can put the end of the log before a position that a client has seen. `pglite-sync` saves the last `lsn` that it applied, and applies nothing below it, even after a refetch.
+So the handle in such a 409 ends in `.lift` and a number. If the client starts again as `pglite-sync` does, with `log=full`, an `expired_handle` and no `cache-buster`, its handle keeps that ending.
+Every `lsn`, `global_last_seen_lsn` and offset on its stream is then that number plus an eighth of the true position, until the true position is greater. They still increase, and `<global_last_seen_lsn>_0` is still a valid offset.
+A later refetch keeps the number if it is still enough. Every other client is sent true positions.
+
+## Electric's own tests
+
+We ran the two main test files of Electric's TypeScript client against sharedview, unmodified and with subsets on, twice. Of their 148 tests, 129 passed in each run. **All 45 that ask for a subset passed in both runs.**
+In all, 21 tests failed in one run or both. Each of them assumes something about Electric's server, or about timing:
+
+| tests | what they assume |
+|--:|---|
+| 6 | A new client is sent the shape's whole history, and not its current rows. A helper that they share waits for a write by counting that history. They passed when we replaced the helper with a pause. |
+| 5 | A first sync takes two requests, or ends at the offset `0_0`. |
+| 2 | A first sync has its rows in the order in which they were inserted. |
+| 2 | An array of a domain type arrives as an array of strings. |
+| 2 | A syntax error has Postgres's wording. |
+| 2 | The client retries within 500 ms. In fact it waits for a random time of up to a second. |
+| 1 | Responses have Electric's cache lifetimes. |
+| 1 | A transaction of 35 KB is split between responses. |
+
+[The journal](../subsets.md#electrics-own-tests) names each test, and says how we ran them. We ran Electric's tests of caches, React hooks and `MultiShapeStream` only
+against [an earlier build](../clients.md#electrics-own-tests). None of those asks for a subset.

@@ -60,7 +60,7 @@ There is no directory for a table that takes longer or has over 16 million keys,
 - **A page of rows** costs in proportion to the rows that it returns, however many groups the read names. An ordered read may scan four times as many.
 - **A read may carry a filter, and name its columns.** The node leaves out what the reader has no use for. If few rows of an ordered page pass, it scans the groups and sorts only those that do.
 - **A page of changes** also costs about 0.25 µs for each group that the read names, because any of them may have the next change.
-- **The changes of a resident group** are [also written together](../journal/clustered-history.md) in each segment, so reading them costs about what it returns.
+- **The changes of a resident group** are [also written together](../clustered-history.md) in each segment, so reading them costs about what it returns.
 - **Any other change that is read from the history** costs one block of 8 KiB, unless the read wants its neighbours too. The node caches decoded blocks, each with an index by key, so groups that share
   a block decode it only once. That cache, the cache of index pages and the Bloom filters each take up to 32 MiB.
 
@@ -105,7 +105,7 @@ follows new batches meanwhile. So only reads of older positions wait, and the mo
 
 Every 100 ms, each node also asks the shard's other nodes which groups have become resident there. It copies those groups until its own space for rows is four fifths full, so that they survive the loss of one node.
 
-The messages between store nodes are in `node/peer.rs`. They [can gain fields](formats.md) from one build to the next.
+The messages between store nodes are in `node/peer.rs`. They [can gain fields](../../CONTRIBUTING.md#stored-formats) from one build to the next.
 
 ## Testing
 
@@ -113,5 +113,5 @@ The messages between store nodes are in `node/peer.rs`. They [can gain fields](f
 cuts transactions at any point, and adds stale snapshots, power cuts, full disks, bit rot and moving shards. Set `SEEDS=1000` to run
 more seeds, or `SEED=7` to run one.
 
-`cargo bench -p sv-store` measures one node under the writes of [Kestrel](kestrel.md). `cargo bench -p sv-cluster`
+`cargo bench -p sv-store` measures one node under the writes of [Kestrel](../../tools/benchmarks/kestrel/README.md). `cargo bench -p sv-cluster`
 measures reads of 1 to 100,000 groups, from one store node or from several.

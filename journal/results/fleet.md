@@ -1,6 +1,6 @@
 # The fleet: 1.5 million clients
 
-This page has the results of [Kestrel](kestrel.md), the project's load test, on many machines. Kestrel's `fleet` profile has 1.5 million clients, and judges a run by pass-or-fail limits, which we call [gates](kestrel.md#gates). These runs had the first limits.
+This page has the results of [Kestrel](../../tools/benchmarks/kestrel/README.md), the project's load test, on many machines. Kestrel's `fleet` profile has 1.5 million clients, and judges a run by pass-or-fail limits, which we call [gates](../../tools/benchmarks/kestrel/README.md#gates). These runs had the first limits.
 
 **On the test machines' own network, the engine served those 1.5 million clients with no wrong answer, on 54 cores, but it passed only 10 of the 12 gates.**
 The median delivery took 30 ms, and the p99 was 220 ms. The largest run that passed all 12 gates with its clients across that network had 422,000 clients.
@@ -8,11 +8,11 @@ The median delivery took 30 ms, and the p99 was 220 ms. The largest run that pas
 Four later experiments did better, or added faults, but they needed help that no deployment has: [a relay of ours bundled the clients' packets](#what-was-real), to get more of them through that network.
 We have since removed that relay, so those experiments cannot be repeated from this repository. Each is marked **bundled** below.
 
-All of these runs are of earlier builds, which have [the old evaluator](../journal/evaluator.md). [Sizing](sizing.md) turns the figures into advice, and [the journal](../journal/fleet.md) has every run.
+All of these runs are of earlier builds, which have [the old evaluator](../evaluator.md). [Sizing](../../docs/deployment.md#sizing) turns the figures into advice, and [the journal](../fleet.md) has every run.
 
 ## On the network as it is
 
-No run in this table used the relay. All were *exact*, which means that no client had a wrong state, a gap, a duplicate or a missing delivery. Times are in ms, and a *load machine* is one that runs clients. [The journal](../journal/fleet.md#the-earlier-runs-in-brief) has the smaller runs too.
+No run in this table used the relay. All were *exact*, which means that no client had a wrong state, a gap, a duplicate or a missing delivery. Times are in ms, and a *load machine* is one that runs clients. [The journal](../fleet.md#the-earlier-runs-in-brief) has the smaller runs too.
 
 | build | clients | setup | p50 / p99 | worst 10 s p99 | slowest | engine cores | gates passed, of 12 |
 |---|--:|---|--:|--:|--:|--:|--:|
@@ -34,7 +34,7 @@ The tests of [a thousand nodes](#1000-serve-nodes) and of [power cuts](#power-cu
 
 This section describes the bundled runs, which include every fleet run of the engine at `7728eab`.
 
-The serve nodes, the store nodes, NATS, each client's own TCP connection and the checks of answers were all real. Unless we say Postgres, the changes came from the [log producer](kestrel.md#the-log-producer), which runs the
+The serve nodes, the store nodes, NATS, each client's own TCP connection and the checks of answers were all real. Unless we say Postgres, the changes came from the [log producer](../design/kestrel.md#the-log-producer), which runs the
 real ingest role over computed rows. There was no load balancer. The clients chose their nodes themselves, and all clients of one subscription preferred the same node. They asked for gzip. There was no TLS.
 
 | machines | cores each | what each ran |
@@ -42,7 +42,7 @@ real ingest role over computed rows. There was no load balancer. The clients cho
 | 1 | 8 | the producer, and Kestrel's coordinator |
 | 2 | 2 | a NATS server, with an fsync for every write |
 | 4 | 8 | a store node. One of them also ran the third NATS server. |
-| 21 | 6 or 8 | a [NATS leaf node](deployment.md#relays), and 5 or 6 serve nodes with 2 threads each |
+| 21 | 6 or 8 | a [NATS leaf node](../../docs/deployment.md#relays), and 5 or 6 serve nodes with 2 threads each |
 | 21 | 4 or 6 | 5 or 7 of Kestrel's workers, with 13,000 clients each |
 
 They were AMD EPYC virtual machines, with 4 GiB of memory for each core, and with CUBIC congestion control. Their hosts had other tenants. One machine lost 3 of its 8 cores to those tenants throughout the main run.
@@ -51,11 +51,11 @@ They were AMD EPYC virtual machines, with 4 GiB of memory for each core, and wit
 one end and 2 ms at the other, and every latency of those runs includes that. It used 24 cores. We do not count those as the engine's, although they include the kernel's TCP work on the packets that it delivered.
 The log and the store's reads were not bundled.
 
-The reports in [`results`](results) are cut down to the figures that this page cites, and to the seconds in which deliveries were late. The whole reports are in the same folder at `869e205`.
+The reports in [`results`](fleet) are cut down to the figures that this page cites, and to the seconds in which deliveries were late. The whole reports are in the same folder at `869e205`.
 
 ## The main run
 
-**Bundled.** This one run passed all 12 gates, on 49 virtual machines. [This is its report](results/fleet.json). The machines' clocks agreed to within 1.8 ms when the run began.
+**Bundled.** This one run passed all 12 gates, on 49 virtual machines. [This is its report](fleet/fleet.json). The machines' clocks agreed to within 1.8 ms when the run began.
 
 | load | achieved | asked |
 |---|--:|--:|
@@ -86,7 +86,7 @@ The bytes of a subscription and the ratio of `unsubscribe` come from the serve r
 ![Latency and memory in each second](images/fleet.svg)
 
 Over all 190 million deliveries, the median was 21 ms and the p99 was 125 ms. In three single seconds the p99 passed 250 ms, and two of those were during the storm that gives 100 tasks to the giant team. **That storm leaves little margin.**
-[With 15 serve and 15 load machines](../journal/fleet.md#the-third-visit-bundled-packets) instead of 21 of each, the load machines ran out of CPU during it, and the run missed `latency`.
+[With 15 serve and 15 load machines](../fleet.md#the-third-visit-bundled-packets) instead of 21 of each, the load machines ran out of CPU during it, and the run missed `latency`.
 
 | role | cores, user + system | GiB | disk, GiB | MB/s in | MB/s out | the tunnel's cores | the bundler's cores |
 |---|--:|--:|--:|--:|--:|--:|--:|
@@ -101,14 +101,14 @@ Over all 190 million deliveries, the median was 21 ms and the p99 was 125 ms. In
 We sampled the traffic and the network's CPU from `/proc` on each machine, and not for each process. So the third NATS server's share of those is in the stores' row. Counting everything that ran on them, the engine's machines were busy
 for 83 cores, which is still within the budget. Measured from outside the virtual machines, 80 s into the run, the median machine used 65% of its CPU. The busiest was a load machine, at 85%. No machine used over 23% of its memory.
 
-**The stores' CPU had not levelled off.** Their machines went from 10 cores in the first 30 s to 16 cores in the last, so a run of three minutes understates what they need. We know of [two causes](../journal/store-held-rows.md#why-the-stores-cpu-rose-during-a-run). In [later runs of half an hour](../journal/levelling-off.md), at a tenth of this size and less, the engine's CPU was level.
+**The stores' CPU had not levelled off.** Their machines went from 10 cores in the first 30 s to 16 cores in the last, so a run of three minutes understates what they need. We know of [two causes](../store-held-rows.md#why-the-stores-cpu-rose-during-a-run). In [later runs of half an hour](../levelling-off.md), at a tenth of this size and less, the engine's CPU was level.
 
 Before the measured run, the 1,515,000 clients took 170 s to complete their first syncs.
 
 ## Faults at peak
 
 **Bundled.** The full load ran for 330 s, with five store machines and 20 serve machines, while we caused the faults below. The cluster had recovered from each before the next began. **No client had a wrong state, a gap, a duplicate or a refetch,** in
-1,650,224 clients and 1.75 billion rows. [The report](results/fleet-faults.json) lists every second in which deliveries were late.
+1,650,224 clients and 1.75 billion rows. [The report](fleet/fleet-faults.json) lists every second in which deliveries were late.
 
 Unless a row says otherwise, recovery is the time from the restart, or the end of the fault, until every delivery was again within 2 s.
 
@@ -128,7 +128,7 @@ during the network partition and during the last fault. Memory peaked at 42 GiB.
 ## Real Postgres, a cold start, and the ingest leader
 
 **Bundled.** In this run the changes came from Postgres 18, with `fsync` on and with huge pages. Postgres had one machine of 8 cores, which also served the connections of 100 writers. It had 50 million rows. They took about 10 GB of a disk that had 24 GB free, and that also took the WAL. Two ingesters
-ran on other machines. All clients arrived at once, at a cluster that had no rows yet. The run passed **10 of the 12 gates**, and [this is its report](results/fleet-postgres.json).
+ran on other machines. All clients arrived at once, at a cluster that had no rows yet. The run passed **10 of the 12 gates**, and [this is its report](fleet/fleet-postgres.json).
 
 | | |
 |---|---|
@@ -164,7 +164,7 @@ The machine was 95% busy, so the median delivery took 90 ms and **the slowest to
 
 ## Power cuts
 
-This test ran on 13 machines, with real Postgres and `fsync` on. [The checker](guarantees.md#on-several-machines) recorded and judged it. A power cut here ends a machine's programs without closing their
+This test ran on 13 machines, with real Postgres and `fsync` on. [The checker](../../tools/testing/faults/README.md#on-several-machines) recorded and judged it. A power cut here ends a machine's programs without closing their
 connections, and discards whatever they had not synced to disk. We started the programs again about 3 s later, and required deliveries to be within 2 s again by 15 s after that.
 
 The load was 2,424 clients and 2,200 commits/s. We cut the power, in turn, to one store node, all three store nodes, all NATS servers, both ingesters, all serve nodes and Postgres. We then cut one machine of each role off from
@@ -179,35 +179,3 @@ alone explains the first run's failure. The power cuts [at peak](#faults-at-peak
 
 A client that only listens is not told when its node loses power. The checker's clients take about 15 s to find out. So put a load
 balancer in front of the serve nodes, and give it either TCP keep-alives or health checks that close the connections of a node that does not answer.
-
-## Repeating it
-
-[`tools/deployment/deploy`](../tools/deployment/deploy) reads a list of hosts and their roles, and starts the processes of one host. Put `sharedview`, `nats-server`, `kestrel` and `kestrel-producer`
-on every host's path, and Node on the coordinator's. Give every host a limit of 20,000 open files, and `net.core.somaxconn=16384`. In this list, `relay` means a NATS leaf node, and not the bundler.
-
-```sh
-{ echo "boss coordinator producer"; echo "nats1 nats"; echo "nats2 nats"; echo "store1 nats store"
-  for n in 2 3 4;     do echo "store$n store"; done
-  for n in $(seq 20); do echo "serve$n relay serve=6"; done
-  for n in $(seq 22); do echo "load$n worker=5"; done; } > hosts
-
-# On every host. We gave SHAREDVIEW_THREADS=8 to store hosts.
-SHAREDVIEW_INSECURE=true STATE_DIR=/data LOG_DIR=/logs tools/deployment/deploy hosts start $(hostname)
-# On boss. It prints when the measured run will be over.
-tools/deployment/deploy hosts kestrel --profile fleet --inside inside.json --json fleet.json
-# On serve2, in the 8 s after that, for the failover gate:
-LOG_DIR=/logs tools/deployment/deploy hosts stop serve2 serve-2
-```
-
-A run takes 9 minutes. The last 2 are the check of the answers, which needs only `boss`. Between runs, stop every host and empty `STATE_DIR`.
-
-- **For a smaller step,** such as a quarter, add `--subscriptions 100000 --clients 375000 --rows 75000000 --concerned 0.25`.
-- **For real Postgres,** name two `ingest` hosts instead of the producer, and give
-  them `SHAREDVIEW_DATABASE_URL`. Reserve 15 GiB of huge pages on `boss`, and add `--rows 50000000 --cold-start --writers 100 --postgres-listen`.
-
-This command repeats the run of a thousand nodes:
-
-```sh
-kestrel run --serve-nodes 1000 --no-affinity --clients 10000 --commits-per-second 50 --concerned 0.5 --seconds 40 \
-    --engine-argument=--threads=1
-```
