@@ -150,7 +150,7 @@ impl Writer {
         let mut rows =
             || own_rows.next_fetch(id, plans).or_else(|| summaries.next_fetch(id, plans, (views, empty)));
         let fetch = directory
-            .or_else(|| rows().or_else(|| tallies.next_fetch(id, (views, empty))).map(Fetch::Rows))?;
+            .or_else(|| rows().or_else(|| tallies.next_fetch(id, plans, (views, empty))).map(Fetch::Rows))?;
         self.next_fetch.0 += 1;
         Some((id, fetch))
     }

@@ -182,7 +182,7 @@ impl RowsOpening {
         let is_wanted = |group: &Group| {
             !shared.empty.is_empty_from(group, at)
                 && subset.is_none_or(|it| it.may_match(reader, group))
-                && self.sum.as_ref().is_none_or(|sum| sum.may_read(reader.views, &group.key, at))
+                && self.sum.as_ref().is_none_or(|sum| sum.may_read(reader, &group.key, at))
         };
         let Some(groups) = listing.run_for(reader, memo, is_wanted, budget)? else {
             self.listing = Some(listing);

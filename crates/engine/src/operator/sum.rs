@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use sv_model::{Group, Key, Position, Row};
+use sv_model::{Group, Key, Position, Row, planted};
 use sv_query::{Aggregate, EvalError, Fold, Keys, Subqueries};
 
 use super::Place;
@@ -16,8 +16,8 @@ use crate::listing::Listing;
 use crate::probe::{Memo, NOT_HYDRATED, Reader};
 use crate::requests::Request;
 use crate::shared::Shared;
-use crate::tallies::{Scope, Tally, tallied_path};
-use crate::views::{View, Views};
+use crate::tallies::{Scope, Tally, has_key, tallied_path};
+use crate::views::View;
 
 pub struct Sum {
     fold: Fold,
@@ -71,8 +71,8 @@ impl Sum {
     ) -> Result<Listing, EvalError> {
         let (Reader { views, plan, params }, id, at) = (reader, place.asker.task.plan, place.at);
         let path = &plan.outer().paths[0];
-        let find = shared.tallies.of(id, plan, params).filter(|_| self.may_use_tallies);
-        let (Some(find), Keys::Values(child), None) = (find, path.keys, path.only) else {
+        let find = shared.tallies.of(id, plan, params);
+        let (true, Keys::Values(child), None) = (self.may_use_tallies, path.keys, path.only) else {
             return Listing::of(reader, at, memo);
         };
         let mut reached = Vec::new();
@@ -99,7 +99,7 @@ impl Sum {
             {
                 self.has_tallies = true;
                 self.tallied.push(id);
-                for (key, sign) in moves {
+                for (key, sign) in moves.into_iter().filter(|_| !planted!("sum-ignores-moves")) {
                     listing.add(Group { arrangement, key: key.clone() });
                     *self.weights.entry(key).or_default() += sign;
                 }
@@ -113,14 +113,19 @@ impl Sum {
     }
 
     /// How many of the tallies count a group, but for their moves.
-    fn times_tallied(&self, views: &Views, key: &Key, at: Position) -> Result<i64, EvalError> {
+    fn times_tallied(
+        &self,
+        Reader { views, plan, params }: Reader<'_>,
+        key: &Key,
+        at: Position,
+    ) -> Result<i64, EvalError> {
         let view = |id: &ViewId| views.get(*id).filter(|it| it.is_hydrated_at(at)).ok_or(NOT_HYDRATED);
-        self.tallied.iter().map(|id| Ok(i64::from(view(id)?.has_key(key, at)))).sum()
+        self.tallied.iter().map(|id| Ok(i64::from(has_key((plan, params), view(id)?, key, at)))).sum()
     }
 
     /// A quick test, which leaves [`Sum::choose`] few groups.
-    pub fn may_read(&self, views: &Views, key: &Key, at: Position) -> bool {
-        self.times_tallied(views, key, at) != Ok(1) || self.weights.contains_key(key)
+    pub fn may_read(&self, reader: Reader<'_>, key: &Key, at: Position) -> bool {
+        self.times_tallied(reader, key, at) != Ok(1) || self.weights.contains_key(key)
     }
 
     /// Adds the tallies of those listed groups that have one, and returns the groups that must be read.
@@ -132,17 +137,19 @@ impl Sum {
         budget: &mut Budget,
     ) -> Result<Vec<Group>, EvalError> {
         let (Reader { views, plan, params }, at) = (reader, place.at);
-        let find = shared.tallies.of(place.asker.task.plan, plan, params).filter(|_| self.may_use_tallies);
+        let find = shared.tallies.of(place.asker.task.plan, plan, params);
         // This cannot pause, and the tallies of a few groups would save little of a read of so many.
         let is_long = self.tallied.is_empty() && shared.tuning.groups_per_turn.is_exceeded_by(listed.len());
-        let Some(find) = find.filter(|_| !is_long) else { return Ok(listed) };
+        if is_long || !self.may_use_tallies {
+            return Ok(listed);
+        }
         let (moves, memo, mut chosen) = (std::mem::take(&mut self.weights), &mut Memo::default(), Vec::new());
         for group in listed {
             let is_reached = match plan.outer().paths[0].keys {
                 Keys::Values(child) => reader.at(at, memo).contains(child, &group.key)?,
                 Keys::Constant(_) => true,
             };
-            let counted = self.times_tallied(views, &group.key, at)?;
+            let counted = self.times_tallied(reader, &group.key, at)?;
             let weight = i64::from(is_reached) - counted + moves.get(&group.key).unwrap_or(&0);
             budget.charge(2 + memo.take_steps());
             let scope = Scope::Group(group.key.clone());

@@ -4,19 +4,22 @@
 //! stream needs none. A tally is filled by [fetches](crate::caches), which nobody waits for, and is dropped whenever keeping
 //! it would be costly. That affects only speed.
 
+mod filters;
 mod tally;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sv_model::{Key, Page, Row};
-use sv_query::{EvalError, Keys, Params, Plan, SelectId, Subqueries};
+use sv_model::{Key, Page};
+use sv_query::{Params, Plan};
 
+use self::filters::{Constants, constants};
+pub use self::filters::{counts, has_key, tallied_path};
 use self::tally::Loss;
 pub use self::tally::Tally;
-use crate::budget::{Budget, filter_units};
+use crate::budget::Budget;
 use crate::empty_groups::EmptyGroups;
 use crate::event::Candidate;
-use crate::ids::{Map, PathId, PlanId, ViewId};
+use crate::ids::{Map, PlanId, ViewId};
 use crate::interface::{FetchId, ReadFailure, ReadRequest};
 use crate::plan::SharedPlan;
 use crate::plans::Plans;
@@ -31,9 +34,7 @@ pub enum Scope {
     Group(Key),
 }
 
-/// Those of a subscription's constants that decide which of a group's rows it counts.
-type Constants = Vec<Box<[Key]>>;
-/// It stands for some such constants for as long as some subscription has them, and so has the log sifted for their rows.
+/// It stands for some [`Constants`] for as long as some subscription has them, and so has the log sifted for their rows.
 type FilterId = u64;
 type Id = (PlanId, Scope, FilterId);
 
@@ -52,65 +53,38 @@ pub struct Tallies {
     bytes: usize,
 }
 
-/// The access path, if the plan can have tallies. Its keys must be all that its subqueries decide about a row, and a view
-/// must have the same values for all who read it.
-pub fn tallied_path(plan: &SharedPlan) -> Option<PathId> {
-    plan.plan.aggregate.as_ref().and(plan.only_index())?;
-    let path = &plan.outer().paths[0];
-    let gives_the_keys = |child| path.keys == Keys::Values(child) && plan.plan.selects[child].keyed;
-    plan.paths_of(Plan::OUTER).next().filter(|_| plan.children(Plan::OUTER).all(gives_the_keys))
-}
-
-fn constants(plan: &SharedPlan, params: &Params) -> Option<Constants> {
-    Some(match plan.routes()[0] == [tallied_path(plan)?] && plan.outer().keyed {
-        true => Vec::new(),
-        false => plan.plan.constants_outside(params, &Vec::from_iter(plan.children(Plan::OUTER))),
-    })
-}
-
-/// Whether a subscription counts a row, if it reaches the row's group.
-pub fn counts(plan: &SharedPlan, params: &Params, row: &Row, budget: &mut Budget) -> Result<bool, EvalError> {
-    struct Reached(std::cell::Cell<usize>);
-
-    impl Subqueries for Reached {
-        fn contains(&self, _: SelectId, _: &Key) -> Result<bool, EvalError> {
-            Ok(true)
-        }
-
-        fn any(&self, _: SelectId, _: &mut dyn FnMut(&Key) -> bool) -> Result<bool, EvalError> {
-            Ok(true)
-        }
-
-        fn charge(&self, steps: usize) {
-            self.0.update(|work| work + filter_units(steps));
-        }
-    }
-
-    let (outer, reached) = (plan.outer(), Reached(plan.cost(1, row.encoded().len()).into()));
-    let counts = if outer.keyed { Ok(outer.admits(row)) } else { outer.matches(row, params, &reached) };
-    budget.charge(reached.0.get());
-    counts
-}
-
 impl Tallies {
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
     pub fn add_subscriber(&mut self, id: PlanId, plan: &SharedPlan, params: &Params) {
-        let Some(constants) = constants(plan, params) else { return };
-        self.next_filter += 1;
-        self.filters.entry((id, constants)).or_insert((self.next_filter, 0)).1 += 1;
+        for constants in constants(plan, params).into_iter().flatten() {
+            self.next_filter += 1;
+            self.filters.entry((id, constants)).or_insert((self.next_filter, 0)).1 += 1;
+        }
     }
 
     /// The tallies of a filter's last subscription can no longer be found, and go when they have not been used for a while.
     pub fn remove_subscriber(&mut self, id: PlanId, plan: &SharedPlan, params: &Params) {
-        let Some(key) = constants(plan, params).map(|constants| (id, constants)) else { return };
-        let (_, subscriptions) = self.filters.get_mut(&key).expect("it has been added");
-        *subscriptions -= 1;
-        if *subscriptions == 0 {
-            self.filters.remove(&key);
+        for key in constants(plan, params).into_iter().flatten().map(|constants| (id, constants)) {
+            let (_, subscriptions) = self.filters.get_mut(&key).expect("it has been added");
+            *subscriptions -= 1;
+            if *subscriptions == 0 {
+                self.filters.remove(&key);
+            }
         }
+    }
+
+    /// Gives a subscription's filter for the tallies of a scope, and how many subscriptions have it.
+    fn filters_of(
+        &self,
+        id: PlanId,
+        plan: &SharedPlan,
+        params: &Params,
+    ) -> impl Fn(&Scope) -> Option<(FilterId, usize)> + use<> {
+        let [of_groups, of_views] = constants(plan, params).map(|it| self.filters.get(&(id, it?)).copied());
+        move |scope| if matches!(scope, Scope::View(_)) { of_views } else { of_groups }
     }
 
     /// Finds the tallies that a subscription can use.
@@ -119,22 +93,22 @@ impl Tallies {
         id: PlanId,
         plan: &SharedPlan,
         params: &Params,
-    ) -> Option<impl Fn(Scope) -> Option<&'t Tally> + use<'t>> {
-        let (filter, _) = *self.filters.get(&(id, constants(plan, params)?))?;
-        Some(move |scope| self.all.get(&(id, scope, filter)))
+    ) -> impl Fn(Scope) -> Option<&'t Tally> + use<'t> {
+        let filter_of = self.filters_of(id, plan, params);
+        move |scope| filter_of(&scope).and_then(|(filter, _)| self.all.get(&(id, scope, filter)))
     }
 
     /// Notes that a subscription has wanted a tally, and begins it if there is room. The log must be between transactions.
     /// A filter that only one subscription has gets none, or each user's own would add to the work of every change.
     pub fn want(&mut self, plans: &Plans, views: &Views, (id, params): (PlanId, &Params), scope: Scope) {
-        let Some((plan, key)) = plans.find(id).and_then(|it| Some((it, (id, constants(it, params)?)))) else {
-            return;
-        };
-        let Some(&(filter, subscriptions)) = self.filters.get(&key) else { return };
+        let Some(plan) = plans.find(id) else { return };
+        let Some((filter, subscriptions)) = self.filters_of(id, plan, params)(&scope) else { return };
+        let filters_values = plan.children(Plan::OUTER).any(|child| !plan.plan.selects[child].keyed);
+        let has_filter = !plan.outer().keyed || filters_values && matches!(scope, Scope::View(_));
         let id = (id, scope, filter);
         if let Some(tally) = self.all.get_mut(&id) {
             tally.used_at = self.tick;
-        } else if (plan.outer().keyed || subscriptions > 1)
+        } else if (!has_filter || subscriptions > 1)
             && !self.resting.contains_key(&id)
             && !views.tuning.tallies.is_reached_by(self.all.len() + self.resting.len())
             && !views.tuning.all_tally_bytes.is_reached_by(self.bytes / 3 * 4)
@@ -193,13 +167,16 @@ impl Tallies {
     pub fn next_fetch(
         &mut self,
         fetch: FetchId,
+        plans: &Plans,
         (views, empty): (&Views, &EmptyGroups),
     ) -> Option<ReadRequest> {
         while let Some(id) = self.due.first().cloned()
             && !views.tuning.summary_fetches.is_reached_by(self.fetches.len())
         {
-            let read = match self.all.get_mut(&id) {
-                Some(tally) => tally.list(views, empty).then(|| tally.next_read(fetch, views))?,
+            let read = match plans.find(id.0).zip(self.all.get_mut(&id)) {
+                Some((plan, tally)) => {
+                    tally.list(plan, views, empty).then(|| tally.next_read(fetch, views))?
+                }
                 None => None,
             };
             self.due.remove(&id);

@@ -6,10 +6,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use sv_model::{Group, Key, Page, Position, Priority};
+use sv_model::{Group, Key, Page, Position, Priority, planted};
 use sv_query::{Aggregate, EvalError, Fold, Params, Plan};
 
-use super::{Scope, counts};
+use super::Scope;
+use super::filters::{counts, has_key, is_supported};
 use crate::budget::{Budget, filter_units};
 use crate::empty_groups::EmptyGroups;
 use crate::event::Candidate;
@@ -125,11 +126,12 @@ impl Tally {
     }
 
     /// The groups that have entered its view by a position, with 1, and those that have left it, with -1.
-    fn moves(&self, view: Option<&View>, at: Position) -> BTreeMap<Key, i64> {
+    fn moves(&self, plan: &SharedPlan, view: Option<&View>, at: Position) -> BTreeMap<Key, i64> {
         let Some(view) = view else { return BTreeMap::new() };
         let values = view.deltas_in(Span { after: self.since, through: at }).map(|it| &it.value);
         let moves = values.map(|it| {
-            (it.clone(), i64::from(view.has_key(it, at)) - i64::from(view.has_key(it, self.since)))
+            let [was, is] = [self.since, at].map(|at| has_key((plan, &self.params), view, it, at));
+            (it.clone(), i64::from(is) - i64::from(was))
         });
         moves.filter(|(_, sign)| *sign != 0).collect()
     }
@@ -144,7 +146,9 @@ impl Tally {
     ) -> usize {
         let count = self.log.partition_point(|it| it.position <= at);
         for Logged { group, inputs, weight, .. } in self.log.range(..count) {
-            if view.is_none_or(|view| view.has_key(group, self.since)) {
+            if view.is_none_or(|view| has_key((plan, &self.params), view, group, self.since))
+                || planted!("tally-counts-new-groups-twice")
+            {
                 fold.add(aggregate(plan), inputs.encoded(), times * weight);
             }
         }
@@ -163,7 +167,7 @@ impl Tally {
         let (base, view) = (self.base.as_ref().filter(|_| self.since <= at)?, self.view(views).ok()?);
         fold.merge(aggregate(plan), base, times);
         budget.charge(base.bytes() / 64 + 2 * self.add_changes(fold, (plan, view), at, times));
-        Some(self.moves(view, at))
+        Some(self.moves(plan, view, at))
     }
 
     /// Takes in a changed row, and returns the memory that this adds.
@@ -197,7 +201,7 @@ impl Tally {
     }
 
     /// Lists more of the groups that it is to read. Returns false if there are more still.
-    pub(super) fn list(&mut self, views: &Views, empty: &EmptyGroups) -> bool {
+    pub(super) fn list(&mut self, plan: &SharedPlan, views: &Views, empty: &EmptyGroups) -> bool {
         let Some(Reading { listing: place @ Some(_), scan, .. }) = self.reading.as_deref_mut() else {
             return true;
         };
@@ -205,7 +209,7 @@ impl Tally {
         let is_wanted = |group: &Group| !empty.is_empty_from(group, at);
         match listing.run(
             views,
-            |_, rows| Ok(rows.total().present_at(at)),
+            |_, rows| Ok(is_supported(plan, &self.params, rows, at)),
             is_wanted,
             &mut Budget::unlimited(),
         ) {
@@ -304,11 +308,11 @@ impl Tally {
             && (tuning.tally_lag.count(tick >= self.next.1 + tuning.tally_lag.ticks())
                 || tuning.summary_changes.is_exceeded_by(self.log.len()))
         {
-            let (moves, mut listing) = (self.moves(view, self.next.0), Listing::new(self.next.0));
+            let (moves, mut listing) = (self.moves(plan, view, self.next.0), Listing::new(self.next.0));
             let arrangement = plan.outer().paths[0].index.arrangement;
             moves.keys().for_each(|key| listing.add(Group { arrangement, key: key.clone() }));
             self.begin_reading(plan, listing, moves);
-            self.list(views, empty);
+            self.list(plan, views, empty);
         }
         self.move_on_if_read(plan, views)?;
         Ok(self.reading.is_some())

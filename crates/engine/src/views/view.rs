@@ -88,11 +88,6 @@ impl View {
         self.values_during(span).filter(|value| !value.has_null())
     }
 
-    /// Whether it has a value that names this group.
-    pub fn has_key(&self, key: &Key, at: Position) -> bool {
-        self.values.get(key.encoded()).is_some_and(|it| it.total().present_at(at)) && !key.has_null()
-    }
-
     pub fn deltas_in(&self, span: Span) -> impl Iterator<Item = &Delta> {
         let first = self.deltas.partition_point(|delta| delta.position <= span.after);
         self.deltas.range(first..).take_while(move |delta| delta.position <= span.through)

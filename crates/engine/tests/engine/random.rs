@@ -196,6 +196,15 @@ impl Run {
                 Predicate::And(std::mem::replace(predicate, Predicate::Among(0, 0)).into(), added.into());
             run.is_narrowed = seed % 8 == 7;
         }
+        for (table, predicate) in run.predicates.iter_mut().filter(|_| seed % 8 == 5) {
+            let Predicate::In(Inner { filter, .. }) = predicate else { unreachable!("it has teams") };
+            let teams = std::mem::replace(&mut **filter, Predicate::Among(0, 0));
+            **filter = Predicate::And(
+                teams.into(),
+                Predicate::Not(Predicate::Equals(3, seed as usize / 8 % 2).into()).into(),
+            );
+            run.node.arrange(TABLES[*table], &predicate.sql(TABLES[*table], &[0, 1, 2]));
+        }
         run.node.grouping = Some(totals::grouping(1 + seed as usize % 3));
         run
     }

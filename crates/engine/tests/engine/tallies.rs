@@ -78,6 +78,19 @@ fn a_change_counts_once_if_two_paths_lead_to_its_team() {
 }
 
 #[test]
+fn those_who_leave_out_the_same_projects_share_a_tally() {
+    let node = &mut team();
+    let [first, second, other] = [(0, 9), (1, 9), (2, 99)].map(|(user, last)| {
+        node.subscribe("tasks", &VISIBLE.replace("?)", &format!("{user}) AND id NOT BETWEEN 0 AND {last}")))
+    });
+    count(node, first);
+    node.fill_caches();
+    commit(node, [(0, 0, None), (0, 10, None)]);
+    assert_eq!(count(node, second), (vec![2495, 2494], 1));
+    assert_eq!(count(node, other).0, [2450, 2450]);
+}
+
+#[test]
 fn a_row_that_has_left_the_team_causes_no_error() {
     let node = &mut team();
     let id = subscribe(node, 0, "");

@@ -9,16 +9,19 @@ mod formula;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use sv_expr::Op;
 use sv_model::{EvalError, Key, Order, Row, Slot, SortKey, SortType};
 
 pub use self::fold::{Difference, Fold, Part};
 pub(crate) use self::formula::Formula;
 use crate::value::{Allowance, Evaluated, TextOrder};
-use crate::{Plan, QueryError, digest};
+use crate::{Plan, QueryError, Select, digest};
 
 /// All of an aggregate's expressions may take this many steps on a row, and more for each byte that they read.
 const STEPS_PER_ROW: usize = 1 << 16;
 const STEPS_PER_BYTE: usize = 64;
+/// So few comparisons stay within a filter's allowance, however long their values are.
+const MAX_CHEAP_NODES: usize = 32;
 const MAX_INPUT_BYTES: usize = 16 << 10;
 const TOO_LONG: EvalError =
     EvalError("its grouped and aggregated values take over 16 KiB: shorten them, as with left(text, 100)");
@@ -189,6 +192,18 @@ impl Aggregate {
             }
         }
         aggregate
+    }
+}
+
+impl Select {
+    /// Whether its filter does nothing but compare columns with constants and subqueries, which is cheap and cannot fail.
+    pub fn only_compares(&self) -> bool {
+        let computes = |op: &Op| match op {
+            Op::Compare(_, order) => !order.is_bytewise(),
+            Op::Column { .. } | Op::Literal(..) | Op::Constant(..) | Op::Member(..) | Op::In { .. } => false,
+            _ => !matches!(op, Op::And | Op::Or | Op::Not | Op::IsNull | Op::IsDistinct | Op::Coalesce),
+        };
+        !self.needs_two_rows && !self.varying.has(&computes) && self.size() <= MAX_CHEAP_NODES
     }
 }
 
