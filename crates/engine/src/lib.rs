@@ -30,7 +30,7 @@
 //! | `summaries`, `summarised_span` | The first rows of each large team, which its members' windows share. |
 //! | `tallies` | The counts and sums of each large team, which its members' aggregates share. |
 //! | `operator`, `subset` | What a plan makes of its rows. The schedules below work through it. |
-//! | `flips`, `moves`, `trail`, `moved_rows` | The rows that a change to a view may have moved. |
+//! | `flips`, `ticks`, `moves`, `trail`, `moved_rows` | The rows that a change to a view may have moved. |
 //! | `caches`, `local_moves` | What lets a move do without the store. |
 //! | `live`, `pipelines` | The first schedule for those steps, which follows the log. |
 //! | `page_size`, `cohort`, `catch_up` | The second, which reads the store's history for clients that are behind. |
@@ -94,6 +94,7 @@ mod summarised_span;
 mod tallies;
 mod tasks;
 mod threads;
+mod ticks;
 mod tournament;
 mod trail;
 mod tuning;

@@ -265,15 +265,18 @@ impl MovedRows {
         let rows =
             page.items.iter().filter_map(|item| Some((&asked[item.group as usize], item.new.as_ref()?)));
         for (group, _) in rows.clone().filter(|(_, row)| router.plan.outer().admits(row)) {
+            // Few of the rows that a tick reads have moved, and its cut would reach every window of the plan.
             self.needs[Self::needs_of(&self.needs, group)]
                 .iter()
+                .filter(|(_, cause)| !self.trails[self.readers[*cause].start].is_of_ticks())
                 .for_each(|(_, cause)| quotas.count_row(*cause));
         }
         // If the row has no key, the windows are cut before every row, and their own reads report the error.
         let last = rows.last().and_then(|(_, row)| order.key(row).ok());
         let key = last.map_or(SortKey::all().start, SortKey::just_after);
         quotas.reach(&key);
-        self.scan.change_rows(|rows| rows.max(quotas.next_rows()));
+        let doubled = if self.trails.iter().any(Trail::is_of_ticks) { 2 * page.items.len() } else { 0 };
+        self.scan.change_rows(|rows| rows.max(doubled).max(quotas.next_rows()));
         let span = Span { after: self.start.complete(), through: self.end.begun() };
         let mut met = Vec::from_iter(self.needs.extract_if(.., |(_, cause)| quotas.is_met(*cause)));
         met.sort_by_key(|(_, cause)| *cause);

@@ -9,8 +9,12 @@
 //! - **By subquery.** Sometimes a value does not name the rows that it affects: under `NOT IN` a NULL affects them
 //!   all. The [exact flips](crate::flips) are then worked out once for each distinct set of the subqueries' constants.
 //!
+//! A tick of the clock is located [by time](by_time).
+//!
 //! The third way may need all of a subscription's groups, and the first all of a view's. If they are too many to list in
 //! one step, the move is left [`Unlisted`].
+
+mod by_time;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,6 +23,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use sv_model::{Group, Key, Position, SortKey, Xid, planted};
 use sv_query::{EvalError, Params, Plan, SelectId};
 
+pub use self::by_time::ticks_leave_alone;
 use crate::budget::{Budget, cheaper_of};
 use crate::bundle::{Bundle, Cut};
 use crate::empty_groups::EmptyGroups;
@@ -31,6 +36,7 @@ use crate::probe::{Listed, Memo, Reader};
 use crate::progress::Span;
 use crate::reach::{ViewKey, constants};
 use crate::routing::{Posts, Router};
+use crate::tallies::tallied_path;
 use crate::views::{Delta, View};
 
 /// Finding a subscription and its constants costs about as much as reading this many rows.
@@ -130,7 +136,7 @@ pub fn names_only_empty_groups(
 }
 
 /// A changed view, and those of its deltas that name no rows by themselves.
-type Unnamed<'a> = (ViewKey, Vec<&'a Delta>);
+type Unnamed = (ViewKey, Vec<Delta>);
 
 impl<'a> Locator<'a> {
     /// The groups that hold every row that the views' changes in the span moved, and perhaps more.
@@ -141,9 +147,13 @@ impl<'a> Locator<'a> {
     ) -> (Vec<Located>, Failures) {
         let (Router { views, plan, .. }, mut unnamed) = (self.router, Vec::new());
         // A thousand users who join a team in one transaction have the same flips, which are followed once.
-        let mut by_flips = BTreeMap::new();
+        let (mut by_flips, mut located) = (BTreeMap::new(), Vec::new());
         for (path, key) in changed {
             let Some(view) = views.find(plan.family(path), &key) else { continue };
+            if let Some(select) = plan.timed_by(path) {
+                located.extend(self.by_time(select, ((path, key), view), &mut unnamed));
+                continue;
+            }
             let select = plan.select_of(path);
             let (names_rows, others) = match plan.outer_term(select) {
                 Some((_, index)) if self.in_order.is_some() && plan.only_index() != Some(index) => {
@@ -156,7 +166,9 @@ impl<'a> Locator<'a> {
                 _ => (false, None),
             };
             let others = others.unwrap_or_else(|| self.flipped(view).collect());
-            unnamed.extend((!others.is_empty()).then(|| ((path, key.clone()), others)));
+            unnamed.extend(
+                (!others.is_empty()).then(|| ((path, key.clone()), others.into_iter().cloned().collect())),
+            );
             if names_rows {
                 let flips = plan
                     .path_through(select)
@@ -167,7 +179,7 @@ impl<'a> Locator<'a> {
         }
         let (mut memos, mut failures) = (Map::default(), Failures::default());
         // Users who join a team one commit at a time flip the same value, each at a position of their own.
-        let (mut by_values, mut located) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        let mut by_values = BTreeMap::<_, Vec<_>>::new();
         for ((path, flips, own), same) in by_flips {
             let values = BTreeSet::from_iter(flips.into_iter().flatten().map(|(_, value)| value));
             by_values.entry((path, values, own)).or_default().push(same);
@@ -214,12 +226,18 @@ impl<'a> Locator<'a> {
         is_large.then(|| groups.map(need).collect())
     }
 
-    /// Whether the views have too many values to list, or more than the page has groups.
+    /// Whether the views have too many values to list, or more than the page has groups. An aggregate stops before it joins or
+    /// leaves a large team, since its client may rather refetch from the tallies than have the rows read.
     fn are_too_large(&self, views: impl Iterator<Item = &'a View>) -> bool {
-        let values = views.map(|view| view.values.len()).sum();
+        let (plan, values) = (self.router.plan, views.map(|view| view.values.len()).sum());
         match self.in_order {
             Some(groups) => values > groups.len(),
-            None => self.router.plan.tuning.values_per_step.is_exceeded_by(values),
+            None if tallied_path(plan).is_some()
+                && plan.tuning.values_tallied_for_one.is_exceeded_by(values) =>
+            {
+                true
+            }
+            None => plan.tuning.values_per_step.is_exceeded_by(values),
         }
     }
 
@@ -364,7 +382,7 @@ impl<'a> Locator<'a> {
 
     fn by_subquery(
         &self,
-        unnamed: &[Unnamed<'a>],
+        unnamed: &[Unnamed],
         memos: &mut Map<SubscriptionId, Memo>,
         failures: &mut Failures,
     ) -> Vec<Located> {

@@ -159,6 +159,12 @@ impl SharedPlan {
         self.plan.selects[select].term.as_ref().expect("a subquery has a term")
     }
 
+    /// If the path reads the clock, the select whose filter uses that.
+    pub fn timed_by(&self, path: PathId) -> Option<SelectId> {
+        let select = self.select_of(path);
+        self.plan.selects[select].is_clock().then(|| self.term(select).parent)
+    }
+
     /// The path of an enclosing subquery whose keys are the values of `select`.
     pub fn path_through(&self, select: SelectId) -> Option<PathId> {
         let parent = Some(self.term(select).parent).filter(|parent| *parent != Plan::OUTER)?;
@@ -217,6 +223,7 @@ impl SharedPlan {
     /// The row's groups in every arrangement that a move may read.
     pub fn movable_groups(&self, row: &Row) -> SmallVec<[Group; 2]> {
         let indexes = self.outer().paths.iter().map(|path| &path.index).chain(self.term_indexes());
+        let indexes = indexes.chain(self.outer().time_columns().map(|column| &column.index));
         let mut groups: SmallVec<[Group; 2]> = indexes.flat_map(|index| groups_in(index, row)).collect();
         groups.sort_unstable();
         groups.dedup();

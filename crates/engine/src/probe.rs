@@ -13,6 +13,7 @@ use crate::budget::filter_units;
 use crate::ids::{FamilyId, Map, PathId, Set};
 use crate::plan::{SharedPlan, groups_in};
 use crate::progress::Span;
+use crate::ticks::reading_at;
 use crate::views::{LongRows, Supports, View, Views};
 
 /// The second check, behind hydration: a view was read at a position for which it cannot answer. Giving up
@@ -324,11 +325,15 @@ impl<'a> Probe<'a> {
         }
     }
 
+    fn note_any_change(&self, view: &View) {
+        if view.since >= self.position || view.changed_in(Span::of(self.position)) {
+            self.saw_change.set(true);
+        }
+    }
+
     fn any_value(&self, select: SelectId, test: Test<'_, Key>) -> Result<bool, EvalError> {
         self.any_view(select, &mut |view| {
-            if view.since >= self.position || view.changed_in(Span::of(self.position)) {
-                self.saw_change.set(true);
-            }
+            self.note_any_change(view);
             any(view.values.iter(), |(value, supports)| {
                 Ok(self.is_supported(select, supports)? && test(value)?)
             })
@@ -449,6 +454,16 @@ impl Subqueries for Probe<'_> {
     fn charge(&self, steps: usize) {
         self.steps.update(|own| own + 2 * filter_units(steps));
         self.filter_work.update(|work| work + filter_units(steps));
+    }
+
+    fn now(&self, select: SelectId) -> Result<i64, EvalError> {
+        let mut reading = None;
+        self.any_view(select, &mut |clock| {
+            self.note_any_change(clock);
+            reading = reading_at(clock, self.position);
+            Ok(true)
+        })?;
+        reading.ok_or(NOT_HYDRATED)
     }
 
     fn row_memo(&self, row: &Row) -> Option<&RowMemo> {

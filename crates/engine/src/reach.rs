@@ -68,9 +68,13 @@ impl Reach {
         (0..).map(PathId).zip(&self.views).flat_map(|(path, ids)| ids.iter().map(move |id| (path, *id)))
     }
 
-    /// How many values the views have in all.
+    /// How many values the views have in all, apart from the clock's readings.
     pub fn values(&self, views: &Views) -> usize {
-        self.views().filter_map(|(_, id)| views.get(id)).map(|view| view.values.len()).sum()
+        self.views()
+            .filter_map(|(_, id)| views.get(id))
+            .filter(|view| !views.is_clock(view))
+            .map(|view| view.values.len())
+            .sum()
     }
 
     /// The first part of the span, with about so many view deltas. A page of catch-up may fill long before its span

@@ -11,7 +11,7 @@ use crate::event::Candidate;
 use crate::ids::{Map, PlanId, SubscriptionId};
 use crate::listing::Listing;
 use crate::meter::Meter;
-use crate::moves::Located;
+use crate::moves::{Located, ticks_leave_alone};
 use crate::progress::Span;
 use crate::reach::{Reach, ViewKey};
 use crate::routing::{Posts, Router};
@@ -128,7 +128,9 @@ impl SummarisedSpan {
         for (path, id) in reach.views() {
             let view = shared.views.get(id)?;
             let readers = || router.all_readers(&[(path, view.key.clone())]);
-            if router.plan.select_of(path) != select {
+            if let Some(timed) = router.plan.timed_by(path) {
+                ticks_leave_alone(router, (timed, view), span).then_some(())?;
+            } else if router.plan.select_of(path) != select {
                 // A user who joins or leaves a team opens the window afresh there.
                 let cut = |it: &Delta| Cut { position: it.position, xid: it.xid, key: SortKey::all().start };
                 let mut cuts = Vec::from_iter(view.deltas_in(span).map(cut));

@@ -8,6 +8,7 @@ use crate::ids::Map;
 use crate::progress::Span;
 use crate::reach::ViewKey;
 use crate::routing::Router;
+use crate::ticks::{Crossings, ticks};
 use crate::views::Delta;
 
 /// When each value flipped in some views that have the same flips. It is a copy, since the view that stands for them
@@ -16,13 +17,21 @@ use crate::views::Delta;
 pub struct Trail {
     select: SelectId,
     flips: Map<Key, SmallVec<[(Position, Xid); 1]>>,
+    /// It takes the place of those if the view is the clock's.
+    crossings: Option<Crossings>,
 }
 
 impl Trail {
     /// It must be made in the step that located the move.
     pub fn of(router: Router<'_>, (path, key): &ViewKey, span: Span) -> Trail {
         let view = router.views.find(router.plan.family(*path), key).expect("the view was just located");
-        let mut trail = Trail { select: router.plan.select_of(*path), flips: Map::default() };
+        let mut trail = Trail { select: router.plan.select_of(*path), ..Trail::default() };
+        if router.plan.timed_by(*path).is_some() {
+            return Trail {
+                crossings: Some(Crossings::of(router.plan.outer(), view, ticks(view, span))),
+                ..trail
+            };
+        }
         for Delta { position, xid, value, .. } in view.deltas_in(span).filter(|delta| view.is_flip(delta)) {
             let flips = trail.flips.entry(value.clone()).or_default();
             if flips.last() != Some(&(*position, *xid)) {
@@ -34,11 +43,18 @@ impl Trail {
 
     /// The transactions that flipped any value, some perhaps more than once.
     pub fn transactions(&self) -> impl Iterator<Item = (Position, Xid)> {
-        self.flips.values().flatten().copied()
+        self.flips.values().flatten().copied().chain(self.crossings.iter().flat_map(Crossings::ticks))
+    }
+
+    pub fn is_of_ticks(&self) -> bool {
+        self.crossings.is_some()
     }
 
     /// The transactions that may have moved the row.
     pub fn trace(&self, router: Router<'_>, row: &Row) -> Vec<(Position, Xid)> {
+        if let Some(crossings) = &self.crossings {
+            return crossings.of_row(row).collect();
+        }
         let values = values_leading_to(router, self.select, row);
         values.iter().filter_map(|value| self.flips.get(value)).flatten().copied().collect()
     }

@@ -157,6 +157,7 @@ impl<'a> Evaluator<'a> {
                 function.apply(&mut arguments.collect::<Evaluated<SmallVec<[_; 2]>>>()?, self.allowance)?
             }
             Op::Case => self.value(self.chosen(&expr.arguments)?)?,
+            Op::Now(select) => Value::Micros(self.views()?.now(*select)?.into()),
             Op::Narrowing => Value::Bool(true),
             Op::List(..) | Op::Subquery(_) => return Err(MISTYPED),
         })

@@ -65,6 +65,8 @@ pub enum Op {
     /// Holds a client's filter on a named shape. It evaluates to true, so that nothing tests its argument on a row that
     /// the shape hides. Whoever needs the exact result tests that afterwards.
     Narrowing,
+    /// `now()`, with the select that reads the clock. Planning gives it that number.
+    Now(SelectId),
     /// An `IN` list before planning, which turns it into an [`Op::Member`].
     #[serde(skip)]
     List(Ty, Vec<Key>, Origin),
@@ -143,6 +145,13 @@ impl Comparison {
 
     pub fn orders(self) -> bool {
         !matches!(self, Comparison::Equal | Comparison::NotEqual)
+    }
+}
+
+impl Op {
+    /// Whether its value can change while the row and the constants stay the same.
+    pub fn reads_views(&self) -> bool {
+        matches!(self, Op::In { .. } | Op::Now(_))
     }
 }
 

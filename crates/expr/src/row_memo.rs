@@ -54,8 +54,7 @@ impl RowMemo {
     /// Whether an expression reads a long value, and depends on nothing but the row and constants.
     pub(crate) fn suits(expr: &Expr, row: &Row) -> bool {
         let is_long = |slot| row.cell(slot).is_some_and(|cell| cell.len() > LONG_VALUE_BYTES);
-        expr.has(&|op| matches!(*op, Op::Column { slot, .. } if is_long(slot)))
-            && !expr.has(&|op| matches!(op, Op::In { .. }))
+        expr.has(&|op| matches!(*op, Op::Column { slot, .. } if is_long(slot))) && !expr.has(&Op::reads_views)
     }
 
     pub(crate) fn get(&self, expr: &Expr, params: &Params) -> Option<&Value<'static>> {

@@ -21,6 +21,11 @@ pub trait Subqueries {
         self.any(select, &mut |value| might_equal(left, value, listed))
     }
 
+    /// The reading of the [clock](sv_model::Clock), which is the one value of this select.
+    fn now(&self, _select: SelectId) -> Evaluated<i64> {
+        Err(MISTYPED)
+    }
+
     /// Is told how many steps of its [`Allowance`](sv_model::value::Allowance) a filter has taken on one row.
     fn charge(&self, _steps: usize) {}
 

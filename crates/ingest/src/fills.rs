@@ -8,7 +8,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use metrics::counter;
-use sv_model::{Arrangement, Catalog, Key, KeyFilter, KeyScan, KeySpec, Position, Row, ScannedKeys, Table};
+use sv_model::{
+    Arrangement, Catalog, Clock, Key, KeyFilter, KeyScan, KeySpec, Position, Row, ScannedKeys, Table,
+};
 use sv_ports::{Fill, FillPart, FillRequest, IngestError, Outage, Priority};
 use tokio::sync::mpsc;
 
@@ -53,6 +55,8 @@ pub struct Fills {
 pub fn fill(leadership: Arc<Leadership>, request: FillRequest) -> Result<Fill, IngestError> {
     if Some(request.history) != leadership.source_history() {
         return Err(Outage::Stale.into());
+    } else if request.arrangement.table == Clock::TABLE {
+        return leadership.fill_clock(&request);
     }
     let (priority, arrangement) = (request.priority, request.arrangement.clone());
     let (parts, received) = mpsc::channel(2);
@@ -156,7 +160,7 @@ pub async fn scan_keys(leadership: &Leadership, scan: KeyScan) -> Result<Scanned
     let table = table.filter(|_| Some(history) == leadership.source_history()).ok_or(Outage::Stale)?;
     let too_many = || IngestError::Invalid(format!("{} has over {most_keys} keys", table.name));
     let mut estimates = arrangement.by.0.iter().filter_map(|(slot, _)| table.column(*slot)?.distinct);
-    if !arrangement.by.is_plain() || arrangement.by.is_whole_table() {
+    if !arrangement.by.is_plain() || arrangement.by.is_whole_table() || table.id == Clock::TABLE {
         return Err(IngestError::Invalid("only the values of columns can be scanned".into()));
     } else if estimates.any(|distinct| distinct > most_keys as u64) {
         return Err(too_many());

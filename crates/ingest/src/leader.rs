@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::StreamExt;
 use metrics::{counter, gauge, histogram};
-use sv_model::{Batch, Change, Checkpoint, Position, planted};
+use sv_model::{Batch, Change, Checkpoint, Clock, Position, planted};
 use sv_ports::{
     Anchor, IncarnationStart, OpenedSource, Publisher, SavedLog, SourceEvent, SourceSession, watch,
 };
@@ -49,6 +49,7 @@ pub struct Leader {
     /// one comes, since only a transaction can carry the new incarnation to readers.
     starts: Vec<IncarnationStart>,
     timekeeper: Timekeeper,
+    clock: Clock,
     netting: Netting,
     batcher: Batcher,
     acknowledgements: Acknowledgements,
@@ -89,6 +90,7 @@ impl Leader {
             batcher: Batcher::new(epoch, position, config.batch_bytes),
             acknowledgements: Acknowledgements::new(needless, config.majority.is_some()),
             timekeeper: Timekeeper::new(saved, config.anchor_interval),
+            clock: saved.clock,
             open: None,
             last_batch: Instant::now(),
             alive: false,
@@ -227,6 +229,7 @@ impl Leader {
         self.background_tasks.spawn(self.leadership.clone().abandon_unused());
         self.background_tasks.spawn(self.leadership.clone().revise_statistics());
         self.background_tasks.spawn(self.leadership.clone().note_signing());
+        self.background_tasks.spawn(self.leadership.clone().keep_time());
         self.phase.send_replace(Phase::Leading(self.leadership.clone()));
         Ok(())
     }
@@ -270,6 +273,9 @@ impl Leader {
             self.leadership.session.follow(catalog.clone());
         }
         self.batcher.begin(anchor, netted.catalog);
+        if let Some(tick) = self.clock.advance(self.netting.catalog(), anchor.position, anchor.committed_at) {
+            self.push([tick]).await?;
+        }
         match netted.changes {
             Changes::Few(changes) => self.push(changes).await?,
             Changes::Many(mut parts) => {

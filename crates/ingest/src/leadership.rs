@@ -13,8 +13,8 @@ use futures::future::join;
 use parking_lot::Mutex;
 use sv_model::collation::{CollationId, CollationReport};
 use sv_model::{
-    Arrangement, ArrangementId, Catalog, ColumnId, ColumnStatistics, Epoch, Position, SourceHistory, TableId,
-    TableName,
+    Arrangement, ArrangementId, Catalog, Clock, ColumnId, ColumnStatistics, Epoch, Position, SourceHistory,
+    TableId, TableName,
 };
 use sv_ports::{
     CatalogEvent, IngestError, Outage, SavedLog, SharedReading, SingleFlight, SourceServer, SourceSession,
@@ -69,7 +69,7 @@ pub struct Leadership {
     pub fills: Mutex<Fills>,
     pub omissions: Omissions,
     config: Arc<Config>,
-    published: watch::Receiver<Published>,
+    pub(crate) published: watch::Receiver<Published>,
     flush_through: watch::Sender<Position>,
     joins: SingleFlight<TableName, Result<Position, IngestError>>,
     joining: Semaphore,
@@ -203,7 +203,11 @@ impl Leadership {
         let work = async move {
             let permit = leadership.joining.acquire().await;
             let turn = sleep(JOIN_TURN).map(|()| drop(permit));
-            join(turn, leadership.while_leading(leadership.session.join(name.clone()))).await.1?;
+            let joining = match name == Clock::name() {
+                true => leadership.session.emit(Some(CatalogEvent::Joined(Clock::table()))),
+                false => leadership.session.join(name.clone()),
+            };
+            join(turn, leadership.while_leading(joining)).await.1?;
             leadership.until_joined(&name).await
         };
         self.joins.share(key, work).await?
@@ -453,7 +457,7 @@ impl Leadership {
         loop {
             sleep(self.config.statistics_interval).await;
             let mut revised = Vec::new();
-            for table in self.catalog().tables.values() {
+            for table in self.catalog().tables.values().filter(|table| table.id != Clock::TABLE) {
                 let found = self.session.statistics(table.id).await;
                 let found = found.inspect_err(
                     |error| tracing::info!(table = %table.name, %error, "cannot read statistics"),

@@ -18,6 +18,7 @@ mod acknowledgements;
 mod batcher;
 mod catalog_events;
 mod claim;
+mod clock;
 mod config;
 mod continuity;
 mod election;

@@ -53,6 +53,10 @@ impl Netting {
         Netting { catalog, before, position, only, sorter, sorted, memory_bytes, spill_directory }
     }
 
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
     pub fn begin(&mut self, position: Position) {
         self.position = position;
     }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use sv_model::{Catalog, TableId, TableName};
+use sv_model::{Catalog, Clock, TableId, TableName};
 use sv_ports::IngestError;
 
 #[derive(Clone, Debug)]
@@ -19,7 +19,7 @@ impl Policy {
     pub const ALLOW_ALL: Policy = Policy { tables: None, allows_shape_deletion: true };
 
     pub(crate) fn check_name(&self, name: &TableName) -> Result<(), IngestError> {
-        if self.tables.as_ref().is_some_and(|allowed| !allowed.contains(name)) {
+        if self.tables.as_ref().is_some_and(|allowed| !allowed.contains(name) && *name != Clock::name()) {
             return Err(IngestError::Invalid(format!("{name} is not in the ingest node's --allow-table")));
         }
         Ok(())

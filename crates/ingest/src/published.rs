@@ -1,8 +1,9 @@
 //! What the leader's loop tells the requests that wait for it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use sv_model::{Batch, Catalog, Position};
+use sv_model::{Batch, Catalog, Clock, Position};
 use sv_ports::SavedLog;
 use tokio::time::Instant;
 
@@ -13,6 +14,9 @@ pub struct Published {
     /// The catalog has not changed since this position.
     pub catalog_at: Position,
     pub last_transaction: Position,
+    /// As it is at the frontier, and when a commit would make it tick again.
+    pub clock: Clock,
+    pub tick_due: Option<Instant>,
     /// The furthest that this leader or an earlier one is known to have broadcast.
     furthest: Position,
     /// When this leader last got further than that, and when it last published anything.
@@ -32,6 +36,8 @@ impl Published {
             catalog: saved.checkpoint.catalog.clone(),
             catalog_at: frontier,
             last_transaction: frontier,
+            clock: saved.clock,
+            tick_due: None,
             furthest: saved.broadcast,
             advanced_at: None,
             published_at: None,
@@ -51,6 +57,12 @@ impl Published {
             self.last_transaction = transaction.position;
             if let Some(catalog) = &transaction.catalog {
                 (self.catalog, self.catalog_at) = (catalog.clone(), transaction.position);
+            }
+            let clock = self.clock.after(&self.catalog, transaction.position, transaction.committed_at);
+            if clock != self.clock && transaction.position <= self.frontier {
+                let rest = Clock::STEP_MICROS - transaction.committed_at.rem_euclid(Clock::STEP_MICROS);
+                (self.clock, self.tick_due) =
+                    (clock, Some(Instant::now() + Duration::from_micros(rest as u64)));
             }
         }
     }

@@ -192,10 +192,10 @@ impl Appender {
             backlog.settle(tip.to);
             backlog.after(tip.to, limit_bytes)
         };
-        if group.as_ref().map_or(self.saved, |(envelopes, _)| envelopes[0].from) > tip.to {
+        if group.as_ref().map_or(self.saved, |(envelopes, ..)| envelopes[0].from) > tip.to {
             return Ok(AppendOutcome::Lost(Conflict::Truncated));
         }
-        if !self.has_appended && group.as_ref().is_some_and(|(envelopes, _)| contradicts(&envelopes[0], tip))
+        if !self.has_appended && group.as_ref().is_some_and(|(envelopes, ..)| contradicts(&envelopes[0], tip))
         {
             // Stepping down is not enough, since the next leader would be proved against this one's broadcasts.
             self.shared.report_fork(self.epoch);
@@ -205,7 +205,7 @@ impl Appender {
         // This comes before any append, which a full disk would refuse.
         self.trim(&end).await;
         self.restore_catalog(&mut end).await?;
-        let Some((envelopes, catalog)) = group else {
+        let Some((envelopes, catalog, clock)) = group else {
             self.end = Some(end);
             return Ok(AppendOutcome::Idle);
         };
@@ -220,8 +220,8 @@ impl Appender {
         let bytes = envelopes.iter().map(|envelope| envelope.bytes() as u64).sum();
         let catalog = Some(self.save_catalog(&mut end, catalog, bytes).await?);
         let tip = envelopes.iter().fold(tip, |tip, envelope| tip.merge(envelope.tip));
-        let summary =
-            Summary { tip, catalog, ..end.summary.clone() }.with_addresses(&self.shared.addresses.lock());
+        let summary = Summary { tip, catalog, clock, ..end.summary.clone() }
+            .with_addresses(&self.shared.addresses.lock());
         end.append(&*records, Payload::Envelopes, &envelopes, summary).await?;
         *self.confirmed.lock() = started;
         histogram!("sharedview_log_append_seconds").record(started.elapsed());

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use metrics::gauge;
-use sv_model::{Catalog, Mark};
+use sv_model::{Catalog, Clock, Mark};
 use tokio::time::Instant;
 
 use crate::format::Envelope;
@@ -18,8 +18,9 @@ const WANTED_FOR: Duration = Duration::from_secs(3);
 
 struct BacklogEntry {
     envelope: Envelope,
-    /// The catalog at the last whole transaction in the envelope.
+    /// Both are as at the last whole transaction in the envelope.
     catalog: Arc<Catalog>,
+    clock: Clock,
     /// The total size of the envelopes that were published before this one.
     offset: u64,
 }
@@ -34,10 +35,10 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    pub fn push(&mut self, envelope: Envelope, catalog: Arc<Catalog>) {
+    pub fn push(&mut self, envelope: Envelope, catalog: Arc<Catalog>, clock: Clock) {
         let offset = self.published;
         self.published += envelope.bytes() as u64;
-        self.entries.push_back(BacklogEntry { envelope, catalog, offset });
+        self.entries.push_back(BacklogEntry { envelope, catalog, clock, offset });
         report(self.unsaved_bytes());
     }
 
@@ -65,15 +66,16 @@ impl Backlog {
         report(self.unsaved_bytes());
     }
 
-    /// The first envelope that reaches past `mark`, as many more as fit in the limit, and the catalog at the end of
+    /// The first envelope that reaches past `mark`, as many more as fit in the limit, and the catalog and clock at the end of
     /// them.
-    pub fn after(&self, mark: Mark, limit_bytes: usize) -> Option<(Vec<Envelope>, Arc<Catalog>)> {
+    pub fn after(&self, mark: Mark, limit_bytes: usize) -> Option<(Vec<Envelope>, Arc<Catalog>, Clock)> {
         let mut entries = self.entries.range(self.index_after(mark)..);
         let first = entries.next()?;
         let end = first.offset + limit_bytes as u64;
         let more = entries.take_while(|entry| entry.offset + entry.envelope.bytes() as u64 <= end);
         let group: Vec<_> = [first].into_iter().chain(more).collect();
-        Some((group.iter().map(|entry| entry.envelope.clone()).collect(), group.last()?.catalog.clone()))
+        let last = group.last()?;
+        Some((group.iter().map(|entry| entry.envelope.clone()).collect(), last.catalog.clone(), last.clock))
     }
 
     fn index_after(&self, mark: Mark) -> usize {

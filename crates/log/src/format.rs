@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use sv_model::{Batch, DecodeError, Epoch, Incarnation, Mark, Position, format, planted};
+use sv_model::{Batch, Clock, DecodeError, Epoch, Incarnation, Mark, Position, format, planted};
 use sv_ports::{Anchor, SourceServer};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -149,6 +149,9 @@ pub struct Summary {
     /// See [`sv_ports::LogEnd::addresses`]. The newest come first.
     #[serde(default)]
     pub addresses: Vec<u64>,
+    /// As it is at the tip's frontier. A leader that does not know of it would leave out its ticks.
+    #[serde(rename = "!clock", default, skip_serializing_if = "Clock::is_stopped")]
+    pub clock: Clock,
 }
 
 impl Summary {
@@ -325,7 +328,14 @@ mod tests {
     fn record(payload: Payload, server: SourceServer) -> Record {
         let catalog = Some(Pointer { start: u64::MAX - 1, checksum: u64::MAX });
         let source = "7312345678901234567/16384,1".into();
-        let summary = Summary { tip: envelope().tip, source, server, catalog, addresses: Vec::new() };
+        let summary = Summary {
+            tip: envelope().tip,
+            source,
+            server,
+            catalog,
+            addresses: Vec::new(),
+            clock: Clock(None),
+        };
         Record { summary, payload, start: u64::MAX, part: part() }
     }
 
@@ -351,6 +361,9 @@ mod tests {
         golden::check("log-records", &records);
         golden::check("log-record-with-server", &record(Payload::Envelopes, SERVER));
         golden::check("log-record-with-addresses", &record_with_addresses());
+        let mut with_clock = record(Payload::Envelopes, SERVER);
+        with_clock.summary.clock = Clock(Some(i64::MAX));
+        golden::check("log-record-with-clock", &with_clock);
         assert_eq!(unseal(&golden::bytes("log-seal", &seal(&7u8))), Ok(7u8));
     }
 

@@ -69,12 +69,13 @@ impl LastEnd {
     /// Adds what has been broadcast beyond it.
     pub fn with_broadcasts(self, heard: &RecentBroadcasts) -> LogEnd {
         let LastEnd { revision, summary, checkpoint, .. } = self;
-        let Some(Summary { tip, source, server, addresses, .. }) = summary else {
+        let Some(Summary { tip, source, server, addresses, clock, .. }) = summary else {
             return LogEnd { revision, saved: None, followed: None, addresses: Vec::new() };
         };
         let Tip { epoch, anchor, to } = heard.tip(tip.epoch).map_or(tip, |heard| heard.merge(tip));
         let saved = checkpoint.filter(|_| heard.forked != Some(epoch)).map(|checkpoint| SavedLog {
             checkpoint,
+            clock,
             source: source.clone(),
             server,
             anchor,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use metrics::counter;
 use parking_lot::Mutex;
-use sv_model::{Batch, Catalog, Position};
+use sv_model::{Batch, Catalog, Clock, Position};
 use sv_ports::{Anchor, Conflict, LogError, Publisher, SavedLog, SourceServer, watch};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -38,8 +38,9 @@ pub struct BatchPublisher {
     anchor: Anchor,
     last: Option<Anchor>,
     source_head: Position,
-    /// The catalog as of the last transaction that has been published in full.
+    /// Both are as of the last transaction that has been published in full.
     catalog: Arc<Catalog>,
+    clock: Clock,
     /// The catalog of a transaction that has been published only in part.
     coming_catalog: Option<Arc<Catalog>>,
     _tasks: JoinSet<()>,
@@ -76,6 +77,7 @@ impl BatchPublisher {
             anchor: saved.anchor,
             last: Some(saved.anchor).filter(|anchor| anchor.position <= saved.checkpoint.position),
             catalog: saved.checkpoint.catalog.clone(),
+            clock: saved.clock,
             source_head,
             coming_catalog: None,
             _tasks: tasks,
@@ -100,6 +102,9 @@ impl BatchPublisher {
             if let Some(catalog) = self.coming_catalog.take_if(|_| position <= batch.to.frontier()) {
                 self.catalog = catalog;
             }
+            if position <= batch.to.frontier() {
+                self.clock = self.clock.after(&self.catalog, position, transaction.committed_at);
+            }
         }
     }
 }
@@ -118,7 +123,7 @@ impl Publisher for BatchPublisher {
                 let earlier = self.shared.heard.borrow().tip(batch.epoch);
                 bookmark.write(earlier.map_or(envelope.tip, |earlier| earlier.merge(envelope.tip)));
             }
-            self.backlog.lock().push(envelope.clone(), self.catalog.clone());
+            self.backlog.lock().push(envelope.clone(), self.catalog.clone(), self.clock);
             self.published.notify_one();
         }
         if self.is_in_doubt() {

@@ -110,7 +110,7 @@ impl Repairer {
         if self.last.as_ref().is_none_or(|(answered, ..)| *answered != after) {
             let message_bytes = self.network.max_message_bytes();
             let found = self.backlog.lock().after(after, piece_bytes(message_bytes));
-            let (envelopes, _) = found.filter(|(envelopes, _)| envelopes[0].continues(after))?;
+            let (envelopes, ..) = found.filter(|(envelopes, ..)| envelopes[0].continues(after))?;
             self.backlog.lock().want();
             self.last = Some((after, envelopes.last()?.tip.to, split(&envelopes, message_bytes)));
         }

@@ -75,7 +75,7 @@ impl Change {
 pub struct Transaction {
     pub position: Position,
     pub xid: Xid,
-    /// When the source committed it, in microseconds since 1970. It never affects an answer.
+    /// When the source committed it, in microseconds since 1970. It affects answers only through the [`Clock`](crate::Clock).
     pub committed_at: i64,
     /// The whole new catalog, if the transaction changed it. It comes with the first part, and applies
     /// before the changes. A table whose schema version is this position has no changes here, and

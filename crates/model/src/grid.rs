@@ -133,11 +133,16 @@ impl Grid {
         Some((grid, grid.bucket(low)..=grid.bucket(high)))
     }
 
+    /// The grid with no ends whose buckets are two to this power wide.
+    pub fn of_width(axis: Axis, exponent: i32) -> Grid {
+        Grid { axis, exponent, first: i64::MIN, last: i64::MAX }
+    }
+
     pub fn has_open_end(&self) -> bool {
         (self.first, self.last) != (i64::MIN, i64::MAX)
     }
 
-    fn bucket(&self, place: f64) -> i64 {
+    pub fn bucket(&self, place: f64) -> i64 {
         ((place / power_of_two(self.exponent)).floor() as i64).max(self.first).min(self.last)
     }
 

@@ -7,6 +7,7 @@
 
 mod batch;
 mod catalog;
+mod clock;
 pub mod collation;
 mod directory;
 pub mod format;
@@ -31,6 +32,7 @@ pub use batch::{Batch, Change, Checkpoint, Transaction};
 pub use catalog::{
     Arrangement, ArrangementId, Catalog, Column, ColumnId, Hints, Table, TableId, TableName, Type, TypeKind,
 };
+pub use clock::Clock;
 pub use collation::Collation;
 pub use directory::{Directory, DirectoryRead, KeyFilter, KeyScan, ScannedKeys};
 pub use format::{DecodeError, UnknownFields};

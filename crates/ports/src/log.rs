@@ -130,6 +130,8 @@ impl Anchor {
 pub struct SavedLog {
     /// The log is durable up to here.
     pub checkpoint: Checkpoint,
+    /// As it is at the checkpoint.
+    pub clock: sv_model::Clock,
     /// How the source identified itself when the epoch began.
     pub source: String,
     /// Only a leader that follows this server can add to the saved log.

@@ -10,7 +10,9 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use sv_model::collation::{CollationId, CollationReport};
-use sv_model::{Arrangement, Catalog, Column, Epoch, Incarnation, Position, Table, TableId, TableName};
+use sv_model::{
+    Arrangement, Catalog, Clock, Column, Epoch, Incarnation, Position, Table, TableId, TableName,
+};
 use sv_ports::{
     CatalogEvent, Fill, IngestError, KeysToRead, Outage, Priority, RestartRecord, SavedLog, SourceHealth,
     SourceSession, SourceSnapshot,
@@ -325,8 +327,12 @@ impl SourceSession for Session {
         self.resume(catalog, self.0.acquired.start);
     }
 
-    fn resume(&self, catalog: Arc<Catalog>, position: Position) {
+    fn resume(&self, mut catalog: Arc<Catalog>, position: Position) {
         self.0.first_catalog.get_or_init(|| (catalog.clone(), position));
+        // The monitor would find that Postgres has no such table.
+        if catalog.tables.contains_key(&Clock::TABLE) {
+            Arc::make_mut(&mut catalog).tables.remove(&Clock::TABLE);
+        }
         self.0.catalog.send_replace(Some(catalog));
     }
 

@@ -23,7 +23,7 @@ impl CommonConditions {
             Op::Constant(_, number) | Op::Member(_, number) => others
                 .iter()
                 .any(|other| other.lists_in(number..number + 1) != first.lists_in(number..number + 1)),
-            _ => matches!(op, Op::In { .. } | Op::Narrowing),
+            _ => op.reads_views() || matches!(op, Op::Narrowing),
         };
         let conjuncts =
             [&select.fixed, &select.varying].into_iter().flat_map(|it| it.clone().split(&Op::And));

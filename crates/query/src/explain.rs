@@ -73,11 +73,18 @@ impl Plan {
                 }
             }
         }
+        for column in self.selects[Plan::OUTER].time_columns().filter(|it| !it.is_indexed) {
+            let key = names(&self.table, &KeySpec(vec![(column.slot, KeyForm::Verbatim)]));
+            statements.insert(format!("CREATE INDEX CONCURRENTLY ON {} {key};", self.table.name));
+        }
         statements.into_iter().collect()
     }
 
     fn explain_select(&self, id: SelectId, params: &Params, lines: &mut Vec<String>) {
         let (select, table) = (&self.selects[id], &self.tables[id]);
+        if select.is_clock() {
+            return lines.push(format!("subquery {id}: now(), which the log's clock gives"));
+        }
         lines.push(match &select.term {
             None => format!("rows of {}", table.name),
             Some(term) => {

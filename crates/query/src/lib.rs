@@ -8,6 +8,7 @@
 mod aggregate;
 mod bind;
 mod bounds;
+mod clock;
 mod collations;
 mod common;
 mod dependencies;
@@ -33,6 +34,7 @@ mod subset;
 mod targets;
 
 pub use aggregate::{Aggregate, AggregateFunction, Difference, Fold, Grouping, Part, ResultColumn};
+pub use clock::{Crossed, TimeColumn, TimeCondition, TimeRange};
 pub use collations::{CollationChoice, Collations, KnownCollation, KnownCollations};
 pub use common::CommonConditions;
 pub use narrowing::Narrowing;

@@ -33,8 +33,11 @@ pub struct Narrowing {
     pub queryable_columns: Option<String>,
 }
 
-/// Parses a filter that a client wrote.
-pub(crate) fn parse(filter: Option<&str>, params: &BTreeMap<u32, String>) -> Result<Node, QueryError> {
+/// Parses a filter that a client wrote, and says whether it uses `now()`.
+pub(crate) fn parse(
+    filter: Option<&str>,
+    params: &BTreeMap<u32, String>,
+) -> Result<(Node, bool), QueryError> {
     let shape = Shape { filter: filter.map(String::from), params: params.clone(), ..Shape::default() };
     let mut tables = Vec::new();
     let filter = parse::filter(filter.unwrap_or("true"), &shape, &mut tables)?;

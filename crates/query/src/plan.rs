@@ -167,7 +167,7 @@ impl Plan {
     }
 
     /// The arrangements that the plan needs: those of its access paths, and those in which the outer table's
-    /// rows can be looked up by a subquery's values.
+    /// rows can be looked up by a subquery's values or by their times.
     pub fn arrangements(&self) -> Vec<Arrangement> {
         let paths = self
             .selects
@@ -175,7 +175,8 @@ impl Plan {
             .flat_map(|select| select.paths.iter().map(|path| (select.table, &path.index)));
         let terms = self.selects.iter().filter_map(|select| select.term.as_ref());
         let terms = terms.filter(|term| term.parent == Plan::OUTER).filter_map(|term| term.index.as_ref());
-        let indexes = paths.chain(terms.map(|index| (self.table.id, index)));
+        let times = self.selects[Plan::OUTER].time_columns().map(|column| &column.index);
+        let indexes = paths.chain(terms.chain(times).map(|index| (self.table.id, index)));
         let own = indexes.map(|(table, index)| Arrangement { table, by: index.by.clone() });
         let distinct =
             BTreeSet::from_iter(own.chain(self.relations.iter().flat_map(RelationPlan::arrangements)));
@@ -214,6 +215,9 @@ pub struct Select {
     pub output: KeySpec,
     /// How the enclosing filter uses this subquery. It is `None` for the outer query.
     pub term: Option<Term>,
+    /// Its conditions on `now()`. They are in a digest only if there are any.
+    #[serde(skip)]
+    pub timed: Vec<crate::TimeCondition>,
     /// The conjuncts of the filter that are the same for every subscriber and cannot fail.
     pub(crate) fixed: Expr,
     /// The other conjuncts, which have parameters or subqueries, or can fail.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use sv_expr::{Expr, Function, Op};
-use sv_model::{Column, Key, KeySpec, Order, Position, Slot, SortColumn, SortType, Table};
+use sv_model::{Clock, Column, Key, KeyForm, KeySpec, Order, Position, Slot, SortColumn, SortType, Table};
 
 use crate::dependencies::{Dependencies, description};
 use crate::parse::Checked;
@@ -14,7 +14,7 @@ use crate::paths::client_keys::push_into_subqueries;
 use crate::paths::{AccessPathChooser, Choice, Origins};
 use crate::value::{Allowance, TOO_MUCH_WORK, Ty};
 use crate::{
-    AccessPath, Charge, Index, Keys, Origin, Params, Plan, Query, ReplicaMode, Select, SelectId, Term,
+    AccessPath, Charge, Index, Keys, Origin, Params, Plan, Query, ReplicaMode, Select, SelectId, Term, clock,
     digest, narrowing,
 };
 
@@ -31,7 +31,7 @@ const MAX_PARAMS_BYTES: usize = 2 << 20;
 /// Makes the plan. `dependencies` has what binding took from the catalog, and planning adds to it.
 pub fn plan(
     query: &Query,
-    table: Arc<Table>,
+    (table, clock): (Arc<Table>, Option<&Arc<Table>>),
     (columns, window): (Vec<Slot>, Option<Order>),
     (filter, of_client): (Expr, Option<Expr>),
     dependencies: Dependencies,
@@ -39,10 +39,12 @@ pub fn plan(
     allowance: &Allowance,
 ) -> Checked<(Plan, Params)> {
     let lookup_columns = query.lookup_columns(&table)?;
-    let outer = (&table, &lookup_columns[..]);
+    let outer = (&table, &lookup_columns[..], clock);
     let planner = plan_selects(query, outer, window.as_ref(), (filter, of_client), dependencies, allowance);
     if allowance.left() == 0 {
         return Err(TOO_MUCH_WORK.to_string());
+    } else if let Some(refusal) = planner.refusal {
+        return Err(refusal);
     }
     let Planner { selects, tables, mut constants, nodes, mut dependencies, charges, .. } = planner;
     let charge = match charges.into_iter().max().unwrap_or_default() {
@@ -115,6 +117,9 @@ pub fn plan(
     if selects.iter().any(|select| has_or(&select.fixed) || has_or(&select.varying)) {
         (digest, version) = (crate::digest(&(digest, &unlabelled)), crate::digest(&version));
     }
+    for select in selects.iter().filter(|select| !select.timed.is_empty()) {
+        digest = crate::digest(&(digest, &select.timed));
+    }
     let (unlabelled_digest, labels) = (digest, dependencies.ordered_labels());
     if !labels.is_empty() {
         digest = crate::digest(&(digest, labels));
@@ -144,7 +149,7 @@ pub fn plan(
 
 fn plan_selects<'a>(
     query: &Query,
-    (table, lookup_columns): (&Arc<Table>, &'a [Slot]),
+    (table, lookup_columns, clock): (&Arc<Table>, &'a [Slot], Option<&'a Arc<Table>>),
     window: Option<&Order>,
     (filter, of_client): (Expr, Option<Expr>),
     dependencies: Dependencies,
@@ -165,6 +170,8 @@ fn plan_selects<'a>(
             lookup_columns,
             may_look_up_hidden_rows,
             charges,
+            clock,
+            refusal: None,
         };
         let filter = match has_client {
             true => with_clients_conditions(filter, of_client.clone(), may_look_up_hidden_rows),
@@ -273,6 +280,9 @@ struct Planner<'a> {
     charges: Vec<Charge>,
     /// The first column of a window's order.
     leading: Option<SortColumn>,
+    /// The clock's table, if the query uses `now()`, and why it may not use it as it does.
+    clock: Option<&'a Arc<Table>>,
+    refusal: Option<String>,
 }
 
 impl Planner<'_> {
@@ -289,6 +299,8 @@ impl Planner<'_> {
         let mut reads: BTreeSet<Slot> = filter.columns().into_iter().map(|(_, slot)| slot).collect();
         reads.extend(table.primary_key.iter().filter(|_| needs_two_rows));
         self.dependencies.on(table.id).read.extend(reads.iter().copied().chain(slots(&output)));
+        let timed = self.clock.map_or(Ok(Vec::new()), |_| clock::conditions(&filter, table));
+        let timed = timed.map_err(|refusal| self.refusal = Some(refusal)).unwrap_or_default();
         // A select is numbered before its subqueries. Its access paths are chosen after theirs, which they
         // depend on.
         self.tables.push(table.clone());
@@ -302,6 +314,7 @@ impl Planner<'_> {
             reads: reads.into_iter().collect(),
             output,
             term,
+            timed,
             fixed: Expr::boolean(true),
             varying: Expr::boolean(true),
             unproved: None,
@@ -363,7 +376,7 @@ impl Planner<'_> {
         let is_proved = |(place, condition): &(usize, &Expr)| {
             replaced.contains(place)
                 && arrays.iter().any(|slot| reads(condition, *slot))
-                && !condition.has(&|op| matches!(op, Op::In { .. }))
+                && !condition.has(&Op::reads_views)
         };
         let unproved =
             Vec::from_iter(varying.iter().enumerate().filter(|it| !is_proved(it)).map(|(_, it)| it));
@@ -385,6 +398,8 @@ impl Planner<'_> {
                 used.chain(slots(&select.output)).chain(kept.into_iter().flatten().copied()),
             );
             let view = digest(&(versions, &by, &select.output, &select.fixed, kept));
+            // Such a view's rows are indexed by these columns.
+            let view = select.time_columns().fold(view, |view, column| digest(&(view, column.slot)));
             let has_values = id == Plan::OUTER && matches!(keys, Keys::Values(_));
             let only = listed_keys(&select.varying, &by).filter(|_| has_values);
             select.paths.push(AccessPath { index: Index::new(table.id, by), keys, only, view });
@@ -441,8 +456,22 @@ impl Planner<'_> {
                 }
                 Op::In { select, types: subquery.types, listed: subquery.listed }
             }
+            Op::Now(_) => Op::Now(self.clock_for(select)),
             other => other,
         };
+    }
+
+    /// To the engine, `now()` is the subquery `SELECT reading FROM clock WHERE id = 1`.
+    fn clock_for(&mut self, parent: SelectId) -> SelectId {
+        clock::clock_among(&self.selects, parent).unwrap_or_else(|| {
+            let id = Expr::new(Op::Column { relation: 0, slot: Clock::ID, ty: Ty::Int8 }, []);
+            let filter =
+                Expr::new(Op::List(Ty::Int8, vec![Key::new([Some(Clock::ONLY_ID)])], Origin::Author), [id]);
+            let (table, output) =
+                (self.clock.expect("the parser has noted now()"), vec![(Clock::READING, KeyForm::Verbatim)]);
+            let term = Term { parent, index: None, positive: false, listed: 0 };
+            self.select(table, filter, KeySpec(output), Some(term), false)
+        })
     }
 }
 

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use sv_model::{Catalog, Order, Position, Revision, Slot, Table, TableName};
+use sv_model::{Catalog, Clock, Order, Position, Revision, Slot, Table, TableName};
 
 use crate::dependencies::Dependencies;
 use crate::parse::{self, AggregateSyntax, Node};
@@ -150,6 +150,7 @@ pub struct Query(Arc<Parsed>);
 struct Parsed {
     /// The outer table first.
     tables: Vec<TableName>,
+    reads_clock: bool,
     filter: Node,
     filter_bytes: usize,
     max_constant_bytes: Option<usize>,
@@ -186,6 +187,7 @@ impl Query {
         let digest =
             of_client.map_or(digest, |it| crate::digest(&("narrowed", digest, &it.filter, &it.params)));
         let of_client = of_client.map(|it| narrowing::parse(it.filter.as_deref(), &it.params)).transpose()?;
+        let (of_client, client_reads_clock) = of_client.unzip();
         let lookup_columns = shape.lookup_columns.as_deref().map(parse::columns).transpose();
         let window =
             shape.window.as_ref().map(|it| Ok((OrderBy::parse(&it.order_by)?, it.limit))).transpose()?;
@@ -202,10 +204,11 @@ impl Query {
             .map_or(digest, |it| crate::digest(&("grouped", digest, &it.group_by, &it.select)));
         let hash = u64::from_le_bytes(*digest.first_chunk().expect("16 bytes"));
         let mut tables = vec![table];
-        let filter = parse::filter(text.unwrap_or("true"), shape, &mut tables)?;
+        let (filter, reads_clock) = parse::filter(text.unwrap_or("true"), shape, &mut tables)?;
         let has_client_params = shape.origins.values().any(|origin| *origin == Origin::Client);
         Ok(Query(Arc::new(Parsed {
             tables,
+            reads_clock: reads_clock || client_reads_clock == Some(true),
             filter,
             filter_bytes: shape.filter_bytes(),
             max_constant_bytes: shape.max_constant_bytes(),
@@ -232,9 +235,15 @@ impl Query {
         params: &BTreeMap<u32, String>,
     ) -> Result<Query, QueryError> {
         let key = table.primary_key.iter().filter_map(|slot| Some(table.column(*slot)?.name.clone()));
+        let (node, false) = narrowing::parse(filter, params)? else {
+            return Err(QueryError::about("where")(
+                "a subset cannot use now(): pass the time as a parameter".into(),
+            ));
+        };
         Ok(Query(Arc::new(Parsed {
             tables: vec![table.name.clone()],
-            filter: narrowing::parse(filter, params)?,
+            reads_clock: false,
+            filter: node,
             filter_bytes: filter_bytes(filter, params),
             max_constant_bytes: None,
             columns: Some(key.collect()),
@@ -258,6 +267,12 @@ impl Query {
             tables.extend((!tables.contains(table)).then(|| table.clone()));
         }
         tables
+    }
+
+    /// The same, and then the [clock](Clock)'s if it uses `now()`.
+    pub fn tables_with_clock(&self) -> Vec<TableName> {
+        let reads_clock = self.0.reads_clock || self.0.relations.iter().any(|(_, query)| query.0.reads_clock);
+        self.tables().into_iter().chain(reads_clock.then(Clock::name)).collect()
     }
 
     /// A hash of the shape's text and parameters, which does not depend on the catalog. Handles carry it, so
@@ -297,10 +312,12 @@ impl Query {
     /// Binds and plans the query. The result depends only on the query, the catalog's tables and the orders of
     /// text, so every node that has those makes the same plan.
     pub fn plan(&self, catalog: &Catalog, collations: &Collations) -> Result<(Plan, Params), QueryError> {
-        relations::plan(self.plan_own_rows(catalog, collations)?, &self.0.relations, catalog, collations)
+        let own = self.plan_own_rows(catalog, collations)?;
+        own.0.check_clients_times().map_err(QueryError::about("where"))?;
+        relations::plan(own, &self.0.relations, catalog, collations)
     }
 
-    fn plan_own_rows(
+    pub(crate) fn plan_own_rows(
         &self,
         catalog: &Catalog,
         collations: &Collations,
@@ -309,7 +326,9 @@ impl Query {
             let missing = QueryError::about(if place == 0 { "table" } else { "where" });
             catalog.table_named(name).cloned().ok_or_else(|| missing(format!("table {name} does not exist")))
         };
-        let tables = self.0.tables.iter().enumerate().map(find).collect::<Result<Vec<_>, _>>()?;
+        let clock = self.0.reads_clock.then(Clock::name);
+        let tables =
+            self.0.tables.iter().chain(&clock).enumerate().map(find).collect::<Result<Vec<_>, _>>()?;
         self.0.permission.check(&self.0.filter, &tables)?;
         let allowed = self.returned(&tables[0]).map_err(QueryError::about("columns"))?;
         let mut columns = allowed.clone();
@@ -355,7 +374,7 @@ impl Query {
                 let (table, used_report) = (tables[0].clone(), collations.used_report());
                 planner::plan(
                     self,
-                    table,
+                    (table, clock.and(tables.last())),
                     (columns, order),
                     (filter, of_client),
                     dependencies,
@@ -405,7 +424,7 @@ impl Query {
                 avoided.extend(parts.map(|(slot, _)| (select.table, *slot)));
             }
         }
-        let tables = self.tables().into_iter().filter_map(|name| catalog.table_named(&name));
+        let tables = self.tables_with_clock().into_iter().filter_map(|name| catalog.table_named(&name));
         let tables = tables.map(|table| {
             let mut table = Revision::undo_from(position.unwrap_or(Position(u64::MAX)), table);
             for column in table.columns.iter_mut().filter(|_| keys == KeyChoice::OneColumn) {

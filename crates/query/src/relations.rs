@@ -148,7 +148,8 @@ pub(crate) fn plan(
 ) -> Result<(Plan, Params), QueryError> {
     let mut constants = Vec::new();
     for (link, query) in relations {
-        let (mut plan, params) = query.plan(catalog, collations).map_err(|error| invalid(link, error))?;
+        let (mut plan, params) =
+            query.plan_own_rows(catalog, collations).map_err(|error| invalid(link, error))?;
         let [parent_key, by] =
             bind(link, outer.of_relation(link.parent), &plan).map_err(|error| invalid(link, error))?;
         if link.is_one && plan.limit(&params) != Some(1) && !is_unique(&plan.table, &by) {

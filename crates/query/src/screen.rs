@@ -100,7 +100,7 @@ impl Condition {
             (vec![test.as_ref().map_or(&expr, |test| &test.operand)], 0, Vec::new());
         while let Some(Expr { op, arguments, .. }) = todo.pop() {
             match op {
-                Op::In { .. } | Op::Narrowing => return None,
+                Op::In { .. } | Op::Now(_) | Op::Narrowing => return None,
                 Op::Constant(_, number) | Op::Member(_, number) => constants.push(*number),
                 _ => {}
             }

@@ -254,7 +254,8 @@ impl Planner {
         epoch: Epoch,
         catalog: &Arc<Catalog>,
     ) -> Result<Option<(Plan, Params)>, Refusal> {
-        let absent = parsed.query.tables().into_iter().filter(|name| catalog.table_named(name).is_none());
+        let absent =
+            parsed.query.tables_with_clock().into_iter().filter(|name| catalog.table_named(name).is_none());
         let joined = try_join_all(absent.map(|name| self.node.ingest.join(name))).await?;
         if let Some(position) = joined.into_iter().max() {
             return self.node.pass(epoch, position).await.map(|()| None);

@@ -3,7 +3,7 @@
 //! Unlike a [probe](crate::probe), a lookup needs no view to be hydrated beforehand. It notes those that are missing, and
 //! its caller tries again when they are loaded. It also notes what its answers depend on.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -12,15 +12,21 @@ use sv_model::value::TOO_MUCH_WORK;
 use sv_model::{Key, Position, Row, Xid, planted};
 use sv_query::{EvalError, Keys, Params, Plan, RelationPlan, SelectId, Subqueries};
 
+use super::alarms::Timed;
 use super::watches::Watch;
 use crate::budget::filter_units;
 use crate::ids::{FamilyId, Map, ViewId};
+use crate::probe::NOT_HYDRATED;
 use crate::progress::Span;
+use crate::ticks::{Crossings, reading_at, ticks};
 use crate::views::{Supports, View, Views};
 
 /// One transaction's lookups cannot be interrupted. They give up once costly filters have taken this much work, which is
 /// about a quarter of a second. Ordinary filters do not count.
 const MOST_FILTER_WORK: usize = 1 << 23;
+
+/// A lookup that is catching up looks at this many later ticks, and is repeated at the next.
+const TICKS_AHEAD: usize = 128;
 
 /// A select, and the place of one of its access paths.
 type Path = (SelectId, usize);
@@ -55,6 +61,9 @@ pub struct Lookup<'a> {
     answers: RefCell<Map<(SelectId, Key), bool>>,
     /// The views that each path of a subquery reads, in order.
     reached: RefCell<Vec<(Path, Rc<[ViewId]>)>>,
+    /// How often it has read the clock, and for each select what the next ticks that the views already have will cross.
+    readings: Cell<usize>,
+    crossings: RefCell<Map<SelectId, Crossings>>,
 }
 
 /// The row that a view has for a primary key at a position.
@@ -69,8 +78,20 @@ impl<'a> Lookup<'a> {
         position: Position,
         is_watched: bool,
     ) -> Lookup<'a> {
-        let (answers, reached) = Default::default();
-        Lookup { views, relation, families, params, position, trace, is_watched, answers, reached }
+        let (answers, reached, readings, crossings) = Default::default();
+        Lookup {
+            views,
+            relation,
+            families,
+            params,
+            position,
+            trace,
+            is_watched,
+            answers,
+            reached,
+            readings,
+            crossings,
+        }
     }
 
     /// The view that has the relation's rows for a key, whether or not it is hydrated.
@@ -104,12 +125,32 @@ impl<'a> Lookup<'a> {
     }
 
     fn matches(&self, select: SelectId, row: &Row) -> Result<bool, EvalError> {
-        let select = &self.relation.plan.selects[select];
         self.spend(2);
         if self.trace.borrow().filter_work > MOST_FILTER_WORK {
             return Err(TOO_MUCH_WORK);
         }
-        select.matches_reached(row, self.params, self)
+        let readings = self.readings.get();
+        let matches = self.relation.plan.selects[select].matches_reached(row, self.params, self);
+        if self.is_watched && self.readings.get() > readings {
+            self.set_alarms(select, row);
+        }
+        matches
+    }
+
+    /// Has its caller told of the first tick that may change what a select makes of the row.
+    fn set_alarms(&self, select: SelectId, row: &Row) {
+        let Some(timed) = Timed::of(&self.relation.plan, select, self.families) else { return };
+        let Some(clock) = timed.clock(self.views) else { return };
+        timed.alarms(row).for_each(|alarm| self.watch(alarm));
+        let mut known = self.crossings.borrow_mut();
+        let crossings = known.entry(select).or_insert_with(|| {
+            let mut later = ticks(clock, self.later());
+            let crossings =
+                Crossings::of(&self.relation.plan.selects[select], clock, later.by_ref().take(TICKS_AHEAD));
+            self.note_flip(clock, crossings.of_any_row.first().copied().or(later.next()).map(|tick| tick.0));
+            crossings
+        });
+        self.note_flip(clock, crossings.of_row(row).map(|tick| tick.0).min());
     }
 
     pub fn spend(&self, work: usize) {
@@ -197,6 +238,15 @@ impl Subqueries for Lookup<'_> {
         let mut trace = self.trace.borrow_mut();
         trace.work += 2 * filter_units(steps);
         trace.filter_work += filter_units(steps);
+    }
+
+    fn now(&self, select: SelectId) -> Result<i64, EvalError> {
+        self.readings.update(|count| count + 1);
+        // If the view is missing, the answer means nothing.
+        let Some(clock) = self.reached(select, 0)?.first().and_then(|id| self.views.get(*id)) else {
+            return Ok(0);
+        };
+        reading_at(clock, self.position).ok_or(NOT_HYDRATED)
     }
 
     fn contains(&self, select: SelectId, value: &Key) -> Result<bool, EvalError> {

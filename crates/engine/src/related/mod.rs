@@ -12,6 +12,7 @@
 //! The rows of a related group are kept in a [view](crate::views), once for the node and with their versions. A follower
 //! keeps only which views it refers to. That is a cache, which it can work out again at any position.
 
+mod alarms;
 mod events;
 mod follower;
 mod groups;
@@ -167,6 +168,20 @@ impl Followers {
             return;
         }
         for (id, view) in changed.iter().filter_map(|id| Some((*id, shared.views.get(*id)?))) {
+            if shared.views.is_clock(view) {
+                for (tick, alarm) in shared.plans.iter().flat_map(|(_, plan)| alarms::rung(plan, view, span))
+                {
+                    for follower in watchers.of(alarm) {
+                        self.entries
+                            .get_mut(&follower)
+                            .expect("it is watching")
+                            .follower
+                            .note_change(tick, None);
+                        concerned.push(follower);
+                    }
+                }
+                continue;
+            }
             let mut last = None;
             for delta in view.deltas_in(span).take_while(|_| watchers.uses(id)) {
                 let mut tell = |watch, group| {

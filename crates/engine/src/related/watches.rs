@@ -1,6 +1,6 @@
 //! The index from a changed view to the live subscriptions whose related rows may depend on it.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 
 use slotmap::Key as _;
 use sv_model::Key;
@@ -25,7 +25,7 @@ pub enum Watch {
 }
 
 impl Watch {
-    pub fn of_value(family: FamilyId, value: &Key) -> Watch {
+    pub fn of_value(family: FamilyId, value: &impl Hash) -> Watch {
         Watch::Value(family, foldhash::fast::FixedState::default().hash_one(value) as u32)
     }
 

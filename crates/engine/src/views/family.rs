@@ -6,9 +6,9 @@ use std::sync::Arc;
 use sv_model::{Group, Key, KeySpec, Row, Slot};
 use sv_query::{AccessPath, Digest, Keys, Plan, Select, SelectId};
 
+use super::holders::Holders;
 use super::view::Support;
 use crate::ids::{Map, ViewId};
-use crate::index::Index;
 
 /// Access paths with the same name share a family, even if they are in different plans.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -42,19 +42,14 @@ pub struct Family {
     /// How many paths of current plans use it.
     pub users: usize,
     pub views: Map<Key, ViewId>,
-    /// From a value to the views that had it at any retained position.
-    pub holders: Index<ViewId>,
+    pub holders: Holders,
 }
 
 impl Family {
     pub fn new(plan: Arc<Plan>, select: SelectId, place: usize) -> Family {
-        Family {
-            definition: (plan, select, place),
-            outer: None,
-            users: 0,
-            views: Map::default(),
-            holders: Index::default(),
-        }
+        let times = plan.selects[select].time_columns().filter(|_| select != Plan::OUTER);
+        let holders = Holders::new(times.cloned().collect());
+        Family { definition: (plan, select, place), outer: None, users: 0, views: Map::default(), holders }
     }
 
     /// The family that keeps the outer query's rows, under their keys in `by`. It keeps only the columns that the plan

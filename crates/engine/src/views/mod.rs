@@ -11,6 +11,7 @@
 //! history can be extended backwards from the store too. History is trimmed once it is a lease old.
 
 mod family;
+mod holders;
 mod long_rows;
 mod supports;
 mod versions;
@@ -20,8 +21,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use slotmap::SlotMap;
-use sv_model::{Batch, Group, Key, KeySpec, Position, Row, TableId, Xid, planted};
-use sv_query::{Plan, SelectId};
+use sv_model::{Batch, Group, Key, KeySpec, Position, Row, Slot, TableId, Xid, planted};
+use sv_query::{Plan, SelectId, TimeRange};
 
 use self::family::{Family, FamilyName};
 pub use self::long_rows::LongRows;
@@ -107,7 +108,24 @@ impl Views {
 
     /// From a value to the family's views that had it at any retained position. Some may have been dropped.
     pub fn holders(&self, family: FamilyId) -> &Index<ViewId> {
-        &self.families[family].holders
+        &self.families[family].holders.by_value
+    }
+
+    /// The values that have a row with one of these times in a column that their subquery compares with `now()`.
+    pub fn between(
+        &self,
+        family: FamilyId,
+        slot: Slot,
+        times: &TimeRange,
+    ) -> impl Iterator<Item = (&View, &Key)> {
+        self.families[family]
+            .holders
+            .between(slot, times)
+            .filter_map(|(id, value)| Some((self.get(id)?, value)))
+    }
+
+    pub fn is_clock(&self, view: &View) -> bool {
+        self.families[view.family].select().is_clock()
     }
 
     pub fn group_of(&self, view: &View) -> Group {
@@ -354,7 +372,10 @@ impl Views {
             && budget.spend(1).is_some()
         {
             match (values.next(), self.families.get_mut(*family)) {
-                (Some((value, _)), Some(family)) => family.holders.remove(&value, *id),
+                (Some((value, supports)), Some(family)) => {
+                    family.holders.by_value.remove(&value, *id);
+                    supports.iter().for_each(|(rest, _)| family.holders.count(*id, (&value, rest), -1));
+                }
                 (Some(_), None) => {}
                 (None, _) => drop(self.dropped.pop()),
             }

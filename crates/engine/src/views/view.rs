@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use sv_model::{Key, Position, Row, Xid};
 
+use super::holders::Holders;
 use super::supports::{Rest, Supports};
 use super::versions::Versions;
 use crate::ids::{FamilyId, Set, ViewId};
-use crate::index::Index;
 use crate::key_map::KeyMap;
 use crate::progress::Span;
 
@@ -157,25 +157,26 @@ impl View {
     pub fn update(
         &mut self,
         id: ViewId,
-        holders: &mut Index<ViewId>,
+        holders: &mut Holders,
         (value, rest): (&Key, &Rest),
         change: impl Fn(&mut Versions),
     ) {
         let supports = self.values.entry(value.clone()).or_insert_with(|| {
-            holders.insert(value, id);
+            holders.by_value.insert(value, id);
             Supports::One(rest.clone(), Versions::default())
         });
-        let (before, bytes) = (supports.count(), value_bytes(value, rest.as_deref()));
+        let (before, bytes) = (supports.count(), value_bytes(value, rest.as_deref()) + holders.time_bytes());
         supports.update(rest, change);
+        holders.count(id, (value, rest), supports.count() as isize - before as isize);
         self.bytes = self.bytes + supports.count() * bytes - before * bytes;
         if supports.count() == 0 {
             self.values.remove(value.encoded());
-            holders.remove(value, id);
+            holders.by_value.remove(value, id);
         }
     }
 
     /// Forgets the oldest delta if it is at or before `through`, and says whether it was.
-    pub fn trim_one(&mut self, id: ViewId, holders: &mut Index<ViewId>, through: Position) -> bool {
+    pub fn trim_one(&mut self, id: ViewId, holders: &mut Holders, through: Position) -> bool {
         let Some(Delta { position, value, rest, .. }) =
             self.deltas.pop_front_if(|delta| delta.position <= through)
         else {

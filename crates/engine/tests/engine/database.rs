@@ -22,6 +22,8 @@ pub struct Database {
     pub forgetful: bool,
     /// Ends an ordered page after the first copy of a row that is in several groups, as the store does if they are large.
     pub cuts_copies: bool,
+    /// If it is set, each table has a last column `at`, which is the one before it times so many microseconds after 1970.
+    pub time_unit: Option<i64>,
     log: Vec<Logged>,
     groups: HashMap<Group, Vec<Logged>>,
 }
@@ -97,6 +99,20 @@ impl Database {
         Database { position: Position(1), catalog, ..Database::default() }
     }
 
+    /// Adds the clock, at zero, and the columns of [`Database::time_unit`]. There must be no rows yet.
+    #[allow(dead_code, reason = "the serve role's tests do not use it")]
+    pub fn with_times(mut self, unit: i64) -> Database {
+        let tables = &mut Arc::make_mut(&mut self.catalog).tables;
+        for Table { columns, .. } in tables.values_mut().map(Arc::make_mut) {
+            let ty = Type { name: "timestamptz".into(), oid: 1184, ..columns[1].ty.clone() };
+            columns.push(Column { slot: columns.len() as Slot, name: "at".into(), ty, ..columns[1].clone() });
+        }
+        tables.insert(Clock::TABLE, Clock::table().into());
+        self.rows.extend(Clock(Some(0)).row().map(|row| ((Clock::TABLE, 1), row)));
+        self.log.push((self.position, Change { table: Clock::TABLE, old: None, new: Clock(Some(0)).row() }));
+        Database { time_unit: Some(unit), ..self }
+    }
+
     pub fn checkpoint(&self) -> Checkpoint {
         Checkpoint { epoch: self.epoch, position: self.position, catalog: self.catalog.clone() }
     }
@@ -107,7 +123,13 @@ impl Database {
         let netted: BTreeMap<_, _> =
             writes.into_iter().map(|(table, id, rest)| ((TableId(table), id), rest)).collect();
         let changes = netted.into_iter().filter_map(|(key, rest)| {
-            let new = rest.map(|rest| row(&[&[Some(key.1)], &rest[..]].concat()));
+            let new = rest.map(|rest| {
+                let plain = row(&[&[Some(key.1)], &rest[..]].concat());
+                let Some(unit) = self.time_unit.filter(|_| key.0 != Clock::TABLE) else { return plain };
+                let at = rest[rest.len() - 1]
+                    .map(|it| value::time::print(&value::Ty::Timestamptz, (it * unit).into()));
+                Row::new(plain.cells().chain([at.as_deref().map(str::as_bytes)]))
+            });
             let old = match &new {
                 Some(new) => self.rows.insert(key, new.clone()),
                 None => self.rows.remove(&key),

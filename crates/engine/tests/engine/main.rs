@@ -30,5 +30,6 @@ mod subsets;
 mod summaries;
 mod tallies;
 mod threads;
+mod ticks;
 #[path = "../../../../tools/testing/simulation/src/totals.rs"]
 mod totals;

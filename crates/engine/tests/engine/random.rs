@@ -11,10 +11,10 @@ use sv_engine::{
     Effect, Event, Fetch, FetchId, Fetched, Input, Limits, Operation, Pace, Progress, ReadFailure, Reason,
     RequestId, SubscriptionId, TICK, Threshold, Tuning,
 };
-use sv_model::{Cursor, Position, Row, Want};
+use sv_model::{Clock, Cursor, Position, Row, Want};
 use sv_query::{Plan, Shape};
 
-use crate::database::{Database, Values, Write, shape, values};
+use crate::database::{Database, Values, Write, shape};
 use crate::node::{LIMITS, Node};
 use crate::predicate::{self, COLUMNS, Inner, Predicate, TABLES, Window};
 use crate::relations::{self, Relation};
@@ -60,7 +60,7 @@ struct Run {
     orders: Vec<Window>,
     /// The relations of each predicate, if the run has any.
     relations: Vec<Vec<Relation>>,
-    states: BTreeMap<Position, predicate::Database>,
+    states: BTreeMap<Position, (predicate::Database, i64)>,
     subscriptions: Vec<Subscription>,
     /// Each with its subscription, and whether it is waiting for an answer.
     clients: Vec<(usize, Client, bool)>,
@@ -94,6 +94,11 @@ fn chain(rng: &mut StdRng, depth: u32) -> Predicate {
         5 => Predicate::And(Box::new(chain(rng, 1)), inner),
         _ => *inner,
     }
+}
+
+/// A row's integers.
+fn values(row: &Row) -> Values {
+    crate::database::values(&Row::new(row.cells().take(COLUMNS.len())))
 }
 
 impl Run {
@@ -209,6 +214,28 @@ impl Run {
         run
     }
 
+    /// Queries of every kind compare their rows with `now()`, and so do their subqueries and relations.
+    fn of_times(seed: u64) -> Run {
+        let kinds = [
+            Run::of_relations,
+            Run::of_storms,
+            Run::of_aggregates,
+            Run::of_joins,
+            Run::of_narrowings,
+            Run::of_negated_rows,
+        ];
+        let mut run = kinds
+            .get(seed as usize % 9)
+            .map_or_else(|| Run::new(seed, seed % 9 == 8), |begin| begin(seed / 9));
+        let unit = 1_000_000 * [10, 10, 100, 8 * 3600][run.rng.random_range(0..4)];
+        let database = Database::new(&TABLES.map(|name| (name, &COLUMNS[..]))).with_times(unit);
+        let before = std::mem::replace(&mut run.node, Node::tuned(database, run.tuning.clone()));
+        run.node.grouping = before.grouping;
+        run.predicates.iter_mut().for_each(|(_, predicate)| predicate.add_times(&mut run.rng));
+        run.relations.iter_mut().flatten().for_each(|relation| relation.filter.add_times(&mut run.rng));
+        run
+    }
+
     /// Gives every query the form of a user's teams' projects, so that users have overlapping needs.
     fn with_teams(mut self) -> Run {
         for (table, predicate) in &mut self.predicates {
@@ -313,7 +340,14 @@ impl Run {
                 rng.random_ratio(4, 5).then(|| rest.into()),
             )
         };
-        let writes: Vec<_> = (0..count).map(&mut write).collect();
+        let mut writes: Vec<_> = (0..count).map(&mut write).collect();
+        let mut now = self.states.last_key_value().map_or(0, |(_, (_, now))| *now);
+        if let Some(unit) = self.node.database.time_unit.filter(|_| self.rng.random()) {
+            // The engine does not rely on time going forwards, so a run can cross each value many times.
+            now = (now + unit / 2 * self.rng.random_range(1..4)) % (unit * (domain + 2));
+            writes.truncate(if self.rng.random() { count } else { 0 });
+            writes.push((Clock::TABLE.0, 1, Some(vec![Some(now)])));
+        }
         let batches = self.node.database.commit(writes, self.rng.random_range(2..20));
         self.node.log.extend(batches);
         let mut state = predicate::Database::default();
@@ -321,13 +355,15 @@ impl Run {
             .database
             .rows
             .iter()
+            .filter(|((table, _), _)| *table != Clock::TABLE)
             .for_each(|((table, _), row)| state[table.0 as usize].push(values(row)));
-        self.states.insert(self.node.database.position, state);
+        self.states.insert(self.node.database.position, (state, now));
     }
 
     fn expected(&self, subscription: usize, at: Position) -> Rows {
         let Subscription { table, predicate, params, window, .. } = &self.subscriptions[subscription];
-        let state = self.states.range(..=at).next_back().unwrap().1;
+        let (state, now) = self.states.range(..=at).next_back().unwrap().1;
+        let params = &[&params[..], &[*now, self.node.database.time_unit.unwrap_or(0)]].concat();
         let mut rows = self.predicates[*predicate].1.select(*table, state, params);
         if let Some(window) = window {
             rows = window.select(rows);
@@ -525,7 +561,9 @@ impl Run {
                 Effect::FellBehind { subscription, cause } => {
                     // A window that has too many groups to list is read afresh, and stays live.
                     let lists_few = cause == "too_many_groups"
-                        && self.tuning.values_per_step.get() <= 64
+                        && (self.tuning.values_per_step.get() <= 64
+                            || self.node.grouping.is_some()
+                                && self.tuning.values_tallied_for_one.get() <= 64)
                         && self.orders.is_empty();
                     assert!(
                         lists_few || ["out_of_memory", "too_slow", "read_failed"].contains(&cause),
@@ -745,6 +783,11 @@ fn every_state_is_right_if_moves_are_answered_from_the_caches() {
     let reached = run_seeds(Run::of_joins);
     let is_reached = |name| reached[name] > 0 || !cfg!(debug_assertions) || std::env::var("SEEDS").is_ok();
     assert!(OF_OWN_ROWS.into_iter().all(is_reached), "{reached:?}");
+}
+
+#[test]
+fn every_state_is_right_at_the_time_of_its_position() {
+    run_seeds(Run::of_times);
 }
 
 #[test]

@@ -35,6 +35,7 @@ async fn saved(follower: &Follower) -> Result<SavedLog> {
     let checkpoint = Checkpoint { epoch: Default::default(), position, catalog: Default::default() };
     let anchor = Anchor { position, xid: 0, committed_at: i64::MAX };
     Ok(SavedLog {
+        clock: Default::default(),
         checkpoint,
         source: String::new(),
         server: Default::default(),

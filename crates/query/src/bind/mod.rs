@@ -192,6 +192,7 @@ impl<'a> Binder<'a> {
             (_, [left, right]) if let Some(comparison) = compare::named(name) => {
                 self.compare_nodes(comparison, left, right, context)?
             }
+            ("now()", []) => return Ok(Typed::new(Expr::new(Op::Now(0), []), Ty::Timestamptz)),
             ("UNION", branches) => self.union(branches)?,
             ("nullif()", [value, other]) => return self.null_if(value, other),
             ("IS NULL", [Node::Scalar(subquery)]) => {

@@ -120,6 +120,11 @@ fn expression(tokens: &[Token]) -> Checked<Node> {
         return Err("parameters can be used only in `where`: write the value as a constant".into());
     }
     let (syntax, mut tables) = (expression_of(tokens::screened(tokens.to_vec())?)?, Vec::new());
-    let node = Converter::new(&Default::default(), &mut tables).node(syntax)?;
+    let shape = Default::default();
+    let mut converter = Converter::new(&shape, &mut tables);
+    let node = converter.node(syntax)?;
+    if converter.reads_clock {
+        return Err("now() can be used only in `where`: make a query of its own for this count".into());
+    }
     if tables.is_empty() { Ok(node) } else { Err("it cannot have a subquery: put that in `where`".into()) }
 }

@@ -4,6 +4,11 @@ use sqlparser::ast::{Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgum
 
 use super::{CaseSyntax, Checked, Converter, Node, qualified, refusals, unsupported};
 
+/// Whether a function gives the time. A query is evaluated at one instant, so they all give the same.
+pub fn is_now(name: &str) -> bool {
+    matches!(name, "now" | "transaction_timestamp" | "statement_timestamp" | "clock_timestamp")
+}
+
 impl Converter<'_> {
     pub fn call(&mut self, expr: Expr) -> Checked<Node> {
         Ok(match expr {
@@ -43,6 +48,11 @@ impl Converter<'_> {
         })
     }
 
+    fn now(&mut self) -> Node {
+        self.reads_clock = true;
+        Node::Call("now()".into(), Vec::new())
+    }
+
     fn function(&mut self, mut function: Function) -> Checked<Node> {
         let name = qualified(&function.name)?.join(".");
         // These look like functions but are syntax, so they have no schema.
@@ -51,11 +61,23 @@ impl Converter<'_> {
         if let Some(refusal) = refusals::of_function(name) {
             return Err(refusal);
         }
-        let FunctionArguments::List(list) = &mut function.args else { return Err(unsupported(&function)) };
+        let FunctionArguments::List(list) = &mut function.args else {
+            let is_bare = function.args == FunctionArguments::None;
+            return match name {
+                "current_timestamp" if is_bare => Ok(self.now()),
+                "current_date" if is_bare => Ok(Node::Call("date()".into(), vec![self.now()])),
+                "localtimestamp" if is_bare => {
+                    Ok(Node::Call("AT TIME ZONE".into(), vec![self.now(), Node::Untyped(Some("UTC".into()))]))
+                }
+                _ => Err(unsupported(&function)),
+            };
+        };
         let arguments = std::mem::take(&mut list.args);
         // Whatever else the call has, such as DISTINCT or OVER, shows when it is printed.
         if function.to_string() != format!("{}()", function.name) || name != name.to_ascii_lowercase() {
             return Err(unsupported(&function));
+        } else if arguments.is_empty() && is_now(name) {
+            return Ok(self.now());
         }
         let argument = |argument| match argument {
             FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => self.node(expr),

@@ -129,12 +129,12 @@ pub fn columns(text: &str) -> Checked<BTreeSet<String>> {
     Ok(names(text, &Token::Comma)?.into_iter().collect())
 }
 
-/// Parses a filter, and adds the tables that it names to `tables`.
-pub fn filter(text: &str, shape: &Shape, tables: &mut Vec<TableName>) -> Result<Node, QueryError> {
+/// Parses a filter, and adds the tables that it names to `tables`. It also says whether it uses `now()`.
+pub fn filter(text: &str, shape: &Shape, tables: &mut Vec<TableName>) -> Result<(Node, bool), QueryError> {
     let mut converter = Converter::new(shape, tables);
     let syntax = tokens::split(text).and_then(tokens::screened).and_then(expression_of);
     let node = syntax.and_then(|expr| converter.node(expr));
-    node.map_err(QueryError::about(converter.at_fault))
+    Ok((node.map_err(QueryError::about(converter.at_fault))?, converter.reads_clock))
 }
 
 /// Converts the library's syntax tree into ours.
@@ -146,11 +146,21 @@ struct Converter<'a> {
     mentions: usize,
     depth: usize,
     at_fault: &'static str,
+    reads_clock: bool,
 }
 
 impl<'a> Converter<'a> {
     fn new(Shape { params, origins, .. }: &'a Shape, tables: &'a mut Vec<TableName>) -> Converter<'a> {
-        Converter { params, origins, tables, param_bytes: 0, mentions: 0, depth: 0, at_fault: "where" }
+        Converter {
+            params,
+            origins,
+            tables,
+            param_bytes: 0,
+            mentions: 0,
+            depth: 0,
+            at_fault: "where",
+            reads_clock: false,
+        }
     }
 
     fn param(&mut self, placeholder: &str) -> Checked<Node> {

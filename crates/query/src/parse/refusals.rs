@@ -76,8 +76,8 @@ pub fn of_word_before(word: &str, next: Option<&Token>) -> String {
         _ => false,
     };
     match word {
-        _ if is_among(word, "CURRENT_DATE CURRENT_TIME CURRENT_TIMESTAMP LOCALTIME LOCALTIMESTAMP") => {
-            format!("{word} is not supported, since {CLOCK}")
+        "CURRENT_TIME" | "LOCALTIME" => {
+            format!("{word} is not supported: compare a timestamp with now()")
         }
         _ if word.starts_with("CURRENT_") || word.ends_with("_USER") => {
             format!("{word} is not supported, since {SESSION}")
@@ -99,13 +99,7 @@ fn as_a_name(word: &str) -> String {
 /// If there is more to say of a function than that we lack it, says it.
 pub fn of_function(name: &str) -> Option<String> {
     let reason = match name {
-        "now"
-        | "transaction_timestamp"
-        | "statement_timestamp"
-        | "clock_timestamp"
-        | "timeofday"
-        | "random"
-        | "gen_random_uuid" => CLOCK,
+        "timeofday" | "random" | "gen_random_uuid" => CLOCK,
         "current_setting" | "current_database" | "uid" | "jwt" => SESSION,
         "count" | "sum" | "avg" | "min" | "max" | "array_agg" | "string_agg" | "bool_and" | "bool_or" => {
             "it is an aggregate: a subquery can only be asked whether it has a row, with IN or EXISTS"

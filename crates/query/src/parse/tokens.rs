@@ -63,6 +63,10 @@ fn check_type_names(tokens: &[Token]) -> Checked<()> {
     (1..=tokens.len()).try_for_each(|end| match &tokens[..end] {
         [.., Token::Word(word), Token::LParen, Token::RParen] if word.keyword != Keyword::IN => {
             let name = word.value.to_ascii_lowercase();
+            if super::functions::is_now(&name) && !matches!(tokens[..end], [.., Token::DoubleColon, _, _, _])
+            {
+                return Ok(());
+            }
             Err(refusals::of_function(&name)
                 .unwrap_or(format!("{word}() is not supported in a filter: {}", refusals::OWN_FUNCTION)))
         }
@@ -87,7 +91,7 @@ fn is_keyword(tokens: &[Token], place: usize, enclosing: Option<Keyword>) -> Che
         _ => false,
     };
     match tokens.get(place + 1) {
-        _ if is_syntax || word == "CASE" => Ok(true),
+        _ if is_syntax || is_among("CASE CURRENT_DATE CURRENT_TIMESTAMP LOCALTIMESTAMP") => Ok(true),
         Some(Token::LParen) if is_among(FUNCTIONS) => Ok(true),
         Some(Token::LParen) if is_among("LEFT RIGHT") => Ok(false),
         Some(Token::Number(..)) if word == "LIMIT" && tokens.get(place + 2) == Some(&Token::RParen) => {

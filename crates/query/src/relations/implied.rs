@@ -49,6 +49,7 @@ fn are_same([a, b]: [&Expr; 2], sides @ [ours, theirs]: [Side<'_>; 2]) -> bool {
                 && are_same([&a.fixed, &b.fixed], sides)
                 && are_same([&a.varying, &b.varying], sides)
         }
+        (Op::Now(_), Op::Now(_)) => true,
         (own, other) => own == other,
     };
     is_same_operation

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use sv_model::collation::{CollationId, CollationReport};
-use sv_model::{Catalog, SourceHistory, Table, TableName};
+use sv_model::{Catalog, Clock, SourceHistory, Table, TableName};
 use sv_ports::{Ingest, IngestError};
 use sv_postgres::{Config, Describer};
 use sv_query::{CollationChoice, Collations, KnownCollations, Params, Plan, Query, QueryError, Shape};
@@ -64,7 +64,9 @@ impl Schema {
 
 impl<D: Database> Schema<D> {
     pub fn of(database: D, text_order: TextOrderPolicy) -> Schema<D> {
-        let (catalog, refused) = Default::default();
+        let catalog =
+            Catalog { tables: [(Clock::TABLE, Clock::table().into())].into(), ..Catalog::default() };
+        let refused = Default::default();
         Schema { database, text_order, catalog, refused, collations: sv_serve::unicode_collation() }
     }
 

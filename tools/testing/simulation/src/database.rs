@@ -31,9 +31,11 @@ pub struct Commit {
 }
 
 pub struct State {
-    /// Commits that change no row share a state.
+    /// Commits that change no row and no time share a state.
     pub serial: Xid,
     pub rows: predicate::Database,
+    /// What `now()` is, if the tables have a column `at` to compare with it.
+    pub now: Option<i64>,
     /// How many columns each table has. Those that migrations add are always NULL.
     widths: [usize; 3],
 }
@@ -109,9 +111,19 @@ pub struct Database {
     size: i64,
 }
 
-pub fn row(values: &Values) -> Row {
-    let texts: Vec<_> = values.iter().map(|value| value.map(|value| value.to_string())).collect();
-    Row::new(texts.iter().map(|text| text.as_ref().map(String::as_bytes)))
+/// A row's `at` is its `c` times so many microseconds.
+pub const TIME_UNIT: i64 = 8_000_000;
+
+impl State {
+    fn encoder(&self) -> impl Fn(&Values) -> Row + Copy + use<> {
+        let has_times = self.now.is_some();
+        move |values| {
+            let mut texts: Vec<_> = values.iter().map(|value| value.map(|value| value.to_string())).collect();
+            let at = |c: i64| value::time::print(&value::Ty::Timestamptz, (c * TIME_UNIT).into());
+            texts.extend(has_times.then(|| values[3].map(at)));
+            Row::new(texts.iter().map(|text| text.as_ref().map(String::as_bytes)))
+        }
+    }
 }
 
 fn written(commit: &Commit) -> impl Iterator<Item = &Change> {
@@ -122,8 +134,10 @@ fn written(commit: &Commit) -> impl Iterator<Item = &Change> {
 }
 
 impl Database {
-    pub fn new(mut random: StdRng) -> Database {
-        let state = Arc::new(State { serial: 0, rows: Default::default(), widths: [COLUMNS.len(); 3] });
+    pub fn new(mut random: StdRng, has_times: bool) -> Database {
+        let widths = [COLUMNS.len() + usize::from(has_times); 3];
+        let state =
+            Arc::new(State { serial: 0, rows: Default::default(), now: has_times.then_some(0), widths });
         let anchor = Anchor { position: Position(0), xid: 0, committed_at: 0 };
         let commits = vec![Arc::new(Commit { anchor, events: Vec::new(), upheaval: None, state })];
         let (now, invisible, identity, slot, holder, orphan, acknowledged, stream_delay, read_delay, serial) =
@@ -179,17 +193,26 @@ impl Database {
 
     fn draft(&mut self) -> State {
         let serial = self.fresh();
-        let State { rows, widths, .. } = &*self.timeline().last().state;
-        State { serial, rows: rows.clone(), widths: *widths }
+        let State { rows, now, widths, .. } = &*self.timeline().last().state;
+        State { serial, rows: rows.clone(), now: *now, widths: *widths }
     }
 
     fn commit(
         &mut self,
         events: Vec<SourceEvent>,
-        state: Arc<State>,
+        mut state: Arc<State>,
         upheaval: Option<Upheaval>,
     ) -> Arc<Commit> {
         let (xid, committed_at) = (self.fresh(), self.now.as_micros() as i64);
+        let second = committed_at / 1_000_000 * 1_000_000;
+        if state.now.is_some_and(|now| now < second) {
+            state = Arc::new(State {
+                serial: self.fresh(),
+                rows: state.rows.clone(),
+                now: Some(second),
+                ..*state
+            });
+        }
         let timeline = self.timelines.last_mut().expect("there is always one");
         // Commits get adjacent positions as well as distant ones.
         let position = Position(timeline.head.0 + self.random.random_range(1..3));
@@ -227,6 +250,7 @@ impl Database {
     /// One transaction. It may write a row many times, and change primary keys or swap them.
     pub fn write(&mut self, statements: usize) {
         let (mut state, mut events) = (self.draft(), Vec::new());
+        let row = state.encoder();
         for _ in 0..statements {
             let table = self.random.random_range(0..3);
             let [id, other] = [(); 2].map(|()| Some(self.random.random_range(0..self.size)));
@@ -282,6 +306,7 @@ impl Database {
     pub fn put(&mut self, table: usize, new_rows: impl IntoIterator<Item = Values>) {
         self.invisible.clear();
         let (mut state, mut events) = (self.draft(), Vec::new());
+        let row = state.encoder();
         for new in new_rows {
             let old = state.rows[table].extract_if(.., |old| old[0] == new[0]).next();
             let change =
@@ -310,6 +335,9 @@ impl Database {
             0 => (CatalogEvent::Truncated(id), Some(Upheaval::Table(table))),
             1 => (CatalogEvent::ShapeDeleted(id, None), Some(Upheaval::Table(table))),
             2 => (altered(Rewritten::Everything), Some(Upheaval::Table(table))),
+            3 if column == 3 && state.now.is_some() => {
+                (altered(Rewritten::Columns(vec![3, 4])), Some(Upheaval::Column(table, column)))
+            }
             3 => (altered(Rewritten::Columns(vec![column as Slot])), Some(Upheaval::Column(table, column))),
             5 => (CatalogEvent::Omitted(vec![(id, column as Slot)]), Some(Upheaval::Column(table, column))),
             _ => (altered(Rewritten::Columns(Vec::new())), (kind == 4).then_some(Upheaval::NewColumn(table))),
@@ -327,7 +355,10 @@ impl Database {
         self.invisible.retain(|(_, until)| *until > self.now);
         let mut rows = match self.scripted.get(&table) {
             Some((_, rows)) => rows.clone(),
-            None => self.timeline().last().state.rows[table.0 as usize].iter().map(row).collect(),
+            None => {
+                let state = &self.timeline().last().state;
+                state.rows[table.0 as usize].iter().map(state.encoder()).collect()
+            }
         };
         // No later commit has written their rows, so they can simply be undone.
         for (commit, _) in &self.invisible {
@@ -380,6 +411,10 @@ pub fn describe(table: usize, state: &State) -> Table {
         unknown: Default::default(),
     };
     let column = |slot: usize| {
+        if slot == COLUMNS.len() && state.now.is_some() {
+            let ty = Type { name: "timestamptz".into(), oid: 1184, ..id.ty.clone() };
+            return Column { slot: slot as Slot, name: "at".into(), ty, not_null: false, ..id.clone() };
+        }
         let name = COLUMNS.get(slot).map_or(format!("added{slot}"), |name| name.to_string());
         Column { slot: slot as Slot, name, not_null: slot == 0, ..id.clone() }
     };

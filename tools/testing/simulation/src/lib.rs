@@ -54,4 +54,4 @@ mod world;
 mod zones;
 
 pub use round::{Round, round};
-pub use run::{Outcome, run};
+pub use run::{Outcome, run, run_with_times};

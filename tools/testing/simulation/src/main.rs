@@ -38,6 +38,8 @@ struct Arguments {
 enum Scenario {
     /// Every state of every client is its query's result, whatever fails.
     Faults,
+    /// The same for queries that use `now()`.
+    Times,
     /// Every stream is the one that was recorded.
     Streams,
     /// The lag returns to zero after five times the commits.
@@ -80,6 +82,7 @@ fn main() -> ExitCode {
     let run = |seed| match scenario.unwrap_or(Scenario::Faults) {
         Scenario::Faults => run(seed),
         Scenario::Streams => streams::check(seed),
+        Scenario::Times => sv_simulation::run_with_times(seed),
         Scenario::Burst => overload(Overload::BURST, seed),
         Scenario::SlowServe => overload(Overload::SLOW_SERVE, seed),
         Scenario::SlowStores => overload(Overload::SLOW_STORES, seed),

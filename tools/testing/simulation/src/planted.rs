@@ -20,6 +20,7 @@ pub fn bugs() -> impl Iterator<Item = Bug> {
         let (name, scenario, rarity): (_, fn(u64) -> Outcome, _) = match Vec::from_iter(line.split('\t'))[..]
         {
             [name, "faults", rarity, _] => (name, run, rarity),
+            [name, "times", rarity, _] => (name, crate::run_with_times, rarity),
             [name, "streams", rarity, _] => (name, streams::check, rarity),
             _ => panic!("planted.tsv has a malformed line: {line}"),
         };

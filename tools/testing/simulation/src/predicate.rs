@@ -10,12 +10,38 @@ pub const DOMAIN: i64 = 5;
 pub type Values = Vec<Option<i64>>;
 pub type Database = [Vec<Values>; 3];
 
+const SECOND: i64 = 1_000_000;
+const DAY: i64 = 86_400 * SECOND;
+
+/// Is given `at` and `now()`, in microseconds.
+type TimeTest = fn(Option<i64>, i64) -> Option<bool>;
+
+pub const TIMED: [(&str, TimeTest); 10] = [
+    ("at > now()", |at, now| Some(at? > now)),
+    ("at < now() + interval '20 seconds'", |at, now| Some(at? < now + 20 * SECOND)),
+    ("at BETWEEN now() - interval '30 seconds' AND now()", |at, now| {
+        Some((now - 30 * SECOND..=now).contains(&at?))
+    }),
+    ("coalesce(at, 'infinity') >= current_timestamp", |at, now| Some(at.is_none_or(|at| at >= now))),
+    ("now() - at < interval '15 seconds'", |at, now| Some(now - at? < 15 * SECOND)),
+    ("at + interval '10 seconds' = now()", |at, now| Some(at? + 10 * SECOND == now)),
+    ("at::date = current_date", |at, now| Some(at? / DAY == now / DAY)),
+    ("at >= current_date - 1", |at, now| Some(at? >= (now / DAY - 1) * DAY)),
+    ("extract(dow FROM at) < extract(dow FROM current_date)", |at, now| {
+        Some((at? / DAY + 4) % 7 < (now / DAY + 4) % 7)
+    }),
+    ("now() < '1970-01-01 00:01:00'", |_, now| Some(now < 60 * SECOND)),
+];
+
 /// A constant is an index into the subscription's parameters, so that many subscriptions share a plan.
 pub enum Predicate {
     Equals(usize, usize),
     Above(usize, usize),
     /// The column equals one of the first few parameters. An empty list is written `1 = 0`.
     Among(usize, usize),
+    /// One of [`TIMED`]. The table must have a column `at`, which is `c` times the fifth parameter after 1970. The fourth is `now()`.
+    #[allow(dead_code, reason = "the serve role's tests do not use it")]
+    Timed(usize),
     In(Inner),
     /// An `EXISTS`. It is uncorrelated if the subquery has no output columns.
     Exists(Inner),
@@ -73,6 +99,27 @@ impl Predicate {
         }
     }
 
+    /// Adds conditions on `now()` to some of its parts, at any depth.
+    #[allow(dead_code, reason = "the serve role's tests do not use it")]
+    pub fn add_times(&mut self, rng: &mut impl Rng) {
+        match self {
+            Predicate::In(Inner { filter: inner, .. })
+            | Predicate::Exists(Inner { filter: inner, .. })
+            | Predicate::Not(inner)
+            | Predicate::Unknown(inner) => inner.add_times(rng),
+            Predicate::And(a, b) | Predicate::Or(a, b) => {
+                return [a, b].into_iter().for_each(|it| it.add_times(rng));
+            }
+            _ => {}
+        }
+        if rng.random_ratio(2, 5) {
+            let timed = Box::new(Predicate::Timed(rng.random_range(0..TIMED.len())));
+            let own = Box::new(std::mem::replace(self, Predicate::Among(0, 0)));
+            *self =
+                if rng.random_ratio(1, 5) { Predicate::Or(own, timed) } else { Predicate::And(own, timed) };
+        }
+    }
+
     /// `scope` is the name that the table being filtered goes by.
     pub fn sql(&self, scope: &str, params: &[i64]) -> String {
         let names = |columns: &[usize]| columns.iter().map(|c| COLUMNS[*c]).collect::<Vec<_>>().join(", ");
@@ -83,6 +130,7 @@ impl Predicate {
         match self {
             Predicate::Equals(column, constant) => format!("{} = {}", COLUMNS[*column], params[*constant]),
             Predicate::Above(column, constant) => format!("{} > {}", COLUMNS[*column], params[*constant]),
+            Predicate::Timed(form) => TIMED[*form].0.to_owned(),
             Predicate::Among(_, 0) => "1 = 0".to_owned(),
             Predicate::Among(column, count) => {
                 let list: Vec<_> = params[..*count].iter().map(i64::to_string).collect();
@@ -120,6 +168,9 @@ impl Predicate {
             Predicate::Among(column, count) => each(&|row| {
                 params[..*count].iter().map(|p| equal(row[*column], Some(*p))).max().unwrap_or(FALSE)
             }),
+            Predicate::Timed(form) => {
+                each(&|row| truth(TIMED[*form].1(row[3].map(|c| c * params[4]), params[3])))
+            }
             Predicate::In(inner) => inner.truths(rows, database, params),
             Predicate::Exists(inner) => {
                 inner.truths(rows, database, params).into_iter().map(|any| truth(Some(any == TRUE))).collect()

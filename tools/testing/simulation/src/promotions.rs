@@ -121,7 +121,7 @@ mod tests {
     fn a_synchronized_promotion_excuses_only_the_loss_of_what_a_replaced_primary_streamed() {
         let mut losses = 0;
         for (seed, streams) in (0..40).zip([false, true].into_iter().cycle()) {
-            let mut database = Database::new(StdRng::seed_from_u64(seed));
+            let mut database = Database::new(StdRng::seed_from_u64(seed), false);
             (database.lists_servers, database.hides_restarts) = (true, false);
             (0..20).for_each(|_| _ = database.migrate(false));
             database.promote(true, Some(vec![Place::Node(0)]));
@@ -142,7 +142,7 @@ mod tests {
     #[test]
     fn only_what_an_old_primary_names_without_waiting_for_its_successor_is_lost() {
         for is_synchronized in [false, true] {
-            let mut database = Database::new(StdRng::seed_from_u64(0));
+            let mut database = Database::new(StdRng::seed_from_u64(0), false);
             let begin = |it: &mut Database| it.begin_incarnation(Epoch::default(), it.timeline().head);
             (0..20).for_each(|_| _ = database.migrate(false));
             let before = begin(&mut database);

@@ -9,7 +9,7 @@ use rand::prelude::*;
 use sv_model::{Row, Slot, Xid};
 use sv_query::{Narrowing, Plan, ReplicaMode, Shape};
 
-use crate::database::{State, Upheaval};
+use crate::database::{State, TIME_UNIT, Upheaval};
 use crate::predicate::{COLUMNS, DOMAIN, Inner, Predicate, TABLES, Window};
 use crate::relations::{self, Relation};
 
@@ -29,7 +29,7 @@ pub struct Query {
 }
 
 /// A query for each client. Some share a plan, and in a run with many clients they share a subquery too.
-pub fn queries(random: &mut StdRng, has_revisions: bool) -> Vec<Arc<Query>> {
+pub fn queries(random: &mut StdRng, has_revisions: bool, has_times: bool) -> Vec<Arc<Query>> {
     let mut families: Vec<_> = (0..4).map(|_| (Predicate::random(random, 4), 2)).collect();
     let nested =
         (0..3).fold(Predicate::Equals(1, 1), |filter, _| Predicate::In(Inner::random(random, 1, filter)));
@@ -43,7 +43,10 @@ pub fn queries(random: &mut StdRng, has_revisions: bool) -> Vec<Arc<Query>> {
         families.push((Predicate::And(Predicate::Among(1, 3).into(), Predicate::Among(2, 3).into()), 4));
     }
     let mut queries = Vec::new();
-    for (predicate, clients) in families {
+    for (mut predicate, clients) in families {
+        if has_times && clients != 4 {
+            predicate.add_times(random);
+        }
         let (predicate, table) = (Arc::new(predicate), random.random_range(0..3));
         let listed = random.random_ratio(1, 3).then(|| random.random_range(1..=4));
         // The queries that have their access paths revised are there for their first syncs' many pages.
@@ -153,11 +156,14 @@ impl Query {
         }
     }
 
-    /// The same query, in which a client has added the window, its page, and a first conjunct that has no subquery.
+    /// The same query, in which a client has added the window, its page, and a first conjunct that has no subquery. One that
+    /// reads `at` would be refused whenever the invented statistics gave that no index.
     pub fn narrowed_shape(&self, comment: usize) -> Shape {
         let sql = |predicate: &Predicate| predicate.sql(TABLES[self.table], &self.params);
         let (added, own) = match &*self.predicate {
-            Predicate::And(added, own) if !sql(added).contains("SELECT") => (sql(added), sql(own)),
+            Predicate::And(added, own) if !["SELECT", "at"].iter().any(|word| sql(added).contains(word)) => {
+                (sql(added), sql(own))
+            }
             own => ("true".into(), sql(own)),
         };
         let filter = Some(self.window.as_ref().map_or(added.clone(), |window| window.filter(&added)));
@@ -196,11 +202,12 @@ impl Query {
 
     pub fn answer(&self, state: &State) -> Arc<Rows> {
         let evaluate = || {
-            let mut rows = self.predicate.select(self.table, &state.rows, &self.params);
+            let params = &[&self.params[..], &[state.now.unwrap_or(0), TIME_UNIT]].concat();
+            let mut rows = self.predicate.select(self.table, &state.rows, params);
             if let Some(window) = &self.window {
                 rows = window.select(rows);
             }
-            let all = relations::select(&self.relations, rows, &state.rows, &self.params);
+            let all = relations::select(&self.relations, rows, &state.rows, params);
             Arc::new(
                 all.iter().map(|(relation, row)| self.project(*relation, |column| row[column])).collect(),
             )
@@ -229,6 +236,7 @@ impl Query {
 fn columns_used(predicate: &Predicate, table: usize, used: &mut Vec<(usize, usize)>) {
     match predicate {
         Predicate::Among(_, 0) => {}
+        Predicate::Timed(_) => used.push((table, 3)),
         Predicate::Equals(column, _) | Predicate::Above(column, _) | Predicate::Among(column, _) => {
             used.push((table, *column));
         }

@@ -41,6 +41,13 @@ pub fn run(seed: u64) -> Outcome {
     observe(seed, |world| _ = Run::new(world.clone()).play())
 }
 
+/// From this seed on, queries use `now()`.
+pub const FIRST_TIMED_SEED: u64 = 1 << 40;
+
+pub fn run_with_times(seed: u64) -> Outcome {
+    run(FIRST_TIMED_SEED + seed)
+}
+
 /// Plays a scenario in the seed's world.
 pub fn observe(seed: u64, play: impl FnOnce(&Arc<World>)) -> Outcome {
     let (counters, world) = (Counters::start(), World::new(seed));
@@ -79,8 +86,9 @@ impl Run {
         let retention = random.random_ratio(1, 8).then(|| random.random_range(3..8) * SECOND);
         world.records.medium().max_message_bytes = 1 << random.random_range(11..16);
         let has_revisions = *world.revisions_left.lock() > 0;
+        let has_times = world.database.lock().timeline().last().state.now.is_some();
         let (clients, queries) =
-            (Running::start(&world, Place::Clients), queries(&mut random, has_revisions));
+            (Running::start(&world, Place::Clients), queries(&mut random, has_revisions, has_times));
         let (audience, machines, running, suffering, backups, snapshot, lost_copies) = Default::default();
         Run {
             first_clients: 0,
@@ -315,13 +323,15 @@ impl Run {
     pub fn calm(&mut self) -> Option<()> {
         for _ in 0..4 {
             self.world.database.lock().write(self.random.random_range(1..4));
-            let state = self.world.database.lock().timeline().last().state.clone();
+            let written = self.world.database.lock().timeline().commits.len() - 1;
             self.within(DELIVERY, 0.0, "Late", |run| {
+                // The later commits differ from that one only in their time.
+                let commits = run.world.database.lock().timeline().commits[written..].to_vec();
                 let places = &run.audience.lock().places;
                 let current = |number: &usize| {
-                    places[*number]
-                        .as_ref()
-                        .is_some_and(|(.., rows)| *rows == *run.queries[*number].answer(&state))
+                    places[*number].as_ref().is_some_and(|(.., rows)| {
+                        commits.iter().any(|it| *rows == *run.queries[*number].answer(&it.state))
+                    })
                 };
                 (0..places.len())
                     .find(|number| !current(number))

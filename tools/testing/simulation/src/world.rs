@@ -71,7 +71,10 @@ impl World {
     pub fn new(seed: u64) -> Arc<World> {
         let mut random = StdRng::seed_from_u64(seed);
         Arc::new(World {
-            database: Mutex::new(Database::new(StdRng::from_rng(&mut random))),
+            database: Mutex::new(Database::new(
+                StdRng::from_rng(&mut random),
+                seed >= crate::run::FIRST_TIMED_SEED,
+            )),
             records: MemoryLog::new(seed),
             member_list: MemoryLog::new(seed),
             random: Mutex::new(random),

@@ -1,6 +1,6 @@
 //! `make simulate` is the long round.
 
-use sv_simulation::{round, run, streams};
+use sv_simulation::{round, run, run_with_times, streams};
 
 #[test]
 fn no_promise_is_broken_and_every_rare_path_is_taken() {
@@ -8,6 +8,11 @@ fn no_promise_is_broken_and_every_rare_path_is_taken() {
     let round = round(run, 0..300, 12, 1);
     assert_eq!(round.violations, [].into());
     assert_eq!(round.paths_never_taken(), [""; 0]);
+}
+
+#[test]
+fn no_promise_is_broken_for_queries_that_use_the_time() {
+    assert_eq!(round(run_with_times, 0..24, 12, 1).violations, [].into());
 }
 
 #[test]

@@ -48,7 +48,7 @@ async fn run(name: &str, browser: Option<Command>) -> Result<()> {
         .flag("--jwt-secret", KEY)
         .flag("--shapes", package.join("test/live/shapes.toml").display())
         .flag("--ticket-lifetime", "5s");
-    let edge = usize::from(name == "aggregates");
+    let edge = usize::from(matches!(name, "aggregates" | "time"));
     let cluster =
         Cluster::start(&postgres.url(), ClusterOptions { store: 2, serve: 3, edge, engine, ..small() })
             .await?;
@@ -196,6 +196,11 @@ async fn a_client_narrows_its_shapes_and_grows_its_windows() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_aggregate_is_that_of_postgres_to_the_digit() -> Result<()> {
     run("aggregates", None).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_query_that_uses_the_time_is_that_of_postgres_at_one_instant() -> Result<()> {
+    run("time", None).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

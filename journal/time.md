@@ -1,0 +1,56 @@
+# `now()`
+
+## The problem
+
+"Due this week" and "until the share ends" were refused, since their results change with no commit. Apps kept a column up to date by a job. A stream had to stay a pure function of its query and the log, and a second in which no row moves had to cost nothing for each subscriber.
+
+## Where the time comes from
+
+Only the last of these was built. The others lost on paper.
+
+| | |
+|---|---|
+| Each node's own clock | Two nodes would disagree at one position. |
+| The time in the catalog | Every tick would carry, and save, the whole catalog. |
+| A row in Postgres that the leader updates each second | This was the plan. **It leaks after an outage.** With no leader there are no ticks, so all that was written in an hour's outage comes before the next tick, and would go to a user whose permission ran out at its start. |
+| The latest commit time so far, rounded down to a second | Each write is judged at its own time, however late it is read. It needs no SQL. |
+
+Commit times had been ruled out because they can go back, and because an idle log has none. A running maximum answers the first, and an empty transaction the second.
+The maximum is state that the next leader needs, so each saved record's summary has it, as a critical field that is absent while nobody uses `now()`. The format of batches is unchanged.
+
+The first rule was "a second after the last tick". That made the time depend on when the clock had started, which no oracle can know. Whole seconds depend on the commits alone.
+
+## The clock is a subquery
+
+The leader adds each tick to its transaction as a change of a table with one row, and the planner turns `now()` into a select of that row. So the store's history, the loading of views, barriers, cohorts, restores and edges all work unchanged.
+With nothing more it would be exact, but each tick would test every row of every subscription, as any subquery without a key does. The rest is only to find fewer rows:
+
+- **The outer table's rows** are arranged by buckets of the compared column. A tick reads one bucket for the plan, and traces each row to the tick that crossed it. A jump, or a night's resume, reads the subscribers' own groups if that is cheaper: under 40 groups for 28,800 ticks, which cover 3,400 buckets.
+- **A subquery's rows** are in views, so the family indexes them by time. A crossed row is handed to the code for flips as if it had been written.
+- **Related rows** are tested one by one, and each sets an alarm for its own second.
+
+A timer for each delivered row was not an option, since a node that resumes a client has never seen its rows.
+
+A moment's constants stay in the plan, which is what lets a tick be found once. So a client can make any number of plans, and each would have Postgres scan an unindexed column. A client's own condition therefore needs an index.
+
+## Measurements
+
+`clients/typescript/test/live/costs.ts … 50000 time`, with an optimised build that has debug assertions, on a shared host with a load of over 100. Each shape has a permission that can expire and `due <= now()`, over 250,000 tasks, on a channel of its own.
+
+| shapes | CPU in an idle second, with a constant | with `now()` | from a row's time until the last client had it, ten times |
+|---|---|---|---|
+| 20 | 14.8 ms | 16.9 ms | 0.15 to 1.00 s |
+| 2,000 | 61.7 ms | 61.7 ms | 0.57 to 1.35 s |
+
+Postgres was asked for one group in the 12 s. The engine's counted work for an idle tick is the same for 20 subscriptions and for 200, as plain shapes, as windows and with related rows.
+
+## What the tests found
+
+The engine's random test lets time go back, and ticks inside transactions that also write. It found nothing in 400 seeds, and catches both planted bugs within the first ten. `simulate --scenario times` found that a store could ask Postgres for a directory of the clock's table, which is not there. It then passed 120 seeds.
+
+## Not done
+
+- The next bucket is not filled ahead, so every 17 s the plan's clients wait for one read of Postgres.
+- Each tick reads its whole bucket again. A filter in the store's read would save most of that.
+- A tick that arrives while the plan waits for a view holds back all the plan's clients until that is loaded.
+- `count(*) FILTER (WHERE due_at < now())` needs an event for a row that neither changes nor moves.
