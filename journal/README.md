@@ -63,6 +63,8 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Operators](operators.md): plain rows and windows behind one type, and events with a relation, a weight and several encodings.
 - [One tuning](tuning.md): every threshold counts when it is reached, and random tests shrink them until they are.
 - [Reads, pages, events and plans](seams.md): the types that filtered reads, folds and related rows will have.
+- [Aggregates](aggregates.md): differences that the client adds up, tallies for first results, and what joining a large team cost.
+- [`now()`](time.md): the latest commit time is a table in the log, since ticks that the leader writes would leak after an outage.
 - [Tails and feeds](tail-and-feeds.md): the interface at which workers and edges will be cut.
 - [Edges](edges.md): how that cut was made, where it left the plan, and how a lost serve node is replaced.
 - [Edges at full size](edges-at-full-size.md): the small reproducer hid stalls, a slow failover and half the edges' cost.

@@ -379,7 +379,8 @@ export class Core {
       life.stage = "joining"
       this.#effects.push({ type: "add", ...entryOf(life) })
     } else {
-      this.#effects.push({ type: "fetch", id: life.id, query: life.query.key, handle, offset, failures: 0 })
+      const { key, spare } = life.query
+      this.#effects.push({ type: "fetch", id: life.id, query: key, handle, offset, spare, failures: 0 })
     }
   }
 

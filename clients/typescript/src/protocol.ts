@@ -132,7 +132,8 @@ export function openFrames(cursor: Cursor, shapes: ShapeEntry[]): OpenFrame[] {
     const frame = frames.at(-1)!
     const own = token === frame.token ? undefined : (token ?? "")
     frame.shapes.push({ ...shape, token: own })
-    if (cursor.cursor !== undefined && /[?&](limit|group_by|select)=/.test(shape.url ?? "")) frame.refetch_windows = true
+    if (cursor.cursor !== undefined && /[?&](limit|group_by|select)=/.test(shape.url ?? ""))
+      frame.refetch_windows = true
     length += added + (own?.length ?? 0)
   }
   delete frames.at(-1)?.more

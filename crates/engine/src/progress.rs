@@ -39,6 +39,12 @@ pub enum Progress {
 }
 
 impl Progress {
+    /// Whether a page has stopped just inside a transaction, because that moves too many groups to list at once.
+    pub fn is_before_large_move(&self) -> bool {
+        self.cursor()
+            .is_some_and(|it| it.group.key.encoded().is_empty() && it.primary_key.encoded().is_empty())
+    }
+
     /// Where a page ends that began at `self` and was full at `cursor`. It ends between transactions unless
     /// it would then be empty.
     pub(crate) fn cut_at(&self, cursor: Cursor) -> Progress {

@@ -215,8 +215,11 @@ impl Feed {
     pub(crate) fn next_page(&self) -> impl Future<Output = (Feed, Result<Chunk, Refusal>)> + use<> {
         let mut feed = self.fork();
         async move {
+            // The rest of a transaction could be a whole team's rows, and the channel's other shapes are waiting.
+            if feed.progress.is_before_large_move() && Box::pin(feed.client.sums_quickly()).await {
+                return (feed, Err(Refusal::Refetch("too_far_behind")));
+            }
             let mut page = feed.catch_up().await;
-            // The rest of it could be a whole team's rows, and the channel's other shapes are waiting.
             if feed.is_inside_transaction()
                 && feed.pages_asked.is_power_of_two()
                 && page

@@ -9,7 +9,7 @@ import { type Client, type ClientOptions, createClient, type NamedQuery, type Qu
 import { MemoryStore, seeded } from "../helpers.js"
 import { MemoryRecords } from "../model/records.js"
 import { isPage } from "./frames.js"
-import { Oracle, setting, token, until } from "./support.js"
+import { Oracle, setting, source, textOf, token, until } from "./support.js"
 
 const random = seeded(Number(process.env.SEED ?? 1))
 const pick = <T>(...items: T[]) => items[random(items.length)]!
@@ -222,4 +222,65 @@ test("values are parsed by their types, and a hidden row or column shows in no e
     ["cards", { groupBy: ["state"], orderBy: "state", limit: 3 }, /sort its groups in the client/],
   ]
   for (const [shape, options, message] of refusals) await assert.rejects(client.query(shape, options).ready, message)
+})
+
+/** A type, and some of its values. */
+const ODDITIES = [
+  ["char(4)", "a", "a b", "", "B"],
+  ["bpchar", "a", "b  ", ""],
+  ["name", "a", "B"],
+  ['"char"', "a", "B"],
+  ["citext", "a", "A", "b"],
+  ["text COLLATE folded", "a", "A", "b"],
+  ['text COLLATE "en-x-icu"', "a", "A", "é", "Z"],
+  ["positive", "1.5", "2"],
+  ["numeric(5, -2)", "1250", "-49", "NaN"],
+  ["numeric(3, 5)", "0.001", "-0.00001"],
+  ["numeric", "1e1200", "1e-1200", "-7"],
+  ["int8", "9223372036854775807", "9223372036854775806", "-9223372036854775808"],
+  ["float4", "NaN", "-Infinity", "0.1", "1e-45"],
+  ["float8", "NaN", "Infinity", "-0", "1e300"],
+  ["money", "1.10", "2"],
+  ["oid", "4294967295", "1"],
+  ["date", "infinity", "0044-03-15 BC", "5874897-12-31"],
+  ["timestamp", "-infinity", "0001-01-01 BC", "294276-12-31 23:59:59.999999"],
+  ["time", "24:00", "00:00:00.000001"],
+  ["timetz", "12:00+01", "11:00+00"],
+  ["interval", "-1 month 1 day -0.000001 s", "178000000 years", "2562047788 hours"],
+  ["interval", "1 month", "-1 day", "-0.000001 s"],
+  ["inet", "10.0.0.1/32", "10.0.0.1/8"],
+  ["bytea", "a", ""],
+  ["int[]", "{1}", "[0:0]={1}"],
+  ["uuid", "00000000-0000-0000-0000-00000000000A"],
+]
+
+test("an aggregate of any type is that of Postgres, or is refused", async (t) => {
+  const client = createClient({ url: setting.url, token: token("1"), raw: true })
+  t.after(() => client.close())
+  const row = (id: number) =>
+    `(${id}, ${ODDITIES.map((it) => (it[1 + (id % 5)] === undefined ? "NULL" : `'${it[1 + (id % 5)]}'`))})`
+  await source.query(`CREATE EXTENSION citext; CREATE DOMAIN positive AS numeric(4, 1) CHECK (VALUE > 0);
+    CREATE COLLATION folded (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+    CREATE TABLE oddities (id int PRIMARY KEY, ${ODDITIES.map(([type], place) => `c${place} ${type}`)});
+    INSERT INTO oddities VALUES ${[0, 1, 2, 3, 4, 5].map(row)}`)
+  const [ours, theirs] = [{}, {}] as Record<string, string>[]
+  for (const [place, [type]] of ODDITIES.entries()) {
+    const column = `c${place}`
+    const some = ["count", "sum avg", "min max"].map((functions): NamedQuery => ({ select: all(column, functions) }))
+    for (const query of [...some, { groupBy: [column], select: { n: "count(*)" } }]) {
+      const [sql, name] = [sqlOf(query).replace(/cards WHERE .* AND/s, "oddities WHERE"), type + JSON.stringify(query)]
+      const live = client.query("oddities", query)
+      const refusal = await live.ready.then(
+        () => undefined,
+        (error) => error.status,
+      )
+      if (refusal !== 400) {
+        ours![name] = textOf(live.rows)
+        theirs![name] = await source.query(sql).then(({ rows }) => textOf(rows), String)
+      }
+      live.close()
+    }
+  }
+  assert.deepEqual(ours, theirs)
+  assert(Object.keys(ours!).length > 2 * ODDITIES.length)
 })

@@ -47,7 +47,6 @@ use crate::routing::Made;
 use crate::scheduler::{Job, Task};
 use crate::shared::Shared;
 use crate::summarised_span::route_joins;
-use crate::tallies::tallied_path;
 use crate::tuning::Tuning;
 
 /// Transactions whose changed rows have been routed, but whose moved rows have not been located.
@@ -384,12 +383,7 @@ impl Pipeline {
         while !located.is_empty() {
             let own = located.split_off(located.len().saturating_sub(share));
             let ends = (Progress::Through(span.after), Progress::Through(span.through));
-            // An aggregate that joins a large team soon falls behind, since it does better to refetch from the team's tally.
-            let Tuning { limits, values_tallied_for_one: many, .. } = &*shared.tuning;
-            let is_join = tallied_path(router.plan).is_some()
-                && own.iter().all(|it| many.is_reached_by(it.needs.len()));
-            let limit_bytes =
-                if is_join { limits.page_bytes.min(limits.buffer_bytes) } else { limits.buffer_bytes };
+            let limit_bytes = shared.tuning.limits.buffer_bytes;
             let mut rows = MovedRows::new(router, ends, own, (changes, writes.clone()), (limit_bytes, false));
             rows.probe_first(shared, self.plan);
             rows.views().iter().for_each(|view| workers.raise(self.plan, view, span.after));

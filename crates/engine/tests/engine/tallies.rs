@@ -1,11 +1,12 @@
 //! An aggregate's first sync reads only the rows that no tally has.
 
-use sv_engine::{Effect, Input, SubscriptionId};
+use sv_engine::{Effect, Input, Progress, SubscriptionId};
+use sv_model::Want;
 use sv_query::{Difference, Grouping};
 
 use crate::database::Write;
 use crate::moves::{node_with, row};
-use crate::node::Node;
+use crate::node::{LIMITS, Node};
 use crate::stories::VISIBLE;
 
 const PROJECTS: i64 = 5000;
@@ -132,4 +133,34 @@ fn a_large_group_has_a_tally_while_somebody_reaches_it() {
     commit(node, [(0, PROJECTS + 1, None)]);
     let again = node.subscribe("tasks", &filter);
     assert_eq!(count(node, again).0, [598]);
+}
+
+#[test]
+fn a_page_of_long_sums_is_no_larger_than_any_other() {
+    let node = &mut team();
+    node.grouping = Grouping::new(Some("id"), Some("sum(assignee * 1e400)"), None).unwrap();
+    let (subscription, request) = (subscribe(node, 0, ""), node.new_request());
+    let at = node.engine.mark().frontier();
+    node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+    node.settle();
+    let rows =
+        node.effects.iter().flat_map(|it| if let Effect::Synced { rows, .. } = it { &rows[..] } else { &[] });
+    let bytes: usize = rows.map(|row| row.encoded().len()).sum();
+    assert!((1..LIMITS.page_bytes).contains(&bytes), "{bytes}");
+}
+
+#[test]
+fn nothing_is_read_for_a_user_who_joins_a_large_team_until_the_client_could_have_refetched() {
+    let node = &mut team();
+    let [member, subscription] = [0, 50].map(|user| subscribe(node, user, ""));
+    [member, subscription].into_iter().for_each(|id| _ = count(node, id));
+    node.effects.clear();
+    commit(node, [row(2, 50, [0, 50])]);
+    let (request, from) = (node.new_request(), Progress::Through(node.database.position.before()));
+    node.step(Input::CatchUp { request, subscription, from });
+    node.settle();
+    let Some(Effect::CaughtUp { reached, .. }) = node.effects.pop() else { panic!("it has no page") };
+    let reads_rows =
+        |it: &Effect| matches!(it, Effect::Read { request, .. } if matches!(request.want, Want::Rows { .. }));
+    assert!(reached.is_before_large_move() && !node.effects.iter().any(reads_rows));
 }

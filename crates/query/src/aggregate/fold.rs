@@ -81,6 +81,8 @@ enum Total {
 struct Sum {
     /// For each scale, how many values have it, and the sum of their digits.
     by_scale: BTreeMap<usize, (i64, BigInt)>,
+    /// The length of the longest value that it has had.
+    longest: usize,
     not_finite: [i64; 5],
     /// If the values are intervals, their months and days. Their microseconds are in `by_scale`.
     calendar: Option<[i128; 2]>,
@@ -130,7 +132,11 @@ impl Fold {
             match (total, next()) {
                 (_, None) => {}
                 (Total::Count(count), _) => *count += weight,
-                (Total::Sum(sum), Some(value)) => sum.add(value, weight),
+                (Total::Sum(sum), Some(value)) => {
+                    self.bytes -= sum.bytes();
+                    sum.add(value, weight);
+                    self.bytes += sum.bytes();
+                }
                 (Total::Extremes(extremes), Some(value)) => {
                     self.bytes -= extremes.bytes;
                     extremes.add((next().unwrap_or_default(), value), weight, self.spare);
@@ -155,7 +161,11 @@ impl Fold {
             for pair in ours.measures.iter_mut().zip(&theirs.measures) {
                 match pair {
                     (Total::Count(ours), Total::Count(theirs)) => *ours += times * theirs,
-                    (Total::Sum(ours), Total::Sum(theirs)) => ours.merge(theirs, times),
+                    (Total::Sum(ours), Total::Sum(theirs)) => {
+                        self.bytes -= ours.bytes();
+                        ours.merge(theirs, times);
+                        self.bytes += ours.bytes();
+                    }
                     (Total::Extremes(ours), Total::Extremes(theirs)) => {
                         self.bytes -= ours.bytes;
                         ours.merge(theirs, times, self.spare);
@@ -175,6 +185,9 @@ impl Fold {
         for (group, totals) in &mut self.groups {
             self.bytes += totals.own_bytes(group.encoded());
             for total in &mut totals.measures {
+                if let Total::Sum(sum) = total {
+                    self.bytes += sum.bytes();
+                }
                 let Total::Extremes(extremes) = total else { continue };
                 extremes.keep(spare);
                 // No key is the start of another, so none lies between the last and this.
@@ -202,7 +215,7 @@ impl Fold {
 }
 
 impl Totals {
-    /// Its memory, apart from the values of `min` and `max`.
+    /// Its memory, apart from digits and the values of `min` and `max`.
     fn own_bytes(&self, group: &[u8]) -> usize {
         group.len() + ITEM_BYTES * (1 + self.measures.len())
     }
@@ -247,7 +260,12 @@ impl Total {
 }
 
 impl Sum {
+    fn bytes(&self) -> usize {
+        self.by_scale.len() * self.longest
+    }
+
     fn add(&mut self, value: &[u8], weight: i64) {
+        self.longest = self.longest.max(value.len());
         if let Some(place) = NOT_FINITE.iter().position(|text| text.as_bytes() == value) {
             self.not_finite[place] += weight;
             return;
@@ -276,6 +294,7 @@ impl Sum {
     }
 
     fn merge(&mut self, other: &Sum, times: i64) {
+        self.longest = self.longest.max(other.longest);
         for (scale, theirs) in &other.by_scale {
             let (count, sum) = self.by_scale.entry(*scale).or_default();
             *count += times * theirs.0;

@@ -36,10 +36,16 @@ async fn it_refetches_only_if_it_was_long_away_and_one_fold_will_not_do() {
 
 #[tokio::test(start_paused = true)]
 async fn it_is_not_sent_all_the_rows_of_a_large_team_that_its_user_joins() {
+    assert_eq!(rows_before_refetch(5000).await, 0);
+    assert!(rows_before_refetch(50).await > 0);
+}
+
+async fn rows_before_refetch(projects: i64) -> usize {
     let (world, shape) = (kestrel(), counted(&visible_to(1), "count(*)"));
-    world.commit((0..5000).map(|project| put(TEAM_PROJECTS, project, 1, project)));
-    world.commit((0..40_000).map(|id| put(TASKS, id, id % 5000, 1)));
-    let serve = world.serve(Config { page_bytes: 64 << 10, ..Config::default() }).await;
+    world.commit((0..projects).map(|project| put(TEAM_PROJECTS, project, 1, project)));
+    world.commit((0..40_000).map(|id| put(TASKS, id, id % projects, 1)));
+    let serve =
+        world.serve(Config { page_bytes: 64 << 10, buffer_bytes: 1 << 20, ..Config::default() }).await;
     let sync = async |it: Subscription, handle| {
         Ok(Resumption { received: Received::Through(it.head()), handle: Some(handle), ..NEW })
     };
@@ -53,7 +59,8 @@ async fn it_is_not_sent_all_the_rows_of_a_large_team_that_its_user_joins() {
         match channel.next().await.unwrap() {
             Update::Changes(changes, _) => rows += changes.iter().map(|it| it.events().len()).sum::<usize>(),
             Update::Ended(_, rejection) => {
-                break assert_eq!(rejection.refusal, Refusal::Refetch("too_far_behind"));
+                assert_eq!(rejection.refusal, Refusal::Refetch("too_far_behind"));
+                return rows;
             }
         }
         assert!(rows < 30_000);
