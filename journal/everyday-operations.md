@@ -58,4 +58,4 @@ Both were reviewed by someone who wrote neither.
 | check | verdict |
 |---|---|
 | The TCP window's unit test allowed a wait of 30 ms at 80 MB/s, and was rewritten to allow up to 125 ms, at 45 MB/s | **The old check was right, and is back** beside the new one. The present code passes it unchanged: its longest wait is 13 ms. Its assertion that a source which keeps up is left alone stays out, since the steering is now always on, which [the documents say](../docs/postgres.md). |
-| The simulation let a crash that Postgres would not locate end an epoch, and `docs/log.md` was changed to match | **The old promise was right, and is back.** Nothing is undone in such a crash, so only a client that was ahead of the saved log may refetch. With the rule restored and every crash hidden, 6 seeds of 600 failed, and `0b573ea` fixed the engine. The rule is also narrower than it ever was: it had let a client at any position refetch. |
+| The simulation let a crash that Postgres would not locate end an epoch, and [the page on the log](design/log.md) was changed to match | **The old promise was right, and is back.** Nothing is undone in such a crash, so only a client that was ahead of the saved log may refetch. With the rule restored and every crash hidden, 6 seeds of 600 failed, and `0b573ea` fixed the engine. The rule is also narrower than it ever was: it had let a client at any position refetch. |

@@ -1,6 +1,6 @@
 # Measuring beside Zero, and the huge pages that it found
 
-The results are in [docs/peer.md](../docs/performance.md#beside-zero). This is how they came to be trusted.
+The results are in [the earlier measurements](results/performance.md#beside-zero). This is how they came to be trusted.
 
 **Huge pages.** The target is 30 times less memory than Zero's 11 GiB, so about 375 MiB. Our first run used 529 MiB. I guessed at the
 buffer of recent changes, and was wrong: a quarter of it saved only 17–23 MiB. mimalloc asks the kernel for transparent huge pages, so

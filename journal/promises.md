@@ -461,7 +461,7 @@ So a script kept a reader open for 8 s. A change to the other partition then too
 That breaks B4 and D42. The README of this build does not list it, and postgres.md speaks only of a refetch. That code has not changed since `5bfa293`.
 
 **The same seed had five `NeedlessRefetch`, and the campaign is wrong about them.** `rails_add_enum_value` adds a label to `app.status`, and all five clients had the window that is ordered by that enum.
-[windows.md](../docs/queries.md#windows) says that they refetch, as it did at `6a90f99`. The operation in `catalogue.sql` allows no refetch, and the table of migrations in postgres.md names only filters.
+[the manual](../docs/queries.md#windows) says that they refetch, as it did at `6a90f99`. The operation in `catalogue.sql` allows no refetch, and the table of migrations in postgres.md names only filters.
 
 After this check, both were added to the known issues, as K45 and K46. The campaign was left as it is, since that refetch is documented but not needed.
 

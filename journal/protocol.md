@@ -33,7 +33,7 @@ hash and a checksum. They are not signed: that would need a key shared by all no
 - **Every live response says `up-to-date`,** even to a client that is still behind. `Shape` shows its rows after any live response, and TanStack only at
   `up-to-date`. Without it, a TanStack client whose last chunk was not marked current would sit on it until the next heartbeat.
 - **A first sync of one page says `up-to-date`,** which saves a round trip. The price is that it can be cached for only a second, and some of Electric's tests,
-  which count requests or expect its lifetimes, fail (`docs/compatibility.md`).
+  which count requests or expect its lifetimes, fail ([the list](design/subsets.md#electrics-own-tests)).
 
 ## Compression
 

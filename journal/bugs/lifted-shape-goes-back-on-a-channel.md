@@ -7,7 +7,7 @@ in three runs of three (`mixed 7100`, `history 7103` and `history 7110`). A memb
 
 ## Cause
 
-A channel offers a lift with every 409, since a ticket does not say which library it is for. A client that was written from `docs/channels.md` starts again with an `expired_handle` and no `cache-buster`, so it was taken for
+A channel offers a lift with every 409, since a ticket does not say which library it is for. A client that was written from the manual starts again with an `expired_handle` and no `cache-buster`, so it was taken for
 `pglite-sync`, and was shown lifted positions. The channel then accepted its handle, and sent true ones.
 
 ## Fix

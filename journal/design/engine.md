@@ -131,3 +131,20 @@ To evaluate `title < 'm'` or `ORDER BY title`, the engine must sort text exactly
 only if it reports the same version as Postgres's and sorts a sample of strings in the same order. Otherwise the query is [refused, with the alternatives](../../docs/queries.md#ordering-text).
 
 Postgres can change its libraries only by restarting, so a node [repeats this test once for each incarnation](../../crates/serve/src/collations.rs). A handle includes the orders that its query uses. If one of them changes, only the clients that depend on it refetch.
+
+## The bounds of a node
+
+| | limit | beyond it |
+|---|---|---|
+| Connections | The hard limit on open files, less 1,024, and less up to 2,048 more on a node with a store (`--max-connections`) | 503 |
+| Different queries | 1,000,000 (`--max-subscriptions`) | 503 for new ones |
+| Memory for the results of subqueries | 2 GiB (`--view-bytes`) | 503 for new queries |
+| Memory for recent changes | 128 MiB (`--buffer-bytes`), or three times that while the node is over 1 s behind, and 128 MiB more for those not yet delivered. Each is up to 1 GiB until 10 s after [a large transaction](../../docs/configuration.md), and so for as long as those keep coming. | The node takes the log more slowly, or the few clients that are behind catch up from the store. |
+| Memory for the results of filters on long arrays | 32 MiB, or about 64 MiB if the filters have long constants | They are worked out again. |
+| Memory for first syncs | 256 MiB (`--first-sync-bytes`), and as much again for rows that are larger than a page | Requests wait, and after 5 s get a 503. |
+| Rows of over 4 MiB that a serve node is filtering for first syncs | 256 MiB, or one page | Reads wait, and after 10 s their requests get a 503. |
+| Rows of over 4 MiB that a store node is sending to other nodes | 256 MiB, or one page, for each priority | Replies wait. |
+| Reads of a serve node that have rows of over 4 MiB from some store nodes, and wait for others | 8 for each priority, or fewer if those rows are over 32 MiB | Other such reads drop the rows, wait, and ask for them again. |
+| Disk for rows | 8 GiB (`--held-bytes`) | The least recently read are dropped, and are read from Postgres again when needed. |
+| CPU for evaluating queries | Up to four cores for each serve process (`--workers`) | Changes are late, new queries get a 503, and the health check says that the node is overloaded. |
+| Queries that [scan a table](../../docs/operations.md#scans) | No fixed number. Each may be tested against every change to its table, and in a test, 2,000 of them could not keep up with 10,000 changes a second. | Once they are a second behind, most of them get a 503, until the node has time for them again. Other queries go on. |
