@@ -19,7 +19,7 @@ overlapping faults for 4 to 13 seconds:
 
 | | |
 |---|---|
-| processes | One process or all of them are killed, with or without a loss of power. One is paused, with or without its clock, or its core becomes up to 2,000 times slower. A store node joins or leaves. |
+| processes | One process or all of them are killed, with or without a loss of power. One is paused, with or without its clock, or its core becomes up to 2,000 times slower. A store node joins or leaves. A zone is lost together with JetStream's leader. Nodes restart with another `--zone` or `--copies`. |
 | network | A link between nodes, NATS and the database is cut, one way or both. Messages are lost, delayed and reordered. |
 | the saved log | JetStream holds elections, has stale replicas, loses the reply to an append, or loses the whole stream. |
 | disks | A disk is empty, old, corrupt or full. |
