@@ -1,12 +1,13 @@
 //! The rows of a small group, in memory. A read at a recent position then needs neither the disk nor the history.
 //!
-//! They are a compressed *base*, sorted by primary key, and a list of the changes since. The log only appends to that
+//! They are a *base* of compressed blocks, sorted by primary key, and a list of the changes since. The log only appends to that
 //! list, and now and then folds its older part into the base.
 //!
 //! Writing a row to the LSM tree costs many times as much, mostly in compaction. So the node has an *allowance* of such
 //! writes. Beyond it, a cached group's changes stay *unwritten*, and the group has no record on disk. It is written back
 //! when it leaves the cache or the node has writes to spare. After a crash it is filled again.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -22,6 +23,8 @@ const FOLDED_FRACTIONS: [usize; 2] = [4, 512];
 const KEPT_FRACTION: usize = 4;
 /// A group may take one part in this many of the cache.
 const GROUP_FRACTION: usize = 16;
+/// The largest group has about this many blocks. A reader of a few rows decompresses only theirs.
+const MOST_BLOCKS: usize = 32;
 /// The allowance is saved up for this many seconds, so that a burst of writes or fills reaches the disk whole.
 const SAVED_SECONDS: i64 = 120;
 /// A row counts as one more write for each time that it has this size.
@@ -128,10 +131,31 @@ fn merge<'a>(base: &'a [u8], changes: impl Iterator<Item = Entry<'a>>) -> impl I
     })
 }
 
+#[derive(Clone)]
+struct Block {
+    last_key: Key,
+    compressed: Bytes,
+    bytes: usize,
+}
+
+fn pack<'a>(entries: impl Iterator<Item = Entry<'a>>, block_bytes: usize) -> Arc<[Block]> {
+    let (mut entries, mut blocks, mut block) =
+        (entries.peekable(), Vec::new(), Vec::with_capacity(2 * block_bytes));
+    while let Some(entry) = entries.next() {
+        block.extend_from_slice(entry.encoded);
+        if block.len() >= block_bytes || entries.peek().is_none() {
+            let compressed = Bytes::copy_from_slice(&lz4_flex::compress(&block));
+            blocks.push(Block { last_key: Key::from_encoded(entry.key), compressed, bytes: block.len() });
+            block.clear();
+        }
+    }
+    blocks.into()
+}
+
 /// A group's rows at every position from `since` on. Cloning it copies only the list of changes.
 #[derive(Clone, Default)]
 pub struct Versions {
-    base: Bytes,
+    base: Arc<[Block]>,
     /// The size of the base before compression.
     base_bytes: usize,
     changes: Vec<u8>,
@@ -146,11 +170,12 @@ impl Versions {
     /// The base, followed by the changes.
     fn unpack(&self) -> Vec<u8> {
         let mut all = vec![0; self.base_bytes + self.changes.len()];
-        let (base, changes) = all.split_at_mut(self.base_bytes);
-        if !base.is_empty() {
-            lz4_flex::decompress_into(&self.base, base).expect("this process compressed it");
+        let mut rest = &mut all[..];
+        for Block { compressed, bytes, .. } in &*self.base {
+            let own = rest.split_off_mut(..*bytes).expect("the sizes add up");
+            lz4_flex::decompress_into(compressed, own).expect("this process compressed it");
         }
-        changes.copy_from_slice(&self.changes);
+        rest.copy_from_slice(&self.changes);
         all
     }
 
@@ -170,6 +195,16 @@ impl Versions {
         let mut rows = Vec::with_capacity(self.base_bytes / 128);
         self.visit(at, |_, key, row| rows.extend(row.map(|row| (key, row))));
         rows
+    }
+
+    /// The same for some primary keys, each with its own memory, or with `None` if it has no row.
+    pub fn rows_of(self, at: Position, keys: &[&Key]) -> BTreeMap<Key, Option<Row>> {
+        let places = keys.iter().map(|key| self.base.partition_point(|block| block.last_key < **key));
+        let blocks = BTreeSet::from_iter(places).into_iter().filter_map(|place| self.base.get(place));
+        let base: Arc<[Block]> = blocks.cloned().collect();
+        let rows = Versions { base_bytes: base.iter().map(|it| it.bytes).sum(), base, ..self }.rows_at(at);
+        let find = |key: &Key| Some(rows[rows.binary_search_by(|it| it.0.cmp(key)).ok()?].1.detached());
+        keys.iter().map(|key| ((*key).clone(), find(key))).collect()
     }
 
     /// The rows that were written in `(after, through]`, if it reaches `after`.
@@ -192,6 +227,7 @@ pub struct CachedRows {
     /// The disk may lack the changes from this position on.
     pub unwritten_from: Option<Position>,
     cache: Arc<RowCache>,
+    packed_bytes: usize,
     counted_bytes: usize,
 }
 
@@ -205,7 +241,8 @@ impl CachedRows {
     /// The group must not have changed after `since`.
     pub fn new(cache: &Arc<RowCache>, rows: &[(Key, Row)], since: Position) -> Box<CachedRows> {
         let (versions, cache) = (Versions { since, ..Versions::default() }, cache.clone());
-        let mut cached = Box::new(CachedRows { versions, unwritten_from: None, cache, counted_bytes: 0 });
+        let mut cached =
+            Box::new(CachedRows { versions, unwritten_from: None, cache, packed_bytes: 0, counted_bytes: 0 });
         rows.iter().for_each(|(key, row)| encode(&mut cached.versions.changes, Position(0), key, Some(row)));
         cached.fold(0);
         cached
@@ -259,18 +296,19 @@ impl CachedRows {
             (folded_bytes, since) = (folded_bytes + change.encoded.len(), since.max(change.position));
         }
         if folded_bytes > 0 {
-            let (all, mut base) = (self.versions.unpack(), Vec::with_capacity(base_bytes + folded_bytes));
+            let all = self.versions.unpack();
             // A deletion is kept until the disk has had it.
             let is_unwritten = |entry: &Entry| {
                 self.unwritten_from.is_some_and(|from| from <= entry.position)
                     && !planted!("unwritten-deletion-forgotten")
             };
-            merge(&all[..*base_bytes], entries(&changes[..folded_bytes]))
-                .filter(|entry| entry.row.is_some() || is_unwritten(entry))
-                .for_each(|entry| base.extend_from_slice(entry.encoded));
+            let kept = merge(&all[..*base_bytes], entries(&changes[..folded_bytes]))
+                .filter(|entry| entry.row.is_some() || is_unwritten(entry));
+            let base = pack(kept, self.cache.max_group_bytes / MOST_BLOCKS);
+            self.packed_bytes = base.iter().map(|block| size_of::<Block>() + block.compressed.len()).sum();
             self.versions = Versions {
-                base_bytes: base.len(),
-                base: Bytes::copy_from_slice(&lz4_flex::compress(&base)),
+                base_bytes: base.iter().map(|block| block.bytes).sum(),
+                base,
                 changes: changes[folded_bytes..].to_vec(),
                 since,
             };
@@ -279,7 +317,7 @@ impl CachedRows {
     }
 
     fn count(&mut self) {
-        let bytes = size_of::<CachedRows>() + self.versions.base.len() + self.versions.changes.capacity();
+        let bytes = size_of::<CachedRows>() + self.packed_bytes + self.versions.changes.capacity();
         if bytes != self.counted_bytes {
             self.cache.bytes.fetch_add(bytes.wrapping_sub(self.counted_bytes), Relaxed);
             self.counted_bytes = bytes;
@@ -297,7 +335,7 @@ mod tests {
 
     #[test]
     fn it_gives_the_state_at_each_recent_position_and_all_that_the_disk_lacks() {
-        let config = Config { cached_group_bytes: 1 << 16, row_writes_per_second: 1, ..Config::default() };
+        let config = Config { cached_group_bytes: 1 << 9, row_writes_per_second: 1, ..Config::default() };
         let (cache, mut random) = (RowCache::new(&config), SmallRng::seed_from_u64(1));
         let (mut cached, mut disk) = (CachedRows::new(&cache, &[], Position(0)), BTreeMap::new());
         let put = |state: &mut BTreeMap<Key, Row>, key: Key, row: Option<Row>| match row {
@@ -322,6 +360,9 @@ mod tests {
                     false => assert!(at.0 < now as u64),
                 }
             }
+            let keys = [0; 3].map(|_| Key::from_encoded(&[random.random_range(0..9)]));
+            let chosen = cached.versions.clone().rows_of(Position::MAX, &keys.each_ref());
+            assert!(keys.iter().all(|key| chosen[key].as_ref() == states[now].get(key)));
             let mut written = disk.clone();
             for (key, row) in cached.unwritten_from.iter().flat_map(|it| cached.versions.changed_from(*it)) {
                 put(&mut written, key, row);

@@ -1,7 +1,7 @@
 //! Fetches the rows that an ordered read has chosen by their keys.
 //!
 //! Looking a row up costs about as much as scanning ten. A window's move often wants nearly all the rows of the projects
-//! that moved, so a group is scanned if a good part of it is wanted. A cached group is always read whole.
+//! that moved, so a group is scanned if a good part of it is wanted.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -49,10 +49,8 @@ impl<'a> ChosenRows<'a> {
         if !wanted.is_empty()
             && let Some(cached) = self.replica.resident.cached(group, Versions::clone)
         {
-            let rows = cached.rows_at(self.at);
-            let find = |key: &Key| Some(rows[rows.binary_search_by(|it| it.0.cmp(key)).ok()?].1.detached());
-            self.scanned.insert(index, wanted.iter().map(|key| ((*key).clone(), find(key))).collect());
             self.inexact.extend((!cached.reaches(self.at)).then_some(index));
+            self.scanned.insert(index, cached.rows_of(self.at, &wanted));
         }
         if let Some(row) = self.scanned.get_mut(&index).and_then(|rows| rows.remove(primary_key)) {
             return Ok(row);

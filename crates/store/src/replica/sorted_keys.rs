@@ -107,6 +107,8 @@ pub struct GroupKeys {
     pub runs: Arc<Mutex<Runs>>,
     /// The size of the runs when it was last looked at. It stands in for them while a reader has their lock.
     pub run_bytes: usize,
+    /// How often its rows have been sorted with no run being kept.
+    pub sorts: u8,
 }
 
 /// The keys in one order, by their groups' spaces. A space is never used again, so the runs of a group that has been
@@ -233,7 +235,7 @@ impl SortedKeys {
     fn sweep(&self, idle: u32) -> usize {
         let (now, limit, mut bytes) = (self.now(), self.run_limit(), 0);
         let (before, mut busy_bytes) = (self.bytes(), 0);
-        let mut keep = |GroupKeys { first, runs, run_bytes }: &mut GroupKeys| {
+        let mut keep = |GroupKeys { first, runs, run_bytes, .. }: &mut GroupKeys| {
             first.take_if(|first| now.saturating_sub(first.read_at) >= idle);
             bytes += first.as_ref().map_or(0, FirstKey::bytes);
             // A reader that is sorting a large group is not waited for. It accounts for what it adds.
@@ -274,7 +276,7 @@ mod tests {
     /// Gives a group a run, and returns its runs.
     fn add(keys: &SortedKeys, space: Space, bytes: usize) -> Arc<Mutex<Runs>> {
         let runs = Arc::new(Mutex::new(Runs(vec![run_of(bytes)])));
-        let group = GroupKeys { first: None, runs: runs.clone(), run_bytes: bytes };
+        let group = GroupKeys { runs: runs.clone(), run_bytes: bytes, ..GroupKeys::default() };
         keys.index(&Order { columns: Vec::new() }).lock().insert(space, group);
         keys.grow(bytes);
         runs

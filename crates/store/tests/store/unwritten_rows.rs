@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use sv_fixtures::Metric;
 use sv_ports::Store;
 use sv_store::Config;
 use tokio::time::sleep;
@@ -80,4 +81,25 @@ async fn the_first_rows_of_many_cached_groups_take_no_read_of_the_disk_or_the_hi
         assert!(page.items == cluster.database.state.lock().answer(&groups, &want)[..10]);
         assert_eq!(disk.bytes_read(), bytes_read);
     }
+}
+
+/// As in a list of what is due next, each group's first row is the one that goes.
+#[tokio::test(start_paused = true)]
+async fn a_group_whose_first_row_has_gone_is_opened_for_nothing_only_once() {
+    let sorts = Metric::named("sharedview_store_sorts_total");
+    let _recording = metrics::set_default_local_recorder(&sorts);
+    let ((cluster, _), groups) = (alone(Config::default()).await, by_a(0..50));
+    let task = |id| ((TABLES[0], id), Some(row(id, id % 50, None, &format!("{id:03}"))));
+    let opened_at = async |at| {
+        let (before, read) = (sorts.count(), cluster.request(&groups, by_payload(at, 2), 1 << 20));
+        let page = cluster.call(0, async |node| node.read(read.clone()).await).await.unwrap().unwrap();
+        assert!(page.items == cluster.database.state.lock().answer(&groups, &read.want)[..2]);
+        sorts.count() - before
+    };
+    cluster.database.write((0..500).map(task));
+    assert_eq!(cluster.check_rows(0, &groups).await, Ok(500));
+    assert!(opened_at(cluster.database.put(1000..1001, 99)).await >= 50);
+    let at = cluster.database.write((0..50).map(|id| ((TABLES[0], id), None)));
+    opened_at(at).await;
+    assert!(opened_at(at).await <= 6);
 }

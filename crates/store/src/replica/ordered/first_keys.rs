@@ -3,6 +3,8 @@
 //! It is cached for the group's newest rows. For a position in the past, opening every group that has changed since
 //! would take seconds if they are tens of thousands. One pass over their history gives keys that are early enough.
 
+use std::ops::Range;
+
 use sv_model::{Position, SortKey, planted};
 use sv_ports::Item;
 
@@ -59,9 +61,7 @@ impl OrderedRead<'_> {
                 None => _ = self.visit(group, location, &gap.clone(), 1, |key, _| gap.end = key.clone())?,
             }
             firsts.push((gap.end.clone(), group));
-            if location.changed_at <= self.at {
-                self.remember(location, FirstKey { changed_at: location.changed_at, gap, read_at: now });
-            }
+            self.remember(location, gap);
         }
         Ok(firsts)
     }
@@ -112,11 +112,16 @@ impl OrderedRead<'_> {
     }
 
     /// A later page's first key does not take the place of an earlier page's, since that is read more often.
-    fn remember(&self, location: &Location, first: FirstKey) {
+    pub(super) fn remember(&self, location: &Location, gap: Range<SortKey>) {
+        if location.changed_at > self.at {
+            return;
+        }
+        let first =
+            FirstKey { changed_at: location.changed_at, gap, read_at: self.replica.sorted_keys.now() };
         let mut index = self.index.lock();
         let known = &mut index.entry(location.space).or_default().first;
         let growth = first.bytes().saturating_sub(known.as_ref().map_or(0, FirstKey::bytes));
-        if known.as_ref().is_none_or(|it| it.changed_at < first.changed_at || first.gap.start < it.gap.start)
+        if known.as_ref().is_none_or(|it| it.changed_at < first.changed_at || first.gap.start <= it.gap.start)
         {
             *known = Some(first);
             drop(index);

@@ -21,7 +21,7 @@ use super::coverage::Footprint;
 use super::read::{MAX_PAGE_BYTES, PageBuilder, QUICK_CHUNKS, ReadOutcome};
 use super::resident::{Location, stored_bytes};
 use super::rollback::Rollback;
-use super::sorted_keys::{OrderIndex, Runs, SortedRun, entry_bytes};
+use super::sorted_keys::{GroupKeys, OrderIndex, Runs, SortedRun, entry_bytes};
 use super::{Replica, ReplicaError};
 use crate::history::HistoryQuery;
 
@@ -35,9 +35,8 @@ const FEWEST_KEYS: usize = 2;
 const QUICK_WAIT: Duration = Duration::from_millis(20);
 /// The changes between a run and a read are netted in memory up to this many chunks. Beyond that the group is scanned.
 const NETTED_CHUNKS: usize = 64;
-/// A cached group of up to one part in this many of the largest has no sorted runs. They would take more memory than its
-/// rows, and following the history would take as long as sorting it afresh.
-const UNSORTED_FRACTION: usize = 16;
+/// A cached group is sorted afresh this often before it is given a run, which takes more memory than its rows.
+const SORTS_WITHOUT_A_RUN: u8 = 3;
 /// The page ends among the copies of a row, which each of its groups has, once they come to this size.
 const MAX_COPIES_BYTES: u64 = 1 << 20;
 
@@ -163,11 +162,17 @@ impl<'a> OrderedRead<'a> {
         };
         let (mut firsts, mut chosen) = (BinaryHeap::from_iter(firsts.into_iter().map(Reverse)), Vec::new());
         let (room, mut added_bytes) = (self.room_for_keys(), 0);
-        while let Some(Reverse((_, group))) = firsts.pop().filter(|first| first.0.0 < keys.end) {
+        while let Some(Reverse((expected, group))) = firsts.pop().filter(|first| first.0.0 < keys.end) {
+            let known = chosen.len();
             count = self.visit(group, &locations[group], &keys, count, |key, primary_key| {
                 added_bytes += entry_bytes(key, primary_key);
                 chosen.push((key.clone(), group, primary_key.clone()))
             })?;
+            // Its first row has gone. Every later read would otherwise open the group for nothing.
+            let first = chosen.get(known).map_or(&keys.end, |(key, ..)| key);
+            if expected < *first && locations.len() > 1 {
+                self.remember(&locations[group], keys.start.clone()..first.clone());
+            }
             if chosen.len() >= 2 * count || added_bytes > room {
                 keys.end = keep_first(&mut chosen, &mut count, room).unwrap_or(keys.end);
                 added_bytes = 0;
@@ -191,8 +196,7 @@ impl<'a> OrderedRead<'a> {
         mut count: usize,
         mut visit: impl FnMut(&SortKey, &Key),
     ) -> Result<usize, Stop> {
-        if (count == 1
-            || location.bytes as usize <= self.replica.config.cached_group_bytes / UNSORTED_FRACTION)
+        if self.is_seldom_sorted(location, count)
             && let Some(mut found) = self.cached_keys(group, keys)?
         {
             found.sort_unstable();
@@ -238,6 +242,21 @@ impl<'a> OrderedRead<'a> {
         Ok(visited + count)
     }
 
+    /// Counts a visit to a group, unless it is only for the first key of one among very many.
+    fn is_seldom_sorted(&self, location: &Location, count: usize) -> bool {
+        let is_counted = count > 1 || !self.replica.config.are_many(self.read.groups.len());
+        let (mut index, mut growth) = (self.index.lock(), 0);
+        let keys = index.entry(location.space).or_insert_with(|| {
+            growth = size_of::<GroupKeys>();
+            GroupKeys::default()
+        });
+        keys.sorts = keys.sorts.saturating_add(is_counted.into());
+        let is_seldom = keys.sorts <= SORTS_WITHOUT_A_RUN;
+        drop(index);
+        self.replica.sorted_keys.grow(growth);
+        is_seldom
+    }
+
     /// The group's keys that are in a range, each with its primary key, if its rows are cached.
     fn cached_keys(
         &mut self,
@@ -247,6 +266,7 @@ impl<'a> OrderedRead<'a> {
         let group = &self.read.groups[group];
         let Some(cached) = self.replica.resident.cached(group, Versions::clone) else { return Ok(None) };
         let (mut found, table) = (Vec::new(), self.table_of(group).clone());
+        metrics::counter!("sharedview_store_sorts_total").increment(1);
         let rows = match cached.reaches(self.at) {
             true => Vec::from_iter(cached.rows_at(self.at).into_iter().map(|(_, row)| row)),
             false => match PageBuilder::new(self.replica, &self.scan_of(group), self.may_be_slow).run()? {
