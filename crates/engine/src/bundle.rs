@@ -40,17 +40,26 @@ pub struct Cut {
 
 /// Unsorted copies of bundles, by their addresses. Each is kept with its original, so that no address is used again.
 #[derive(Default)]
-pub struct Copies(Map<usize, [Arc<Bundle>; 2]>);
+pub struct Copies {
+    made: Map<usize, [Arc<Bundle>; 2]>,
+    /// The changed rows that may yet be copied too. Threads that count references to the same row take turns at it.
+    pub rows: usize,
+}
 
 impl Copies {
     /// The copies share their parts wherever the originals do.
     pub fn of(&mut self, bundle: &Arc<Bundle>, meter: &Meter) -> Arc<Bundle> {
         let address = Arc::as_ptr(bundle).addr();
-        if let Some([_, copy]) = self.0.get(&address) {
+        if let Some([_, copy]) = self.made.get(&address) {
             return copy.clone();
         }
-        let (sorted, decided) = (Sorted::new(), undecided(false));
+        let (sorted, decided) = (Sorted::new(), undecided(bundle.is_certain()));
         let copy = Arc::new(match &**bundle {
+            Bundle::Rows { rows, .. } if rows.len() <= self.rows => {
+                self.rows -= rows.len();
+                let rows = meter.hold(rows.iter().map(|row| Arc::new(row.copy(row.group.clone(), true))));
+                Bundle::Rows { rows, sorted, decided }
+            }
             Bundle::Rows { rows, .. } => {
                 Bundle::Rows { rows: meter.hold(rows.iter().cloned()), sorted, decided }
             }
@@ -62,7 +71,7 @@ impl Copies {
             },
             Bundle::Cuts(cuts) => Bundle::Cuts(cuts.clone()),
         });
-        self.0.insert(address, [bundle.clone(), copy.clone()]);
+        self.made.insert(address, [bundle.clone(), copy.clone()]);
         copy
     }
 }

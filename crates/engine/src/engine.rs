@@ -27,7 +27,7 @@ use crate::scheduler::{Job, Lane, Task};
 use crate::shared::Shared;
 use crate::subscriptions::{Subscription, identity};
 use crate::tasks::Tasks;
-use crate::threads::{OneThread, Share, Threads};
+use crate::threads::{OneThread, Threads, run_each};
 use crate::tuning::Tuning;
 use crate::turns::Turns;
 use crate::writer::Writer;
@@ -139,10 +139,10 @@ impl Engine {
     /// engine's [`Threads`], and takes as many turns as it likes. The writer has no turn: [`Input::Work`] gives it those.
     pub fn work_together(&mut self, now: Duration, drive: impl Fn(Turns<'_>) + Sync) -> Vec<Effect> {
         self.workers.set_time(now);
-        let (shared, threads, drive) = (self.writer.shared(), self.workers.threads.clone(), &drive);
+        let (shared, threads) = (self.writer.shared(), self.workers.threads.clone());
         let all = self.workers.split().1.zip(&mut self.tasks);
         let all = all.map(|((worker, live), tasks)| Turns { shared, worker, live, tasks });
-        threads.run(all.filter(Turns::has_work).map(|it| Box::new(move || drive(it)) as Share<'_>).collect());
+        run_each(&*threads, all.filter(Turns::has_work), drive);
         self.finish_step()
     }
 

@@ -114,6 +114,6 @@ pub use interface::{
 };
 pub use progress::Progress;
 pub use subset::SubsetRead;
-pub use threads::{OneThread, Share, Threads};
+pub use threads::{OneThread, Share, Threads, run_each};
 pub use tuning::{Limits, Pace, TICK, Threshold, Tuning};
 pub use turns::Turns;

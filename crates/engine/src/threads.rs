@@ -17,3 +17,9 @@ impl Threads for OneThread {
         shares.into_iter().for_each(|share| share());
     }
 }
+
+/// Makes a share of each item.
+pub fn run_each<T: Send>(threads: &dyn Threads, items: impl IntoIterator<Item = T>, act: impl Fn(T) + Sync) {
+    let act = &act;
+    threads.run(items.into_iter().map(|item| Box::new(move || act(item)) as Share<'_>).collect());
+}

@@ -39,11 +39,15 @@ impl Delays {
         self.commits.drain(..self.commits.len().saturating_sub(MAX_COMMITS));
     }
 
-    /// A subscription's clients are being woken for changes, of which the oldest is at `position`.
-    pub fn handed_over(&mut self, position: Position) {
-        self.hand_overs += 1;
-        self.uncounted += 1;
-        if self.hand_overs.is_multiple_of(self.stride + 1)
+    pub fn count(&mut self, hand_overs: u64) {
+        self.hand_overs += hand_overs;
+        self.uncounted += hand_overs;
+    }
+
+    /// A subscription's clients are being woken for changes, of which the oldest is at `position`. `uncounted` is the
+    /// number of that hand-over among those that the caller has yet to count.
+    pub fn sample(&self, uncounted: u64, position: Position) {
+        if (self.hand_overs + uncounted).is_multiple_of(self.stride + 1)
             && let Some(seconds) = self.age_of(position)
         {
             metrics::histogram!("sharedview_delivery_seconds").record(seconds);

@@ -29,12 +29,10 @@ pub(crate) struct Named {
 }
 
 impl Named {
-    /// Only the driver counts and reports, so no count needs a locked instruction.
-    pub fn count_delivery(&self, changes: usize, lag_seconds: impl FnOnce() -> Option<f64>) {
-        let deliveries = self.deliveries.load(Relaxed);
-        self.deliveries.store(deliveries + 1, Relaxed);
-        self.changes.store(self.changes.load(Relaxed) + changes as u64, Relaxed);
-        if deliveries.is_multiple_of(DELIVERIES_PER_SAMPLE) {
+    pub fn count_deliveries(&self, count: u64, changes: u64, lag_seconds: impl FnOnce() -> Option<f64>) {
+        let before = self.deliveries.fetch_add(count, Relaxed);
+        self.changes.fetch_add(changes, Relaxed);
+        if before.next_multiple_of(DELIVERIES_PER_SAMPLE) < before + count {
             self.lag_microseconds.fetch_max((lag_seconds().unwrap_or_default() * 1e6) as u64, Relaxed);
         }
     }

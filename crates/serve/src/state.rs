@@ -5,6 +5,7 @@
 mod answers;
 mod charges;
 mod frontiers;
+mod hand_overs;
 mod late_scans;
 mod slices;
 
@@ -14,7 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use slotmap::SecondaryMap;
-use sv_engine::{Effect, Engine, Event, Input, Map, ReadFailure, ReadId, RequestId, SubscriptionId};
+use sv_engine::{Effect, Engine, Input, Map, ReadFailure, ReadId, RequestId, SubscriptionId};
 use sv_model::{Arrangement, Batch, Checkpoint, ColumnId, Position, TableName};
 use sv_ports::{StoreError, Tab};
 use sv_query::{Digest, Params, Plan};
@@ -22,6 +23,7 @@ use tokio::time::Instant;
 
 use self::answers::Asker;
 use self::frontiers::Frontiers;
+use self::hand_overs::HandOvers;
 pub(crate) use self::slices::SLICE_ROWS;
 use crate::delays::Delays;
 use crate::front::Front;
@@ -122,7 +124,7 @@ impl State {
     pub fn step(&mut self, input: Input) {
         let now = Instant::now();
         for effect in self.engine.step(now - self.started, input) {
-            self.carry_out(effect, now, None);
+            self.carry_out(effect, None);
         }
     }
 
@@ -154,7 +156,7 @@ impl State {
         let mut effects = self.engine.step(now - self.started, Input::Start(checkpoint));
         self.publish_catalog(position, &mut effects);
         self.front.start(epoch, position);
-        effects.into_iter().for_each(|effect| self.carry_out(effect, now, None));
+        effects.into_iter().for_each(|effect| self.carry_out(effect, None));
     }
 
     pub fn follow(&mut self, batch: Arc<Batch>) {
@@ -166,7 +168,7 @@ impl State {
             self.publish_catalog(last.position, &mut effects);
         }
         self.front.advance(&batch);
-        effects.into_iter().for_each(|effect| self.carry_out(effect, now, None));
+        effects.into_iter().for_each(|effect| self.carry_out(effect, None));
     }
 
     /// It takes the endings out of the effects, and carries them out.
@@ -192,7 +194,7 @@ impl State {
     pub fn read_failed(&mut self, read: ReadId, failure: ReadFailure, error: &StoreError) {
         let now = Instant::now();
         for effect in self.engine.step(now - self.started, Input::ReadFailed { read, failure }) {
-            self.carry_out(effect, now, Some(error));
+            self.carry_out(effect, Some(error));
         }
     }
 
@@ -243,7 +245,7 @@ impl State {
     }
 
     /// `error` is that of the read whose failure caused the effect.
-    fn carry_out(&mut self, effect: Effect, now: Instant, error: Option<&StoreError>) {
+    fn carry_out(&mut self, effect: Effect, error: Option<&StoreError>) {
         match effect {
             Effect::Subscribed { .. } => unreachable!("only `subscribe` causes it"),
             // The batch's catalog has ended it.
@@ -258,7 +260,10 @@ impl State {
                 }
             }
             Effect::Deliver { subscription, through, events } => {
-                self.deliver(subscription, through, events, now)
+                let mut done = HandOvers::default();
+                done.count(&self.delays, &self.tails[subscription], &events);
+                self.count_hand_overs(done);
+                self.tails.deliver(subscription, through, events);
             }
             Effect::FellBehind { subscription, cause } => {
                 self.subscriptions[subscription].has_fallen_behind = true;
@@ -275,24 +280,9 @@ impl State {
             }
             Effect::CancelRead(read) => self.orders.push(Order::Cancel(read)),
             Effect::Synced { request, rows, more } => self.send_rows(request, SyncPage { rows, more }),
-            Effect::CaughtUp { request, events, reached } => {
-                self.send_events(request, (events, reached), now)
-            }
+            Effect::CaughtUp { request, events, reached } => self.send_events(request, (events, reached)),
             Effect::Refused { request, reason } => self.refuse(request, reason, error),
         }
-    }
-
-    fn deliver(&mut self, id: SubscriptionId, through: Position, events: Arc<[Event]>, now: Instant) {
-        if let Some(first) = events.first() {
-            self.events_delivered += events.len() as u64;
-            self.delays.handed_over(first.candidate.position);
-            let shared = &self.tails[id];
-            self.woken += shared.clients.load(Relaxed) * (WRITE_COST + events.len());
-            if let Some(named) = shared.named.get() {
-                named.count_delivery(events.len(), || self.delays.age_of(first.candidate.position));
-            }
-        }
-        self.tails.deliver(id, through, events, now);
     }
 
     /// Checks the next share of the subscriptions, and ends those that have had no client for `linger`.

@@ -1,4 +1,4 @@
-//! The only way in which anything reaches a feed. Each worker of an engine has a writer, and so has an edge.
+//! The only way in which anything reaches a feed. An engine has a writer, and so has an edge.
 //!
 //! Events are written before the frontier that covers them. A reader therefore loads the frontier first, and then reads
 //! the tail, and needs no lock but the tail's own.
@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use slotmap::SecondaryMap;
-use sv_engine::{Ending, Event, Progress, SubscriptionId};
+use sv_engine::{Ending, Event, Progress, SubscriptionId, run_each};
 use sv_model::{Catalog, Epoch, Position};
 use sv_query::Digest;
 use tokio::time::Instant;
@@ -35,23 +35,61 @@ struct Entry {
     idle_since: Option<Instant>,
 }
 
-pub(crate) struct TailWriter {
-    front: Arc<Front>,
-    subscriptions: SecondaryMap<SubscriptionId, Entry>,
-    /// All subscriptions, in the order in which they are next checked for having clients.
-    to_check: VecDeque<SubscriptionId>,
-    /// The deliveries in all tails, oldest first, each with its size.
-    deliveries: VecDeque<(Instant, SubscriptionId, usize)>,
+/// Some deliveries, each with its size.
+type Run = VecDeque<(SubscriptionId, usize)>;
+
+/// What one thread has lately done to tails. Each of the engine's workers has one while they all run.
+#[derive(Default)]
+pub(crate) struct Filling {
+    deliveries: Run,
     bytes: usize,
     /// The events that were last added to a tail. The next tail often shares them.
     last_events: Arc<[Event]>,
     to_wake: Vec<Arc<Shared>>,
 }
 
+impl Filling {
+    /// With these events, which may be none, the subscription is complete through the position.
+    pub fn deliver(&mut self, shared: &Arc<Shared>, through: Position, events: Arc<[Event]>) {
+        self.note_change(shared);
+        let kept = shared.change_tail(|tail| tail.push(through, events));
+        kept.into_iter().for_each(|events| self.count(shared.id, events));
+    }
+
+    /// Those who still wait for the subscription after the change will ask again.
+    fn note_change(&mut self, shared: &Arc<Shared>) {
+        shared.forget_await();
+        if !self.to_wake.last().is_some_and(|last| Arc::ptr_eq(last, shared)) {
+            self.to_wake.push(shared.clone());
+        }
+    }
+
+    fn count(&mut self, id: SubscriptionId, events: Arc<[Event]>) {
+        let is_shared = Arc::ptr_eq(&events, &self.last_events);
+        let bytes = DELIVERY_BYTES + if is_shared { 0 } else { events.iter().map(Event::charge).sum() };
+        self.deliveries.push_back((id, bytes));
+        self.bytes += bytes;
+        self.last_events = events;
+    }
+}
+
+pub(crate) struct TailWriter {
+    front: Arc<Front>,
+    subscriptions: SecondaryMap<SubscriptionId, Entry>,
+    /// All subscriptions, in the order in which they are next checked for having clients.
+    to_check: VecDeque<SubscriptionId>,
+    /// The deliveries in all tails, oldest first, but for those of `own`.
+    runs: VecDeque<(Instant, Run, usize)>,
+    bytes: usize,
+    own: Filling,
+    /// What other threads have changed.
+    to_wake: Vec<Vec<Arc<Shared>>>,
+}
+
 impl TailWriter {
     pub fn new(front: Arc<Front>) -> TailWriter {
-        let (subscriptions, to_check, deliveries, bytes, last_events, to_wake) = Default::default();
-        TailWriter { front, subscriptions, to_check, deliveries, bytes, last_events, to_wake }
+        let (subscriptions, to_check, runs, bytes, own, to_wake) = Default::default();
+        TailWriter { front, subscriptions, to_check, runs, bytes, own, to_wake }
     }
 
     pub fn get(&self, id: SubscriptionId) -> Option<&Arc<Shared>> {
@@ -68,7 +106,7 @@ impl TailWriter {
     }
 
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.bytes + self.own.bytes
     }
 
     /// Lets clients find a subscription, which is not live yet.
@@ -84,17 +122,29 @@ impl TailWriter {
         self.change(id, |shared| shared.change_tail(|tail| tail.go_live(lane, since)));
     }
 
-    /// With these events, which may be none, the subscription is complete through the position.
-    pub fn deliver(&mut self, id: SubscriptionId, through: Position, events: Arc<[Event]>, now: Instant) {
-        let kept = self.change(id, |shared| shared.change_tail(|tail| tail.push(through, events)));
-        kept.into_iter().for_each(|events| self.count(id, events, now));
+    /// See [`Filling::deliver`].
+    pub fn deliver(&mut self, id: SubscriptionId, through: Position, events: Arc<[Event]>) {
+        self.own.deliver(&self.subscriptions[id].shared, through, events);
+    }
+
+    /// Takes over what another thread has done.
+    pub fn adopt(&mut self, mut filling: Filling) {
+        self.add_run(&mut filling);
+        self.to_wake.push(filling.to_wake);
+    }
+
+    fn add_run(&mut self, Filling { deliveries, bytes, .. }: &mut Filling) {
+        if !deliveries.is_empty() {
+            self.bytes += *bytes;
+            self.runs.push_back((Instant::now(), std::mem::take(deliveries), std::mem::take(bytes)));
+        }
     }
 
     /// The first answer to an `Await`, which says how far the subscription is so far. Its clients go on waiting.
     pub fn report(&mut self, id: SubscriptionId, through: Position) {
         let shared = &self.subscriptions[id].shared;
         shared.change_tail(|tail| tail.push(through, Arc::default()));
-        self.to_wake.push(shared.clone());
+        self.own.to_wake.push(shared.clone());
     }
 
     /// The subscription is complete through the position, and from now on at least as far as the lane.
@@ -119,13 +169,9 @@ impl TailWriter {
         self.change(id, |shared| shared.change_tail(|tail| tail.stop()));
     }
 
-    /// Those who still wait for the subscription after the change will ask again.
     fn change<T>(&mut self, id: SubscriptionId, change: impl FnOnce(&Shared) -> T) -> T {
         let shared = &self.subscriptions[id].shared;
-        shared.forget_await();
-        if !self.to_wake.last().is_some_and(|last| Arc::ptr_eq(last, shared)) {
-            self.to_wake.push(shared.clone());
-        }
+        self.own.note_change(shared);
         change(shared)
     }
 
@@ -137,7 +183,7 @@ impl TailWriter {
         let Entry { name, shared, .. } = self.subscriptions.remove(id).expect("it ends once");
         registry.remove(name, &shared);
         shared.end(refusal);
-        self.to_wake.push(shared);
+        self.own.to_wake.push(shared);
     }
 
     /// Publishes a catalog together with the end of the subscriptions that it ends, so that no client finds one of those
@@ -163,7 +209,7 @@ impl TailWriter {
                 let former = std::mem::replace(shared, shared.hand_over(catalog.lineage.clone(), reason));
                 registry.add(*name, shared.clone());
                 registry.remove(*name, &former);
-                self.to_wake.push(former);
+                self.own.to_wake.push(former);
             }
         }
         ended.into_iter().for_each(|(id, refusal)| self.end_in(registry, id, refusal));
@@ -171,50 +217,58 @@ impl TailWriter {
     }
 
     /// Adds what one client has caught up on, so that the subscription's other clients need not ask for it.
-    pub fn keep_page(
-        &mut self,
-        id: SubscriptionId,
-        from: &Progress,
-        (events, reached): &CaughtUp,
-        now: Instant,
-    ) {
+    pub fn keep_page(&mut self, id: SubscriptionId, from: &Progress, (events, reached): &CaughtUp) {
         if let (Progress::Through(after), Progress::Through(through), Some(shared)) =
             (from, reached, self.get(id))
         {
             let kept = shared.tail.lock().extend_back(*after, *through, events);
-            kept.into_iter().for_each(|events| self.count(id, events, now));
+            kept.into_iter().for_each(|events| self.own.count(id, events));
         }
-    }
-
-    fn count(&mut self, id: SubscriptionId, events: Arc<[Event]>, now: Instant) {
-        let is_shared = Arc::ptr_eq(&events, &self.last_events);
-        let bytes = DELIVERY_BYTES + if is_shared { 0 } else { events.iter().map(Event::charge).sum() };
-        self.deliveries.push_back((now, id, bytes));
-        self.bytes += bytes;
-        self.last_events = events;
     }
 
     /// Wakes the clients of all the subscriptions that have changed. Call it once the frontiers are published, so that a
     /// channel finds its other shapes as far as the one that woke it.
     pub fn wake_clients(&mut self) {
         self.front.outboxes.publish(self.front.frontier());
-        std::mem::take(&mut self.to_wake).iter().for_each(|shared| shared.wake_clients());
+        let wake = |changed: Vec<Arc<Shared>>| changed.into_iter().for_each(|shared| shared.wake_clients());
+        wake(std::mem::take(&mut self.own.to_wake));
+        run_each(&*self.front.config.threads, self.to_wake.drain(..), wake);
     }
 
     /// Trims the tails to their age and to a bound in bytes, oldest delivery first.
     pub fn trim(&mut self, limit_bytes: usize) {
-        let now = Instant::now();
-        while let Some(&(made, id, bytes)) = self.deliveries.front()
-            && (now - made > TAIL_AGE || self.bytes > limit_bytes)
+        let (now, mut own, mut old) = (Instant::now(), std::mem::take(&mut self.own), Vec::<Run>::new());
+        self.add_run(&mut own);
+        self.own = own;
+        while let Some((_, run, bytes)) = self
+            .runs
+            .pop_front_if(|(made, _, bytes)| now - *made > TAIL_AGE || self.bytes - *bytes >= limit_bytes)
         {
-            self.deliveries.pop_front();
             self.bytes -= bytes;
-            if let Some(shared) = self.get(id) {
-                shared.tail.lock().forget_oldest();
-            }
+            old.push(run);
         }
-        if self.deliveries.is_empty() {
-            self.last_events = Arc::default();
+        let forget = |(id, _): (SubscriptionId, usize)| {
+            self.subscriptions.get(id).into_iter().for_each(|it| it.shared.tail.lock().forget_oldest())
+        };
+        match self
+            .front
+            .config
+            .tuning
+            .parallel_posts
+            .is_reached_by(2 * old.iter().map(Run::len).sum::<usize>())
+        {
+            true => run_each(&*self.front.config.threads, old, |run| run.into_iter().for_each(forget)),
+            false => old.into_iter().flatten().for_each(forget),
+        }
+        while self.bytes > limit_bytes
+            && let Some((_, run, bytes)) = self.runs.front_mut()
+            && let Some(delivery) = run.pop_front()
+        {
+            (self.bytes, *bytes) = (self.bytes - delivery.1, *bytes - delivery.1);
+            forget(delivery);
+        }
+        if self.bytes == 0 {
+            self.own.last_events = Arc::default();
         }
     }
 

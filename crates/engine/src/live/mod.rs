@@ -229,8 +229,10 @@ impl Pipeline {
         span: Span,
         changes: &[Arc<Candidate>],
     ) {
-        let many =
-            Operator::of(shared.plans.get(self.plan)).order().map(|_| shared.tuning.indexed_windows.get());
+        let many = match Operator::of(shared.plans.get(self.plan)).order() {
+            Some(_) => Some(shared.tuning.indexed_windows.get()),
+            None => (shared.tuning.workers > 1).then_some(shared.tuning.parallel_posts.get().max(1)),
+        };
         let routed = shared.router(self.plan).route_to_shared_keys(changes, many, &self.meter);
         workers.post_changed(shared, (self.plan, span), routed, &self.meter);
     }

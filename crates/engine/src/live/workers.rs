@@ -15,7 +15,7 @@ use sv_query::Params;
 use super::barriers::{AllBarriers, Barriers};
 use super::deliveries::Deliveries;
 use super::joining::{self, Live};
-use crate::bundle::Copies;
+use crate::bundle::{Bundle, Copies};
 use crate::ids::{PlanId, SubscriptionId, WorkerId};
 use crate::meter::Meter;
 use crate::operator::{Operator, State};
@@ -24,7 +24,7 @@ use crate::reach::ViewKey;
 use crate::routing::{Posts, Routed};
 use crate::shared::Shared;
 use crate::subscriptions::Subscription;
-use crate::threads::{OneThread, Share, Threads};
+use crate::threads::{OneThread, Share, Threads, run_each};
 use crate::tuning::Tuning;
 use crate::worker::Worker;
 
@@ -230,8 +230,49 @@ impl Workers {
     }
 
     /// Gives them the rows that a span's transactions changed. The barriers for its moves must be up already.
-    pub fn post_changed(&mut self, shared: &Shared, of: (PlanId, Span), routed: Routed, meter: &Meter) {
+    pub fn post_changed(&mut self, shared: &Shared, of: (PlanId, Span), mut routed: Routed, meter: &Meter) {
+        if !routed.by_key.is_empty() && Operator::of(shared.plans.get(of.0)).order().is_none() {
+            self.broadcast(shared, of, &std::mem::take(&mut routed.by_key), meter);
+        }
         self.post(shared, of, (routed, false), meter);
+    }
+
+    /// Gives rows to the readers of keys that have very many. The workers' threads first share the search for those, and
+    /// each then posts its own subscriptions its own copy of the rows.
+    fn broadcast(
+        &mut self,
+        shared: &Shared,
+        (plan, span): (PlanId, Span),
+        by_key: &[(ViewKey, Arc<Bundle>)],
+        meter: &Meter,
+    ) {
+        let (owners, parts, barriers) = (&self.owners, self.each.len(), self.barriers.of(plan));
+        let mut found = vec![Vec::new(); parts];
+        run_each(&*self.threads, found.iter_mut().enumerate(), |(part, found)| {
+            let mut by_owner = vec![Vec::new(); parts];
+            for (number, (key, _)) in (0u32..).zip(by_key) {
+                shared.router(plan).each_direct_reader((key, span), (part, parts), |id, is_certain| {
+                    by_owner[owners[id].number()].push((id, number, is_certain))
+                });
+            }
+            *found = by_owner;
+        });
+        let concerned = self.each.iter_mut().filter(|(worker, _)| worker.subscriptions.has_any_of(plan));
+        run_each(&*self.threads, concerned, |(worker, by_plan)| {
+            let own = Vec::from_iter(found.iter().flat_map(|it| &it[worker.id.number()]).copied());
+            let (mut copies, mut uncertain) = (Copies::default(), vec![None; by_key.len()]);
+            copies.rows = own.len();
+            let post = |(id, number, is_certain): (_, u32, bool)| {
+                let copy = copies.of(&by_key[number as usize].1, meter);
+                match is_certain || !copy.is_certain() {
+                    true => (id, copy),
+                    false => (id, uncertain[number as usize].get_or_insert_with(|| copy.uncertain()).clone()),
+                }
+            };
+            let routed = Routed { posts: own.into_iter().map(post).collect(), by_key: Vec::new() };
+            let deliveries = by_plan.entry(plan).or_insert_with(|| Deliveries::new(plan));
+            deliveries.post(shared, worker, barriers, (span, routed), false);
+        });
     }
 
     fn post(

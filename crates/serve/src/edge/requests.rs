@@ -66,7 +66,7 @@ impl Edge {
         });
         self.change(|state| {
             let page = shared.is_open().and(page);
-            page.iter().for_each(|page| state.tails.keep_page(shared.id, &from, page, Instant::now()));
+            page.iter().for_each(|page| state.tails.keep_page(shared.id, &from, page));
             let waiting = state.catch_ups.remove(&(shared.id, shared.lineage.current().0, from));
             waiting.into_iter().flatten().for_each(|reply| _ = reply.send(page.clone()));
         });

@@ -51,12 +51,9 @@ impl State {
                 TailChange::NotLive => self.tails.fall_behind(id),
                 // Its lane is further than this, so it joins that only after its events.
                 TailChange::Live(since) => self.tails.go_live(id, self.no_lane.clone(), since),
-                TailChange::Events(through, list) => self.tails.deliver(
-                    id,
-                    through,
-                    events.list(list).map_err(|error| error.to_string())?,
-                    now,
-                ),
+                TailChange::Events(through, list) => {
+                    self.tails.deliver(id, through, events.list(list).map_err(|error| error.to_string())?)
+                }
                 TailChange::Reached(position, number) => {
                     let lane = upstream.lanes.entry(number).or_insert_with(|| {
                         upstream.held_lanes.insert(number);

@@ -89,9 +89,7 @@ impl State {
     fn report_position(&mut self, shared: &Shared, wanted: Position) {
         match self.engine.position_of(shared.id).filter(|_| shared.is_open().is_ok()) {
             None => {}
-            Some(position) if position >= wanted => {
-                self.tails.deliver(shared.id, position, Arc::default(), Instant::now())
-            }
+            Some(position) if position >= wanted => self.tails.deliver(shared.id, position, Arc::default()),
             Some(position) => {
                 self.tails.report(shared.id, position);
                 self.step(Input::Await(shared.id));
@@ -107,13 +105,13 @@ impl State {
         _ = reply.send(shared.is_open().map(|()| page));
     }
 
-    pub(super) fn send_events(&mut self, request: RequestId, page: CaughtUp, now: Instant) {
+    pub(super) fn send_events(&mut self, request: RequestId, page: CaughtUp) {
         let (shared, Asker::CatchUp(reply, from, _)) = self.take_asker(request) else {
             unreachable!("it asked for events")
         };
         // On a late node the page would push unread changes out of other tails, whose clients would then need pages too.
         if shared.is_open().is_ok() && !self.is_late {
-            self.tails.keep_page(shared.id, &from, &page, now);
+            self.tails.keep_page(shared.id, &from, &page);
         }
         self.woken += WRITE_COST + page.0.len();
         _ = reply.send(shared.is_open().map(|()| page));

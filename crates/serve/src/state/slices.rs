@@ -11,7 +11,8 @@ use sv_engine::{Effect, Input, Turns};
 use sv_query::Plan;
 use tokio::time::Instant;
 
-use super::{State, WRITE_COST};
+use super::{HandOvers, State, WRITE_COST};
+use crate::tail_writer::Filling;
 
 /// A slice ends when the clients that it has woken have about five milliseconds of writing to do.
 pub(crate) const SLICE_ROWS: usize = 8192;
@@ -67,29 +68,51 @@ impl State {
         let most_turns = if self.front.config.pool.is_some() { SLICE_TURNS } else { self.turns_together };
         // A turn can outlast the slice. The others go on meanwhile, until every worker has seen the time run out.
         let (now, turns, unaware) = (Instant::now(), Mutex::new(Vec::new()), AtomicUsize::new(0));
+        let (tails, delays) = (&self.tails, &self.delays);
         let effects = self.engine.work_together(now - self.started, |mut worker: Turns<'_>| {
             let (mut own, mut rows, mut is_aware) = (Vec::new(), 0, false);
+            let (mut filling, mut done, mut may_fill) = (Filling::default(), HandOvers::default(), true);
             unaware.fetch_add(1, Relaxed);
             while worker.has_work() && own.len() < most_turns && rows < most_rows && unaware.load(Relaxed) > 0
             {
                 let (turn, known) = (begin_turn(worker.next_plan()), worker.effects().len());
                 worker.take_one();
                 rows += worker.effects()[known..].iter().map(rows_of).sum::<usize>();
+                // The worker fills the tails itself. A delivery must not overtake the start or the end of its tail,
+                // and the engine has yet to add any related rows.
+                let is_final = |effect: &mut Effect| match effect {
+                    Effect::Deliver { subscription, .. } => {
+                        may_fill && tails.get(*subscription).is_some_and(|it| it.plan.relations.is_empty())
+                    }
+                    Effect::Live { .. } | Effect::FellBehind { .. } => {
+                        may_fill = false;
+                        false
+                    }
+                    _ => false,
+                };
+                for effect in worker.effects().extract_if(known.., is_final) {
+                    let Effect::Deliver { subscription, through, events } = effect else { continue };
+                    done.count(delays, &tails[subscription], &events);
+                    filling.deliver(&tails[subscription], through, events);
+                }
                 own.push(turn.map(|(plan, began)| (plan, began.elapsed())));
                 if now.elapsed() >= time && !std::mem::replace(&mut is_aware, true) {
                     unaware.fetch_sub(1, Relaxed);
                 }
             }
             unaware.fetch_sub(usize::from(!is_aware), Relaxed);
-            turns.lock().append(&mut own);
+            turns.lock().push((own, filling, done));
         });
         self.count_work();
         // The simulation's clock moves only here, so the turns that fit in the time are learnt from the last slice.
         let fits = if now.elapsed() > time { most_turns / 2 } else { most_turns + 1 };
         self.turns_together = fits.clamp(1, SLICE_TURNS / 8);
-        turns.into_inner().into_iter().for_each(|turn| self.count_turn(turn));
-        let now = Instant::now();
-        effects.into_iter().for_each(|effect| self.carry_out(effect, now, None));
+        for (turns, filling, done) in turns.into_inner() {
+            turns.into_iter().for_each(|turn| self.count_turn(turn));
+            self.tails.adopt(filling);
+            self.count_hand_overs(done);
+        }
+        effects.into_iter().for_each(|effect| self.carry_out(effect, None));
     }
 
     fn count_work(&mut self) {
