@@ -107,7 +107,7 @@ mod writer;
 pub use encodings::Encoding;
 pub use engine::Engine;
 pub use event::{Candidate, Event, Operation, Relation};
-pub use ids::{Map, PlanId, ReadId, RequestId, SubscriptionId};
+pub use ids::{Map, PlanId, ReadId, RequestId, Set, SubscriptionId};
 pub use interface::{
     Counters, Effect, Ending, Fetch, FetchId, Fetched, Identity, Input, ReadFailure, ReadRequest, Reason,
     Statistics,

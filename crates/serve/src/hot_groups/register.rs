@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use sv_engine::{Map, TICK};
+use sv_engine::{Map, Set, TICK};
 use sv_model::{
     ArrangementId, Batch, Catalog, Group, Key, KeySpec, Mark, Page, Position, Priority, Row, SourceHistory,
     Table, TableId, Transaction, Want, Xid, planted,
 };
-use sv_ports::{LogEvent, Read};
+use sv_ports::{LogEvent, Read, group_hash};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
@@ -155,6 +155,8 @@ pub(super) struct Register {
     /// All groups, and some that have gone, in the order in which the sweep next visits them.
     to_sweep: VecDeque<(Group, u64)>,
     swept_at: Instant,
+    /// The hashes of groups that a plain shape has read since a time, and in the period before it.
+    seen: (Instant, [Set<u64>; 2]),
 }
 
 impl Register {
@@ -174,6 +176,7 @@ impl Register {
             last_serial: 0,
             to_sweep,
             swept_at: Instant::now(),
+            seen: (Instant::now(), Default::default()),
         }
     }
 
@@ -342,11 +345,11 @@ impl Register {
         } else if !is_wanted || !self.has_room() || !self.mark.is_whole() {
             return Found::Nothing;
         }
-        new.iter().for_each(|group| self.add(group));
         // A plain shape is often read only once. A window's groups are read again whenever its margin runs out.
-        if matches!(read.want, Want::Rows { .. }) && !new.is_empty() {
+        if matches!(read.want, Want::Rows { .. }) && !self.have_been_seen(&new) {
             return Found::Nothing;
         }
+        new.iter().for_each(|group| self.add(group));
         let (from, through, ended) = (read.want.span().0, self.mark.frontier(), Arc::new(Semaphore::new(0)));
         let (mut rowless, mut short) = (Vec::new(), Vec::new());
         for group in lacking {
@@ -365,6 +368,16 @@ impl Register {
             meter: self.meter.clone(),
             ended,
         })
+    }
+
+    /// Notes a read of the groups, and returns whether each has had another lately. The log is not followed for them.
+    fn have_been_seen(&mut self, groups: &[&Group]) -> bool {
+        let (since, [newer, older]) = &mut self.seen;
+        if since.elapsed() > SHORT_LIFETIME || newer.len() * size_of::<Entry>() > self.limit_bytes / 8 {
+            (*since, *older) = (Instant::now(), std::mem::take(newer));
+        }
+        let hashes = groups.iter().map(|group| group_hash(group));
+        hashes.filter(|hash| newer.insert(*hash) && !older.contains(hash)).count() == 0
     }
 
     fn add(&mut self, group: &Group) {
