@@ -4,6 +4,7 @@
 //! Health, admission and the intake of the log all read the resulting [`Lag`].
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use sv_engine::{SubscriptionId, TICK};
@@ -50,7 +51,7 @@ pub struct Lag {
     /// The age of the engine's frontier. Every subscription is at least this late.
     pub log: Duration,
     /// The lags of a sample of the subscriptions, the greatest first.
-    sample: Vec<Duration>,
+    sample: Arc<[Duration]>,
     /// How many of them are short of the engine's frontier.
     behind_frontier: usize,
     /// For how long the engine has had work at every tick.
@@ -119,6 +120,9 @@ pub(crate) trait Subscriptions {
     fn ids(&self) -> Vec<SubscriptionId>;
     /// How far its clients can have come, if it is live or has clients that were left to catch up.
     fn position_of(&self, id: SubscriptionId) -> Option<Position>;
+    /// A position that all have reached, but for those that have fallen behind.
+    fn least_live_position(&self) -> Position;
+    fn has_fallen_behind(&self, id: SubscriptionId) -> bool;
     /// Those with a request for a page of catch-up that is older than `age`.
     fn waiting_for_catch_up(&self, age: Duration) -> Vec<SubscriptionId>;
     /// The table whose rows the subscription gives, if it has a client.
@@ -173,7 +177,13 @@ impl LagMeter {
         let stride = self.sweep.len().div_ceil(SAMPLE).clamp(1, TICKS_PER_SWEEP);
         self.ticks_left = self.ticks_left.checked_sub(1).unwrap_or(stride - 1);
         let (mut sample, mut behind_frontier) = (Vec::new(), 0);
-        for id in self.sweep.iter().skip(self.ticks_left).step_by(stride) {
+        let share = self.sweep.iter().skip(self.ticks_left).step_by(stride);
+        // Finding a position takes several waits for memory, and a sample is enough unless some may be stalled.
+        let may_stall = self.age_of(all.least_live_position(), now) > LATE
+            || !self.catching_up.is_empty()
+            || share.clone().any(|id| all.has_fallen_behind(*id));
+        let step = if may_stall { 1 } else { (share.len() / SAMPLE).max(1) };
+        for id in share.step_by(step) {
             let position = all.position_of(*id);
             behind_frontier += usize::from(position.is_some_and(|position| position < frontier));
             let lag = position.map(|position| self.age_of(position, now));
@@ -188,7 +198,7 @@ impl LagMeter {
         sample.sort_unstable_by(|a, b| b.cmp(a));
         Lag {
             log: self.age_of(frontier, now),
-            sample,
+            sample: sample.into(),
             behind_frontier,
             busy_for: self.busy_since.map_or(Duration::ZERO, |since| now - since),
             stall: self.stalls.iter().flatten().max_by_key(|stall| stall.subscriptions).cloned(),

@@ -297,11 +297,19 @@ impl lag::Subscriptions for State {
     }
 
     fn position_of(&self, id: SubscriptionId) -> Option<Position> {
-        let is_catching_up = || {
-            self.subscriptions.get(id).is_some_and(|it| it.has_fallen_behind)
-                && self.table_in_use(id).is_some()
-        };
+        let is_catching_up = || self.has_fallen_behind(id) && self.table_in_use(id).is_some();
         self.engine.position_of(id).or_else(|| is_catching_up().then(Position::default))
+    }
+
+    fn least_live_position(&self) -> Position {
+        self.engine
+            .held_back()
+            .map(|(_, position)| position)
+            .fold(self.engine.mark().frontier(), Position::min)
+    }
+
+    fn has_fallen_behind(&self, id: SubscriptionId) -> bool {
+        self.subscriptions.get(id).is_some_and(|it| it.has_fallen_behind)
     }
 
     fn waiting_for_catch_up(&self, age: Duration) -> Vec<SubscriptionId> {
