@@ -76,3 +76,9 @@ pub fn cheaper_of<T>(
     let attempt = |way, budget: &mut Budget| if way == 0 { first(budget) } else { second(budget) };
     cheapest_of(2, first_units..=usize::MAX, attempt).expect("the last budget is unlimited")
 }
+
+/// Fetches what a loop is about to need. Reads that follow one another closely wait for memory together, where those of a
+/// longer loop wait one at a time.
+pub fn prefetch<T>(reads: impl Iterator<Item = T>) {
+    reads.for_each(|read| _ = std::hint::black_box(read));
+}

@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use sv_model::{Change, Cursor, Group, Key, Row, Transaction, planted};
 use sv_query::{Keys, Params, Plan, Select};
 
-use crate::budget::{Budget, cheapest_of};
+use crate::budget::{Budget, cheapest_of, prefetch};
 use crate::bundle::Bundle;
 use crate::event::{Candidate, Spread};
 use crate::ids::{Map, PathId, Set, SubscriptionId, ViewId};
@@ -415,6 +415,7 @@ impl<'a> Router<'a> {
         budget: &mut Budget,
         (many, routed): (Option<usize>, &mut Routed),
     ) -> Option<()> {
+        prefetch(keyed.iter().map(|(key, _)| self.may_concern(path, key.encoded())));
         if let Some(many) = many {
             for (key, bundle) in keyed.extract_if(.., |(key, _)| self.direct_readers(path, key) >= many) {
                 budget.spend(self.direct_readers(path, key) * bundle.rows())?;
@@ -432,40 +433,41 @@ impl<'a> Router<'a> {
         };
         let rows = keyed.iter().map(|(_, bundle)| bundle.rows()).sum::<usize>().min(most_rows);
         for inner in self.plan.paths_of(child) {
-            let through = |view: &View, key, bundle: &Arc<Bundle>| {
+            let through = |view: &View, key: &Key, bundle: &Arc<Bundle>| {
                 let is_lost = |span| {
                     bundle.is_certain() && !view.keeps(key, span) && !planted!("flip-taken-as-certain")
                 };
                 if to_prove.is_some_and(is_lost) { bundle.clone().uncertain() } else { bundle.clone() }
             };
-            let mut united = Vec::new();
-            if let [(key, bundle)] = &keyed[..] {
-                for (_, view) in self.holders(inner, key) {
+            let mut reached = Vec::new();
+            for (key, bundle) in &keyed {
+                for (id, view) in self.holders(inner, key) {
                     budget.spend(1)?;
-                    united.push((&view.key, through(view, key, bundle)));
+                    reached.push((id, view, *key, bundle));
                 }
-            } else {
-                let mut by_view = Map::<ViewId, (&Key, SmallVec<[Arc<Bundle>; 1]>)>::default();
-                for (key, bundle) in &keyed {
-                    for (id, view) in self.holders(inner, key) {
-                        budget.spend(1)?;
-                        by_view
-                            .entry(id)
-                            .or_insert((&view.key, SmallVec::new()))
-                            .1
-                            .push(through(view, key, bundle));
-                    }
-                }
-                // A team's members mostly have the same parts, and then share one union with its events.
-                let mut unions = Map::<SmallVec<[usize; 4]>, Arc<Bundle>>::default();
-                united.extend(by_view.into_values().map(|(key, parts)| match parts.len() {
+            }
+            prefetch(
+                reached.iter().map(|(_, view, ..)| (view.key.encoded().len(), view.since, view.deltas.len())),
+            );
+            if keyed.len() > 1 {
+                reached.sort_by_key(|(id, ..)| *id);
+            }
+            // A team's members mostly have the same parts, and then share one union with its events.
+            let mut unions = Map::<SmallVec<[usize; 4]>, Arc<Bundle>>::default();
+            let unite = |same: &[(ViewId, &'a View, &Key, &Arc<Bundle>)]| {
+                let parts = SmallVec::<[_; 1]>::from_iter(
+                    same.iter().map(|(_, view, key, it)| through(view, key, it)),
+                );
+                let bundle = match parts.len() {
                     2.. if to_prove.is_some() => {
                         let addresses = parts.iter().map(|part| Arc::as_ptr(part).addr()).collect();
-                        (key, unions.entry(addresses).or_insert_with(|| Bundle::union(parts, rows)).clone())
+                        unions.entry(addresses).or_insert_with(|| Bundle::union(parts, rows)).clone()
                     }
-                    _ => (key, Bundle::union(parts, rows)),
-                }));
-            }
+                    _ => Bundle::union(parts, rows),
+                };
+                (&same[0].1.key, bundle)
+            };
+            let united = reached.chunk_by(|one, next| one.0 == next.0).map(unite).collect();
             self.join(inner, (united, rows, to_prove), budget, (many, routed))?;
         }
         Some(())

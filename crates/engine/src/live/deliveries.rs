@@ -12,7 +12,7 @@ use sv_model::{Position, Priority, planted};
 use super::barriers::Barriers;
 use super::fence_index::{FenceIndex, Skipped};
 use super::twins::{Outcome, Search, Twin, Twins};
-use crate::budget::{Budget, Turn};
+use crate::budget::{Budget, Turn, prefetch};
 use crate::bundle::Bundle;
 use crate::event::Event;
 use crate::ids::{Map, PlanId, Set, SubscriptionId};
@@ -121,15 +121,17 @@ impl Deliveries {
             worker.counters.windows_spared +=
                 self.fences.route(shared, worker, (self.plan, span), &by_key, &mut posts) as u64;
         }
+        posts.retain(|(id, _)| worker.subscriptions.awaiting(*id, span.through).is_some());
         if self.operator(shared).has_state() {
+            prefetch(
+                posts.iter().map(|(id, _)| worker.windows.margin(*id).map(|it| it.watched().end.bytes())),
+            );
             self.drop_unwatched(shared, worker, barriers, span, &mut posts);
         }
         for (id, bundle) in posts {
-            if worker.subscriptions.awaiting(id, span.through).is_some() {
-                let scale = if is_bulk { Scale::of_rows(bundle.rows_for_all()) } else { Scale::Small };
-                self.pending_of(worker, id, scale).routed.push((span.after, bundle));
-                self.routed += 1;
-            }
+            let scale = if is_bulk { Scale::of_rows(bundle.rows_for_all()) } else { Scale::Small };
+            self.pending_of(worker, id, scale).routed.push((span.after, bundle));
+            self.routed += 1;
         }
         if !is_bulk {
             self.forget_skipped_if_current(barriers);

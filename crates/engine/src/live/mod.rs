@@ -230,7 +230,8 @@ impl Pipeline {
         changes: &[Arc<Candidate>],
     ) {
         let many = match Operator::of(shared.plans.get(self.plan)).order() {
-            Some(_) => Some(shared.tuning.indexed_windows.get()),
+            // Each worker makes an index of its own.
+            Some(_) => Some(shared.tuning.indexed_windows.get().saturating_mul(shared.tuning.workers)),
             None => (shared.tuning.workers > 1).then_some(shared.tuning.parallel_posts.get().max(1)),
         };
         let routed = shared.router(self.plan).route_to_shared_keys(changes, many, &self.meter);

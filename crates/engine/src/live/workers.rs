@@ -292,16 +292,16 @@ impl Workers {
                 parts[owner.number()].posts.push(post);
             }
         }
-        let (barriers, is_sorted) =
-            (self.barriers.of(plan), Operator::of(shared.plans.get(plan)).order().is_some());
+        let (barriers, order) = (self.barriers.of(plan), Operator::of(shared.plans.get(plan)).order());
+        let is_collated = order.is_some_and(|order| order.may_have_reserved_keys());
         let mut shares = Vec::<Share<'_>>::new();
         for ((worker, by_plan), mut part) in self.each.iter_mut().zip(parts) {
             let is_lost = planted!("move-reaches-one-worker") && is_bulk && worker.id.number() > 0;
             if part.posts.is_empty() && part.by_key.is_empty() || is_lost {
                 continue;
             }
-            // Windows sort a bundle lazily and in place, so each worker must have its own.
-            let needs_copies = is_sorted && !shares.is_empty();
+            // Windows sort collated keys lazily and in place, so each worker must have its own bundles.
+            let needs_copies = is_collated && !shares.is_empty();
             shares.push(Box::new(move || {
                 if needs_copies {
                     let (mut copies, keyed) = (Copies::default(), part.by_key.iter_mut().map(|it| &mut it.1));

@@ -157,7 +157,9 @@ impl Margin {
     }
 
     fn place_of(&self, key: &SortKey) -> usize {
-        self.rows.partition_point(|row| row.key < *key)
+        // A changed row is often the newest, and each step of a search waits for memory.
+        let is_first = !key.is_collated() && self.rows.front().is_some_and(|first| *key <= first.key);
+        if is_first { 0 } else { self.rows.partition_point(|row| row.key < *key) }
     }
 
     /// A row has left the subscription's result.

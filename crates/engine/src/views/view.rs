@@ -89,7 +89,10 @@ impl View {
     }
 
     pub fn deltas_in(&self, span: Span) -> impl Iterator<Item = &Delta> {
-        let first = self.deltas.partition_point(|delta| delta.position <= span.after);
+        let is_older = |delta: &Delta| delta.position <= span.after;
+        // Live delivery wants the last few of thousands.
+        let newer = self.deltas.iter().rev().take(32).position(is_older);
+        let first = newer.map_or_else(|| self.deltas.partition_point(is_older), |it| self.deltas.len() - it);
         self.deltas.range(first..).take_while(move |delta| delta.position <= span.through)
     }
 
