@@ -104,6 +104,7 @@ mod window;
 mod worker;
 mod writer;
 
+pub use budget::prefetch;
 pub use encodings::Encoding;
 pub use engine::Engine;
 pub use event::{Candidate, Event, Operation, Relation};

@@ -174,6 +174,12 @@ impl Shared {
         self.awaited.store(0, Release);
     }
 
+    /// Reads a little of each part that a delivery touches, for [`sv_engine::prefetch`].
+    pub fn glance(&self) -> impl Sized + use<> {
+        let locks = [self.tail.is_locked(), self.outboxes.is_locked(), self.channels.is_locked()];
+        (locks, self.named.get().is_some(), self.id, self.clients.load(Relaxed), self.changes.load(Relaxed))
+    }
+
     pub fn changes(&self) -> u64 {
         self.changes.load(Acquire)
     }

@@ -87,6 +87,12 @@ pub(crate) struct State {
     pub is_late: bool,
 }
 
+fn recipients(effects: &[Effect]) -> impl Iterator<Item = SubscriptionId> + Clone {
+    effects.iter().filter_map(|it| {
+        if let Effect::Deliver { subscription, .. } = it { Some(*subscription) } else { None }
+    })
+}
+
 impl State {
     pub fn new(front: Arc<Front>, inbox: Arc<Requests>) -> State {
         let (subscriptions, frontiers, requests, last_request, delays, orders, to_renew, woken) =
@@ -122,10 +128,9 @@ impl State {
 
     /// Gives the engine an input, and carries out the effects.
     pub fn step(&mut self, input: Input) {
-        let now = Instant::now();
-        for effect in self.engine.step(now - self.started, input) {
-            self.carry_out(effect, None);
-        }
+        let effects = self.engine.step(self.started.elapsed(), input);
+        self.tails.prefetch(recipients(&effects));
+        effects.into_iter().for_each(|effect| self.carry_out(effect, None));
     }
 
     /// The log should wait once only half a buffer is left, since moves that are under way can add to it.

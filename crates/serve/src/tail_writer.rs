@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use slotmap::SecondaryMap;
-use sv_engine::{Ending, Event, Progress, SubscriptionId, run_each};
+use sv_engine::{Ending, Event, Progress, SubscriptionId, prefetch, run_each};
 use sv_model::{Catalog, Epoch, Position};
 use sv_query::Digest;
 use tokio::time::Instant;
@@ -125,6 +125,13 @@ impl TailWriter {
     /// See [`Filling::deliver`].
     pub fn deliver(&mut self, id: SubscriptionId, through: Position, events: Arc<[Event]>) {
         self.own.deliver(&self.subscriptions[id].shared, through, events);
+    }
+
+    /// See [`prefetch`].
+    pub fn prefetch(&self, ids: impl Iterator<Item = SubscriptionId> + Clone) {
+        let all = ids.filter_map(|id| self.get(id));
+        prefetch(all.clone());
+        prefetch(all.map(|shared| (Arc::strong_count(shared), shared.glance())));
     }
 
     /// Takes over what another thread has done.
@@ -250,15 +257,14 @@ impl TailWriter {
         let forget = |(id, _): (SubscriptionId, usize)| {
             self.subscriptions.get(id).into_iter().for_each(|it| it.shared.tail.lock().forget_oldest())
         };
-        match self
-            .front
-            .config
-            .tuning
-            .parallel_posts
-            .is_reached_by(2 * old.iter().map(Run::len).sum::<usize>())
-        {
-            true => run_each(&*self.front.config.threads, old, |run| run.into_iter().for_each(forget)),
-            false => old.into_iter().flatten().for_each(forget),
+        let forget_run = |run: Run| {
+            prefetch(run.iter().filter_map(|(id, _)| Some(self.get(*id)?.tail.is_locked())));
+            run.into_iter().for_each(forget)
+        };
+        let (config, count) = (&self.front.config, old.iter().map(Run::len).sum::<usize>());
+        match config.tuning.parallel_posts.is_reached_by(2 * count) {
+            true => run_each(&*config.threads, old, forget_run),
+            false => old.into_iter().for_each(forget_run),
         }
         while self.bytes > limit_bytes
             && let Some((_, run, bytes)) = self.runs.front_mut()

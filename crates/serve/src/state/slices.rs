@@ -11,7 +11,7 @@ use sv_engine::{Effect, Input, Turns};
 use sv_query::Plan;
 use tokio::time::Instant;
 
-use super::{HandOvers, State, WRITE_COST};
+use super::{HandOvers, State, WRITE_COST, recipients};
 use crate::tail_writer::Filling;
 
 /// A slice ends when the clients that it has woken have about five milliseconds of writing to do.
@@ -78,6 +78,7 @@ impl State {
                 let (turn, known) = (begin_turn(worker.next_plan()), worker.effects().len());
                 worker.take_one();
                 rows += worker.effects()[known..].iter().map(rows_of).sum::<usize>();
+                tails.prefetch(recipients(&worker.effects()[known..]));
                 // The worker fills the tails itself. A delivery must not overtake the start or the end of its tail,
                 // and the engine has yet to add any related rows.
                 let is_final = |effect: &mut Effect| match effect {
