@@ -88,7 +88,7 @@ impl MovedRows {
         let (mut views, mut readers, mut needs) = (Vec::new(), Vec::new(), Vec::new());
         for (cause, Located { views: changed, needs: own }) in located.into_iter().enumerate() {
             let is_traced = own.iter().any(|need| need.moved_by.is_none());
-            let trail = |same: &Vec<ViewKey>| is_traced.then(|| Trail::of(router, &same[0], span));
+            let trail = |same: &Vec<ViewKey>| is_traced.then(|| trail_of(router, same, span));
             trails.extend(changed.iter().map(trail).map(Option::unwrap_or_default));
             counts.extend(order.map(|_| transactions(&trails[views.len()], &own, span).len()));
             readers.push(views.len()..views.len() + changed.len());
@@ -411,6 +411,20 @@ impl MovedRows {
         });
         self.scan.retain(|group| !Self::needs_of(&needs, group).is_empty());
         self.needs = needs;
+    }
+}
+
+/// A cohort's page may have a hundred rows to trace among 30,000 flips. It holds its views, so it need not copy them.
+fn trail_of(router: Router<'_>, same: &[ViewKey], span: Span) -> Trail {
+    let is_keyed = |(path, _): &ViewKey| {
+        router.plan.timed_by(*path).is_none() && router.plan.plan.selects[router.plan.select_of(*path)].keyed
+    };
+    let only_traces = Operator::of(router.plan).order().is_none();
+    match same {
+        [view] if router.within.is_some() && only_traces && is_keyed(view) => {
+            Trail::in_place(router, view, span)
+        }
+        _ => Trail::of(router, &same[0], span),
     }
 }
 

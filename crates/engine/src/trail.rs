@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 use sv_model::{Key, Position, Row, Xid};
 use sv_query::SelectId;
 
-use crate::ids::Map;
+use crate::ids::{Map, ViewId};
 use crate::progress::Span;
 use crate::reach::ViewKey;
 use crate::routing::Router;
@@ -19,6 +19,8 @@ pub struct Trail {
     flips: Map<Key, SmallVec<[(Position, Xid); 1]>>,
     /// It takes the place of those if the view is the clock's.
     crossings: Option<Crossings>,
+    /// The view to look in, in place of a copy.
+    view: Option<(ViewId, Span)>,
 }
 
 impl Trail {
@@ -41,6 +43,13 @@ impl Trail {
         trail
     }
 
+    /// One that costs nothing to make, and only [traces](Trail::trace). The view must stand for no other, and be held.
+    /// Each of its values must have one kind of row.
+    pub fn in_place(router: Router<'_>, (path, key): &ViewKey, span: Span) -> Trail {
+        let view = router.views.id_of(router.plan.family(*path), key).expect("the view was just located");
+        Trail { select: router.plan.select_of(*path), view: Some((view, span)), ..Trail::default() }
+    }
+
     /// The transactions that flipped any value, some perhaps more than once.
     pub fn transactions(&self) -> impl Iterator<Item = (Position, Xid)> {
         self.flips.values().flatten().copied().chain(self.crossings.iter().flat_map(Crossings::ticks))
@@ -56,6 +65,11 @@ impl Trail {
             return crossings.of_row(row).collect();
         }
         let values = values_leading_to(router, self.select, row);
+        if let Some((view, span)) = self.view.and_then(|(id, span)| Some((router.views.get(id)?, span))) {
+            let held = values.iter().filter_map(|value| view.values.get(value.encoded()));
+            let flips = held.flat_map(|supports| supports.total().flips(span));
+            return flips.filter_map(|at| Some((at, view.deltas_in(Span::of(at)).next()?.xid))).collect();
+        }
         values.iter().filter_map(|value| self.flips.get(value)).flatten().copied().collect()
     }
 }
