@@ -1,6 +1,6 @@
 //! Which groups are in memory, and from which position. The log keeps them current.
 //!
-//! A group is taken in only while there is room, and leaves only when nobody has read it for a while. So a working set
+//! A group is taken in only while there is room, and leaves when nobody has read it for a while, or for many changes. So a working set
 //! that is too large leaves some reads to the store, and does not make every read fetch whole groups.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -30,6 +30,8 @@ const FILLS_AT_HAND: usize = 4;
 const LIFETIME: Duration = Duration::from_secs(20 * 60);
 /// This is its lifetime if it has no image or memory is short, and how long it is left alone after a fill has failed.
 const SHORT_LIFETIME: Duration = Duration::from_secs(90);
+/// A group goes once the changes since its last read outweigh both its image and this.
+const LEAST_UNREAD_BYTES: usize = 32 << 10;
 const TICKS_PER_SWEEP: u32 = 200;
 
 /// One change to one group.
@@ -107,6 +109,8 @@ struct Entry {
     since: Position,
     changes: VecDeque<(Instant, Arc<Logged>)>,
     change_bytes: usize,
+    /// The size of the changes since it was last read.
+    unread_bytes: usize,
     /// It is never from before `since`.
     image: Option<Arc<Image>>,
     filling: Weak<Semaphore>,
@@ -226,12 +230,19 @@ impl Register {
                         let Some(entry) = groups.get_mut(&key).filter(|it| it.since < *position) else {
                             continue;
                         };
-                        if self.meter.bytes() > self.limit_bytes || change.bytes() > self.fill_bytes / 16 {
+                        // Following it has now cost more than fetching it again would.
+                        let image_bytes = entry.image.as_ref().map_or(0, |image| image.charge.1);
+                        let is_unread = entry.unread_bytes > image_bytes.max(LEAST_UNREAD_BYTES);
+                        if is_unread
+                            || self.meter.bytes() > self.limit_bytes
+                            || change.bytes() > self.fill_bytes / 16
+                        {
                             groups.remove(&key);
                             continue;
                         }
                         let logged = logged((table, by, &key), (*position, *xid), rows.clone(), &self.meter);
                         entry.change_bytes += logged.charge.1;
+                        entry.unread_bytes += logged.charge.1;
                         entry.changes.push_back((now, logged));
                         entry.trim(|_, bytes| bytes > FILLS_AT_HAND * self.fill_bytes);
                     }
@@ -314,6 +325,7 @@ impl Register {
                         .chain(changes.iter().map(|it| it.charge.1))
                         .sum::<usize>();
                     entry.read_at = if entry.is_too_large { entry.read_at } else { now };
+                    entry.unread_bytes = 0;
                     held.push(Held { serial: entry.serial, table: table.clone(), image, changes });
                 }
                 None => lacking.push(group),
@@ -393,6 +405,7 @@ impl Register {
             since: self.mark.frontier(),
             changes: VecDeque::new(),
             change_bytes: 0,
+            unread_bytes: 0,
             image: None,
             filling: Weak::new(),
             read_at: Instant::now(),

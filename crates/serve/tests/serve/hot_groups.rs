@@ -61,3 +61,19 @@ async fn a_window_is_refetched_only_if_it_missed_many_changes_long_ago() {
         assert_eq!(admit(&serve, shape, &client, resume).await.unwrap(), is_refetched);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_group_is_followed_only_while_it_is_read() {
+    let world = kestrel();
+    world.commit((0..40).map(|id| put(TASKS, id, 1 + id % 2, id % 10)));
+    let serve = world.serve(Config::default()).await;
+    serve.subscribe(&newest("assignee = 0")).await.unwrap();
+    for (assignee, changes, needs_store) in [(0, 1, true), (1, 100, false), (2, 100, false), (3, 200, true)] {
+        let at = (0..changes).map(|version| world.commit([put(TASKS, 39, 2, 10 + version)])).max().unwrap();
+        pass_time(&world, 1).await;
+        world.0.lock().reads = 0;
+        let rows = ids(&serve, newest(&format!("assignee = {assignee}")), at).await;
+        assert_eq!(rows, [30, 20, 10].map(|id| id + assignee));
+        assert_eq!(world.0.lock().reads > 0, needs_store, "after {changes} changes");
+    }
+}
