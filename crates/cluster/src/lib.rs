@@ -20,7 +20,7 @@ mod twins;
 pub mod wire;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -56,6 +56,7 @@ pub struct Cluster {
     transport: Arc<dyn PeerTransport>,
     /// The budget for hedged reads. See `HEDGE_COST` in `sharded`.
     credits: AtomicU32,
+    health_checks: AtomicUsize,
     /// For each priority, the bytes that are left for large parts of reads. See `Seat` in `sharded`.
     seats: [Semaphore; Priority::ALL.len()],
 }
@@ -63,7 +64,14 @@ pub struct Cluster {
 impl Cluster {
     pub fn new(id: NodeId, roster: Arc<Roster>, transport: Arc<dyn PeerTransport>) -> Cluster {
         let seats = Priority::ALL.map(|_| Semaphore::new(sharded::SEATS_BYTES));
-        Cluster { id, roster, transport, credits: sharded::MOST_CREDITS.into(), seats }
+        Cluster {
+            id,
+            roster,
+            transport,
+            credits: sharded::MOST_CREDITS.into(),
+            health_checks: 0.into(),
+            seats,
+        }
     }
 
     fn call(&self, to: &Announcement, mut request: NodeRequest) -> Replies {

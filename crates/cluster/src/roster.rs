@@ -74,6 +74,10 @@ struct RosterEntry {
 }
 
 impl RosterEntry {
+    fn is_a_region_beyond(&self, round_trip: Option<Duration>) -> bool {
+        self.round_trip.zip(round_trip).is_some_and(|(own, other)| own > other + ANOTHER_REGION)
+    }
+
     fn unmet(member: MemberInfo, heard: Duration) -> RosterEntry {
         RosterEntry {
             member,
@@ -239,8 +243,11 @@ impl Roster {
     }
 
     pub(crate) fn note_answer(&self, id: NodeId, after: Duration) {
-        if let Some(node) = self.state.lock().nodes.get_mut(&id) {
-            node.round_trip = Some(node.round_trip.map_or(after, |least| least.min(after)));
+        let state = &mut *self.state.lock();
+        if let Some(node) = state.nodes.get_mut(&id)
+            && node.round_trip.is_none_or(|least| after < least)
+        {
+            (node.round_trip, state.placement) = (Some(after), None);
         }
     }
 
@@ -248,8 +255,8 @@ impl Roster {
     pub(crate) fn is_beyond_leader(&self, id: NodeId) -> bool {
         let state = self.state.lock();
         let leaders = state.nodes.values().filter(|node| node.member.leading == Some(true));
-        let excess = state.nodes.get(&id).and_then(|node| node.round_trip?.checked_sub(ANOTHER_REGION));
-        excess.is_some_and(|excess| leaders.filter_map(|node| node.round_trip).any(|leader| leader < excess))
+        let leader = leaders.filter_map(|node| node.round_trip).min();
+        state.nodes.get(&id).is_some_and(|node| node.is_a_region_beyond(leader))
     }
 
     /// Whether this node has listened for long enough to know of every node that is up, and of every node that is
@@ -352,8 +359,10 @@ impl Roster {
         ranked.retain(|node| {
             node.member.holds(shard).0 || owners.iter().any(|owner| owner.id == node.member.id)
         });
+        let nearest = ranked.iter().filter_map(|node| node.round_trip).min();
         ranked.sort_by_key(|node| {
-            (node.liveness, !node.member.holds(shard).1, node.member.leaving, !self.is_near(&node.member))
+            let distance = (!self.is_near(&node.member), node.is_a_region_beyond(nearest));
+            (node.liveness, !node.member.holds(shard).1, node.member.leaving, distance)
         });
         let awake = ranked.partition_point(|node| node.liveness < Liveness::Quiet);
         let holders: Vec<_> = ranked.iter().map(|node| node.member.clone()).collect();

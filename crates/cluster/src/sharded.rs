@@ -77,11 +77,14 @@ impl Store for Cluster {
         Err(Outage::Peer("no store node answered".into()).into())
     }
 
-    /// One working node is enough, since it is given the shards of the others. While all is well, one is asked.
+    /// One working node is enough, since it is given the shards of the others. While all is well, they are
+    /// asked in turn, which also shows how far away each is.
     async fn health(&self) -> Health {
         let ask = async |member: MemberInfo| self.ask_health(&member, NodeRequest::StoreHealth).await;
         let mut members = self.roster.stores();
-        members.sort_by_key(|member| (self.roster.is_silent(member.id), member.id.0 ^ self.id.0));
+        let turn = self.health_checks.fetch_add(1, Relaxed) % members.len().max(1);
+        members.rotate_left(turn);
+        members.sort_by_key(|member| self.roster.is_silent(member.id));
         let Some(first) = members.first().cloned() else {
             return Outage::Peer("no store node is known".into()).into();
         };

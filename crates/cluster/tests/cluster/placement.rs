@@ -534,3 +534,14 @@ async fn only_a_store_that_is_always_further_than_the_leader_is_beyond_the_sourc
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_with_no_copy_in_its_zone_learns_to_avoid_a_far_one() {
+    let (world, stores, cluster) = World::with_stores(3).await;
+    world.network.lock().far = vec![1];
+    for _ in &stores {
+        Store::health(&cluster).await;
+    }
+    History::check(&world.history, &cluster, world.everything()).await;
+    assert_eq!([0, 1, 2].map(|id| stores[id].state.lock().reads > 0), [true, false, true]);
+}

@@ -42,7 +42,8 @@ impl Inquiry {
         let (mut holders, mut indexes_by_node) = (vec![None; sv_ports::SHARDS], BTreeMap::<_, Vec<_>>::new());
         for (index, shard) in groups.iter().map(Shard::of).enumerate() {
             let peers = &session.context.peers;
-            let is_worth_asking = |node: &NodeId| !peers.is_beyond_source(*node);
+            let is_worth_asking =
+                |node: &NodeId| priority == Priority::Background || !peers.is_beyond_source(*node);
             let look_up =
                 || Vec::from_iter(peers.holders(shard).into_iter().flatten().filter(is_worth_asking));
             for node in holders[shard.index()].get_or_insert_with(look_up) {
