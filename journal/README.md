@@ -42,6 +42,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Promotions](promotions.md): the proof of continuity needs no timeline, but a slot stops being a lock, so the saved log names its server.
 - [A crash that cannot be located](unlocated-crash.md): a node that was ahead proves its own history, so the epoch goes on.
 - [Failover](ingest-failover.md): one slot that is handed over, and not a slot for each ingester.
+- [Taking over during an election](takeover.md): a standby goes on from the end that it remembers, under the old leader's lease.
 - [The log](log.md): broadcast first and save alongside, so that no reader waits for JetStream.
 - [Formats that can grow](formats.md): fields have names, except inside the long lists, and what cannot be read is never taken for lost.
 - [One build at a time](one-build-at-a-time.md): all nodes stop for this upgrade, and what was stored must open whole.
@@ -106,6 +107,8 @@ These describe whole parts at more length than the manual has room for, as they 
 ## The cluster
 
 - [Membership](membership.md): nodes announce themselves and agree on nothing, and "too old" is believed only from every copy.
+- [Zones, and a far region](zones.md): copies go to different zones, and a far store at first slowed the region at home.
+- [Slow nodes](slow-nodes.md): a standby replaces a slow leader, and a late node gives its clients only to one that is on time.
 - [The census](census.md): the store nodes are listed beside the log, so a new node knows whom to wait for.
 - [Salvage](salvage.md): history that no copy has is read back from the saved log, which ended the simulation's needless refetches.
 - [Claims](claims.md): two copies read a group from the source once between them. Most second reads had needed no fault.

@@ -158,3 +158,23 @@ that has had a silence does the same (`088ec2a`). After two such heals the p99 w
 | and 24 | two of three fell behind | 115–8,290 |
 
 **Ten minutes of the whole fleet were lost** to a listener's queue of 128: while Postgres loaded, 160 processes waited to join the run, and 16 were reset.
+
+## Two questions for the next visit
+
+All the runs above are of another evaluator, with no edges and no zones. One machine cannot answer these:
+
+1. **Does the cost for each client stay flat across many serve nodes and edges?** One machine holds two serve nodes and 13 edges. We expect it to rise, for two reasons. Every edge has [a session with every serve node](many-edges.md). And with no affinity, a query that has clients in three zones is evaluated in each. The test is the same load for each machine, at an eighth and a quarter of the fleet, and then at all of it.
+2. **Is a zone survived that loses power at peak, with what it had not synced really gone?** Here a killed process keeps its page cache, and the survivors gain its cores. The test is that nobody refetches or gets a wrong answer, that the other zones' clients wait under 5 s, and that the zone's stores and NATS server come back from their disks.
+
+**The rehearsal.** `tools/deployment/rehearse` ran three zones in network namespaces, with 1,500 clients, the log producer and `756e5197`. These are single runs, in seconds, and all were exact.
+
+| | rough mix, on crowded cores | `screens`, on 8 cores of its own | `screens`, on crowded cores |
+|---|--:|--:|--:|
+| a serve machine is silent: slowest delivery | 1.3 | 1.5 | 29 |
+| a zone is silent: slowest delivery to the others | 1.2 | 1.8 | 31 |
+| and its own clients are all current after | 4.7 | 6.8 | 38 |
+| rolling deployment: slowest delivery | 1.8 | 1.5, unfinished | 91, unfinished |
+
+The last run got 1.1 cores, where the one beside it used 2.8. The deployment did not fit in its 50 s, because a serve node took 30 s to stop.
+
+**A rolling deployment piles clients on the last edges.** Those of a restarted edge scatter evenly, so the edges that are still to come keep gaining. On paper the last has 2.7 times its share, and none afterwards. In one rehearsal six edges ended with 409, 351, 259, 190, 108 and 0 queries.

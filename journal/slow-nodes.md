@@ -1,0 +1,35 @@
+# Nodes that are slow, and not dead
+
+**The problem.** Failover went by silence, and a slow node is not silent. A leader with half the bandwidth that it needed left every client 24 s behind and slipping, beside a healthy standby. A serve node that was starved of CPU kept its clients 49 s behind, beside two idle ones.
+
+The figures below are single runs, [measured as for zones](zones.md), with up to 600 clients. A starved process ran for 1 ms in every 300.
+
+| | slowest delivery | who acted |
+|---|--:|---|
+| The leader's link carries half of the stream | 6.3 s | a standby |
+| A serve node with clients is starved | 24 s | the node itself |
+| A serve node behind edges is starved | 3.8 s | the edges |
+| It is frozen | 1.3 s | the edges |
+| It is killed | 0.03 s | the edges |
+| An edge is starved | 7.7 s | probably HAProxy, since the edge never failed its own check |
+
+With 1 ms in 121 or in 151, an edge kept its clients within 1.8 s, because it writes more at once as it falls behind.
+
+## The leader
+
+A standby judges it, since a starved process cannot be relied on to judge itself (`c9101d1f`). A takeover makes Postgres decode its recent WAL again, so lateness alone is not enough. [The conditions](../docs/log.md#a-slow-leader) leave a leader alone if it is catching up, if it is held by a large transaction, or if Postgres is the cause.
+
+**The first version flapped with more than two ingesters.** Only one that had led held back, so each fresh standby tried its luck after 6 s. Three equally slow ingesters changed places five times in 150 s. Every standby now counts the handovers that it sees, and 2, 3 or 10 ingesters change places at most three times.
+
+Two standbys also reach their verdict at nearly the same moment, and an eviction ended whichever walsender had the slot. So the second could evict the first. It now ends only the walsender that was judged.
+
+## Serve nodes and edges
+
+A node that is 5 s late asks a NATS queue group, which only nodes that are under 1 s late have joined (`bbfe0494`). For each consent it closes a 32nd of its connections (`d0fbe84a`). A node consents at most every 0.4 s. So nobody moves while all are late, and nodes that are on time send no messages.
+
+The 24 s are the price of going gradually: the node took about 10 s to be 5 s late, and 16 s to give up its clients.
+
+**What it cannot see.**
+
+- A node does not know the load balancer. If the only node that is on time gets no traffic from it, the late ones still fail their checks and close their connections, until they have caught up. We thought of letting only nodes with clients consent, but the last node of a rolling deployment has none.
+- Lag is measured up to the socket. An edge whose own network is full seems to be on time.
