@@ -17,7 +17,7 @@ With 1 ms in 121 or in 151, an edge kept its clients within 1.8 s, because it wr
 
 ## The leader
 
-A standby judges it, since a starved process cannot be relied on to judge itself (`c9101d1f`). A takeover makes Postgres decode its recent WAL again, so lateness alone is not enough. [The conditions](../docs/log.md#a-slow-leader) leave a leader alone if it is catching up, if it is held by a large transaction, or if Postgres is the cause.
+A standby judges it, since a starved process cannot be relied on to judge itself (`c9101d1f`). A takeover makes Postgres decode its recent WAL again, so lateness alone is not enough. [The conditions](design/log.md#a-slow-leader) leave a leader alone if it is catching up, if it is held by a large transaction, or if Postgres is the cause.
 
 **The first version flapped with more than two ingesters.** Only one that had led held back, so each fresh standby tried its luck after 6 s. Three equally slow ingesters changed places five times in 150 s. Every standby now counts the handovers that it sees, and 2, 3 or 10 ingesters change places at most three times.
 
@@ -27,7 +27,7 @@ Two standbys also reach their verdict at nearly the same moment, and an eviction
 
 A node that is 5 s late asks a NATS queue group, which only nodes that are under 1 s late have joined (`bbfe0494`). For each consent it closes a 32nd of its connections (`d0fbe84a`). A node consents at most every 0.4 s. So nobody moves while all are late, and nodes that are on time send no messages.
 
-The 24 s are the price of going gradually: the node took about 10 s to be 5 s late, and 16 s to give up its clients.
+The 24 s are the price of going gradually: the node took about 10 s to be 5 s late, and 32 shares take 16 s more.
 
 **What it cannot see.**
 

@@ -17,6 +17,8 @@ There were three nodes with every role and three NATS servers, [measured as for 
 
 The miss was the load balancer's. HAProxy paused for half a second between its three checks of a silent node.
 
+The fault campaign agrees. Seed 9112, with 100 subscriptions and 400 commits a second on crowded cores, had 1.0 s for a killed machine, 4.2 s for a silent one, and 9.8 s for [a slow leader](slow-nodes.md).
+
 ## A second reading
 
 A model that had not written the change asked three questions.

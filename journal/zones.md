@@ -40,7 +40,7 @@ The first column is from `2b732361`. In the last run, a first sync of resident r
 
 Two more faults came out of the same runs and the reading:
 
-- A serve node with no copy in its zone sent a third of its reads to the far store, and 300 first syncs took over 100 s. Health checks now go to the stores in turn, and a far copy is read last. Only a test checks that.
+- A serve node with no copy in its zone read from the far store as readily as from the others, and took about a minute and a half over 300 first syncs. Health checks now go to the stores in turn, and a far copy is read last. Only a test checks that.
 - A connection between nodes takes up to four round trips, and had 0.6 s for all of them. So it could never be made across 150 ms or more. Each step now has that long.
 
 **What is left.** A far store pays two round trips for unread rows, where one would do. Each far node takes the log across by itself, unless the region has a NATS leaf node. Timeouts are still fixed, and would fail near a round trip of 0.5 s.

@@ -56,7 +56,7 @@ A standby compares the end of Postgres's WAL with the log. It takes the slot if 
 - The log has not stood still for 3 s, as it does behind a large transaction or a lock. A new leader would only begin that work again.
 - The walsender has been waiting for at least a third of the time, so Postgres is not the cause. The standby can see that if it has the leader's database role, or `pg_read_all_stats`.
 
-An ingester that has led gives its successor 30 s, and twice as long for each slow leader that it has evicted lately, up to 16 minutes. So ingesters that are all too slow change places ever more rarely.
+Every standby gives the successor 30 s, and twice as long for each earlier handover of this kind, up to 16 minutes. It forgets them after an hour without one. So ingesters that are all too slow change places ever more rarely.
 
 ## Bounds
 
