@@ -218,7 +218,7 @@ impl CatchUps {
             let is_waited_for = class.lag == 0 || waiting.separated.is_empty();
             let mut members = waiting.take_cohort(&self.tuning);
             members.sort_by(|a, b| a.from.cmp(&b.from));
-            queue.pages += pages_for(members.len());
+            queue.pages += pages_for(&members);
             self.waiting_count -= members.len();
             let id = self.running.insert_with_key(|id| {
                 let task = worker.task(class.plan, Job::CatchUp(id));

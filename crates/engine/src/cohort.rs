@@ -107,7 +107,7 @@ impl Cohort {
         (priority, is_far_behind): (Priority, bool),
         all: Vec<Member>,
     ) -> Cohort {
-        let (mut start, pages) = (all[0].from.clone(), pages_for(all.len()));
+        let (mut start, pages) = (all[0].from.clone(), pages_for(&all));
         if Operator::of(shared.plans.get(task.plan)).takes_cuts() {
             start = Progress::Through(start.complete());
         }

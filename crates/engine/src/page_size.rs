@@ -10,6 +10,9 @@ use crate::tuning::Tuning;
 
 /// A cohort's page is as large as this many of its members' pages, at most.
 const MOST_PAGES: usize = 4;
+/// Or this many, or as many as one of them has had so far. Each page costs every member a request and
+/// a write, which must not come to more for each change than live delivery does.
+const MOST_PAGES_WHILE_BEHIND: usize = 16;
 /// A candidate takes about this many times the memory of its row.
 const CANDIDATE_OVERHEAD: usize = 4;
 
@@ -19,8 +22,9 @@ const DELTA_BYTES: usize = 32;
 const BYTES_PER_VALUE: usize = 64;
 
 /// How much of the node's memory for catch-up a cohort of this size takes.
-pub fn pages_for(members: usize) -> usize {
-    members.min(MOST_PAGES)
+pub fn pages_for(members: &[Member]) -> usize {
+    let earlier_pages = members.iter().map(|member| member.earlier_pages as usize).max().unwrap_or(0);
+    members.len().min(earlier_pages.clamp(MOST_PAGES, MOST_PAGES_WHILE_BEHIND))
 }
 
 /// Every page walks its members' views, and lists the groups that their values name, however few rows it then has

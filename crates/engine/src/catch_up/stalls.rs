@@ -97,11 +97,8 @@ impl CatchUps {
         let divided_pages = &shared.tuning.divided_pages;
         let pages = self.queues[&class.queue()].pages - cohort.pages() + *added_pages;
         let room = divided_pages.get().saturating_sub(pages);
-        let most = if divided_pages.count(cohort.count() > room) {
-            room / pages_for(cohort.count())
-        } else {
-            usize::MAX
-        };
+        let most =
+            if divided_pages.count(cohort.count() > room) { room / cohort.pages() } else { usize::MAX };
         let parts = cohort.parts_by_need(shared, worker, most);
         if parts.len() < 2 {
             return;
@@ -113,7 +110,7 @@ impl CatchUps {
             for member in members {
                 cohorts[part_of.get(&member.subscription).copied().unwrap_or(0_usize)].push(member);
             }
-            *added_pages += cohorts.iter().map(|members| pages_for(members.len())).sum::<usize>();
+            *added_pages += cohorts.iter().map(|members| pages_for(members)).sum::<usize>();
             cohorts
         });
     }

@@ -426,3 +426,23 @@ fn a_dropped_subscription_is_not_evaluated_twice_while_it_is_far_behind() {
     }
     assert_eq!(events, commits as usize, "it went live before its client could use that");
 }
+
+#[test]
+fn a_cohort_that_stays_behind_takes_longer_spans() {
+    let [first, later] = [1, 16].map(|earlier_pages| {
+        let mut tuning = Tuning::default().with_limits(Limits { page_bytes: 1 << 10, ..LIMITS });
+        tuning.grown_page_bytes = Threshold::new(1);
+        let mut node = Node::tuned(Database::new(&TABLES), tuning);
+        let members = Vec::from_iter((0..16).map(|it| node.subscribe("tasks", &format!("project = {it}"))));
+        let from = Progress::Through(node.engine.mark().frontier());
+        (0..4000).for_each(|id| commit(&mut node, [put(0, id, id % 16, 0)]));
+        for subscription in members {
+            let request = node.new_request();
+            node.step(Input::NextPage { request, subscription, from: from.clone(), earlier_pages });
+        }
+        node.settle();
+        let events = |it: &Effect| if let Effect::CaughtUp { events, .. } = it { events.len() } else { 0 };
+        node.effects.iter().map(events).sum::<usize>()
+    });
+    assert!(first > 0 && later > 3 * first, "{later} events against {first}");
+}
