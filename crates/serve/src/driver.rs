@@ -182,7 +182,7 @@ impl Driver {
             self.fetches.start(&mut state.engine);
         }
         if let Some(before) = before {
-            self.intake.note_slice([before, state.backlog()], state.engine.has_work(), &self.lag);
+            self.intake.note_slice([before, state.backlog()], &self.lag);
         }
         self.behind_clients.1 += state.woken;
         (self.has_work, self.worked_for) = (state.engine.has_work(), self.worked_for + began.elapsed());

@@ -21,6 +21,10 @@ use crate::lag::Lag;
 /// The log waits this long for any backlog, and this much longer without a delivery.
 const GRACE: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(1);
+/// On starved cores that time can pass in reading a few moves. So it is stretched up to this many times, until the engine
+/// has been idle for half of it, or has done about a tenth of a second's work.
+const PATIENCE_WHILE_STARVED: u32 = 8;
+const FAIR_WORK: u64 = 1 << 20;
 /// While the log is paced, it is left alone for this long after each time that it has run out.
 const PACE: Duration = Duration::from_millis(200);
 /// While the engine has other work, the log is left alone for this many times as long as it took to take in, up to a limit.
@@ -43,6 +47,7 @@ pub(crate) struct Backlog {
     pub expected_bytes: usize,
     /// Whether it has work or reads that need no more of the log.
     pub can_drain: bool,
+    pub has_work: bool,
     /// The events that it has delivered so far, and the work that it has done.
     pub events: u64,
     pub work: u64,
@@ -54,6 +59,32 @@ impl Backlog {
     }
 }
 
+/// The time since a held log's last delivery.
+struct Wait {
+    began: (Instant, Backlog),
+    idle: Duration,
+    idle_since: Option<Instant>,
+}
+
+impl Wait {
+    fn new(from: Instant, backlog: Backlog) -> Wait {
+        Wait { began: (from, backlog), idle: Duration::ZERO, idle_since: None }
+    }
+
+    fn note(&mut self, now: Instant, backlog: Backlog) {
+        if backlog.has_delivered_since(&self.began.1) {
+            *self = Wait::new(now.max(self.began.0), backlog);
+        }
+        self.idle += self.idle_since.map_or(Duration::ZERO, |since| now - since);
+        self.idle_since = (!backlog.has_work).then_some(now);
+    }
+
+    fn is_in_vain(&self, now: Instant, backlog: Backlog, patience: Duration) -> bool {
+        let is_starved = self.idle < patience / 2 && backlog.work - self.began.1.work < FAIR_WORK;
+        now > self.began.0 + if is_starved { PATIENCE_WHILE_STARVED * patience } else { patience }
+    }
+}
+
 #[derive(Default)]
 enum State {
     #[default]
@@ -62,7 +93,7 @@ enum State {
         since: Instant,
         /// Whether the backlog has been found to be the whole node's.
         is_general: bool,
-        last_delivery: (Instant, Backlog),
+        wait: Wait,
     },
     /// The buffer is still full, but holding the log has not helped. It then waits only for what can be delivered at once.
     Futile { is_delivering: bool },
@@ -104,9 +135,9 @@ impl Intake {
     }
 
     /// The engine has had a slice of work, while the buffer was full.
-    pub fn note_slice(&mut self, [before, after]: [Backlog; 2], has_work: bool, lag: &Lag) {
+    pub fn note_slice(&mut self, [before, after]: [Backlog; 2], lag: &Lag) {
         if let State::Futile { is_delivering } = &mut self.state {
-            *is_delivering = has_work && after.has_delivered_since(&before);
+            *is_delivering = after.has_work && after.has_delivered_since(&before);
         }
         self.review(after, lag);
     }
@@ -140,14 +171,16 @@ impl Intake {
             State::Open => {
                 metrics::counter!("sharedview_log_holds_total").increment(1);
                 self.state =
-                    State::Held { since: now, is_general: false, last_delivery: (now + GRACE, backlog) };
+                    State::Held { since: now, is_general: false, wait: Wait::new(now + GRACE, backlog) };
             }
-            State::Held { since, is_general, last_delivery: (delivered, then) } => {
-                if backlog.has_delivered_since(then) {
-                    (*delivered, *then) = (now.max(*delivered), backlog);
-                }
+            State::Held { since, is_general, wait } => {
+                wait.note(now, backlog);
                 *is_general |= lag.of_many_in_engine() >= GRACE / 2 || lag.log > GRACE + 2 * PATIENCE;
-                if now > if *is_general { *delivered + PATIENCE.max(lag.log / 4) } else { *since + GRACE } {
+                let is_in_vain = match is_general {
+                    true => wait.is_in_vain(now, backlog, PATIENCE.max(lag.log / 4)),
+                    false => now > *since + GRACE,
+                };
+                if is_in_vain {
                     tracing::warn!(
                         is_general,
                         "holding the log has not emptied the buffer: taking it in again"
@@ -176,8 +209,24 @@ mod tests {
             (full(1, 100_000), true, true),
             (full(100, 1000), false, true),
         ] {
-            intake.note_slice([full(0, 0), after], has_work, &lag);
+            intake.note_slice([full(0, 0), Backlog { has_work, ..after }], &lag);
             assert_eq!(intake.is_open(), is_open);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_log_waits_longer_for_an_engine_that_has_work_and_no_time_for_it() {
+        for (has_work, work_per_tick, seconds) in [(false, 0, 1), (true, FAIR_WORK, 1), (true, 1000, 8)] {
+            let (mut intake, lag, began) =
+                (Intake::default(), Lag::default().overdue_by(3 * PATIENCE), Instant::now());
+            let mut backlog = Backlog { can_drain: true, has_work, ..Backlog::default() };
+            intake.review(backlog, &lag);
+            while intake.is_held() {
+                tokio::time::advance(sv_engine::TICK).await;
+                backlog.work += work_per_tick;
+                intake.review(backlog, &lag);
+            }
+            assert_eq!(began.elapsed().as_secs(), seconds);
         }
     }
 

@@ -141,6 +141,7 @@ impl State {
             room: limit.checked_sub(engine.buffered_bytes()),
             expected_bytes: engine.expected_bytes(),
             can_drain: engine.has_work() || engine.mark().is_whole() && engine.is_reading(),
+            has_work: engine.has_work(),
             events: self.events_delivered,
             work: self.work_counted,
         }

@@ -44,6 +44,16 @@ fn ticks_do_not_keep_a_slow_serve_node_from_the_log() {
     assert_eq!(Overload::SLOW_SERVE.run(3).violation, None);
 }
 
+/// In this one it reads moves for over a second, and delivers nothing meanwhile.
+#[test]
+fn a_slow_serve_node_goes_on_holding_the_log_while_it_reads_moves() {
+    let outcome = Overload::SLOW_SERVE.run(1);
+    assert_eq!(
+        (outcome.counts.get("sharedview_pulls_forced_total out_of_memory"), &outcome.violation),
+        (None, &None)
+    );
+}
+
 #[test]
 fn stores_that_were_slow_leave_nobody_behind() {
     assert_recovers(Overload::SLOW_STORES, "too_slow");
