@@ -201,6 +201,38 @@ fn days_since_monday(days: i128) -> i128 {
 }
 
 pub fn parse_instant(ty: &Ty, text: &str) -> Evaluated<i128> {
+    match parse_printed(text.as_bytes()) {
+        Some(instant) if *ty != Ty::Date => Ok(instant.into()),
+        _ => parse_written(ty, text),
+    }
+}
+
+/// Reads a timestamp of the years 1 to 9999 as Postgres prints it. Most windows do that for every row that they sort.
+fn parse_printed(text: &[u8]) -> Option<i64> {
+    let number = |digits: &[u8]| {
+        digits
+            .iter()
+            .try_fold(0, |sum, digit| digit.is_ascii_digit().then(|| 10 * sum + i64::from(digit - b'0')))
+    };
+    let (head, fraction) = text.strip_suffix(b"+00").unwrap_or(text).split_first_chunk::<19>()?;
+    let micros = match fraction {
+        [] => 0,
+        [b'.', digits @ ..] if (1..=6).contains(&digits.len()) => {
+            number(digits)? * 10_i64.pow(6 - digits.len() as u32)
+        }
+        _ => return None,
+    };
+    let after = |place: usize, mark| number(&head[place + 1..place + 3]).filter(|_| head[place] == mark);
+    let (year, month, day) = (number(&head[..4])?, after(4, b'-')?, after(7, b'-')?);
+    let (hours, minutes, seconds) = (after(10, b' ')?, after(13, b':')?, after(16, b':')?);
+    let is_date =
+        year > 0 && (1..=12).contains(&month) && day > 0 && (day <= 28 || day <= days_in(year, month));
+    (is_date && hours < 24 && minutes < 60 && seconds < 60).then(|| {
+        (((days_from(year, month, day) * 24 + hours) * 60 + minutes) * 60 + seconds) * 1_000_000 + micros
+    })
+}
+
+fn parse_written(ty: &Ty, text: &str) -> Evaluated<i128> {
     let text = text.trim_ascii();
     let words = [("infinity", i128::MAX), ("-infinity", i128::MIN), ("epoch", 0)];
     if let Some((_, instant)) = words.iter().find(|(word, _)| text.eq_ignore_ascii_case(word)) {
@@ -313,5 +345,27 @@ impl<'a> Scanner<'a> {
             _ => return None,
         };
         (hours < 16 && minutes < 60).then_some(sign * (hours * 60 + minutes) * 60 * SECOND)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_printed_form_is_read_as_any_other_even_with_two_characters_changed() {
+        for text in ["2024-02-29 23:59:59.999999+00", "0001-01-01 00:00:00", "1900-12-31 20:50:50.000001"] {
+            assert!(parse_printed(text.as_bytes()).is_some());
+            let edits = || (0..text.len()).flat_map(|place| b"0123469-+:. T".map(|new| (place, new)));
+            for (first, second) in edits().flat_map(|first| edits().map(move |second| (first, second))) {
+                let mut text = text.as_bytes().to_vec();
+                (text[first.0], text[second.0]) = (first.1, second.1);
+                for text in [&text[..], &text[..=second.0]].map(|text| str::from_utf8(text).unwrap()) {
+                    for ty in [Ty::Date, Ty::Timestamp, Ty::Timestamptz] {
+                        assert_eq!(parse_instant(&ty, text), parse_written(&ty, text), "{text}");
+                    }
+                }
+            }
+        }
     }
 }
