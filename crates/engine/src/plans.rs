@@ -23,6 +23,17 @@ struct Entry {
     count: usize,
 }
 
+impl Entry {
+    /// A backfill usually changes only a column that the plan does not use, or rows that fail its filter for everybody.
+    fn may_notice(&self, change: &Change) -> bool {
+        let is_alike = match (&change.old, &change.new, &self.plan.used_slots) {
+            (Some(old), Some(new), Some(slots)) => old.agrees_with(new, slots.iter().copied()),
+            _ => false,
+        };
+        !is_alike && !change.rows().all(|row| self.screen.rejects(row))
+    }
+}
+
 /// The plans that a key of a changed row may lead to. An application that builds its filters as it goes may have
 /// thousands of plans, so a key is looked up once for them all, and once in each family of views.
 #[derive(Default)]
@@ -191,7 +202,7 @@ impl Plans {
         }
         found.sort_unstable();
         found.dedup();
-        found.retain(|&(number, id)| !changes[number].rows().all(|row| self.entries[id].screen.rejects(row)));
+        found.retain(|&(number, id)| self.entries[id].may_notice(changes[number]));
         found
     }
 

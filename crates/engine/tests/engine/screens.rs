@@ -1,8 +1,9 @@
 //! Live delivery keeps no change that fails a condition for all of a plan's subscriptions.
 
 use sv_engine::{Effect, Input, Limits, SubscriptionId};
+use sv_query::Shape;
 
-use crate::database::{Database, Write};
+use crate::database::{Database, Write, shape};
 use crate::moves::{follow, row};
 use crate::node::{LIMITS, Node};
 use crate::stories::{TABLES, VISIBLE};
@@ -40,6 +41,19 @@ fn a_backfill_that_matches_nobody_leaves_everybody_live() {
     let backfill = (1..20_000).map(|id| row(0, id, [1, 1]));
     assert_eq!(commit(node, backfill.chain([row(0, 0, [1, 9])]), &readers), [1; 40]);
     assert_eq!(commit(node, (0..20_000).map(|id| (0, id, None)), &readers), [1; 40]);
+}
+
+#[test]
+fn so_does_one_of_everybody_s_rows_in_a_column_that_they_do_not_select() {
+    let node = &mut small_node();
+    commit(node, (0..20_000).map(|id| row(0, id, [1, 0])), &[]);
+    let subscription =
+        node.subscribe_to(&Shape { columns: Some("id".into()), ..shape("tasks", "project = 1") });
+    let request = node.new_request();
+    node.step(Input::Hydrate { request, subscription });
+    node.settle();
+    let backfill = (1..20_000).map(|id| row(0, id, [1, 1]));
+    assert_eq!(commit(node, backfill.chain([row(0, 0, [2, 0])]), &[subscription]), [1]);
 }
 
 #[test]
