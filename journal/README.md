@@ -52,6 +52,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [History](store-history.md): each change is stored once in indexed segments, and not once an arrangement in an LSM tree.
 - [Reads of many groups](many-groups.md): an empty group is answered from memory, a page pays only for the groups that it reaches, and polling replaces offers.
 - [Long resumes](long-resumes.md): a refetch replaces a history that is counted to be many times the rows, and decoded blocks are cached.
+- [Unused columns](unused-columns.md): a backfill of a column that a query does not use is sifted out, and a resume does not read it.
 - [Directories, cached rows and filters](store-directories-and-filters.md): the store went from 1.74 to 1.24 cores, and compaction was not its largest cost.
 - [Clustered history](clustered-history.md): a resident group's changes are written a second time, together, so a resume decodes only its own.
 - [Held rows](store-held-rows.md): they are written blindly, and a read rolls them back through the history.
@@ -119,6 +120,8 @@ These describe whole parts at more length than the manual has room for, as they 
 - [One binary for every distribution](packaging.md): it is linked against an old glibc, since a static one could not order text as Postgres does.
 - [Overload](overload.md): a node that hears the log but is too busy to deliver it fails its health check, and refuses nobody.
 - [Holding the log](holding-the-log.md): a node that cannot keep up takes its backlog in order, by one measure of lag.
+- [Overloads that end](overloads-that-end.md): new statistics and a starved engine made a node give up its backlog, and the scenario was wrong twice.
+- [A wave of resumes](waves-of-resumes.md): the survivor of a failover lacked time for them, and not history.
 - [Seeing and refusing scans](scans.md): the cost is measured time by table, and the refusal goes by name and not by size.
 - [Health](health.md): the leader judges whether it delivers and every node asks it. Errors say who is to blame, and a locked table holds up nobody else.
 - [Hot groups](hot-groups.md): each serve node keeps a copy of what it reads most, current from the log. They have since been removed.

@@ -48,6 +48,8 @@ First syncs have one share between them, divided among their users. A lane for e
 
 ## What is left
 
+[The next entry](overloads-that-end.md) ends the first two of these.
+
 **It can still fail.** At `b50163be`, 13 of 15 runs with seeds 0 to 4 recover in time. `slow-serve` with seed 3 and `slow-stores` with seed 2 do not, and are traced [below](#second-reading).
 
 **On real servers it still collapses.** At `c392ba49`, 20 s of five times the commits made a node drop 3,937 of its 4,000 subscriptions for lack of memory, about 50 s after the burst. Four minutes after it, 87 of 100 clients were late, by 179 s at the median, and health said 200.

@@ -198,7 +198,7 @@ What is left has a test that is expected to fail, unless the README says otherwi
 | bug | why |
 |---|---|
 | [A very large transaction delays everybody](large-transaction-delays-everybody.md) | Cutting its table loose spared the others, but made that table's clients refetch. Spreading it over more cores was not enough. Both were undone. |
-| [A client that was away for minutes takes over 2 s to catch up](resume-after-minutes-away.md) | Larger pages gained too little for wide rows, and a window's work cannot shrink without a refetch. Reads that name their columns were not built. |
+| [A client that was away for minutes takes over 2 s to catch up](resume-after-minutes-away.md) | Larger pages gained too little for wide rows, and a window's work cannot shrink without a refetch. [Reads that name their columns](../unused-columns.md) came later. |
 | [Two live pages drift apart](two-live-pages-drift-apart.md) | No fix exists: each page is its query's exact result. The proof has had a second reader. |
 | [A lock on a row type stops every table](lock-on-a-row-type.md) | The walsender takes that lock to print a change. A warm cache of types gets past it, but prints a backlog wrongly. |
 | [Huge rows are read again for each client](huge-rows-are-read-for-each-client.md) | Letting a client join a running cohort gained nothing that could be measured, and was undone. It is slow, but it ends, and is exact. |
@@ -207,6 +207,7 @@ What is left has a test that is expected to fail, unless the README says otherwi
 
 | bug | why |
 |---|---|
+| [Two fault rounds were late behind large transactions](late-after-a-backfill.md) | The outage before them was not the cause. A move waits for a backfill twice. |
 | [Recovery from a pause is slow](recovery-after-a-pause.md) | Most of the time is Postgres's walsender's. |
 | [A planned reconnect looks like a failure](planned-reconnect-looks-like-a-failure.md) | It refuses requests and fails a health check for under a second. A standby cannot tell it from a crash without a new message between nodes. |
 | [A `SERIALIZABLE` migration just before a promotion makes every client refetch](serializable-migration-before-a-promotion.md) | The first check on a new timeline cannot place a doubt. It probably explains a refetch that a reader once saw. |

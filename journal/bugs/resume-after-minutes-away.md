@@ -37,7 +37,7 @@ A refetch would be quicker, but the promise allows one only where the changes ou
 
 ## Tests
 
-Only the campaign shows the delay. [The runs](../results/faults/896fb5a.txt) are kept. Two tests in the engine's `long_absences.rs` count its causes, and are expected to fail:
+Only the campaign shows the delay. [The runs](../results/faults/896fb5a.txt) are kept. Two tests in the engine's `long_absences.rs` count its causes. The first [has since been fixed](../unused-columns.md), and the second is expected to fail:
 
-- A client that selects two narrow columns needs 9 pages for 1,000 rows of 9 KB, and 1 for narrow rows.
+- A client that selects two narrow columns needed 9 pages for 1,000 rows of 9 KB, and 1 for narrow rows.
 - A window of the five newest rows takes 70 turns for 16,000 edits, and 11 for 1,000. Edits that stay beyond the window are cheap: 64,000 of those took 11 turns.
