@@ -9,9 +9,12 @@ use crate::replica::{Cells, Replica};
 use crate::workload::{FILTER, LIMIT, ORDER_BY, Query};
 
 #[derive(Deserialize)]
-struct Message<'a> {
+pub struct Message<'a> {
     #[serde(borrow, default)]
     value: Cells<'a>,
+    /// What it adds to a count.
+    #[serde(default)]
+    rows: i64,
     headers: Headers<'a>,
 }
 
@@ -19,6 +22,8 @@ struct Message<'a> {
 struct Headers<'a> {
     operation: Option<&'a str>,
     control: Option<&'a str>,
+    #[serde(default)]
+    relation: [&'a str; 2],
 }
 
 /// Ends only if it fails.
@@ -67,12 +72,14 @@ fn apply_events(lines: &str, at: i64, replica: &mut Replica) -> Result<()> {
     events.try_for_each(|event| apply(&serde_json::from_str(event)?, at, replica))
 }
 
-fn apply(message: &Message, at: i64, replica: &mut Replica) -> Result<()> {
+pub fn apply(message: &Message, at: i64, replica: &mut Replica) -> Result<()> {
+    let [_, table] = message.headers.relation;
     match message.headers.operation.or(message.headers.control) {
-        Some("insert" | "update") => replica.put(&message.value),
-        Some("delete") => replica.delete(&message.value),
+        Some("insert" | "update") => replica.put(table, &message.value),
+        Some("delete") => replica.delete(table, &message.value),
+        Some("add") => replica.screen.count_of(&message.value).map(|count| *count += message.rows),
         Some("up-to-date") => replica.show(at),
-        Some("snapshot-end") => Ok(()),
+        Some("snapshot-end" | "relations") => Ok(()),
         other => bail!("nothing in this workload calls for {other:?}"),
     }
 }

@@ -16,14 +16,14 @@ pub struct Cores {
 }
 
 impl Cores {
-    /// Eight each for the server and Postgres, or a third of a smaller machine. This thread gets the rest.
+    /// Eight each for the server and Postgres, or three fifths and one fifth of a small machine. This thread gets the rest.
     pub fn divide() -> Result<Cores> {
         let allowed = sched_getaffinity(THIS_THREAD)?;
         let all: Vec<_> = (0..CpuSet::count()).filter(|core| allowed.is_set(*core) == Ok(true)).collect();
-        let share = (all.len() / 3).min(8);
-        ensure!(share > 0, "this needs three cores, and is meant for 24 or more");
-        let [server, postgres, clients] =
-            [&all[..share], &all[share..2 * share], &all[2 * share..]].map(<[usize]>::to_vec);
+        let (server, rest) = all.split_at((all.len() * 3 / 5).min(8));
+        let (postgres, clients) = rest.split_at((rest.len() / 2).min(8));
+        ensure!(all.len() >= 3, "this needs three cores, and is meant for 24 or more");
+        let [server, postgres, clients] = [server, postgres, clients].map(<[usize]>::to_vec);
         pin(&clients)?;
         Ok(Cores { server, postgres, clients })
     }

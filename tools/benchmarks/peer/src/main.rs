@@ -1,9 +1,11 @@
 //! The peer workload, on this engine and on Zero in turn. See `README.md`.
 
+mod channel;
 mod electric;
 mod machine;
 mod replica;
 mod run;
+mod screen;
 mod workload;
 mod zero;
 
@@ -11,7 +13,7 @@ use anyhow::{Result, ensure};
 use clap::{Parser, ValueEnum};
 
 use crate::machine::Cores;
-use crate::run::{Busy, Run, Step};
+use crate::run::{Busy, Run, Step, Synced};
 use crate::workload::{Query, SPARE_PROJECTS, USERS, USERS_PER_TEAM};
 
 /// Kestrel's gate, and the looser bound at which the rates stop rising. Both are on the p99, in milliseconds.
@@ -29,7 +31,7 @@ struct Options {
     engines: Vec<Contender>,
     #[arg(long, value_delimiter = ',', default_value = "200,1000,5000")]
     subscriptions: Vec<u32>,
-    #[arg(long, value_enum, default_value = "all")]
+    #[arg(long, value_enum, default_value = "screen")]
     query: Query,
     /// How often each engine is run at each size.
     #[arg(long, default_value_t = 3)]
@@ -46,7 +48,7 @@ struct Options {
 
 fn default_rates(contender: Contender, subscriptions: u32) -> Vec<u32> {
     match contender {
-        Contender::Sharedview => vec![25_000, 35_000, 50_000],
+        Contender::Sharedview => (0..7).map(|doublings| 500 << doublings).collect(),
         Contender::Zero => (0..12).map(|doublings| (10_000 / subscriptions) << doublings).collect(),
     }
 }
@@ -81,8 +83,13 @@ async fn compare(options: &Options, cores: &Cores) -> Result<()> {
 /// Prints each phase as it ends, and returns the cells of the table.
 async fn measure(options: &Options, cores: &Cores, contender: Contender, users: u32) -> Result<String> {
     let mut run = Run::start(contender, options.query, cores).await?;
-    let (sync, busy) = run.sync(users).await?;
+    let Synced { seconds: sync, busy, alone } = run.sync(users).await?;
     println!("  sync {sync:.2} s, {}", in_use(busy));
+    let [first, others] =
+        alone.map(|it| [0.5, 1.0].map(|quantile| it.quantile(quantile).unwrap_or(f64::NAN)));
+    println!(
+        "  first rows alone, p50 and max: {first:.1?} ms for a team's first user, {others:.1?} ms for others"
+    );
 
     let rates =
         if options.rates.is_empty() { default_rates(contender, users) } else { options.rates.clone() };

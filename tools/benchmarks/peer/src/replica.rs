@@ -8,6 +8,7 @@ use foldhash::quality::FixedState;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
+use crate::screen::Screen;
 use crate::workload::{FIRST_SPARE_PROJECT, LIMIT, Query, TASKS_PER_PROJECT, TASKS_PER_TEAM};
 
 pub const COLUMNS: [&str; 8] =
@@ -29,17 +30,23 @@ pub fn digest(rows: impl Iterator<Item = Row>) -> u64 {
 #[derive(Default, Deserialize)]
 pub struct Cells<'a> {
     #[serde(borrow)]
-    id: Option<&'a RawValue>,
+    pub id: Option<&'a RawValue>,
     project_id: Option<&'a RawValue>,
     assignee_id: Option<&'a RawValue>,
     title: Option<&'a RawValue>,
-    status: Option<&'a RawValue>,
+    pub status: Option<&'a RawValue>,
     priority: Option<&'a RawValue>,
     version: Option<&'a RawValue>,
     updated_at: Option<&'a RawValue>,
+    pub name: Option<&'a RawValue>,
+    pub task_id: Option<&'a RawValue>,
+    pub label_id: Option<&'a RawValue>,
+    /// Zero sends a count as a row.
+    #[serde(rename = "_0_value")]
+    pub count: Option<i64>,
 }
 
-fn text(cell: Option<&RawValue>) -> Option<&str> {
+pub fn text(cell: Option<&RawValue>) -> Option<&str> {
     cell.map(|cell| cell.get().trim_matches('"'))
 }
 
@@ -59,6 +66,7 @@ pub struct Replica {
     pub query: Query,
     unparsed: Vec<(Vec<u8>, i64, Parser)>,
     rows: HashMap<u32, (u32, Row)>,
+    pub screen: Screen,
     /// Tasks and their versions that have arrived, but that a client could not show yet.
     pending: Vec<(u32, u32)>,
     pub shown: Vec<Edit>,
@@ -84,18 +92,21 @@ impl Replica {
         Ok(self)
     }
 
-    /// Inserts a task, or overwrites the cells that are given.
-    pub fn put(&mut self, cells: &Cells) -> Result<()> {
+    /// Inserts a row, or overwrites the cells that are given.
+    pub fn put(&mut self, table: &str, cells: &Cells) -> Result<()> {
+        if table != "tasks" {
+            return self.screen.put(table, cells);
+        }
         let task: u32 = text(cells.id).context("a row without an id")?.parse()?;
         let version: u32 = text(cells.version).context("a row without a version")?.parse()?;
         // An edit is what brings a row into a window.
-        let before = version.saturating_sub((self.query == Query::Window).into());
+        let before = version.saturating_sub(self.query.has_window().into());
         let (held, row) = self.rows.entry(task).or_insert((before, Row::default()));
         ensure!(version >= *held, "task {task} went back from version {held} to {version}");
         // Zero may merge the edits of a row. Each is then delivered by the one that covers it.
         self.pending.extend((*held + 1..=version).map(|covered| (task, covered)));
         *held = version;
-        let Cells { id, project_id, assignee_id, title, status, priority, version, updated_at } = *cells;
+        let Cells { id, project_id, assignee_id, title, status, priority, version, updated_at, .. } = *cells;
         let given = [id, project_id, assignee_id, title, status, priority, version, updated_at];
         for (cell, given) in row.iter_mut().zip(given) {
             *cell = text(given).map_or(*cell, hash);
@@ -103,18 +114,25 @@ impl Replica {
         Ok(())
     }
 
-    pub fn delete(&mut self, key: &Cells) -> Result<()> {
+    pub fn delete(&mut self, table: &str, key: &Cells) -> Result<()> {
+        if table != "tasks" {
+            return self.screen.delete(table, key);
+        }
         let task: u32 = text(key.id).context("a row without an id")?.parse()?;
         self.rows.remove(&task).map(drop).with_context(|| format!("task {task} was deleted, but is not held"))
     }
 
     /// The server has said that the rows are consistent.
     pub fn show(&mut self, at: i64) -> Result<()> {
-        // Zero begins with an empty state, before it has run the query.
-        if self.rows.is_empty() && self.storms.is_none() {
+        // Zero begins with an empty state, before it has run the query. A screen's queries may come one by one.
+        let is_screen = self.query == Query::Screen;
+        if (self.rows.is_empty() || is_screen && !self.screen.has_counts()) && self.storms.is_none() {
             return Ok(());
         }
         let storms = self.count_storms()?;
+        if is_screen {
+            self.screen.check_whole(TASKS_PER_TEAM + storms * TASKS_PER_PROJECT)?;
+        }
         if self.storms.is_none_or(|(shown, _)| shown != storms) {
             self.storms = Some((storms, at));
         }
@@ -139,7 +157,7 @@ impl Replica {
     }
 
     pub fn digest(&self) -> u64 {
-        digest(self.rows.values().map(|(_, row)| *row))
+        digest(self.rows.values().map(|(_, row)| *row).chain(self.screen.rows()))
     }
 }
 
@@ -149,7 +167,7 @@ mod tests {
 
     fn replica_of(rows: &[&str]) -> Result<Replica> {
         let mut replica = Replica::default();
-        rows.iter().try_for_each(|row| replica.put(&serde_json::from_str(row)?))?;
+        rows.iter().try_for_each(|row| replica.put("tasks", &serde_json::from_str(row)?))?;
         Ok(replica)
     }
 

@@ -10,17 +10,19 @@ use futures::future::try_join_all;
 use kestrel::histogram::Histogram;
 use kestrel::now;
 use parking_lot::Mutex;
-use sv_testbed::{Engine, EngineOptions, Postgres};
+use sv_testbed::{Engine, EngineOptions, Postgres, Scratch};
 use tokio::task::JoinSet;
 
 use crate::machine::{Cores, busy_seconds, cpu_seconds, family, proportional_mib, resident_mib};
 use crate::replica::{Edit, Replica};
 use crate::workload::{self, Query, TASKS_PER_TEAM, USERS_PER_TEAM};
 use crate::zero::Zero;
-use crate::{Contender, electric, zero};
+use crate::{Contender, channel, electric, zero};
 
 /// More than this would overflow Node's queue of connections, and charge Zero for the retries.
 const SYNCING_AT_ONCE: usize = 400;
+/// So many of the users connect last, and one at a time, unless that is over half of them.
+const SYNCING_ALONE: u32 = 100;
 const PATIENCE: Duration = Duration::from_secs(300);
 const LONGEST_REST_SECONDS: u32 = 60;
 
@@ -34,6 +36,14 @@ pub struct Run<'a> {
     pids: Vec<u32>,
     _server: Box<dyn Any>,
     postgres: Postgres,
+}
+
+pub struct Synced {
+    /// How long the users who connect together took, until all had their rows.
+    pub seconds: f64,
+    pub busy: Busy,
+    /// How long each of the others took: the first user of each team, and the rest.
+    pub alone: [Histogram; 2],
 }
 
 /// Writes at one rate.
@@ -57,9 +67,17 @@ impl<'a> Run<'a> {
                 (zero.port, zero.cache.pid(), Box::new(zero))
             }
             Contender::Sharedview => {
-                let options = EngineOptions::default().flag("--database-url", postgres.url());
+                let mut options = EngineOptions::default().flag("--database-url", postgres.url());
+                let folder = Scratch::new("peer")?;
+                if query == Query::Screen {
+                    let shapes = folder.join("shapes.toml");
+                    std::fs::write(&shapes, channel::SHAPES)?;
+                    options = options.flag("--secret", "the-secret-of-the-engine");
+                    options =
+                        options.flag("--shapes", shapes.display()).flag("--jwt-secret", channel::TOKEN_KEY);
+                }
                 let engine = cores.on(&cores.server, Engine::start_with(options)).await?;
-                (engine.port(), engine.pid().context("the engine has ended")?, Box::new(engine))
+                (engine.port(), engine.pid().context("the engine has ended")?, Box::new((engine, folder)))
             }
         };
         let (replicas, clients, pids) = (Vec::new(), JoinSet::new(), family(pid));
@@ -68,32 +86,45 @@ impl<'a> Run<'a> {
         Ok(run)
     }
 
-    /// Seconds until every client has its rows.
-    pub async fn sync(&mut self, users: u32) -> Result<(f64, Busy)> {
-        let (started, busy) = (now(), self.watch_cores());
+    pub async fn sync(&mut self, users: u32) -> Result<Synced> {
+        let (started, busy, together) = (now(), self.watch_cores(), users - SYNCING_ALONE.min(users / 2));
         let synced = |replica: &Replica| replica.storms.is_some();
-        for user in 0..users {
+        for user in 0..together {
             if let Some(earlier) = (user as usize).checked_sub(SYNCING_AT_ONCE) {
                 self.wait_for(earlier, synced).await?;
             }
-            let (contender, port, replica) =
-                (self.contender, self.port, Arc::new(Mutex::new(Replica::new(self.query))));
-            self.replicas.push(replica.clone());
-            self.clients.spawn(async move {
-                match contender {
-                    Contender::Zero => zero::follow(port, user, &replica).await,
-                    Contender::Sharedview => electric::follow(port, user, &replica).await,
-                }
-            });
+            self.connect(user);
         }
         let (seconds, busy) = (self.time_until_shown(0, started).await?, busy());
+        self.rest().await;
+        let mut alone = [Histogram::default(), Histogram::default()];
+        for user in together..users {
+            let started = now();
+            self.connect(user);
+            self.wait_for(user as usize, synced).await?;
+            let (_, at) = self.replicas[user as usize].lock().storms.expect("it has synced");
+            alone[usize::from(!user.is_multiple_of(USERS_PER_TEAM))].record(at - started);
+        }
         self.check().await?;
-        Ok((seconds, busy))
+        Ok(Synced { seconds, busy, alone })
+    }
+
+    fn connect(&mut self, user: u32) {
+        let Run { contender, query, port, .. } = *self;
+        let replica = Arc::new(Mutex::new(Replica::new(query)));
+        self.replicas.push(replica.clone());
+        self.clients.spawn(async move {
+            match (contender, query) {
+                (Contender::Zero, _) => zero::follow(port, user, &replica).await,
+                (Contender::Sharedview, Query::Screen) => channel::follow(port, user, &replica).await,
+                (Contender::Sharedview, _) => electric::follow(port, user, &replica).await,
+            }
+        });
     }
 
     /// Seconds from the commit until the last client has the project. Earlier storms' projects stay.
     pub async fn storm(&mut self, number: u32) -> Result<f64> {
-        if self.query == Query::Window {
+        if self.query.has_window() {
             workload::refresh(&self.postgres, number).await?;
             self.rest().await;
         }
@@ -138,7 +169,7 @@ impl<'a> Run<'a> {
         for Edit { task, version, at } in commits {
             by_team.entry(task / TASKS_PER_TEAM).or_default().insert((*task, *version), *at);
         }
-        if self.query == Query::Window {
+        if self.query.has_window() {
             self.rest().await;
         }
         let mut latency = Histogram::default();
@@ -148,7 +179,7 @@ impl<'a> Run<'a> {
             let has_all = |replica: &Replica| match replica.query {
                 Query::All => replica.shown.len() >= due.len(),
                 // An edit that 50 later ones overtake is never in the window. The check that follows misses nothing.
-                Query::Window => {
+                Query::Window | Query::Screen => {
                     newest.is_none_or(|newest| replica.shown.iter().any(|it| (it.task, it.version) == newest))
                 }
             };

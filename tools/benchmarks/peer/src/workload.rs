@@ -15,6 +15,7 @@ pub const USERS: u32 = 5_000;
 pub const USERS_PER_TEAM: u32 = 5;
 pub const TASKS_PER_TEAM: u32 = 500;
 pub const TASKS_PER_PROJECT: u32 = 100;
+pub const TAGGINGS_PER_TASK: usize = 2;
 /// Projects from this one on are in teams without members, until a storm moves them.
 pub const FIRST_SPARE_PROJECT: u32 = 5_000;
 pub const SPARE_PROJECTS: u32 = 20;
@@ -34,12 +35,20 @@ pub enum Query {
     All,
     /// The 50 of those that were edited last.
     Window,
+    /// That window with each task's assignee and labels, and the number of all their tasks in each status.
+    Screen,
+}
+
+impl Query {
+    pub fn has_window(self) -> bool {
+        self != Query::All
+    }
 }
 
 /// Each index ends in the primary key, because Zero reads in that order and copies these indexes.
 const DATA: &str = "
     CREATE TABLE tasks AS SELECT id, id / 100 AS project_id, id % 5000 AS assignee_id,
-        md5(id::text) || md5((-id)::text) AS title, 'open' AS status, id % 4 AS priority,
+        md5(id::text) || md5((-id)::text) AS title, 'status ' || id % 3 AS status, id % 4 AS priority,
         0 AS version, 1700000000000000 + id AS updated_at FROM generate_series(0, 501999) id;
     CREATE TABLE projects AS SELECT id, id / 5 + 1 AS team_id FROM generate_series(0, 5019) id;
     CREATE TABLE memberships AS SELECT user_id, unnest(ARRAY[0, user_id / 5 + 1]) AS team_id
@@ -55,6 +64,20 @@ const DATA: &str = "
 const WINDOW_INDEXES: &str = "
     CREATE INDEX ON tasks (updated_at DESC, id);
     CREATE INDEX ON tasks (project_id, updated_at DESC, id)";
+
+/// Zero reads the rows of a count in the order of its groups.
+const SCREEN_DATA: &str = "
+    CREATE TABLE users AS SELECT id, left(md5(id::text), 16) AS name FROM generate_series(0, 4999) id;
+    CREATE TABLE labels AS SELECT id, left(md5(id::text), 8) AS name FROM generate_series(0, 39) id;
+    CREATE TABLE taggings AS SELECT id, id / 2 AS task_id, id % 2 * 20 + abs(hashint4(id) % 20) AS label_id
+        FROM generate_series(0, 1003999) id;
+    ALTER TABLE users ADD PRIMARY KEY (id);
+    ALTER TABLE labels ADD PRIMARY KEY (id);
+    ALTER TABLE taggings ADD PRIMARY KEY (id);
+    CREATE INDEX ON taggings (task_id, id);
+    CREATE INDEX ON taggings (label_id, id);
+    CREATE INDEX ON tasks (assignee_id, id);
+    CREATE INDEX ON tasks (project_id, status, id)";
 
 /// Latency counts from this time, which is just before the commit.
 const NOW: &str = "(date_part('epoch', clock_timestamp()) * 1e6)::bigint";
@@ -77,8 +100,9 @@ pub async fn load(query: Query) -> Result<Postgres> {
         .set("max_wal_size", "16GB")
         .set("checkpoint_timeout", "30min");
     let postgres = Postgres::start_with(options).await?;
-    let indexes = if query == Query::Window { WINDOW_INDEXES } else { "" };
-    for statements in [DATA, indexes, "VACUUM ANALYZE", "CHECKPOINT"] {
+    let indexes = if query.has_window() { WINDOW_INDEXES } else { "" };
+    let related = if query == Query::Screen { SCREEN_DATA } else { "" };
+    for statements in [DATA, indexes, related, "VACUUM ANALYZE", "CHECKPOINT"] {
         postgres.execute(statements).await?;
     }
     Ok(postgres)
@@ -100,16 +124,26 @@ pub async fn storm(postgres: &Postgres, number: u32) -> Result<i64> {
 /// The digest of what Postgres itself answers to a user's query.
 pub async fn answer(client: &Client, query: Query, user: u32) -> Result<u64> {
     let (columns, rows) = (COLUMNS.join(","), format!("SELECT * FROM tasks WHERE {FILTER}"));
+    // The `OFFSET` keeps Postgres from scanning the whole table in order.
+    let window =
+        format!("SELECT {columns} FROM ({rows} OFFSET 0) tasks ORDER BY {ORDER_BY}, id LIMIT {LIMIT}");
     let query = match query {
         Query::All => format!("SELECT {columns} FROM ({rows}) tasks"),
-        // The `OFFSET` keeps Postgres from scanning the whole table in order.
-        Query::Window => {
-            format!("SELECT {columns} FROM ({rows} OFFSET 0) tasks ORDER BY {ORDER_BY}, id LIMIT {LIMIT}")
-        }
+        Query::Window => window,
+        Query::Screen => format!(
+            "{window};
+            WITH list AS ({window}), tagged AS (SELECT * FROM taggings WHERE task_id IN (SELECT id FROM list))
+            SELECT 'taggings', id, NULL, task_id, label_id FROM tagged
+            UNION ALL SELECT 'users', id, name, NULL, NULL FROM users WHERE id IN (SELECT assignee_id FROM list)
+            UNION ALL SELECT 'labels', id, name, NULL, NULL FROM labels WHERE id IN (SELECT label_id FROM tagged);
+            SELECT status, count(*) FROM ({rows}) tasks GROUP BY status"
+        ),
     };
     let messages = client.simple_query(&query.replace("$1", &user.to_string())).await?;
     let rows = messages.iter().filter_map(|message| match message {
-        SimpleQueryMessage::Row(row) => Some(std::array::from_fn(|column| row.get(column).map_or(0, hash))),
+        SimpleQueryMessage::Row(row) => {
+            Some(std::array::from_fn(|column| row.try_get(column).ok().flatten().map_or(0, hash)))
+        }
         _ => None::<Row>,
     });
     Ok(digest(rows))
@@ -146,7 +180,8 @@ fn nth_task(count: u32, tasks: u32) -> i32 {
 async fn connect_writer(url: &str) -> Result<(Client, Statement)> {
     let client = sv_testbed::connect(url).await?;
     let update = format!(
-        "UPDATE tasks SET title = reverse(title), version = version + 1, updated_at = {NOW} \
+        "UPDATE tasks SET title = reverse(title), version = version + 1, updated_at = {NOW}, \
+        status = CASE WHEN random() < 0.25 THEN 'status ' || (right(status, 1)::int + 1) % 3 ELSE status END \
         WHERE id = $1 RETURNING version, updated_at"
     );
     let statement = client.prepare(&update).await?;

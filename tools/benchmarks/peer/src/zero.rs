@@ -16,6 +16,7 @@ use tokio_tungstenite::tungstenite::{ClientRequestBuilder, Message};
 
 use crate::machine::Cores;
 use crate::replica::{COLUMNS, Cells, Replica};
+use crate::screen::RELATED_TABLES;
 use crate::workload::Query;
 
 const FILES: [(&str, &str); 4] = [
@@ -93,7 +94,7 @@ struct Patch<'a> {
 /// Ends only if it fails. Each user is a client group of their own, as in a browser.
 pub async fn follow(port: u16, user: u32, replica: &Mutex<Replica>) -> Result<()> {
     let names = format!("clientID=c{user}&clientGroupID=g{user}&wsid=w{user}");
-    let url = format!("ws://127.0.0.1:{port}/sync/v53/connect?{names}&baseCookie=&ts=0&lmid=0");
+    let url = format!("ws://127.0.0.1:{port}/sync/v57/connect?{names}&baseCookie=&ts=0&lmid=0");
     let request =
         ClientRequestBuilder::new(url.parse()?).with_sub_protocol(greeting(replica.lock().query, user));
     let config = WebSocketConfig::default().read_buffer_size(16 << 10);
@@ -124,33 +125,48 @@ pub async fn follow(port: u16, user: u32, replica: &Mutex<Replica>) -> Result<()
 
 fn apply(poke: &str, at: i64, replica: &mut Replica) -> Result<()> {
     let parts: Vec<Part> = serde_json::from_str(poke)?;
-    // Zero also sends the projects and memberships, since its clients run the query again.
-    for patch in parts.iter().flat_map(|part| &part.rows).filter(|patch| patch.table == "tasks") {
+    for patch in parts.iter().flat_map(|part| &part.rows) {
         match patch.op {
-            "put" => replica.put(&patch.value)?,
-            "del" => replica.delete(&patch.id)?,
+            "put" if patch.table.starts_with("aggregate:") => {
+                *replica.screen.count_of(&patch.value)? =
+                    patch.value.count.context("a group without a count")?
+            }
+            // Zero also sends the projects and memberships, since its clients run the query again.
+            _ if patch.table != "tasks" && !RELATED_TABLES.contains(&patch.table) => {}
+            "put" => replica.put(patch.table, &patch.value)?,
+            "del" => replica.delete(patch.table, &patch.id)?,
             other => bail!("nothing in this workload calls for {other}"),
         }
     }
     replica.show(at)
 }
 
-/// The client's schema and its query, which travel in the handshake.
+/// The client's schema and its queries, which travel in the handshake.
 fn greeting(query: Query, user: u32) -> String {
     let table = |columns: &[&str], key: &[&str]| {
-        let kind = |name: &str| if matches!(name, "title" | "status") { "string" } else { "number" };
+        let kind = |name: &str| if matches!(name, "title" | "status" | "name") { "string" } else { "number" };
         let columns = columns.iter().map(|name| (name.to_string(), json!({ "type": kind(name) })));
         json!({ "columns": Map::from_iter(columns), "primaryKey": key })
     };
-    let tables = json!({
+    let mut tables = json!({
         "tasks": table(&COLUMNS, &["id"]),
         "projects": table(&["id", "team_id"], &["id"]),
         "memberships": table(&["team_id", "user_id"], &["team_id", "user_id"]),
     });
-    let name = if query == Query::Window { "window" } else { "tasks" };
-    let query =
-        json!({ "op": "put", "hash": format!("q{user}"), "name": name, "args": [user], "ttl": 300_000 });
-    let body = json!({ "desiredQueriesPatch": [query], "clientSchema": { "tables": tables } });
+    let names: &[&str] = match query {
+        Query::All => &["tasks"],
+        Query::Window => &["window"],
+        Query::Screen => {
+            tables["users"] = table(&["id", "name"], &["id"]);
+            tables["labels"] = table(&["id", "name"], &["id"]);
+            tables["taggings"] = table(&["id", "task_id", "label_id"], &["id"]);
+            &["list", "counts"]
+        }
+    };
+    let queries = Vec::from_iter(names.iter().map(|name| {
+        json!({ "op": "put", "hash": format!("{name}{user}"), "name": name, "args": [user], "ttl": 300_000 })
+    }));
+    let body = json!({ "desiredQueriesPatch": queries, "clientSchema": { "tables": tables } });
     let encoded =
         BASE64_STANDARD.encode(json!({ "initConnectionMessage": ["initConnection", body] }).to_string());
     escape(&encoded)
