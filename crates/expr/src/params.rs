@@ -43,7 +43,7 @@ impl Params {
         &self.relations()[index]
     }
 
-    fn relations(&self) -> &[Params] {
+    pub fn relations(&self) -> &[Params] {
         if let Contents::WithRelations(both) = &self.0 { &both.1 } else { &[] }
     }
 

@@ -65,6 +65,13 @@ impl RelationPlan {
             && plan.is_same_as(&other.plan)
     }
 
+    /// Empties the constants of the implied subqueries, so that users who differ only in those can share their related rows.
+    fn used(&self, params: &Params) -> Params {
+        let is_implied =
+            |number| self.implied.iter().any(|id| self.plan.selects[*id].constants.contains(&number));
+        params.only(&Vec::from_iter((0..params.all().len()).filter(|number| !is_implied(*number))))
+    }
+
     /// No row is looked up by a subquery's values, so only the access paths need any.
     pub(crate) fn arrangements(&self) -> impl Iterator<Item = Arrangement> {
         self.plan.selects.iter().flat_map(|select| {
@@ -203,6 +210,7 @@ pub(crate) fn plan(
             implied,
         });
     }
+    let constants = outer.relations.iter().zip(&constants).map(|(it, params)| it.used(params)).collect();
     Ok((outer, own_params.with_relations(constants)))
 }
 

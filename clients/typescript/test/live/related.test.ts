@@ -107,6 +107,15 @@ test("a relation that cannot be served is refused with what to change", async (t
   await client.query("issues", { include: { comments: { where: "1 / (id - 14) < 9" } } }).ready
 })
 
+test("a relation that is `one` fails, and picks no row, once its unique index is gone and two match", async (t) => {
+  await source.query("CREATE TABLE covers (id int PRIMARY KEY, issue int UNIQUE); INSERT INTO covers VALUES (1, 1)")
+  const issue = connect(t, false).client.query("issues", { where: "id = 1", include: { cover: true } })
+  await issue.ready
+  await source.query("ALTER TABLE covers DROP CONSTRAINT covers_issue_key; INSERT INTO covers VALUES (2, 1)")
+  await until("it has failed", () => issue.status === "error")
+  assert.match(issue.error!.message, /400.*several rows/)
+})
+
 test("a saved query resumes with its related rows, and is fetched again if one relation's were lost", async (t) => {
   const records = new MemoryRecords()
   const open = async () => {

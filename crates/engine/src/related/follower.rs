@@ -7,18 +7,19 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use smallvec::SmallVec;
 use sv_model::{Cursor, Key, Position, Priority, Row, Xid, planted};
 
 use super::events::Candidates;
 use super::groups::SortedGroups;
 use super::lookup::Trace;
+use super::needs::{MOST_ROWS, Read};
 use super::pages::{Page, cut};
-use super::references::{Causes, Outcome, References};
-use super::watches::{Watch, Watchers};
+use super::parties::{Cause, Due, Lack, Notice, Parties, Worked, sides};
+use super::references::{Causes, Outcome};
+use super::watches::Watch;
 use crate::budget::{Budget, Turn};
-use crate::event::{Candidate, Event, Operation};
-use crate::ids::{FamilyId, RequestId, Set, SubscriptionId, ViewId};
+use crate::event::{Candidate, Event};
+use crate::ids::{FamilyId, RequestId, SubscriptionId, ViewId};
 use crate::interface::{Effect, Input, Reason};
 use crate::plan::SharedPlan;
 use crate::probe::Reader;
@@ -26,10 +27,6 @@ use crate::progress::{Progress, Span};
 use crate::tuning::Limits;
 use crate::views::Views;
 
-/// A result may have this many rows in all its relations together, which bounds what a follower counts.
-const MOST_ROWS: usize = 100_000;
-/// The subqueries of its relations' filters may read this many views and values.
-const MOST_WATCHES: usize = 4 * MOST_ROWS;
 /// An opening takes the query's rows so many at a time. That decides the order of a first sync, so all nodes must agree.
 const OPENING_ROWS: usize = 64;
 /// Each level of relations and of their subqueries takes a load. With more, views are being trimmed as fast as they come.
@@ -38,7 +35,7 @@ const MOST_WAITS: usize = 512;
 /// What the followers of one worker share.
 #[derive(Default)]
 pub struct Common {
-    pub watchers: Watchers,
+    pub parties: Parties,
     pub sorted: SortedGroups,
     pub candidates: Candidates,
     pub last_events: Arc<[Event]>,
@@ -52,14 +49,6 @@ pub enum Goal {
     Page(Box<Page>),
     CatchUp(Progress),
     Live,
-}
-
-/// The changes to views that a transaction has made.
-#[derive(Default)]
-struct Due {
-    xid: Xid,
-    groups: SmallVec<[ViewId; 2]>,
-    has_flips: bool,
 }
 
 #[derive(Default)]
@@ -89,13 +78,6 @@ pub struct Follower {
     /// The position at which it opens, and then that of the last transaction that it has taken.
     at: Position,
     opening: Option<Box<Opening>>,
-    references: References,
-    /// About the size of the views that it refers to. Each is counted as it was when it came or went.
-    view_bytes: usize,
-    /// What its relations' subqueries have read. Some may be needed no longer.
-    watches: Set<Watch>,
-    /// How many there were when they were all needed.
-    needed_watches: usize,
     /// The events of the query's own rows that it has yet to take. It has been given all of them `through` a position.
     outer: VecDeque<Event>,
     through: Position,
@@ -112,17 +94,10 @@ fn catch_up_bytes(limits: &Limits) -> usize {
     limits.page_bytes.max(limits.buffer_bytes / 32)
 }
 
-fn sides(Event { operation, candidate, .. }: &Event) -> [Option<&Row>; 2] {
-    [
-        candidate.before.as_ref().filter(|_| *operation != Operation::Insert),
-        candidate.after.as_ref().filter(|_| *operation != Operation::Delete),
-    ]
-}
-
 impl Follower {
     /// A catch-up must have asked for the events of the query's own rows.
     pub fn new(id: RequestId, subscription: SubscriptionId, goal: Goal, at: Position) -> Follower {
-        let (references, watches, needed_watches, outer, due, events, wanted) = Default::default();
+        let (outer, due, events, wanted) = Default::default();
         Follower {
             id,
             subscription,
@@ -130,10 +105,6 @@ impl Follower {
             goal,
             at,
             opening: Some(Box::default()),
-            references,
-            view_bytes: 0,
-            watches,
-            needed_watches,
             outer,
             through: at,
             due,
@@ -205,32 +176,20 @@ impl Follower {
 
     /// Notes that a transaction has changed one of its groups, or else what a subquery has read.
     pub fn note_change(&mut self, (position, xid): (Position, Xid), group: Option<ViewId>) {
-        note(&mut self.due, (position, xid), group);
+        note(&mut self.due, ((position, xid), group));
     }
 
     /// The views that must keep their history for it, though the index of watchers may not have them.
-    pub fn pinned<'a>(&'a self, views: &'a Views) -> impl Iterator<Item = ViewId> {
+    pub fn pinned<'a>(&'a self, views: &'a Views, parties: &'a Parties) -> impl Iterator<Item = ViewId> {
         let wanted = self.wanted.iter().flat_map(|wanted| {
             let begun = wanted.missing.iter().filter_map(|(family, key)| views.id_of(*family, key));
             begun.chain(wanted.views.iter().copied())
         });
-        let watched = self.watches.iter().filter_map(|watch| match watch {
-            Watch::Rows(view) | Watch::Values(view) | Watch::Use(view) => Some(*view),
+        let watches = (!self.is_live()).then(|| parties.needs(self.id).watches()).into_iter().flatten();
+        wanted.chain(watches.filter_map(|watch| match watch {
+            Watch::Rows(view) | Watch::Values(view) | Watch::Use(view) => Some(view),
             Watch::Value(..) => None,
-        });
-        wanted.chain((!self.is_live()).then(|| self.references.views().chain(watched)).into_iter().flatten())
-    }
-
-    pub fn has(&self, watch: Watch) -> bool {
-        self.watches.contains(&watch)
-    }
-
-    pub fn stop_watching(&self, watchers: &mut Watchers) {
-        let all = Set::from_iter(self.references.views())
-            .into_iter()
-            .map(Watch::Rows)
-            .chain(self.watches.iter().copied());
-        all.for_each(|watch| watchers.remove(watch, self.id));
+        }))
     }
 
     /// Goes as far as it can. A first sync or a catch-up has been answered once it has finished.
@@ -272,6 +231,9 @@ impl Follower {
                 break (Turn::Waiting, Some(missing));
             }
         };
+        if self.opening.is_none() {
+            common.parties.seek_equal(self.id, &reader.plan.tuning);
+        }
         self.report(outcome.0 == Turn::Finished, limits, common);
         Ok(outcome)
     }
@@ -337,7 +299,57 @@ impl Follower {
         common: &mut Common,
         budget: &mut Budget,
     ) -> Result<Option<Missing>, Reason> {
-        let (tuning, trace) = (&reader.plan.tuning, RefCell::default());
+        self.outer.make_contiguous();
+        if let Some(Due { groups, .. }) = self.due.get_mut(&position) {
+            groups.sort_unstable();
+            groups.dedup();
+        }
+        let cause = cause_at(position, &self.outer, &self.due);
+        let copied = common.parties.copy(self.id, &cause, |Worked { events, later, .. }| {
+            budget.charge(4 + events.len() / 4);
+            self.events.extend(cause.outer.iter().chain(events).cloned());
+            later.iter().for_each(|notice| note(&mut self.due, *notice));
+        });
+        let is_still_missing = |Lack { view: (family, key), from, .. }: &&Lack| {
+            let view = reader.views.id_of(*family, key).and_then(|id| reader.views.get(id));
+            !view.is_some_and(|view| view.is_hydrated_at(*from))
+        };
+        if copied.is_some() {
+            self.finish_transaction(position);
+            Ok(None)
+        } else if let Some(Lack { view, from, .. }) =
+            common.parties.lack(self.id, &cause).filter(is_still_missing)
+        {
+            // The other views are in the same load.
+            budget.charge(4);
+            self.wait_for((vec![view.clone()], *from), Vec::new())
+        } else {
+            self.work_out(reader, position, common, budget)
+        }
+    }
+
+    fn finish_transaction(&mut self, position: Position) {
+        self.outer.drain(..self.outer.partition_point(|event| event.candidate.position <= position));
+        self.due.remove(&position);
+        self.at = position;
+    }
+
+    /// `views` are those that it has read so far.
+    fn wait_for(&mut self, (missing, from): Missing, views: Vec<ViewId>) -> Result<Option<Missing>, Reason> {
+        let waits = self.wanted.as_ref().map_or(0, |wanted| wanted.waits) + usize::from(!self.is_live());
+        self.wanted = Some(Wanted { missing: missing.clone(), views, waits }.into());
+        if waits > MOST_WAITS { Err(Reason::TooSlow) } else { Ok(Some((missing, from))) }
+    }
+
+    /// A step that no other member of its party has taken.
+    fn work_out(
+        &mut self,
+        reader @ Reader { views, plan, .. }: Reader<'_>,
+        position: Position,
+        common: &mut Common,
+        budget: &mut Budget,
+    ) -> Result<Option<Missing>, Reason> {
+        let (needs, trace) = (common.parties.needs(self.id), RefCell::default());
         let to_skip = match (&self.goal, &self.opening) {
             (Goal::Page(page), Some(opening)) => page.rows_to_skip(opening.passed),
             _ => 0,
@@ -345,52 +357,70 @@ impl Follower {
         let mut causes =
             self.causes(position, if to_skip > 0 { to_skip.min(OPENING_ROWS) } else { OPENING_ROWS });
         // Looking everything up again is what finds out which watches are still needed.
-        let spare = self.watches.len().saturating_sub(2 * self.needed_watches);
-        causes.has_flips |= self.opening.is_none() && tuning.spare_watches.is_exceeded_by(spare);
+        causes.has_flips |=
+            self.opening.is_none() && plan.tuning.spare_watches.is_exceeded_by(needs.spare_watches());
         let (taken, has_flips) = (causes.outer.len(), causes.has_flips);
-        let outcome = self.references.work_out(reader, &causes, &mut common.sorted, &trace);
+        let outcome = needs.references.work_out(reader, &causes, &mut common.sorted, &trace);
         if !trace.borrow().missing.is_empty() {
             self.look_ahead(reader, position, common, &trace);
         }
-        let Trace { missing, missing_from, views, watches, next_flip, work, .. } = trace.take();
+        let Trace { missing, missing_from, views: read, watches, next_flip, work, .. } = trace.take();
         budget.charge(8 + 4 * taken + work);
+        let cause = cause_at(position, &self.outer, &self.due);
         if let Some(from) = missing_from {
-            let waits = self.wanted.as_ref().map_or(0, |wanted| wanted.waits) + usize::from(!self.is_live());
-            self.wanted = Some(Wanted { missing: missing.clone(), views, waits }.into());
-            return if waits > MOST_WAITS { Err(Reason::TooSlow) } else { Ok(Some((missing, from))) };
+            common.parties.note_lack(self.id, || Lack {
+                cause: cause.kept(),
+                view: missing[0].clone(),
+                from,
+            });
+            return self.wait_for((missing, from), read);
         }
         let outcome = outcome.map_err(Reason::FilterFailed)?;
-        self.count_references(reader, position, &outcome, &mut common.watchers);
-        self.keep_watches(watches, has_flips, &mut common.watchers);
-        self.check_limits(reader, &common.watchers)?;
-        next_flip.into_iter().for_each(|flip| self.note_change(flip, None));
+        let read = match (&self.opening, has_flips) {
+            (Some(_), _) => Read::SoFar(watches),
+            (None, false) => Read::More(watches),
+            (None, true) => Read::All(watches),
+        };
+        let own_end = self.events.len() + cause.outer.len();
+        if self.opening.is_none() {
+            let transaction = (position, cause.outer.first().map_or(cause.due.xid, |it| it.candidate.xid));
+            let related =
+                outcome.changes.iter().map(|it| common.candidates.event(&plan.plan, transaction, it));
+            self.events.extend(cause.outer.iter().cloned().chain(related));
+        }
+        let (mut later, mut verdict) = (Vec::from_iter(next_flip.map(|flip| (flip, None))), Ok(()));
+        let span =
+            Span { after: position, through: if self.is_live() { views.frontier() } else { self.through } };
+        common.parties.step(self.id, taken + outcome.changes.len(), |needs, is_shared| {
+            let difference = needs.apply(reader, &outcome, read);
+            later.extend(changes_to(&difference.gained, views, span));
+            verdict = needs.check_limits(reader);
+            let worked = || Worked {
+                cause: cause.kept(),
+                events: self.events[own_end..].to_vec(),
+                later: later.clone(),
+            };
+            (difference, (is_shared && verdict.is_ok()).then(worked))
+        });
+        verdict?;
+        self.check_room(plan, &common.parties)?;
+        later.into_iter().for_each(|notice| note(&mut self.due, notice));
         self.wanted.iter_mut().for_each(|wanted| wanted.waits = 0);
-        self.give(reader.plan, (position, taken), &outcome, &mut common.candidates);
+        match self.opening {
+            Some(_) => self.finish_part(plan, taken, &outcome),
+            None => self.finish_transaction(position),
+        }
         Ok(None)
     }
 
-    fn check_limits(
-        &mut self,
-        Reader { views, plan, .. }: Reader<'_>,
-        watchers: &Watchers,
-    ) -> Result<(), Reason> {
-        let most_bytes = plan.tuning.limits.related_bytes();
-        if self.view_bytes > most_bytes {
-            let distinct = Set::from_iter(self.references.views());
-            self.view_bytes =
-                distinct.into_iter().filter_map(|id| views.get(id)).map(|view| view.bytes).sum();
-        }
+    fn check_room(&self, SharedPlan { tuning, .. }: &SharedPlan, parties: &Parties) -> Result<(), Reason> {
         // A live follower's are counted already. It must fit whenever a request does, or clients would catch up for ever.
-        let watches = if self.is_live() { 0 } else { self.references.views().len() + self.watches.len() };
-        if self.references.rows > MOST_ROWS || self.needed_watches > MOST_WATCHES {
-            Err(Reason::TooManyRelatedRows)
-        } else if self.view_bytes > most_bytes {
-            Err(Reason::RelatedRowsTooLarge)
-        } else if self.opening.is_some() && !watchers.has_room_for(watches, &plan.tuning) {
-            Err(Reason::NoRoomForViews)
-        } else {
-            Ok(())
-        }
+        let watches = if self.is_live() { 0 } else { parties.needs(self.id).size() };
+        let has_room = match self.opening {
+            Some(_) => parties.index().has_room_for(watches, tuning),
+            None => !parties.index().is_overfull(tuning),
+        };
+        if has_room { Ok(()) } else { Err(Reason::NoRoomForViews) }
     }
 
     /// Notes the views that its later transactions are likely to miss, so that one read has them all. Otherwise it could
@@ -411,68 +441,22 @@ impl Follower {
         most.count(positions.len() >= most.get());
         for position in positions {
             let causes = self.causes(position, OPENING_ROWS * most.get() / 8);
-            _ = self.references.work_out(reader, &causes, &mut common.sorted, trace);
+            _ = common.parties.needs(self.id).references.work_out(reader, &causes, &mut common.sorted, trace);
         }
     }
 
-    fn count_references(
-        &mut self,
-        Reader { views, plan, .. }: Reader<'_>,
-        position: Position,
-        outcome: &Outcome<'_>,
-        watchers: &mut Watchers,
-    ) {
-        let is_live = self.is_live();
-        let later = Span { after: position, through: if is_live { views.frontier() } else { self.through } };
-        self.references.apply(outcome, plan.plan.relations.len(), |id, is_new| {
-            if is_new && !planted!("related-later-change-missed") {
-                let deltas = views.get(id).expect("it was just read").deltas_in(later);
-                deltas.for_each(|delta| note(&mut self.due, (delta.position, delta.xid), Some(id)));
-            }
-            let bytes = views.get(id).map_or(0, |view| view.bytes);
-            self.view_bytes =
-                if is_new { self.view_bytes + bytes } else { self.view_bytes.saturating_sub(bytes) };
-            match (is_live, is_new) {
-                (true, true) => watchers.add(Watch::Rows(id), self.id),
-                (true, false) => watchers.remove(Watch::Rows(id), self.id),
-                (false, _) => {}
-            }
-        });
-    }
-
-    /// Adds watches. If they are `all` that it needs, it drops the others.
-    fn keep_watches(&mut self, watches: Vec<Watch>, are_all: bool, watchers: &mut Watchers) {
-        let mut former = if are_all { std::mem::take(&mut self.watches) } else { Set::default() };
-        for watch in watches {
-            if self.watches.insert(watch) && !former.remove(&watch) && self.is_live() {
-                watchers.add(watch, self.id);
-            }
-        }
-        former.into_iter().filter(|_| self.is_live()).for_each(|watch| watchers.remove(watch, self.id));
-        if are_all || self.opening.is_some() {
-            self.needed_watches = self.watches.len();
-        }
-    }
-
-    /// Passes on so many of the query's own rows or events, and then the related ones.
-    fn give(
+    /// Passes so many of the rows with which it opens, and their related ones.
+    fn finish_part(
         &mut self,
         SharedPlan { plan, tuning, .. }: &SharedPlan,
-        (position, taken): (Position, usize),
-        Outcome { changes, .. }: &Outcome<'_>,
-        candidates: &mut Candidates,
+        taken: usize,
+        outcome: &Outcome<'_>,
     ) {
-        let Some(opening) = &mut self.opening else {
-            let due = self.due.remove(&position).map(|due| due.xid);
-            let xid = self.outer.front().filter(|_| taken > 0).map(|event| event.candidate.xid).or(due);
-            let transaction = (position, xid.expect("something happened there"));
-            self.events.extend(self.outer.drain(..taken));
-            self.events.extend(changes.iter().map(|change| candidates.event(plan, transaction, change)));
-            return self.at = position;
-        };
+        let opening = self.opening.as_mut().expect("it is opening");
         if let Goal::Page(page) = &mut self.goal {
             let own = opening.rows.range(..taken).map(|row| (0, row));
-            let related = changes.iter().filter_map(|it| Some((usize::from(it.index) + 1, &**it.rows[1]?)));
+            let related =
+                outcome.changes.iter().filter_map(|it| Some((usize::from(it.index) + 1, &**it.rows[1]?)));
             page.add(plan, opening.passed, own.chain(related), tuning.limits.page_bytes);
         }
         opening.rows.drain(..taken);
@@ -480,7 +464,27 @@ impl Follower {
     }
 }
 
-fn note(due: &mut BTreeMap<Position, Due>, (position, xid): (Position, Xid), group: Option<ViewId>) {
+/// The position must be the first that is still to be taken, and the events must be contiguous. It has none while opening.
+fn cause_at<'a>(
+    position: Position,
+    outer: &'a VecDeque<Event>,
+    due: &BTreeMap<Position, Due>,
+) -> Cause<&'a [Event]> {
+    let (events, _) = outer.as_slices();
+    let count = events.partition_point(|event| event.candidate.position <= position);
+    Cause { position, outer: &events[..count], due: due.get(&position).cloned().unwrap_or_default() }
+}
+
+/// The changes that the views already have to groups which have just begun to be watched.
+fn changes_to<'a>(gained: &'a [Watch], views: &'a Views, span: Span) -> impl Iterator<Item = Notice> {
+    let groups = gained.iter().filter_map(|watch| if let Watch::Rows(id) = watch { Some(*id) } else { None });
+    groups.filter(|_| !planted!("related-later-change-missed")).flat_map(move |id| {
+        let deltas = views.get(id).expect("it was just read").deltas_in(span);
+        deltas.map(move |delta| ((delta.position, delta.xid), Some(id)))
+    })
+}
+
+fn note(due: &mut BTreeMap<Position, Due>, ((position, xid), group): Notice) {
     let due = due.entry(position).or_insert_with(|| Due { xid, ..Due::default() });
     match group {
         Some(view) if due.groups.last() != Some(&view) => due.groups.push(view),

@@ -11,6 +11,9 @@ use crate::ids::{Map, ViewId};
 use crate::progress::Span;
 use crate::views::{View, Views};
 
+/// The planner has seen a unique index, but that may since have been dropped.
+const NOT_UNIQUE: EvalError = EvalError("a relation that is `one` has several rows");
+
 /// Rows with their primary keys.
 pub type Found<'a> = Vec<(&'a Key, &'a Arc<Row>)>;
 
@@ -101,7 +104,7 @@ impl SortedGroups {
             placed.sort_unstable_by(|a, b| a.0.cmp(&b.0));
             found.extend(placed.into_iter().take(limit).map(|(_, it)| it));
         }
-        Ok(())
+        if lookup.relation.link.is_one && found.len() > start + 1 { Err(NOT_UNIQUE) } else { Ok(()) }
     }
 }
 

@@ -10,14 +10,17 @@
 //! ```
 //!
 //! The rows of a related group are kept in a [view](crate::views), once for the node and with their versions. A follower
-//! keeps only which views it refers to. That is a cache, which it can work out again at any position.
+//! keeps only which views it refers to. That is a cache, which it can work out again at any position, and which
+//! [followers with equal rows](parties) share.
 
 mod alarms;
 mod events;
 mod follower;
 mod groups;
 mod lookup;
+mod needs;
 mod pages;
+mod parties;
 mod references;
 mod watches;
 
@@ -73,6 +76,8 @@ impl Followers {
     ) {
         let Some(subscription) = worker.subscriptions.get(of) else { return };
         let follower = Follower::new(id, of, goal, at);
+        let kind = follower.is_live().then(|| (subscription.plan, subscription.params.relations().to_vec()));
+        self.common.parties.add(id, kind);
         let task = worker.task(subscription.plan, Job::Related(id, follower.priority()));
         if follower.is_live() {
             self.stop_delivering(worker, of);
@@ -90,8 +95,8 @@ impl Followers {
         worker.leave_loads(task, Leaving::ForGood);
         if follower.is_live() {
             self.live.remove(&follower.subscription);
-            follower.stop_watching(&mut self.common.watchers);
         }
+        self.common.parties.remove(id);
         Some(follower)
     }
 
@@ -163,8 +168,8 @@ impl Followers {
         span: Span,
         changed: &[ViewId],
     ) {
-        let (watchers, mut concerned) = (&self.common.watchers, Vec::new());
-        if watchers.is_empty() {
+        let (watchers, mut concerned) = (&self.common.parties, Vec::new());
+        if watchers.index().is_empty() {
             return;
         }
         for (id, view) in changed.iter().filter_map(|id| Some((*id, shared.views.get(*id)?))) {
@@ -183,22 +188,20 @@ impl Followers {
                 continue;
             }
             let mut last = None;
-            for delta in view.deltas_in(span).take_while(|_| watchers.uses(id)) {
-                let mut tell = |watch, group| {
-                    for follower in watchers.of(watch) {
-                        let entry = self.entries.get_mut(&follower).expect("it is watching");
-                        if !matches!(watch, Watch::Value(..)) || entry.follower.has(Watch::Use(id)) {
-                            entry.follower.note_change((delta.position, delta.xid), group);
-                            concerned.push(follower);
-                        }
-                    }
+            for delta in view.deltas_in(span).take_while(|_| watchers.index().uses(id)) {
+                let mut tell = |follower, group| {
+                    let entry = self.entries.get_mut(&follower).expect("it is watching");
+                    entry.follower.note_change((delta.position, delta.xid), group);
+                    concerned.push(follower);
                 };
                 if last.replace(delta.position) != Some(delta.position) {
-                    tell(Watch::Rows(id), Some(id));
-                    tell(Watch::Values(id), None);
+                    watchers.of(Watch::Rows(id)).for_each(|it| tell(it, Some(id)));
+                    watchers.of(Watch::Values(id)).for_each(|it| tell(it, None));
                 }
                 if !planted!("related-value-unwatched") {
-                    tell(Watch::of_value(view.family, &delta.value), None);
+                    watchers
+                        .of_value(Watch::of_value(view.family, &delta.value), id)
+                        .for_each(|it| tell(it, None));
                 }
             }
         }
@@ -257,6 +260,7 @@ impl Followers {
     /// Gives up on the live followers that have waited for a lease, and keeps the views that the others need.
     pub fn tick(&mut self, shared: &Shared, worker: &mut Worker, live: &mut Live<'_>) {
         (self.pinned, self.common.candidates, self.common.last_events) = Default::default();
+        self.common.parties.tick();
         self.common.sorted.forget_dropped(&shared.views);
         for id in Vec::from_iter(self.busy.iter().copied()) {
             let follower = &self.entries[&id].follower;
@@ -264,7 +268,7 @@ impl Followers {
             if follower.is_live() && position < shared.horizon.position {
                 self.fail(worker, live, id, Reason::TooSlow);
             } else if worker.subscriptions.get(follower.subscription).is_some() {
-                let views = Vec::from_iter(follower.pinned(&shared.views));
+                let views = Vec::from_iter(follower.pinned(&shared.views, &self.common.parties));
                 self.pinned.extend(&views);
                 if !views.is_empty() && !shared.is_history_full() {
                     worker.requests.push(Request::Hold(views, Hold { position, tick: shared.tick }));
@@ -275,7 +279,7 @@ impl Followers {
 
     /// It is right only just after a [tick](Followers::tick).
     pub fn uses(&self, view: ViewId) -> bool {
-        self.pinned.contains(&view) || self.common.watchers.uses(view)
+        self.pinned.contains(&view) || self.common.parties.index().uses(view)
     }
 
     /// How far a live subscription has come, if that is less far than its own rows.

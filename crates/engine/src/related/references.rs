@@ -5,6 +5,7 @@
 //! case the rows are looked up before and after the transaction, and compared.
 
 use std::cell::RefCell;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use sv_model::{Key, Position, Row, planted};
@@ -20,8 +21,9 @@ use crate::progress::Span;
 type Reference = (u8, ViewId);
 
 /// How many parents each group has. No row is kept.
-#[derive(Default)]
+#[derive(Clone, Default, PartialEq)]
 pub struct References {
+    checksum: u64,
     parents: Map<Reference, u32>,
     /// How many rows the result has, in all its relations.
     pub rows: usize,
@@ -48,9 +50,14 @@ pub struct Change<'a> {
 pub struct Outcome<'a> {
     /// By relation, and then by primary key.
     pub changes: Vec<Change<'a>>,
-    /// The new numbers of parents.
+    pub counts: Counts,
+}
+
+/// The numbers of parents that differ from some references, and the number of rows.
+#[derive(Default)]
+pub struct Counts {
     parents: Vec<(Reference, u32)>,
-    pub rows: usize,
+    rows: usize,
 }
 
 impl References {
@@ -58,19 +65,36 @@ impl References {
         self.parents.keys().map(|(_, view)| *view)
     }
 
-    /// Takes on an outcome. `note` is told of each view that has gained its first reference, or lost its last.
-    pub fn apply(&mut self, outcome: &Outcome<'_>, relations: usize, mut note: impl FnMut(ViewId, bool)) {
-        self.rows = outcome.rows;
-        for &((index, view), parents) in &outcome.parents {
-            let former = match parents {
-                0 => self.parents.remove(&(index, view)),
-                _ => self.parents.insert((index, view), parents),
+    /// Equal references have the same.
+    pub fn checksum(&self) -> (u64, usize) {
+        (self.checksum, self.rows)
+    }
+
+    /// Takes on new counts, and returns the former ones if they differ. `note` is told of each view that has gained its
+    /// first reference, or lost its last.
+    pub fn apply(
+        &mut self,
+        counts: &Counts,
+        relations: usize,
+        mut note: impl FnMut(ViewId, bool),
+    ) -> Option<Counts> {
+        let mut former =
+            Counts { parents: counts.parents.clone(), rows: std::mem::replace(&mut self.rows, counts.rows) };
+        for (reference, count) in &mut former.parents {
+            let (reference @ (index, view), after) = (*reference, *count);
+            let before = match after {
+                0 => self.parents.remove(&reference),
+                _ => self.parents.insert(reference, after),
             };
+            *count = before.unwrap_or(0);
+            let hash = |count: u32| foldhash::quality::FixedState::default().hash_one((reference, count));
+            self.checksum ^= hash(*count) ^ hash(after);
             let mut others = (0..relations as u8).filter(|other| *other != index);
-            if former.is_some() != (parents > 0) && !others.any(|it| self.parents.contains_key(&(it, view))) {
-                note(view, parents > 0);
+            if before.is_some() != (after > 0) && !others.any(|it| self.parents.contains_key(&(it, view))) {
+                note(view, after > 0);
             }
         }
+        Some(former).filter(|former| !former.parents.is_empty() || former.rows != self.rows)
     }
 
     /// Works out a transaction, and changes nothing. The outcome is good only if the trace has no missing view.
@@ -99,7 +123,8 @@ impl References {
                 (relation, &plan.related_families[usize::from(index)][..], params.of_relation(index.into()));
             let lookups = [(causes.position.before(), false), (causes.position, true)]
                 .map(|(position, is_watched)| Lookup::new((views, trace), of, position, is_watched));
-            let found = self.look_up((index, &lookups), (causes, keys), sorted, &mut outcome.parents)?;
+            let found =
+                self.look_up((index, &lookups), (causes, keys), sorted, &mut outcome.counts.parents)?;
             if let Some(order) = &relation.plan.window {
                 found[1].iter().try_for_each(|(_, row)| order.check(row))?;
             }
@@ -108,7 +133,8 @@ impl References {
         let sides = outcome.changes.iter().map(|it| it.rows.map(|row| row.is_some()));
         let sides = sides.chain(causes.outer.iter().map(|rows| rows.map(|row| row.is_some())));
         let gain: isize = sides.map(|[before, after]| isize::from(after) - isize::from(before)).sum();
-        Ok(Outcome { rows: self.rows.saturating_add_signed(gain), ..outcome })
+        outcome.counts.rows = self.rows.saturating_add_signed(gain);
+        Ok(outcome)
     }
 
     /// The relation's rows that may have changed, before and after. `keys` has each parent's key that came or went.
@@ -148,7 +174,7 @@ impl References {
         stayed.dedup();
         for view in stayed.into_iter().map(|id| now.views.get(id).expect("a view is kept while it is used")) {
             for (lookup, found) in lookups.iter().zip(&mut found) {
-                if has_flips || limit_of(now).is_some() {
+                if has_flips || limit_of(now).is_some() || now.relation.link.is_one {
                     sorted.find(lookup, &view.key, found)?;
                 } else if lookup.group(&view.key).is_some() {
                     let deltas = view.deltas_in(Span::of(causes.position));

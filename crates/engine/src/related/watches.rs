@@ -1,15 +1,16 @@
-//! The index from a changed view to the live subscriptions whose related rows may depend on it.
+//! The index from a changed view to the parties whose related rows may depend on it.
 
 use std::hash::{BuildHasher, Hash};
 
 use slotmap::Key as _;
 use sv_model::Key;
 
-use crate::ids::{FamilyId, RequestId, ViewId};
+use super::parties::PartyId;
+use crate::ids::{FamilyId, ViewId};
 use crate::index::Index;
 use crate::tuning::Tuning;
 
-/// What a watch takes in the index and in its follower.
+/// What a watch takes in the index and in its party.
 const WATCH_BYTES: usize = 48;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -42,23 +43,23 @@ impl Watch {
 
 #[derive(Default)]
 pub struct Watchers {
-    index: Index<RequestId>,
+    index: Index<PartyId>,
     count: usize,
 }
 
 impl Watchers {
-    /// The follower must not have the watch already.
-    pub fn add(&mut self, watch: Watch, follower: RequestId) {
+    /// The party must not have the watch already.
+    pub fn add(&mut self, watch: Watch, party: PartyId) {
         self.count += 1;
-        self.index.insert(&Key::from_encoded(&watch.encoded()), follower);
+        self.index.insert(&Key::from_encoded(&watch.encoded()), party);
     }
 
-    pub fn remove(&mut self, watch: Watch, follower: RequestId) {
+    pub fn remove(&mut self, watch: Watch, party: PartyId) {
         self.count -= 1;
-        self.index.remove(&Key::from_encoded(&watch.encoded()), follower);
+        self.index.remove(&Key::from_encoded(&watch.encoded()), party);
     }
 
-    pub fn of(&self, watch: Watch) -> impl Iterator<Item = RequestId> {
+    pub fn of(&self, watch: Watch) -> impl Iterator<Item = PartyId> {
         self.index.get(&watch.encoded())
     }
 
@@ -69,6 +70,11 @@ impl Watchers {
     /// Whether one more follower may have so many watches. As the memory fills, the largest are refused first.
     pub fn has_room_for(&self, watches: usize, tuning: &Tuning) -> bool {
         (self.count + 8 * watches) * WATCH_BYTES <= tuning.limits.view_bytes / tuning.workers
+    }
+
+    /// Results that grow, and parties that split, can take it far past what new followers are allowed.
+    pub fn is_overfull(&self, tuning: &Tuning) -> bool {
+        self.count * WATCH_BYTES / 2 > tuning.limits.view_bytes / tuning.workers
     }
 
     pub fn uses(&self, view: ViewId) -> bool {

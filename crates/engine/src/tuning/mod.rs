@@ -355,6 +355,8 @@ tuning! {
         related_lookahead: work(128) >= 0 or to gain 16,
         /// Once it watches this many more things than twice what it needed, it finds out which it still needs.
         spare_watches: fixed(64) >= 0,
+        /// A party that has split may merge again once it has made up for all but this much of that work.
+        party_debt: fixed(8) >= 0,
     }
     milliseconds {
         /// A tally answers for positions at least this old.

@@ -164,6 +164,13 @@ impl Run {
         run
     }
 
+    /// The subscriptions of a query differ only in their own rows, so they form parties whenever those are alike.
+    fn of_parties(seed: u64) -> Run {
+        let mut run = Run::of_relations(seed);
+        run.relations.iter_mut().flatten().for_each(|relation| relation.params = Some([0, 1, 2]));
+        run
+    }
+
     /// Windows for which any delivery may count as a storm, and whose teams all have summaries.
     fn of_storms(seed: u64) -> Run {
         let run = Run::tuned(seed, true, 11..24, |tuning| {
@@ -814,13 +821,14 @@ const OF_OWN_ROWS: [&str; 6] = [
 
 #[test]
 fn every_state_of_a_query_with_related_rows_is_right() {
-    let reached = run_seeds(Run::of_relations);
+    let reached =
+        run_seeds(|seed| if seed % 16 < 8 { Run::of_relations(seed) } else { Run::of_parties(seed) });
     let is_reached = |name| reached[name] > 0 || !cfg!(debug_assertions) || std::env::var("SEEDS").is_ok();
     assert!(OF_RELATIONS.into_iter().all(is_reached), "{reached:?}");
 }
 
 /// The thresholds that only the test above must reach.
-const OF_RELATIONS: [&str; 3] = ["sorted_group_rows", "related_lookahead", "spare_watches"];
+const OF_RELATIONS: [&str; 4] = ["party_debt", "sorted_group_rows", "related_lookahead", "spare_watches"];
 
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "a release does not count")]

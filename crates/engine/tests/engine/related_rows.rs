@@ -1,7 +1,7 @@
 //! What related rows cost, in reads and in work, and where they end.
 
 use sv_engine::{Effect, Input, Limits, Reason, SubscriptionId};
-use sv_query::{Link, Related, Shape};
+use sv_query::{Link, Query, Related, Shape};
 
 use crate::database::{Database, Write, shape};
 use crate::moves::row;
@@ -104,6 +104,46 @@ fn a_team_reads_each_related_group_once_and_keeps_none_that_it_has_left() {
 }
 
 #[test]
+fn equal_lists_share_their_work_until_they_differ_and_then_again() {
+    let node = &mut team();
+    commit(node, (100..1000).map(|id| row(COMMENTS, id, [id % 100, 0])));
+    (0..100).for_each(|user| _ = open(node, user));
+    let mut likes = 0;
+    // Alone, a follower would sort each of ten groups twice.
+    let mut like_all = |node: &mut Node| {
+        likes += 1;
+        let work = commit(node, (901..911).map(|id| row(COMMENTS, id, [id % 100, likes])));
+        (work, read_and_given(node).1)
+    };
+    let (shared, given) = like_all(node);
+    assert!(given == 900 && shared < 100 * 25, "{given} events took {shared} units of work");
+
+    // User 7 alone is given a task, which pushes task 9 out of their list.
+    commit(node, [row(0, 9000, [9000, -1]), row(1, 9000, [1, 9000]), row(2, 9000, [1, 7])]);
+    assert_eq!(read_and_given(node).1, 2 + 3);
+    let (apart, given) = like_all(node);
+    assert!(given == 899 && apart > shared, "{given} events took {apart} units of work");
+
+    commit(node, [(2, 9000, None)]);
+    (0..20).for_each(|_| _ = like_all(node));
+    assert_eq!(like_all(node), (shared, 900));
+}
+
+#[test]
+fn a_subquery_that_the_parent_has_passed_is_not_asked_again() {
+    let node = &mut team();
+    let visible = VISIBLE.replace('?', "0");
+    for (column, is_implied) in [("project", true), ("assignee", false)] {
+        let on = vec![(column.into(), "project".into())];
+        let link = Link { name: "siblings".into(), shape: "tasks".into(), parent: 0, on, is_one: false };
+        let relations = vec![Related { link, shape: shape("tasks", &visible) }];
+        let query = Query::parse(&Shape { relations, ..shape("tasks", &visible) }).unwrap();
+        let (plan, _) = query.plan(node.engine.catalog(), &Default::default()).unwrap();
+        assert_eq!(plan.relations[0].implied.len(), usize::from(is_implied), "by {column}");
+    }
+}
+
+#[test]
 fn a_change_to_a_large_group_costs_no_more_than_to_a_small_one() {
     let node = &mut team();
     commit(node, (1000..21_000).map(|id| row(COMMENTS, id, [1, 0])));
@@ -135,7 +175,10 @@ fn no_query_takes_the_memory_that_small_ones_need() {
     open_liked(node, "id < 2000");
     assert_eq!(refusal(node), Some(Reason::RelatedRowsTooLarge), "the groups are too many");
 
-    let opened = (0..100).take_while(|_| (open_liked(node, "id < 800"), refusal(node)).1.is_none()).count();
+    // Their constants differ, so they share no references.
+    let open =
+        |node: &mut Node, likes| open_with(node, shape("tasks", "id < 800"), &format!("likes > {likes}"));
+    let opened = (0..100).take_while(|number| (open(node, *number), refusal(node)).1.is_none()).count();
     assert!(opened > 30 && refusal(node) == Some(Reason::NoRoomForViews), "{opened} were opened");
     open_liked(node, "id < 50");
     assert_eq!(refusal(node), None);

@@ -2,6 +2,7 @@
 //!
 //! A comment is usually visible if its issue is: `issue_id IN (SELECT id FROM issues WHERE …)`. If the comment was found
 //! through an issue that has passed that very filter, the subquery has its value, and nothing need be read or watched.
+//! The same holds the other way round: an issue that has passed `project_id IN (…)` leads to a project that passes `id IN (…)`.
 
 use sv_expr::{Expr, Op};
 use sv_model::{KeySpec, planted};
@@ -23,13 +24,28 @@ pub fn is_implied(
     let is_known = |wanted: &Expr| {
         *wanted == Expr::boolean(true) || conditions(own).any(|known| are_same([known, wanted], sides))
     };
+    let selects_parent = || {
+        (subquery.table, &subquery.output, subquery.needs_two_rows) == (own.table, keys[0], false)
+            && (conditions(subquery).all(is_known) || planted!("related-any-filter-implied"))
+    };
+    let asks_the_same = |known: &Expr| {
+        let Op::In { select, .. } = known.op else { return false };
+        let index = parent.selects[select].term.as_ref().and_then(|term| term.index.as_ref());
+        index.is_some_and(|index| index.by == *keys[0]) && are_same_selects([select, id], sides)
+    };
     term.and_then(|term| term.index.as_ref()).is_some_and(|index| index.by == *keys[1])
-        && (subquery.table, &subquery.output, subquery.needs_two_rows) == (own.table, keys[0], false)
-        && (conditions(subquery).all(is_known) || planted!("related-any-filter-implied"))
+        && (selects_parent() || conditions(own).any(asks_the_same))
 }
 
 fn conditions(select: &Select) -> impl Iterator<Item = &Expr> {
     conjuncts(&select.fixed).iter().chain(conjuncts(&select.varying))
+}
+
+fn are_same_selects([a, b]: [SelectId; 2], sides @ [ours, theirs]: [Side<'_>; 2]) -> bool {
+    let (a, b) = (&ours.0.selects[a], &theirs.0.selects[b]);
+    (a.table, &a.output, a.needs_two_rows) == (b.table, &b.output, b.needs_two_rows)
+        && are_same([&a.fixed, &b.fixed], sides)
+        && are_same([&a.varying, &b.varying], sides)
 }
 
 /// Two plans number their constants and subqueries differently.
@@ -42,13 +58,7 @@ fn are_same([a, b]: [&Expr; 2], sides @ [ours, theirs]: [Side<'_>; 2]) -> bool {
         (
             Op::In { select, types, listed },
             Op::In { select: other, types: other_types, listed: other_listed },
-        ) => {
-            let (a, b) = (&ours.0.selects[*select], &theirs.0.selects[*other]);
-            (types, listed, a.table, &a.output, a.needs_two_rows)
-                == (other_types, other_listed, b.table, &b.output, b.needs_two_rows)
-                && are_same([&a.fixed, &b.fixed], sides)
-                && are_same([&a.varying, &b.varying], sides)
-        }
+        ) => (types, listed) == (other_types, other_listed) && are_same_selects([*select, *other], sides),
         (Op::Now(_), Op::Now(_)) => true,
         (own, other) => own == other,
     };

@@ -20,6 +20,8 @@ pub struct Relation {
     window: Option<Window>,
     /// How many of the first columns it returns.
     pub listed: usize,
+    /// The constants of its filters, if those are the same in every subscription.
+    pub params: Option<[i64; 3]>,
 }
 
 /// Tells the rows of a query's relations apart.
@@ -63,6 +65,16 @@ pub fn random(rng: &mut impl Rng, listed: usize) -> Vec<Relation> {
                 _ => {}
             }
             filter = Predicate::And(Predicate::In(inner).into(), filter.into());
+        } else if let Some(Predicate::In(inner)) =
+            parent.checked_sub(1).map(|index| filter_of(relations[index].seed))
+            && let [left] = inner.left[..]
+        {
+            // Or both ask the same subquery, mostly about the columns that link them.
+            if left < of_parent && seed % 4 > 0 {
+                on[0].0 = left;
+            }
+            let left = vec![if seed % 7 > 0 { on[0].1 } else { left }];
+            filter = Predicate::And(Predicate::In(Inner { left, ..inner }).into(), filter.into());
         }
         let of_client = rng.random_ratio(1, 4).then(|| Predicate::random(rng, 0));
         let window = rng.random_ratio(1, 2).then(|| Window::first_few(rng, listed));
@@ -75,6 +87,7 @@ pub fn random(rng: &mut impl Rng, listed: usize) -> Vec<Relation> {
             of_client,
             window,
             listed,
+            params: None,
         });
     }
     relations
@@ -82,6 +95,7 @@ pub fn random(rng: &mut impl Rng, listed: usize) -> Vec<Relation> {
 
 pub fn included(relations: &[Relation], params: &[i64]) -> Vec<Related> {
     let related = |(index, it): (usize, &Relation)| {
+        let params = it.params.as_ref().map_or(params, |own| own);
         let sql = |predicate: &Predicate| predicate.sql(TABLES[it.table], params);
         let on =
             it.on.iter().map(|(ours, theirs)| (COLUMNS[*ours].into(), COLUMNS[*theirs].into())).collect();
@@ -121,6 +135,7 @@ pub fn select<'a>(
 ) -> Vec<(usize, &'a Values)> {
     let mut all = Vec::from_iter(own.into_iter().map(|row| (0, row)));
     for (number, it) in (1..).zip(relations) {
+        let params = it.params.as_ref().map_or(params, |own| own);
         let mut visible = it.filter.select(it.table, database, params);
         if let Some(wanted) = it.of_client.as_ref().map(|filter| filter.select(it.table, database, params)) {
             visible.retain(|row| wanted.contains(row));

@@ -1,0 +1,118 @@
+//! What related rows depend on at one point of a stream: the groups that are referred to, and what subqueries have read.
+
+use super::references::{Counts, Outcome, References};
+use super::watches::Watch;
+use crate::ids::Set;
+use crate::interface::Reason;
+use crate::probe::Reader;
+
+/// A result may have this many rows in all its relations together, which bounds what is counted.
+pub const MOST_ROWS: usize = 100_000;
+/// The subqueries of its relations' filters may read this many views and values.
+const MOST_WATCHES: usize = 4 * MOST_ROWS;
+
+#[derive(Clone, Default)]
+pub struct Needs {
+    pub references: References,
+    /// About the size of the views that are referred to. Each is counted as it was when it came or went.
+    view_bytes: usize,
+    /// What the relations' subqueries have read. Some may be needed no longer.
+    of_subqueries: Set<Watch>,
+    /// How many there were when they were all needed.
+    needed: usize,
+}
+
+/// What a step has done to some needs.
+#[derive(Default)]
+pub struct Difference {
+    former: Option<Counts>,
+    pub gained: Vec<Watch>,
+    pub lost: Vec<Watch>,
+}
+
+impl Difference {
+    pub fn is_empty(&self) -> bool {
+        self.former.is_none() && self.gained.is_empty() && self.lost.is_empty()
+    }
+}
+
+/// What the subqueries have read in one step.
+pub enum Read {
+    /// The step was a part of an opening, so all that earlier steps read is still needed.
+    SoFar(Vec<Watch>),
+    More(Vec<Watch>),
+    /// Every row was looked up again.
+    All(Vec<Watch>),
+}
+
+impl Needs {
+    /// At least the number of its [watches](Needs::watches).
+    pub fn size(&self) -> usize {
+        self.references.views().len() + self.of_subqueries.len()
+    }
+
+    pub fn watches(&self) -> impl Iterator<Item = Watch> {
+        let groups = Set::from_iter(self.references.views()).into_iter().map(Watch::Rows);
+        groups.chain(self.of_subqueries.iter().copied())
+    }
+
+    pub fn has_read(&self, watch: Watch) -> bool {
+        self.of_subqueries.contains(&watch)
+    }
+
+    /// How many more watches its subqueries have than twice what they needed.
+    pub fn spare_watches(&self) -> usize {
+        self.of_subqueries.len().saturating_sub(2 * self.needed)
+    }
+
+    pub fn apply(
+        &mut self,
+        Reader { views, plan, .. }: Reader<'_>,
+        outcome: &Outcome<'_>,
+        read: Read,
+    ) -> Difference {
+        let (mut gained, mut lost) = (Vec::new(), Vec::new());
+        let former = self.references.apply(&outcome.counts, plan.plan.relations.len(), |id, is_new| {
+            let bytes = views.get(id).map_or(0, |view| view.bytes);
+            self.view_bytes =
+                if is_new { self.view_bytes + bytes } else { self.view_bytes.saturating_sub(bytes) };
+            if is_new { &mut gained } else { &mut lost }.push(Watch::Rows(id));
+        });
+        let (Read::SoFar(watches) | Read::More(watches) | Read::All(watches)) = &read;
+        let mut unread =
+            if let Read::All(_) = read { std::mem::take(&mut self.of_subqueries) } else { Set::default() };
+        gained.extend(watches.iter().filter(|it| self.of_subqueries.insert(**it) && !unread.remove(it)));
+        lost.extend(unread);
+        if !matches!(read, Read::More(_)) {
+            self.needed = self.of_subqueries.len();
+        }
+        Difference { former, gained, lost }
+    }
+
+    pub fn undo(&mut self, Difference { former, gained, lost }: &Difference) {
+        former.iter().for_each(|counts| _ = self.references.apply(counts, 0, |_, _| ()));
+        gained.iter().for_each(|watch| _ = self.of_subqueries.remove(watch));
+        self.of_subqueries.extend(lost.iter().filter(|watch| !matches!(watch, Watch::Rows(_))));
+    }
+
+    /// Takes on what the subqueries of equal references have read, and returns the watches that are new.
+    pub fn absorb(&mut self, other: Needs) -> Vec<Watch> {
+        other.of_subqueries.into_iter().filter(|watch| self.of_subqueries.insert(*watch)).collect()
+    }
+
+    pub fn check_limits(&mut self, Reader { views, plan, .. }: Reader<'_>) -> Result<(), Reason> {
+        let most_bytes = plan.tuning.limits.related_bytes();
+        if self.view_bytes > most_bytes {
+            let distinct = Set::from_iter(self.references.views());
+            self.view_bytes =
+                distinct.into_iter().filter_map(|id| views.get(id)).map(|view| view.bytes).sum();
+        }
+        if self.references.rows > MOST_ROWS || self.needed > MOST_WATCHES {
+            Err(Reason::TooManyRelatedRows)
+        } else if self.view_bytes > most_bytes {
+            Err(Reason::RelatedRowsTooLarge)
+        } else {
+            Ok(())
+        }
+    }
+}
