@@ -12,7 +12,7 @@ use crate::transport::problem::Problem;
 pub type Text<'a> = Option<Cow<'a, str>>;
 
 /// The names that [`Parameters::parse`] reads, apart from two aliases.
-const NAMES: [&str; 27] = [
+const NAMES: [&str; 28] = [
     "table",
     "where",
     "params",
@@ -21,6 +21,7 @@ const NAMES: [&str; 27] = [
     "order_by",
     "limit",
     "grows_from",
+    "include",
     "group_by",
     "select",
     "spare_values",
