@@ -37,7 +37,8 @@ const PAGE_PATIENCE: Duration = Duration::from_secs(1);
 const REOPENING_BYTES: u64 = 1 << 10;
 
 /// Whether a channel's shape, of which `first` is the first chunk, is a window or an aggregate that has been behind for
-/// the grace period, and whose changes weigh more than twice its result. Any failure gives `false`.
+/// the grace period, and whose changes weigh half as much again as its result. A change has more headers than a row,
+/// so that is up to twice the bytes. Any failure gives `false`.
 pub(crate) async fn is_reopening_cheaper(client: &Client, after: Position, first: &Chunk) -> bool {
     let (plan, missed) = (&client.shared.plan, weight_of(&first.events));
     let first_missed = first.events.first().map(|event| event.candidate.position).or(first.through);
@@ -51,12 +52,13 @@ pub(crate) async fn is_reopening_cheaper(client: &Client, after: Position, first
     } else if plan.window.is_none() || plan.charge == Charge::Bytes {
         return false;
     }
-    let limit = if first.current { missed / 2 } else { u64::MAX };
+    let limit = if first.current { missed * 2 / 3 } else { u64::MAX };
     let Some(rows) = weigh_rows(client, client.head(), limit).await.filter(|rows| *rows < limit) else {
         return false;
     };
     let (through, at_most) = first.through.map_or((after, 0), |through| (through, missed));
-    changes_outweigh(client, ChangesWeight { after, through, at_most }, REOPENING_BYTES.max(2 * rows)).await
+    changes_outweigh(client, ChangesWeight { after, through, at_most }, REOPENING_BYTES.max(rows + rows / 2))
+        .await
         == Some(true)
 }
 
