@@ -18,6 +18,7 @@ use crate::workload::{Query, SPARE_PROJECTS, USERS, USERS_PER_TEAM};
 
 /// Kestrel's gate, and the looser bound at which the rates stop rising. Both are on the p99, in milliseconds.
 const BOUNDS: [f64; 2] = [250.0, 2_000.0];
+const WARM_UP_SECONDS: u32 = 5;
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 enum Contender {
@@ -93,6 +94,8 @@ async fn measure(options: &Options, cores: &Cores, contender: Contender, users: 
 
     let rates =
         if options.rates.is_empty() { default_rates(contender, users) } else { options.rates.clone() };
+    // Zero's first commits are slower than its later ones.
+    run.write(rates[0], WARM_UP_SECONDS).await?;
     let (mut sustained, mut memory) = ([0; 2], 0);
     for rate in rates {
         let Step { achieved, latency, peak_resident_mib, proportional_mib, busy } =
