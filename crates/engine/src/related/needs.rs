@@ -22,7 +22,7 @@ pub struct Needs {
     needed: usize,
 }
 
-/// What a step has done to some needs.
+/// What a step has done to some needs. No watch is both gained and lost.
 #[derive(Default)]
 pub struct Difference {
     former: Option<Counts>,
@@ -78,6 +78,12 @@ impl Needs {
                 if is_new { self.view_bytes + bytes } else { self.view_bytes.saturating_sub(bytes) };
             if is_new { &mut gained } else { &mut lost }.push(Watch::Rows(id));
         });
+        if !gained.is_empty() && !lost.is_empty() {
+            // A group that has passed from one relation to another is watched throughout.
+            let mut left = Set::from_iter(lost);
+            gained.retain(|watch| !left.remove(watch));
+            lost = Vec::from_iter(left);
+        }
         let (Read::SoFar(watches) | Read::More(watches) | Read::All(watches)) = &read;
         let mut unread =
             if let Read::All(_) = read { std::mem::take(&mut self.of_subqueries) } else { Set::default() };

@@ -50,6 +50,7 @@ pub struct Watchers {
 impl Watchers {
     /// The party must not have the watch already.
     pub fn add(&mut self, watch: Watch, party: PartyId) {
+        debug_assert!(self.of(watch).all(|other| other != party));
         self.count += 1;
         self.index.insert(&Key::from_encoded(&watch.encoded()), party);
     }

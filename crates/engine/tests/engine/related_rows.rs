@@ -144,6 +144,22 @@ fn a_subquery_that_the_parent_has_passed_is_not_asked_again() {
 }
 
 #[test]
+fn a_group_that_passes_from_one_relation_to_another_is_still_watched() {
+    let node = &mut team();
+    let relations = ["assignee", "project"].map(|column| {
+        let on = vec![(column.into(), "task".into())];
+        let link = Link { name: column.into(), shape: "comments".into(), parent: 0, on, is_one: false };
+        Related { link, shape: shape("comments", "likes >= 0") }
+    });
+    commit(node, [row(0, 1, [1, 2])]);
+    let subscription = node.subscribe_to(&Shape { relations: relations.into(), ..shape("tasks", "id = 1") });
+    first_sync(node, subscription);
+    commit(node, [row(0, 1, [2, 1])]);
+    commit(node, [1, 2].map(|id| row(COMMENTS, id, [id, 5])));
+    assert_eq!(read_and_given(node), (0, 2));
+}
+
+#[test]
 fn a_change_to_a_large_group_costs_no_more_than_to_a_small_one() {
     let node = &mut team();
     commit(node, (1000..21_000).map(|id| row(COMMENTS, id, [1, 0])));
