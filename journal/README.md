@@ -156,6 +156,8 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Beside Zero](peer.md): huge pages were 45% of our memory, and the first load flattered us.
 - [Narrowing a named shape](narrowing.md): how a client's filter is kept from hidden rows, which of its keys may be used, and how a window grows.
 - [A user's share of memory for filters](filter-memory.md): why it is estimated from the text.
+- [Related rows](related-rows.md): why they are a stage after the engine's effects, and what they cost.
+- [Parties](parties.md): what a second reading of related rows found, and how equal lists share their counts and work.
 - [The file of shapes](shapes-file.md): what may stop a start, and why the log says which file replaced which.
 - [A unique index as a key](unique-keys.md): no trigger announces its loss in time, so the table is put in doubt.
 - [Opening a query](opening-a-query.md): one frame halves the cost, and first syncs share their encoded rows by content.

@@ -70,3 +70,79 @@ $peer --engines zero --subscriptions 200 --rates 100,200,400,800,1600
 $peer --engines sharedview --subscriptions 5000 --rates 25000 --seconds 30
 $peer --engines sharedview --subscriptions 1000,200 --rates 25000,35000
 ```
+
+## Whole results, on Zero 1.11.3
+
+We ran each engine three times, alternately, with 5,000 subscriptions. sharedview was at commit `e483bda`. The machine was a 32-core virtual machine (AMD EPYC) that ran nothing else. Every answer was right
+on both engines. Where a cell has three figures, they are in the order of the runs. A *storm* is one commit that moves 100 rows into every subscription, and the targets are those that we had set for sharedview.
+
+| | sharedview | Zero | target | |
+|---|--:|--:|---|---|
+| commits/s sustained | **23,315**, 24,746, 24,682 | 4 | 25,000 | In the first run, Postgres made only 93% of the target. |
+| p99 at that rate, ms | 61, 58, 59 | 2,425, 2,261, 1,901 | 250 | Met. |
+| storm, s (the range of six storms) | 0.120–0.152 | 31.4–35.1 | 50× faster | Met. Our slowest storm was 207× faster than Zero's fastest. |
+| memory, MiB | 332, 341, 361 | 11,122, 11,112, 11,285 | 30× less | Met: 33.5×, 32.6× and 31.3×. |
+| time until all clients had synced, s | 3.6, 3.7, 3.4 | 63, 64, 64 | | |
+| cores that the server used | 2.3–2.5 | 7.4 | | |
+
+The shortfall in our first run is probably the machine's. During each of our three runs, together with a short run of Kestrel after it, the virtual cores waited 211, 49 and 89 s for the host.
+Zero's processes share some pages of memory. If those are counted only once, the ratios of memory are 33.7×, 31.2× and 30.0×.
+
+One run of a later build, `7728eab`, gave much the same: 24,770 commits/s with a p99 of 37 ms, storms of 0.10 s, and 330 MiB. It was on a Xeon machine, and Zero did not run beside it.
+
+- **Our rate is limited by Postgres,** which commits little more than 25,000 transactions a second on this machine.
+- **Zero's p99 was over 250 ms at every rate that we tried.** It may well meet that limit at lower rates.
+- **Memory is compared at unequal loads:** ours at 25,000 commits/s, and Zero's at 4. The runs are too short to show where the memory of either levels off.
+
+[The section above](#three-sizes) has the results of an earlier build at 200, 1,000 and 5,000 subscriptions. That build missed two targets, once each. These commands repeat one round at 5,000:
+
+```
+target/release/peer --rounds 1 --storms 2 --subscriptions 5000 --engines zero --rates 4,8,16,32,64
+target/release/peer --rounds 1 --storms 2 --subscriptions 5000 --engines sharedview --rates 25000 --seconds 30
+```
+
+## Windows, on Zero 1.11.3
+
+With `--query window`, each user follows only the 50 tasks that were edited last, which is the kind of query that Zero is made for. Nearly every edit then brings a row into five windows and pushes another out. A storm replaces all 50 rows of every window.
+Both engines get two more indexes, so that Zero can read the window from either end of its join. An edit that 50 later ones overtake is never shown, and is not timed.
+
+```
+make bench-peer ARGS='--query window --subscriptions 1000 --rounds 1 --storms 2 --engines sharedview --rates 1000,10000,25000'
+make bench-peer ARGS='--query window --subscriptions 1000 --rounds 1 --storms 2 --engines zero --rates 10,20,40,80'
+```
+
+This is **one run of each engine, at 1,000 subscriptions, on a machine that was also doing other work.** Both had priority over that work, but it used the cores of Postgres during both runs, so treat the ratios as rough. Every answer was right on both.
+
+| | sharedview | Zero |
+|---|--:|--:|
+| the most commits/s with a p99 under 2 s | 10,000 | 40 |
+| p99 at that rate | 26 ms | 1,237 ms |
+| the next rate that was tried | Postgres made 21,021 of 25,000, with a p99 of 74 ms. | At 80, the p99 was 6.2 s. |
+| storm | 0.11 s, 0.11 s | 6.2 s, 7.2 s |
+| all clients synced | 0.55 s | 3.98 s |
+| memory at the sustained rate | 390 MiB | 5,029 MiB |
+
+Zero's p99 was 268 ms at 10 commits a second. We did not try to tune its query for this order. [The results](results/windows.md#beside-zero) have the output.
+
+## A screen, on Zero 1.14.0
+
+The commands above now need `--query all` or `--query window`, and the edits have since begun to change a status. All the runs here had 6 cores for the server, 2 for Postgres and 2 for the clients.
+
+**The first run was unfair to Zero.** At 1 commit a second its median was 299 ms and its p99 3,981 ms, so it would have sustained no rate at all. Both engines now get 5 s of untimed writes first, and its p99 at that rate was then 406 ms.
+In that first run its crowd synced in 46.7 s, and a user alone had their rows in a median of 32 ms, or 34 ms if a teammate had been first.
+
+**Flipping both joins by hand** changed little, in one run each of 400 users on a busy machine: 4.4 s against 5.0 s to sync, and 1.8 cores against 1.9 at 10 commits a second, with a p99 of 1,417 ms against 721. The planner stays.
+
+**One time for a crowd's sync flatters us,** since it measures throughput. So the last 100 users connect one at a time, and a team's first user is reported apart. That user waits for one read of Postgres after another: teams, projects, tasks,
+and then assignees and taggings. Zero has copied them all beforehand. This is the one figure that misses its target, and where its 27 ms go has not been traced.
+
+| commits/s | p50, p99, max, ms | resident MiB | server's cores | Postgres's |
+|---|--:|--:|--:|--:|
+| Zero, 1 | 232, 406, 406 | 10,684 | 2.0 | 0.1 |
+| 2 | 230, 358, 360 | 11,618 | 3.6 | 0.0 |
+| 3 | 202, 416, 469 | 13,379 | 4.7 | 0.2 |
+| 4 | 610, 1,020, 1,024 | 15,842 | 5.3 | 0.2 |
+| 8 | 713, 2,294, 2,867 | 17,141 | 5.5 | 0.3 |
+| sharedview, 998 | 4, 19, 45 | 609 | 1.5 | 1.3 |
+| 1,987 | 5, 30, 119 | 706 | 1.7 | 1.5 |
+| 3,774 of 4,000 | 25, 117, 165 | 830 | 2.0 | 1.8 |

@@ -18,7 +18,7 @@ Only the last was built. The costs of the others are estimates.
 | **A stage after the engine's effects, whose groups are views** | It knows the rest of the engine only by its inputs and effects, so it works on any operator, and a first sync, a catch-up and live delivery are one loop. Views already have versions, shared loads, history and a bound. |
 
 **It keeps more for a subscriber than a position and a fence:** a count for each key that the result refers to, and a place in the index of watchers. No row is copied, the counts can be worked out again at any position, and they have a bound.
-A window of 50 with three relations raised the process's memory by 20 KiB for each subscription, the window's own included. Subscriptions with equal rows could share the counts, as twins share a window's work. That is not built.
+A window of 50 with three relations raised the process's memory by 20 KiB for each subscription, the window's own included. Subscriptions with equal rows [now share the counts](parties.md).
 
 ## What differs from the seams
 
