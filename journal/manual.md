@@ -11,6 +11,7 @@ At `aa53181b`, `docs/` had 46 pages and about 105,000 words. A reader who wanted
 | The file of shapes is read only at start, and a named shape refuses `where` (Troubleshooting). | `SIGHUP` applies it, and `where` narrows the shape. |
 | The protocol's page did not mention `pk_index`, `include`, `group_by` or `select`. | A client needs the first to find a row's primary key. |
 | `sharedview_drained_shares_total` and `sharedview_delay_seconds` are metrics of ingest nodes. | The HTTP listener and the health check record them. |
+| Four metrics of named shapes were listed among those that every engine exports. | An engine without named shapes lacks them, so the test of that list could not pass. |
 
 ## What went where
 
