@@ -5,6 +5,9 @@
 //! reaches its readers as a [`Cut`](crate::bundle::Cut) at the last key that was read. To nearly all of them that is
 //! beyond the fence, or so near the front that the rows before it fill the window.
 //!
+//! That is not so if each subscription names a key of its own, such as one assignee. Each gets only its share of the
+//! rows, and a cut would have them all read again. So the quota is multiplied by the number of such keys, up to a bound.
+//!
 //! One project among 50,000 seldom has a row that any window shows. If the team has a [summary](crate::summaries), a live
 //! move therefore reads one row first, and is cut there if that is beyond the summary's end.
 //!
@@ -15,7 +18,7 @@
 use sv_model::{Edge, Order, OrderedRange, SortKey};
 
 use crate::margins::rows_outside;
-use crate::plan::SharedPlan;
+use crate::routing::Router;
 
 pub struct MoveQuotas {
     /// The rows that are still wanted for each of the moves that share a read.
@@ -27,8 +30,17 @@ pub struct MoveQuotas {
 
 impl MoveQuotas {
     /// `transactions` says for each move in how many transactions it happened.
-    pub fn new(plan: &SharedPlan, transactions: &[usize], may_skim: bool) -> MoveQuotas {
-        let rows = plan.greatest_limit + rows_outside(&plan.tuning, plan.greatest_limit);
+    pub fn new(
+        Router { plan, subscribers, .. }: Router<'_>,
+        transactions: &[usize],
+        may_skim: bool,
+    ) -> MoveQuotas {
+        let for_one = plan.greatest_limit + rows_outside(&plan.tuning, plan.greatest_limit);
+        let most_keys = plan.tuning.local_rows.get() / for_one.max(1);
+        let is_moved_whole = |path| plan.term_indexes().any(|index| *index == plan.path(path).index);
+        let dividing = plan.constant_paths().filter(|path| !is_moved_whole(*path));
+        let rows =
+            for_one * dividing.map(|path| subscribers.keys(path).take(most_keys).count()).fold(1, usize::max);
         let skimmed =
             |count: &usize| if may_skim { plan.tuning.skimmed_transactions.cap(*count) } else { *count };
         MoveQuotas {

@@ -95,7 +95,7 @@ impl MovedRows {
             views.extend(changed);
             needs.extend(own.into_iter().map(|need| (need, cause)));
         }
-        let quotas = order.map(|_| MoveQuotas::new(router.plan, &counts, may_skim));
+        let quotas = order.map(|_| MoveQuotas::new(router, &counts, may_skim));
         needs.sort_by(|(a, _), (b, _)| a.group.cmp(&b.group));
         let groups = needs.chunk_by(|(a, _), (b, _)| a.group == b.group).map(|same| same[0].0.group.clone());
         let scan = match quotas.as_ref().zip(order) {

@@ -318,7 +318,7 @@ impl<'a> Locator<'a> {
         let is_lookup = self.router.within.is_none() && plan.has_own_rows.load(Relaxed);
         let cost = if is_lookup { 1 } else { self.sizes.cost(index.arrangement) };
         // In `project_id = $1 AND project_id IN (…)`, a value matters only if it is somebody's constant.
-        let own = plan.own_path().filter(|path| plan.path(*path).index == *index);
+        let own = plan.constant_paths().find(|path| plan.path(*path).index == *index);
         let is_named = |group: &Group| own.is_none_or(|path| self.router.subscribers.has(path, &group.key));
         let mut deltas = self.flipped(view).filter(|delta| !delta.value.has_null()).peekable();
         while let Some(&&Delta { position, xid, .. }) = deltas.peek() {

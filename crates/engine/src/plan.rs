@@ -199,6 +199,12 @@ impl SharedPlan {
         self.paths_of(Plan::OUTER).next().filter(|_| is_side && self.term_indexes().next().is_some())
     }
 
+    /// The paths by which only subscriptions that have a row's key among their constants can have that row.
+    pub fn constant_paths(&self) -> impl Iterator<Item = PathId> {
+        let alone = self.routes.iter().filter(|route| route.len() == 1).map(|route| route[0]);
+        self.own_path().into_iter().chain(alone.filter(|path| self.has_own_keys(*path)))
+    }
+
     /// Whether a row that passes the fixed conditions is in the result of exactly the subscriptions that reach its group.
     pub fn is_decided_by_reach(&self) -> bool {
         self.plan.window.is_none()

@@ -25,7 +25,7 @@ pub struct SortedRow {
     pub key: SortKey,
     pub primary_key: Key,
     pub row: Row,
-    pub _charge: Charge,
+    pub _charge: Option<Charge>,
 }
 
 /// The rows that entered and left a window in one transaction, in the order in which they did.
@@ -105,6 +105,8 @@ pub struct Margin {
     /// The last transaction that was applied, or the position at which the margin began.
     pub since: Position,
     limit: usize,
+    /// Whether it has had to read more rows since it opened.
+    pub has_run_out: bool,
     /// No row outside these keys can match the filter.
     bounds: Arc<Range<SortKey>>,
     /// `rows` has all the subscription's rows with these keys.
@@ -121,7 +123,16 @@ impl Margin {
     pub fn new(since: Position, limit: usize, bounds: Range<SortKey>) -> Margin {
         let covers = bounds.start.clone()..bounds.start.clone();
         let bounds = if bounds == **UNBOUNDED { UNBOUNDED.clone() } else { bounds.into() };
-        Margin { since, limit, bounds, covers, rows: VecDeque::new(), uncached: 0, inside: 0 }
+        Margin {
+            since,
+            limit,
+            has_run_out: false,
+            bounds,
+            covers,
+            rows: VecDeque::new(),
+            uncached: 0,
+            inside: 0,
+        }
     }
 
     pub fn limit(&self) -> usize {
@@ -270,10 +281,12 @@ impl Margin {
             self.covers.end = first_dropped.key.clone();
             self.rows.truncate(self.inside + outside);
         }
-        let dropped = self.inside.saturating_sub(inside);
+        // The room that a window has left keeps it from running out as well as any rows would.
+        let room = if inside < self.limit { self.limit - self.uncached - self.inside } else { 0 };
+        let dropped = self.inside.saturating_sub(inside.saturating_sub(room));
         if let Some(last_dropped) = self.rows.drain(..dropped).next_back() {
             self.covers.start = last_dropped.key.clone().just_after();
-            (self.uncached, self.inside) = (self.uncached + dropped, inside);
+            (self.uncached, self.inside) = (self.uncached + dropped, self.inside - dropped);
         }
         // It leaves room for a few inserts, so that a feed does not allocate for each.
         if self.rows.is_empty() || self.rows.capacity() > self.rows.len() / 2 * 3 + 8 {

@@ -1,8 +1,10 @@
 //! All that a node remembers for its windows, within one bound in bytes.
 //!
 //! The members of a team have mostly the same rows in their margins, and are sent mostly the same events. Each row is
-//! therefore kept once for an order, and each event once for a plan. At the bound every margin is trimmed, so that windows read the store
-//! more often, and in the end keep only their fences.
+//! therefore kept once for an order, and each event once for a plan.
+//!
+//! At the bound margins are trimmed, so that windows read the store more often, and in the end keep only their fences.
+//! Most windows of a screen never change, so those that have never run out of rows are trimmed first.
 
 pub mod margin;
 pub mod pages;
@@ -26,6 +28,10 @@ use crate::tuning::Tuning;
 const BYTES_PER_DEPTH: usize = 16 * 256;
 /// What a cached row takes besides its text and its keys, in its own allocations and in [`RowCache::rows`].
 const ROW_OVERHEAD: usize = 176;
+/// Margins that have run out are trimmed only once they are this many times as deep as the others.
+const QUIET_SHARE: usize = 16;
+/// While memory is neither short nor ample, those others may be a row deeper after each so many ticks.
+const QUIET_TICKS: u64 = 600;
 
 /// How many rows a window with this limit would like to have beyond its fence.
 pub fn rows_outside(tuning: &Tuning, limit: usize) -> usize {
@@ -76,6 +82,8 @@ pub struct Windows {
     tuning: Arc<Tuning>,
     /// No margin keeps more rows than this on either side of its fence.
     depth: usize,
+    /// Nor more than this, if it has never run out.
+    quiet_depth: usize,
     /// The margins that may be deeper than that.
     to_trim: Vec<SubscriptionId>,
     /// The depth that the largest window so far would like.
@@ -97,6 +105,7 @@ impl Windows {
             margin_bytes,
             tuning,
             depth,
+            quiet_depth: depth,
             to_trim,
             greatest_depth,
         }
@@ -109,6 +118,12 @@ impl Windows {
     /// How many rows beyond its fence a window with this limit may keep now.
     pub fn depth_outside(&self, limit: usize) -> usize {
         rows_outside(&self.tuning, limit).min(self.depth)
+    }
+
+    /// How many rows a window may keep now inside its fence, and how many beyond it.
+    pub fn depths(&self, limit: usize, has_run_out: bool) -> [usize; 2] {
+        let depth = if has_run_out { self.depth } else { self.quiet_depth.min(self.depth) };
+        [depth, rows_outside(&self.tuning, limit).min(depth)]
     }
 
     pub fn margin(&self, id: SubscriptionId) -> Option<&Margin> {
@@ -137,7 +152,8 @@ impl Windows {
 
     fn trim(&mut self, margin: &mut Margin) {
         self.greatest_depth = self.greatest_depth.max(margin.limit());
-        margin.trim(self.depth, self.depth_outside(margin.limit()));
+        let [inside, outside] = self.depths(margin.limit(), margin.has_run_out);
+        margin.trim(inside, outside);
     }
 
     /// Returns the one copy of a row.
@@ -162,7 +178,8 @@ impl Windows {
         });
         known.upgrade().filter(|known| known.row == *row).unwrap_or_else(|| {
             let bytes = ROW_OVERHEAD + key.bytes() + row.encoded().len();
-            let (key, primary_key, _charge) = (key.clone(), primary_key.clone(), self.meter.charge(bytes));
+            let (key, primary_key, _charge) =
+                (key.clone(), primary_key.clone(), Some(self.meter.charge(bytes)));
             let shared = Arc::new(SortedRow { key, primary_key, row: row.detached(), _charge });
             *known = Arc::downgrade(&shared);
             shared
@@ -240,17 +257,25 @@ impl Windows {
                 (cache.kept, cache.added) = (cache.rows.iter().count(), 0);
             }
         }
-        self.fit_in_memory();
+        self.fit_in_memory(tick);
     }
 
-    /// Trims all margins by a quarter, a share of them in each tick, until they fit. They grow again once there is room.
-    fn fit_in_memory(&mut self) {
-        if self.to_trim.is_empty() && self.bytes() > self.tuning.limits.window_bytes && self.depth > 0 {
-            self.depth = self.depth.min(self.greatest_depth) * 3 / 4;
+    /// Trims the margins, a share of them in each tick, until they fit. They grow again once there is room.
+    fn fit_in_memory(&mut self, tick: u64) {
+        let (bytes, bound) = (self.bytes(), self.tuning.limits.window_bytes);
+        if self.to_trim.is_empty() && bytes > bound && self.depth > 0 {
+            let is_for_all = self.quiet_depth <= self.depth.min(self.greatest_depth) / QUIET_SHARE;
+            self.quiet_depth = self.quiet_depth.min(self.depth).min(self.greatest_depth) / 2;
+            if is_for_all {
+                self.depth = self.depth.min(self.greatest_depth) * 3 / 4;
+            }
             self.to_trim = self.margins.keys().collect();
-        } else if self.bytes() < self.tuning.limits.window_bytes / 4 * 3 {
-            self.depth =
-                (self.depth + self.depth / 32 + 1).min(self.tuning.limits.window_bytes / BYTES_PER_DEPTH);
+        } else if bytes < bound / 4 * 3 {
+            self.depth = (self.depth + self.depth / 32 + 1).min(bound / BYTES_PER_DEPTH);
+            // A margin grows only when its window opens, so memory follows this depth minutes later.
+            if self.depth >= self.greatest_depth && (bytes < bound / 8 || tick.is_multiple_of(QUIET_TICKS)) {
+                self.quiet_depth = (self.quiet_depth + self.quiet_depth / 32 + 1).min(self.depth);
+            }
         }
         let count = self.tuning.trims_per_tick.cap(self.to_trim.len());
         for id in self.to_trim.split_off(self.to_trim.len() - count) {

@@ -29,9 +29,12 @@ impl WindowOpening {
             Some(first_rows) => first_rows,
             None => {
                 // It asks for the margin too, so that a subscription which is going live can share the read.
-                let counts = [limit, limit + worker.windows.depth_outside(limit)];
+                let counts = [limit, limit + worker.windows.depths(limit, false)[1]];
                 let asker = (place.asker, place.subscription);
-                self.0.insert(FirstRows::start(shared, worker, asker, place.at, counts, budget)?)
+                let first_rows =
+                    self.0.insert(FirstRows::start(shared, worker, asker, place.at, counts, budget)?);
+                first_rows.keep_only(0..0);
+                first_rows
             }
         };
         match first_rows.run(shared, worker, budget)? {

@@ -6,6 +6,7 @@
 //! they all [share its pages](crate::margins::pages). The streams are then merged.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
@@ -49,6 +50,8 @@ pub struct FirstRows {
     /// It finds `needed` rows, and goes on to `wanted` unless they are very large.
     needed: usize,
     wanted: usize,
+    /// The ranks of the rows that a margin may keep. The others borrow their page's memory, and must soon be dropped.
+    kept: Range<usize>,
     /// The stretches of the order that are read.
     ranges: Vec<Arc<OrderedRange>>,
     /// The groups that are in no stream yet.
@@ -90,6 +93,7 @@ impl FirstRows {
             at,
             needed,
             wanted,
+            kept: 0..usize::MAX,
             ranges,
             others,
             streams,
@@ -105,6 +109,13 @@ impl FirstRows {
         }
         this.list_others(shared, worker, budget).map_err(Reason::of_filter)?;
         Ok(this)
+    }
+
+    /// Spares it finding the shared copies of the other rows. In a collation those also share the work on their keys.
+    pub fn keep_only(&mut self, ranks: Range<usize>) {
+        if !self.ranges[0].order.may_have_reserved_keys() {
+            self.kept = ranks;
+        }
     }
 
     fn open_streams(
@@ -177,7 +188,7 @@ impl FirstRows {
             let arrangement = path.index.arrangement;
             match path.keys {
                 // If a subquery's filter is only its key, a view has the same values for all who read it.
-                Keys::Values(child) if plan.plan.selects[child].keyed => {
+                Keys::Values(child) if plan.plan.selects[child].keyed && path.only.is_none() => {
                     reader.at(self.at, &mut self.memo).listing().any_view(child, &mut |view| {
                         let path = plan.paths_of(child).find(|path| plan.family(*path) == view.family);
                         let key = (path.expect("the view is one of the subquery's"), view.key.clone());
@@ -398,7 +409,12 @@ impl FirstRows {
         if fails && self.rows.len() >= reader.limit() {
             self.is_stopped = true;
         } else if is_included? {
-            if for_margins.get().is_none() {
+            if for_margins.get().is_none() && !self.kept.contains(&self.rows.len()) {
+                let primary_key = reader.plan.plan.table.primary_key_of(row);
+                self.rows.push(
+                    SortedRow { key: key.clone(), primary_key, row: row.clone(), _charge: None }.into(),
+                );
+            } else if for_margins.get().is_none() {
                 self.ranges[0].order.check(row)?;
                 // A margin compares its keys without a pause.
                 key.prepare();

@@ -59,6 +59,8 @@ pub struct WindowStage {
     applying: Option<(Vec<Event>, usize)>,
     reading: Option<FirstRows>,
     reads: u32,
+    /// Set if the read may borrow all rows but so many inside the fence, and those beyond it.
+    kept_inside: Option<usize>,
     /// The furthest that the margin reached before any cut.
     furthest: SortKey,
     /// The bundles may lack the rows from this key on.
@@ -104,6 +106,7 @@ impl WindowStage {
             applying,
             reading,
             reads,
+            kept_inside: None,
             furthest,
             ceiling,
             events,
@@ -288,6 +291,9 @@ impl WindowStage {
         if !self.margin.settle(crossings) {
             return self.read(shared, worker, budget);
         }
+        if let Some(inside) = self.kept_inside.take().filter(|inside| *inside < self.margin.limit()) {
+            self.margin.trim(inside, u32::MAX as usize);
+        }
         if let Some((Some(xid), crossings)) = self.unsettled.take() {
             let (plan, at) = (self.asker.task.plan, (self.span.after, xid));
             let columns = &shared.plans.get(plan).plan.columns;
@@ -300,11 +306,17 @@ impl WindowStage {
     fn read(&mut self, shared: &Shared, worker: &mut Worker, budget: &mut Budget) -> Result<(), Reason> {
         let limit = self.margin.limit();
         let needed = limit.max(self.margin.uncached() + 1);
-        let wanted =
-            needed.max(limit + (worker.windows.depth_outside(limit) << self.reads.min(MOST_DOUBLINGS)));
+        self.margin.has_run_out |= !self.is_opening();
+        let only_opens = self.is_opening() && self.bundles.is_empty();
+        let [inside, outside] = worker.windows.depths(limit, !only_opens);
+        let wanted = needed.max(limit + (outside << self.reads.min(MOST_DOUBLINGS)));
         let asker = (self.asker, self.subscription);
-        self.reading =
-            Some(FirstRows::start(shared, worker, asker, self.span.after, [needed, wanted], budget)?);
+        let mut reading = FirstRows::start(shared, worker, asker, self.span.after, [needed, wanted], budget)?;
+        if only_opens {
+            reading.keep_only(limit.saturating_sub(inside)..usize::MAX);
+            self.kept_inside = Some(inside);
+        }
+        self.reading = Some(reading);
         self.reads += 1;
         worker.counters.window_refills += u64::from(!self.is_opening());
         Ok(())

@@ -4,7 +4,7 @@ use sv_model::Position;
 use sv_query::{Narrowing, Shape, Window};
 use sv_serve::{Admitted, Config, Received, Refusal, Resumption, Serve, admit};
 
-use crate::stories::{TASKS, kestrel, pass_time, put};
+use crate::stories::{TASKS, TEAM_PROJECTS, kestrel, pass_time, put};
 use crate::world::{shape, values};
 
 /// The last three tasks of two projects that pass a client's filter.
@@ -76,4 +76,29 @@ async fn a_busy_group_is_followed_only_while_it_is_read() {
         assert_eq!(rows, [30, 20, 10].map(|id| id + assignee));
         assert_eq!(world.0.lock().reads > 0, needs_store, "after {changes} changes");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_project_that_moves_does_not_have_every_assignees_window_read_again() {
+    let world = kestrel();
+    world.commit((0..400).map(|id| put(TASKS, id, 7, id % 40)));
+    let (serve, mut feeds) =
+        (world.serve(Config { hot_group_bytes: 0, ..Config::default() }).await, Vec::new());
+    for user in 0..40 {
+        let filter =
+            format!("assignee = {user} AND project IN (SELECT project FROM team_projects WHERE team = 1)");
+        let window = Window::new(Some("id DESC".into()), Some("20")).unwrap();
+        let subscription = serve.subscribe(&Shape { window, ..shape("tasks", &filter) }).await.unwrap();
+        subscription.hydrate().await.unwrap();
+        feeds.push(subscription.follow(subscription.head()));
+    }
+    pass_time(&world, 1).await;
+    world.0.lock().reads = 0;
+    world.commit([put(TEAM_PROJECTS, 1, 1, 7)]);
+    pass_time(&world, 1).await;
+    for feed in &mut feeds {
+        assert_eq!(feed.next().await.unwrap().events.len(), 10);
+    }
+    let reads = world.0.lock().reads;
+    assert!(reads < 10, "{reads} reads");
 }
