@@ -15,5 +15,8 @@ pub mod totals;
 pub const LEFT_OUT: &[&str] = &[
     "The related rows are projects, whose columns never change.",
     "All clients are in one zone. No machine or zone goes silent, and there is no rolling deployment.",
+    "Nobody has been away for longer than the run.",
+    "Counts and related rows are checked only at the first and the last checkpoint of each value that they show.",
+    "The engine has `--max-subscriptions 4000000`, which is not its default.",
     "Postgres's cores include those of the writes, so the engine's reads are not judged.",
 ];
