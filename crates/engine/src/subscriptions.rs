@@ -35,8 +35,11 @@ pub struct Subscriptions {
     constant_bytes: usize,
 }
 
+/// The bound on the number of subscriptions allows each of them so many bytes of constants.
+const FEW_CONSTANTS: usize = 256;
+
 fn constant_bytes(params: &Params) -> usize {
-    Params::COPIES * params.bytes()
+    Params::COPIES * params.bytes().saturating_sub(FEW_CONSTANTS)
 }
 
 impl Subscriptions {
