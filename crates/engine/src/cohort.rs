@@ -240,6 +240,10 @@ impl Cohort {
         self.unopened.extend(unopened);
         if self.start.cursor().is_some() {
             reach.span = span;
+        } else if self.members.values().flatten().all(|it| it.only_hydrates) {
+            (self.target, reach.span.after) = (reach.span.through, reach.span.through);
+            self.start = Progress::Through(self.target);
+            self.members.values_mut().flatten().for_each(|it| it.from = self.start.clone());
         }
         let values = reach.values(&shared.views);
         let members = self.members.values().flatten();

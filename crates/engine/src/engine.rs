@@ -110,7 +110,7 @@ impl Engine {
             }
             Input::Hydrate { request, subscription } => {
                 let member = Member::new(request, subscription, Progress::Through(shared.frontier()));
-                self.catch_up(member, Some(subscription))
+                self.catch_up(Member { only_hydrates: true, ..member }, Some(subscription))
             }
             Input::Await(id) => {
                 if let Some((worker, mut live)) = workers.owner_of(id).map(|it| workers.with_live(it)) {
@@ -235,8 +235,13 @@ impl Engine {
         self.workers.subscription(id).map(|it| it.plan)
     }
 
+    /// Whether a subscription that has gone live is still reading the rows that it starts from.
+    pub fn is_opening(&self, id: SubscriptionId) -> bool {
+        self.workers.is_opening(id) || self.is_opening_relations(id)
+    }
+
     /// The plans that have work in hand, each with a position that all its live subscriptions have reached. All other
-    /// live subscriptions are at the frontier.
+    /// live subscriptions are at the frontier. Neither is true of those that [are opening](Engine::is_opening).
     pub fn held_back(&self) -> impl Iterator<Item = (PlanId, Position)> {
         let own = self.workers.busy_plans().into_iter();
         let mut held =

@@ -2,7 +2,7 @@
 
 use crate::budget::Budget;
 use crate::ids::RequestId;
-use crate::interface::{Effect, Reason};
+use crate::interface::{Effect, LATEST, Reason};
 use crate::live::Live;
 use crate::operator::{Opening, Operator, Place, ResultPage};
 use crate::progress::Span;
@@ -14,7 +14,8 @@ use crate::worker::Worker;
 pub struct FirstSync {
     request: RequestId,
     place: Place,
-    /// From the position of the rows to the frontier when they were asked for.
+    is_latest: bool,
+    /// From the earliest position of the rows to the frontier when they were asked for.
     span: Span,
     attempts: usize,
     /// It is `None` until the subscription's views are hydrated, and again if they lose history that it needs.
@@ -30,9 +31,11 @@ struct Held {
 
 impl FirstSync {
     pub fn new(shared: &Shared, request: RequestId, place: Place) -> FirstSync {
-        let span = Span { after: place.at, through: shared.frontier() };
+        let through = shared.frontier();
+        let span = Span { after: if place.at == LATEST { through } else { place.at }, through };
         assert!(span.after <= span.through, "the engine has not reached the position of the first sync");
-        FirstSync { request, place, span, attempts: 0, held: None }
+        let (is_latest, place) = (place.at == LATEST, Place { at: span.after, ..place });
+        FirstSync { request, place, is_latest, span, attempts: 0, held: None }
     }
 
     pub fn task(&self) -> Task {
@@ -48,7 +51,7 @@ impl FirstSync {
         budget: &mut Budget,
     ) -> Result<bool, Reason> {
         let Some((rows, more)) = self.read(shared, worker, live, budget)? else { return Ok(false) };
-        worker.effects.push(Effect::Synced { request: self.request, rows, more });
+        worker.effects.push(Effect::Synced { request: self.request, at: self.place.at, rows, more });
         Ok(true)
     }
 
@@ -75,6 +78,9 @@ impl FirstSync {
             None if shared.tuning.attempts.is_reached_by(self.attempts) => return Err(Reason::TooSlow),
             None => match live.hydrate(shared, worker, (asker, self.span), &[id], budget) {
                 Some(reach) => {
+                    if self.is_latest {
+                        self.place.at = reach.span.through;
+                    }
                     self.held.insert(Held { reach, held_at: shared.tick, opening: operator.open() })
                 }
                 None => return Ok(None),

@@ -14,6 +14,10 @@ use crate::probe::NOT_HYDRATED;
 use crate::progress::Progress;
 use crate::subset::SubsetRead;
 
+/// Leaves the position of a first sync to the engine. It is no earlier than the frontier at the request, and is where a new
+/// subscription goes live, so its client has nothing to catch up on.
+pub const LATEST: Position = Position(u64::MAX);
+
 pub enum Input {
     /// Forget everything, and follow the log from here.
     Start(Checkpoint),
@@ -27,7 +31,7 @@ pub enum Input {
         params: Params,
     },
     Unsubscribe(SubscriptionId),
-    /// Asks for a page of the rows at a position that the engine has reached. The cursor is not trusted.
+    /// Asks for a page of the rows at a position that the engine has reached, or at [`LATEST`]. The cursor is not trusted.
     FirstSync {
         request: RequestId,
         subscription: SubscriptionId,
@@ -49,8 +53,8 @@ pub enum Input {
         from: Progress,
         earlier_pages: u32,
     },
-    /// Asks for an empty catch-up at the frontier, which makes the subscription live. It shares no read with another
-    /// subscription's, so each read names the subscription as its [`ReadRequest::asker`].
+    /// Makes the subscription live, and is answered by an empty catch-up that says nothing of its stream. It shares no read
+    /// with another subscription's, so each read names the subscription as its [`ReadRequest::asker`].
     Hydrate {
         request: RequestId,
         subscription: SubscriptionId,
@@ -118,6 +122,7 @@ pub enum Effect {
     /// A page of a first sync. It may be empty and still have `more`.
     Synced {
         request: RequestId,
+        at: Position,
         rows: Vec<Row>,
         more: Option<Cursor>,
     },

@@ -110,8 +110,8 @@ pub use engine::Engine;
 pub use event::{Candidate, Event, Operation, Relation};
 pub use ids::{Map, PlanId, ReadId, RequestId, Set, SubscriptionId};
 pub use interface::{
-    Counters, Effect, Ending, Fetch, FetchId, Fetched, Identity, Input, ReadFailure, ReadRequest, Reason,
-    Statistics,
+    Counters, Effect, Ending, Fetch, FetchId, Fetched, Identity, Input, LATEST, ReadFailure, ReadRequest,
+    Reason, Statistics,
 };
 pub use progress::Progress;
 pub use subset::SubsetRead;

@@ -16,11 +16,22 @@ pub struct Member {
     pub opens_alone: bool,
     /// Whether its window has needed rows beyond a [ceiling](crate::operator::Stretch::ceiling).
     pub needs_all_rows: bool,
+    /// Whether it wants no events, but only that the subscription is live.
+    pub only_hydrates: bool,
 }
 
 impl Member {
     pub fn new(request: RequestId, subscription: SubscriptionId, from: Progress) -> Member {
-        let (earlier_pages, state, opens_alone, needs_all_rows) = Default::default();
-        Member { request, subscription, from, earlier_pages, state, opens_alone, needs_all_rows }
+        let (earlier_pages, state, opens_alone, needs_all_rows, only_hydrates) = Default::default();
+        Member {
+            request,
+            subscription,
+            from,
+            earlier_pages,
+            state,
+            opens_alone,
+            needs_all_rows,
+            only_hydrates,
+        }
     }
 }

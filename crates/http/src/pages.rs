@@ -95,6 +95,7 @@ impl PageMemory {
 
 /// Rows, with the memory that accounts for them.
 pub struct BufferedRows {
+    pub at: Position,
     rows: std::vec::IntoIter<Row>,
     /// What is left to send of the latest row's message, if that is too long for one piece.
     text: Bytes,
@@ -247,8 +248,13 @@ impl PageReader {
         // The engine's copy holds room that other reads are waiting for, and a slow client must not keep that.
         page.rows.iter_mut().filter(|row| is_large(row)).for_each(|row| *row = row.detached());
         metrics::counter!("sharedview_first_sync_rows_total").increment(page.rows.len() as u64);
-        let rows =
-            BufferedRows { rows: page.rows.into_iter(), text: Bytes::new(), _memory: memory, _room: room };
+        let rows = BufferedRows {
+            at: page.at,
+            rows: page.rows.into_iter(),
+            text: Bytes::new(),
+            _memory: memory,
+            _room: room,
+        };
         Ok((rows, page.more))
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use sv_engine::SubsetRead;
+use sv_engine::{LATEST, SubsetRead};
 use sv_model::{ArrangementId, Cursor, Group, Key, Position, SourceHistory};
 use sv_ports::Tab;
 use sv_query::Charge;
@@ -66,7 +66,7 @@ impl Client {
         after: Option<Cursor>,
         subset: Option<SubsetRead>,
     ) -> Result<SyncPage, Refusal> {
-        Box::pin(self.reach(at)).await?;
+        Box::pin(self.reach(if at == LATEST { self.head() } else { at })).await?;
         let wanted = Box::new(PageWanted { tab: self.tab.clone(), user: self.user, at, after, subset });
         self.answer(&mut self.ask(|reply| Request::FirstSync(wanted, reply))).await
     }

@@ -15,7 +15,7 @@ const MOST_DICTIONARIES: usize = 1024;
 const DICTIONARY_BYTES: usize = 4096;
 
 #[derive(Clone)]
-pub(crate) struct KeptShape {
+pub struct KeptShape {
     dictionary: Arc<[u8]>,
     compressed: Box<[u8]>,
 }

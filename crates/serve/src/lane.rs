@@ -37,17 +37,17 @@ pub(crate) struct Lane {
     /// No other lane of the process has the same.
     pub number: u64,
     writer: Arc<Frontier>,
-    held_at: Frontier,
+    held_at: Arc<Frontier>,
 }
 
 impl Lane {
     pub fn new(number: u64, writer: Arc<Frontier>) -> Lane {
-        Lane { number, writer, held_at: Frontier(u64::MAX.into(), Mutex::default()) }
+        Lane { number, writer, held_at: Frontier(u64::MAX.into(), Mutex::default()).into() }
     }
 
     /// One that stays at the start of the log until it is held elsewhere, or released.
     pub fn held(number: u64, writer: Arc<Frontier>) -> Lane {
-        Lane { number, writer, held_at: Frontier::default() }
+        Lane { number, writer, held_at: Arc::default() }
     }
 
     /// The tail of each of its subscriptions has been given every event through this position.
@@ -57,9 +57,10 @@ impl Lane {
         writer.min(self.held_at.get())
     }
 
-    /// The writer's frontier, if that is at the position and nothing else holds the lane back.
-    pub fn writer_at(&self, position: Position) -> Option<&Arc<Frontier>> {
-        (self.held_at.get().0 == u64::MAX && self.writer.get() == position).then_some(&self.writer)
+    /// The frontier that must move before the lane can, where that is, and whether the lane is short of its writer.
+    pub fn limit(&self) -> (&Arc<Frontier>, Position, bool) {
+        let (writer, held_at) = (self.writer.get(), self.held_at.get());
+        if held_at < writer { (&self.held_at, held_at, true) } else { (&self.writer, writer, false) }
     }
 
     /// Keeps the lane at a position, or where it is if that is later. Call it before the writer's frontier passes there.

@@ -75,6 +75,7 @@ pub use channel::{Admitted, Changes, Channel, ChannelShape, Checkpoint, ShapeId,
 pub use collations::{TextOrderPolicy, unicode_collation};
 pub use config::Config;
 pub use feed::Feed;
+pub use kept_shape::KeptShape;
 pub use lag::{Lag, Overload, Stall};
 pub use path_change::PathChange;
 pub use per_plan::PerPlan;
@@ -87,6 +88,6 @@ pub use snapshot::Snapshot;
 pub use subscription::Subscription;
 pub use subset::SubsetReader;
 pub use sv_engine::{
-    Candidate, Encoding, Event, Identity, Operation, Pace, Relation, Share, Threads, Tuning,
+    Candidate, Encoding, Event, Identity, LATEST, Operation, Pace, Relation, Share, Threads, Tuning,
 };
 pub use tail::Chunk;

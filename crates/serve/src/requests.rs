@@ -11,6 +11,7 @@ use tokio::sync::{Notify, oneshot};
 use crate::refusal::Refusal;
 
 pub struct SyncPage {
+    pub at: Position,
     pub rows: Vec<Row>,
     pub more: Option<Cursor>,
 }

@@ -14,6 +14,7 @@ use crate::client::Client;
 use crate::config::Config;
 use crate::edge::Edge;
 use crate::front::Front;
+use crate::kept_shape::KeptShape;
 use crate::lag::{Lag, Overload, Stall};
 use crate::named_shapes::WITHDRAWN;
 use crate::node::Node;
@@ -153,6 +154,12 @@ impl Serve {
 
     pub(crate) fn front(&self) -> &Arc<Front> {
         &self.front
+    }
+
+    /// A shape in a tenth of its memory, for a client that stays connected and has yet to be given a plan.
+    pub fn keep(&self, shape: &Shape) -> KeptShape {
+        let text = blake3::hash(shape.filter.as_ref().unwrap_or(&shape.table).as_bytes());
+        self.front.dictionaries.keep(*text.as_bytes().first_chunk().expect("32 bytes"), shape)
     }
 
     pub fn catalog(&self) -> Arc<Catalog> {

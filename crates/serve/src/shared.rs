@@ -53,7 +53,7 @@ pub(crate) struct Shared {
     /// How often the tail has changed. A channel reads this for all its shapes, since locking each tail would cost more.
     changes: AtomicU64,
     /// The channels to wake as well. They stay listed, since waiting anew for each of many shapes would be costly.
-    channels: Mutex<BTreeMap<u64, Arc<Wakeup>>>,
+    channels: Mutex<Channels>,
     /// The edges that follow it.
     outboxes: Mutex<Vec<(Arc<Outbox>, Key, Relayed)>>,
     /// How many requests and feeds refer to it.
@@ -69,6 +69,13 @@ pub(crate) struct Shared {
     pub named: OnceLock<Arc<Named>>,
     /// It is boxed, since few subscriptions have one.
     pub changes_weight: Mutex<Option<Box<ChangesWeight>>>,
+}
+
+/// Most subscriptions have one channel at most, and a tree's first node takes 200 bytes.
+#[derive(Default)]
+struct Channels {
+    first: Option<Arc<Wakeup>>,
+    others: BTreeMap<u64, Arc<Wakeup>>,
 }
 
 /// What an edge is to hear of.
@@ -223,13 +230,14 @@ impl Shared {
 
     pub fn wake_clients(&self) {
         self.changed.notify_waiters();
-        self.channels.lock().values().for_each(|channel| channel.set());
+        let Channels { first, others } = &*self.channels.lock();
+        first.iter().chain(others.values()).for_each(|channel| channel.set());
     }
 
     pub fn listen(self: &Arc<Self>, wakeup: &Arc<Wakeup>) -> Listener {
-        let mut channels = self.channels.lock();
-        let key = channels.last_key_value().map_or(0, |(last, _)| last + 1);
-        channels.insert(key, wakeup.clone());
+        let Channels { first, others } = &mut *self.channels.lock();
+        let key = if first.is_none() { 0 } else { others.last_key_value().map_or(1, |(last, _)| last + 1) };
+        _ = if key == 0 { first.replace(wakeup.clone()) } else { others.insert(key, wakeup.clone()) };
         Listener { shared: self.clone(), key }
     }
 
@@ -266,6 +274,7 @@ pub(crate) struct Listener {
 
 impl Drop for Listener {
     fn drop(&mut self) {
-        self.shared.channels.lock().remove(&self.key);
+        let Channels { first, others } = &mut *self.shared.channels.lock();
+        _ = if self.key == 0 { first.take() } else { others.remove(&self.key) };
     }
 }

@@ -149,7 +149,7 @@ impl State {
 
     /// Shows clients how far the engine has come, and wakes those that have news. It must follow any run of steps.
     pub fn publish(&mut self) {
-        self.frontiers.publish(&self.engine);
+        self.frontiers.publish(&self.engine, &mut self.tails);
         let while_late =
             self.front.config.buffer_bytes.saturating_mul(if self.is_late { TAILS_WHILE_LATE } else { 0 });
         self.tails.trim(self.engine.buffer_limit().max(while_late));
@@ -285,7 +285,9 @@ impl State {
                 self.orders.push(Order::Start { read, request, delay, tab })
             }
             Effect::CancelRead(read) => self.orders.push(Order::Cancel(read)),
-            Effect::Synced { request, rows, more } => self.send_rows(request, SyncPage { rows, more }),
+            Effect::Synced { request, at, rows, more } => {
+                self.send_rows(request, SyncPage { at, rows, more })
+            }
             Effect::CaughtUp { request, events, reached } => self.send_events(request, (events, reached)),
             Effect::Refused { request, reason } => self.refuse(request, reason, error),
         }

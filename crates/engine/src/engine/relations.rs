@@ -49,20 +49,18 @@ impl Engine {
     pub(super) fn divert(&mut self, mut input: Input) -> Option<Input> {
         let (Input::FirstSync { request, subscription, .. }
         | Input::CatchUp { request, subscription, .. }
-        | Input::NextPage { request, subscription, .. }
-        | Input::Hydrate { request, subscription }) = input
+        | Input::NextPage { request, subscription, .. }) = input
         else {
             return Some(input);
         };
         let Some(&worker) = self.relations.subscriptions.get(subscription) else { return Some(input) };
-        let frontier = self.shared().frontier();
         let (goal, at) = match &mut input {
             Input::FirstSync { at, after, .. } => (Goal::Page(Page::after(after.as_ref()).into()), *at),
             Input::CatchUp { from, .. } | Input::NextPage { from, .. } => {
                 let at = from.complete();
                 (Goal::CatchUp(std::mem::replace(from, Progress::Through(at))), at)
             }
-            _ => (Goal::CatchUp(Progress::Through(frontier)), frontier),
+            _ => unreachable!("it is one of those"),
         };
         let is_catch_up = matches!(goal, Goal::CatchUp(_));
         self.tasks[worker.number()].related.add(
@@ -154,6 +152,10 @@ impl Engine {
     /// How far a live subscription's follower has come, if that is less far than its own rows.
     pub(super) fn held_by_relations(&self, id: SubscriptionId) -> Option<Position> {
         self.tasks[self.relations.subscriptions.get(id)?.number()].related.held_at(id)
+    }
+
+    pub(super) fn is_opening_relations(&self, id: SubscriptionId) -> bool {
+        self.relations.subscriptions.get(id).is_some_and(|it| self.tasks[it.number()].related.is_opening(id))
     }
 
     pub(super) fn plans_held_by_relations(&self) -> impl Iterator<Item = (PlanId, Position)> {

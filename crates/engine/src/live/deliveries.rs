@@ -46,6 +46,10 @@ struct Pending {
 }
 
 impl Pending {
+    fn is_opening(&self) -> bool {
+        self.running.as_ref().is_some_and(|it| it.1.is_opening())
+    }
+
     /// The position up to which it has nothing left to decide.
     fn decided(&self) -> Option<Position> {
         self.routed.iter().map(|(after, _)| *after).chain(self.running.as_ref().map(|it| it.0.after)).min()
@@ -90,14 +94,23 @@ impl Deliveries {
         self.pending.values().filter_map(Pending::decided).min()
     }
 
-    /// A lower bound on [`Deliveries::decided`] for all subscriptions. It is asked for after every slice of work, so
-    /// it does not search a storm.
+    pub fn is_opening(&self, id: SubscriptionId) -> bool {
+        self.pending.get(&id).is_some_and(Pending::is_opening)
+    }
+
+    /// A lower bound on [`Deliveries::decided`] for all subscriptions that have opened. It is asked for after every slice
+    /// of work, so it does not search a storm.
     pub fn held_back(&self) -> Option<Position> {
         const MOST_SEARCHED: usize = 512;
-        if self.routed.max(self.pending.len()) > MOST_SEARCHED {
-            return Some(Position::default());
+        let (mut budget, mut oldest) = (Budget::new(MOST_SEARCHED), None);
+        for pending in self.pending.values() {
+            if budget.spend(pending.routed.len().max(1)).is_none() {
+                return Some(Position::default());
+            } else if !pending.is_opening() {
+                oldest = pending.decided().into_iter().chain(oldest).min();
+            }
         }
-        self.oldest()
+        oldest
     }
 
     /// Wakes those who wait at a position, where barriers have been lifted.

@@ -164,6 +164,13 @@ impl Workers {
         joining::position_of(shared, worker, (by_plan, &self.barriers), id)
     }
 
+    pub fn is_opening(&self, id: SubscriptionId) -> bool {
+        let Some((worker, by_plan)) = self.owner_of(id).map(|it| &self.each[it.number()]) else {
+            return false;
+        };
+        worker.subscriptions.get(id).and_then(|it| by_plan.get(&it.plan)).is_some_and(|it| it.is_opening(id))
+    }
+
     /// The plans for which some worker has deliveries in hand, or which have a barrier.
     pub fn busy_plans(&self) -> BTreeSet<PlanId> {
         let delivering = self.each.iter().flat_map(|(_, by_plan)| by_plan.keys().copied());

@@ -118,6 +118,10 @@ impl Follower {
         matches!(self.goal, Goal::Live)
     }
 
+    pub fn is_opening(&self) -> bool {
+        self.opening.is_some()
+    }
+
     pub fn priority(&self) -> Priority {
         match self.goal {
             Goal::Live => Priority::Move,
@@ -137,7 +141,10 @@ impl Follower {
         outer.map(|it| it.candidate.position).into_iter().chain(due.map(|(at, _)| *at)).min()
     }
 
-    pub fn take_rows(&mut self, rows: Vec<Row>, more: Option<Cursor>) {
+    pub fn take_rows(&mut self, at: Position, rows: Vec<Row>, more: Option<Cursor>) {
+        if self.at == crate::interface::LATEST {
+            (self.at, self.through) = (at, at);
+        }
         let opening = self.opening.as_mut().expect("it asks for rows only while it opens");
         opening.rows.extend(rows);
         (opening.has_all_rows, opening.after, self.is_asking) = (more.is_none(), more, false);
@@ -272,7 +279,7 @@ impl Follower {
             }
             Goal::Page(page) => {
                 let more = page.end.map(|end| end.cursor(self.at));
-                Effect::Synced { request, rows: std::mem::take(&mut page.rows), more }
+                Effect::Synced { request, at: self.at, rows: std::mem::take(&mut page.rows), more }
             }
         };
         common.effects.push(effect);

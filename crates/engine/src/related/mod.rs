@@ -117,7 +117,11 @@ impl Followers {
     }
 
     fn hold(&mut self, id: RequestId, at: Option<Position>) {
-        let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.held_at != at) else { return };
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        let at = at.filter(|_| !entry.follower.is_opening());
+        if entry.held_at == at {
+            return;
+        }
         if let Some(former) = std::mem::replace(&mut entry.held_at, at) {
             let count = self.held.get_mut(&(entry.task.plan, former)).expect("it was counted");
             *count -= 1;
@@ -146,7 +150,7 @@ impl Followers {
         };
         match effect {
             Effect::Deliver { through, events, .. } => follower.take_delivery(&events, through),
-            Effect::Synced { rows, more, .. } => follower.take_rows(rows, more),
+            Effect::Synced { at, rows, more, .. } => follower.take_rows(at, rows, more),
             Effect::CaughtUp { request, .. } if follower.is_swamped() => {
                 return self.fail(worker, live, request, Reason::TooManyRelatedRows);
             }
@@ -284,10 +288,15 @@ impl Followers {
 
     /// How far a live subscription has come, if that is less far than its own rows.
     pub fn held_at(&self, subscription: SubscriptionId) -> Option<Position> {
-        self.entries[self.live.get(&subscription)?].held_at
+        let Entry { follower, held_at, .. } = &*self.entries[self.live.get(&subscription)?];
+        if follower.is_opening() { follower.held_at() } else { *held_at }
     }
 
-    /// The same for all of a plan's. A plan may come several times.
+    pub fn is_opening(&self, subscription: SubscriptionId) -> bool {
+        self.live.get(&subscription).is_some_and(|id| self.entries[id].follower.is_opening())
+    }
+
+    /// [`Followers::held_at`] for all of a plan's that have opened. A plan may come several times.
     pub fn held_back(&self) -> impl Iterator<Item = (PlanId, Position)> {
         self.held.keys().copied()
     }

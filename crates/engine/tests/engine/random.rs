@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use rand::prelude::*;
 use sv_engine::{
-    Effect, Event, Fetch, FetchId, Fetched, Input, Limits, Operation, Pace, Progress, ReadFailure, Reason,
-    RequestId, SubscriptionId, TICK, Threshold, Tuning,
+    Effect, Event, Fetch, FetchId, Fetched, Input, LATEST, Limits, Operation, Pace, Progress, ReadFailure,
+    Reason, RequestId, SubscriptionId, TICK, Threshold, Tuning,
 };
 use sv_model::{Clock, Cursor, Position, Row, Want};
 use sv_query::{Plan, Shape};
@@ -433,7 +433,11 @@ impl Run {
             (self.rng.random_range(0..self.subscriptions.len()), self.node.engine.mark().frontier());
         let at = if self.rng.random() { frontier } else { Position(self.rng.random_range(1..=frontier.0)) };
         let client = match self.rng.random() {
-            true => Client::Syncing { at, after: None, rows: Vec::new() },
+            true => Client::Syncing {
+                at: if at == frontier && at.0 % 2 == 0 { LATEST } else { at },
+                after: None,
+                rows: Vec::new(),
+            },
             false => Client::Following {
                 progress: Progress::Through(at),
                 rows: self.expected(subscription, at),
@@ -588,14 +592,15 @@ impl Run {
                     *reached = through;
                     tail.extend_from_slice(&events);
                 }
-                Effect::Synced { request, rows: page, more } => {
+                Effect::Synced { request, at: chosen, rows: page, more } => {
                     let number = self.answered(request);
                     let (subscription, Client::Syncing { at, after, rows }, _) = &mut self.clients[number]
                     else {
                         unreachable!()
                     };
+                    assert!([chosen, LATEST].contains(at));
                     rows.extend(page);
-                    *after = more;
+                    (*at, *after) = (chosen, more);
                     if after.is_none() {
                         let (subscription, at, rows) = (*subscription, *at, std::mem::take(rows));
                         let rows = self.check_first_sync(subscription, at, &rows);

@@ -257,7 +257,7 @@ impl Story {
             }
             Effect::Read { delay, .. } => ("engine".into(), format!("tries the read again after {delay:?}")),
             Effect::Subscribed { .. } | Effect::CancelRead(_) => return None,
-            Effect::Synced { request, rows, more } => {
+            Effect::Synced { request, rows, more, .. } => {
                 let (name, at) = self.requests[&request].clone();
                 let rows = counted(rows.iter().map(|row| values(row)[0].unwrap().to_string()));
                 if more.is_some() {

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use hyper::StatusCode;
 use parking_lot::Mutex;
+use sv_model::Position;
 use sv_query::Shape;
-use sv_serve::{Admitted, Refusal, Resumption, ShapeId, Subscription, admit};
+use sv_serve::{Admitted, LATEST, Refusal, Resumption, ShapeId, Subscription, admit};
 
 use super::frames::NodeFrame;
 use crate::access::holder::{Holder, sealed};
@@ -55,9 +56,8 @@ impl FirstPage {
             admission.earliest_offset(&subscription, grant);
             // A migration's catalog arrives before its rows, and the schema must match the rows.
             admission.serve.between_transactions().await?;
-            let at = subscription.head();
-            let Some(messages) =
-                encode(admission.page_reader(&subscription, at, grant), meter.clone()).await?
+            let Some((at, messages)) =
+                encode(admission.page_reader(&subscription, LATEST, grant), meter.clone()).await?
             else {
                 return Ok(None);
             };
@@ -73,9 +73,12 @@ impl FirstPage {
     }
 }
 
-/// All the rows as a JSON array, unless they fill a piece.
-async fn encode(reader: PageReader, meter: Option<Arc<Meter>>) -> Result<Option<bytes::Bytes>, Refusal> {
+/// All the rows as a JSON array, with their position, unless they fill a piece.
+async fn encode(
+    reader: PageReader,
+    meter: Option<Arc<Meter>>,
+) -> Result<Option<(Position, bytes::Bytes)>, Refusal> {
     let (rows, None) = reader.read(meter).await? else { return Ok(None) };
-    let mut framer = Framer::new(reader.subscription.plan(), Format::Array);
-    Ok(rows.encode_if_few(&mut framer).then(|| framer.finish(None)))
+    let (at, mut framer) = (rows.at, Framer::new(reader.subscription.plan(), Format::Array));
+    Ok(rows.encode_if_few(&mut framer).then(|| (at, framer.finish(None))))
 }

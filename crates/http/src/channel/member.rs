@@ -6,7 +6,9 @@ use futures::future::BoxFuture;
 use hyper::{StatusCode, Uri};
 use sv_model::{Position, SourceHistory, Witness};
 use sv_query::Shape;
-use sv_serve::{Admitted, ChannelShape, Received, Refusal, Resumption, Serve, Subscription, admit};
+use sv_serve::{
+    Admitted, ChannelShape, KeptShape, Received, Refusal, Resumption, Serve, Subscription, admit,
+};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -25,8 +27,7 @@ use crate::transport::request_log;
 
 pub struct Member {
     admission: Arc<Admission>,
-    /// Its [`Shape`], which takes a quarter of the memory when it is encoded.
-    shape: Box<[u8]>,
+    shape: KeptShape,
     /// It is `None` for a shape that the secret opened.
     grant: Option<Arc<Grant>>,
     holder: Option<Holder>,
@@ -76,7 +77,7 @@ impl Member {
         let grant = grant.map(Arc::new);
         Ok(Member {
             admission: admission.clone(),
-            shape: postcard::to_stdvec(&shape).expect("plain data encodes")[..].into(),
+            shape: admission.serve.keep(&shape),
             grant,
             holder,
             named_url,
@@ -94,7 +95,7 @@ impl Member {
     }
 
     fn shape(&self) -> Shape {
-        postcard::from_bytes(&self.shape).expect("this node encoded it")
+        self.shape.shape()
     }
 
     pub fn expiry(&self) -> Option<Instant> {
@@ -113,7 +114,7 @@ impl Member {
         }
         let renewed =
             Member::authorize(&self.admission, caller, self.named_url.as_deref(), Some(token)).await?;
-        if (&renewed.shape, renewed.holder) != (&self.shape, self.holder) {
+        if (renewed.shape(), renewed.holder) != (self.shape(), self.holder) {
             return Ok(Some(renewed));
         }
         self.grant = renewed.grant;

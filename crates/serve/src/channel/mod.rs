@@ -13,10 +13,11 @@
 //! what it lacks, and becomes a member at the first checkpoint that lies between its offset and its progress.
 
 mod slot;
+mod waits;
 
 use std::future::poll_fn;
-use std::sync::{Arc, Weak};
-use std::task::{Context, Poll, Wake};
+use std::sync::Arc;
+use std::task::{Context, Poll};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, MaybeDone, maybe_done};
@@ -26,8 +27,8 @@ use sv_model::{Position, SourceHistory, Witness, planted};
 
 pub use self::slot::{Admitted, Changes, ChannelShape, ShapeId};
 use self::slot::{Slot, Standing};
+use self::waits::Waits;
 use crate::admission::{Handle, Received, Resumption};
-use crate::lane::Frontier;
 use crate::refusal::Refusal;
 use crate::serve::Serve;
 use crate::shared::Wakeup;
@@ -67,8 +68,7 @@ pub struct Channel<S: ChannelShape> {
     slots: Vec<Slot<S>>,
     /// It is set whenever a shape may have advanced.
     wakeup: Arc<Wakeup>,
-    /// The writers that will set it when they leave these positions.
-    awaited: Vec<(Weak<Frontier>, Position)>,
+    waits: Waits,
     /// Where the catalog began under which every shape was last found to have the best access paths.
     paths_checked: Option<Position>,
     /// The client has been sent something at this position, so no checkpoint may be earlier.
@@ -83,12 +83,6 @@ pub struct Channel<S: ChannelShape> {
     was_behind: bool,
 }
 
-impl Wake for Wakeup {
-    fn wake(self: Arc<Self>) {
-        self.set();
-    }
-}
-
 type WitnessRead = BoxFuture<'static, Result<Option<Witness>, Refusal>>;
 
 impl<S: ChannelShape> Channel<S> {
@@ -99,7 +93,7 @@ impl<S: ChannelShape> Channel<S> {
         let (cursor, reaching_cursor, was_behind) = Default::default();
         Ok(Channel {
             starts: serve.front().witnesses.starts(),
-            awaited: Vec::new(),
+            waits: Waits::default(),
             paths_checked: None,
             old_witness: None,
             last_witness: None,
@@ -231,11 +225,15 @@ impl<S: ChannelShape> Channel<S> {
             } else if let Some(update) = update {
                 if self.is_waiting() || self.slots.iter().any(Slot::may_have_more) {
                     self.wakeup.set();
+                } else {
+                    self.waits.aim_for(Position::default());
                 }
                 return Poll::Ready(Ok(update));
             }
             if self.is_waiting() {
                 self.watch_shapes_short_of(frontier);
+            } else {
+                self.waits.aim_for(Position::default());
             }
         }
     }
@@ -366,6 +364,13 @@ impl<S: ChannelShape> Channel<S> {
         let positions = self.members().map(Slot::complete);
         let position =
             if planted!("checkpoint-passes-a-member") { positions.max() } else { positions.min() }?;
+        // A new shape whose lane is always a moment behind the members' would otherwise never join.
+        let can_join = |slot: &&Slot<S>| {
+            slot.standing == Standing::Joining
+                && slot.is_current()
+                && slot.complete() >= slot.earliest.max(self.floor).max(self.cursor)
+        };
+        let position = self.slots.iter().filter(can_join).map(Slot::complete).fold(position, Position::min);
         let is_whole = position >= self.floor || planted!("checkpoint-inside-a-transaction");
         let is_possible = is_whole && self.members().all(Slot::is_admitted);
         let is_wanted = self.owes_checkpoint
@@ -381,30 +386,20 @@ impl<S: ChannelShape> Channel<S> {
     }
 
     /// Has the channel woken when the shapes that are held up have advanced, even if that brings them no events.
-    ///
-    /// On an edge, one serve node is nearly always a moment behind another. The channel waits for that node once, and
-    /// asks about a shape only if something else holds it back.
     fn watch_shapes_short_of(&mut self, frontier: Position) {
-        self.awaited.retain(|(writer, position)| writer.upgrade().is_some_and(|it| it.get() == *position));
-        let mut has_asked = false;
-        for feed in self.slots.iter().filter_map(|slot| slot.live_short_of(frontier)) {
-            let position = feed.progress().complete();
-            match feed.idle_lane().and_then(|lane| lane.writer_at(position)) {
-                Some(writer)
-                    if self
-                        .awaited
-                        .iter()
-                        .any(|it| (it.0.as_ptr(), it.1) == (Arc::as_ptr(writer), position)) => {}
-                Some(writer) => {
-                    writer.wake_after(position, self.wakeup.clone().into());
-                    has_asked = true;
-                    self.awaited.push((Arc::downgrade(writer), position));
-                }
-                None => has_asked |= feed.await_frontier(),
-            }
+        let (goal, slowest) = (self.waits.goal, self.members().map(Slot::complete).min());
+        let needs_others =
+            |slot: &Slot<S>| slot.is_waiting_for_others() && slot.live_short_of(goal).is_none();
+        if slowest.is_none_or(|slowest| slowest >= goal)
+            && (self.owes_checkpoint || self.was_behind || self.slots.iter().any(needs_others))
+        {
+            self.waits.aim_for(frontier);
         }
-        if has_asked {
-            metrics::counter!("sharedview_channel_waits_total").increment(1);
-        }
+        let goal = self.waits.goal;
+        let feeds = self.slots.iter().filter_map(|slot| {
+            let is_slowest = slot.standing == Standing::Joining || Some(slot.complete()) == slowest;
+            Some((slot.live_short_of(goal)?, is_slowest))
+        });
+        self.waits.watch(feeds, self.serve.front().earlier_frontier(), &self.wakeup);
     }
 }

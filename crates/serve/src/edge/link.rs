@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use sv_engine::{Map, SubscriptionId};
 use sv_model::{CommitTime, Position, format};
 use sv_ports::{NodeId, Outage, Priority, Relays, Tab, watch};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Edge;
@@ -28,6 +29,8 @@ use crate::wire::{Answer, Call, Condition, EventReader, Hello, Note, Place, Repl
 pub(super) const RETRY: Duration = Duration::from_millis(100);
 /// The connection notices a dead node much sooner. This is for one that answers pings, and nothing else.
 const SILENCE: Duration = Duration::from_secs(30);
+/// Each query makes several notes that no client waits for. They gather for this long, and share a call.
+const NOTE_DELAY: Duration = Duration::from_millis(20);
 
 /// A call got no answer, and can be made again.
 pub(super) struct Unanswered;
@@ -39,6 +42,7 @@ pub(super) struct Link {
     session: u64,
     relays: Arc<dyn Relays>,
     notes: Inbox<(Key, Note)>,
+    has_urgent_note: Notify,
     /// How many updates have been applied, and how far they have taken the node's log.
     applied: watch::Sender<(u64, Position)>,
     is_closed: watch::Sender<bool>,
@@ -94,6 +98,9 @@ impl Drop for Upstream {
 impl Link {
     pub fn note(&self, key: Key, note: Note) {
         self.notes.push((key, note));
+        if let Note::Await(_) | Note::Promote(_) = note {
+            self.has_urgent_note.notify_one();
+        }
     }
 
     pub fn is_open(&self) -> bool {
@@ -126,7 +133,10 @@ impl Link {
                 shared.source_bytes.fetch_add(source_bytes, Relaxed);
             }
             // Rows go out with the edge's witness, so the node's commits must have been compared that far.
-            let rows_at = rows_at.filter(|_| outcome.is_ok()).unwrap_or_default();
+            let rows_at = match outcome {
+                Ok(Answer::LaterRows(at, ..)) => at,
+                _ => rows_at.filter(|_| outcome.is_ok()).unwrap_or_default(),
+            };
             self.applied
                 .until(|&(count, through)| (count >= after_updates && through >= rows_at).then_some(()))
                 .await;
@@ -143,6 +153,7 @@ impl Link {
     async fn send_notes(&self) {
         loop {
             self.notes.has_work.notified().await;
+            _ = timeout(NOTE_DELAY, self.has_urgent_note.notified()).await;
             let notes = self.notes.take();
             if !notes.is_empty() && self.call(Priority::Move, Call::Notes(notes), None).await.is_err() {
                 return;
@@ -167,7 +178,16 @@ impl Edge {
         let applied = watch::Sender::new((0, place.mark.frontier()));
         let (notes, is_closed, frontier, lanes, held_lanes, subscriptions, awaiting) = Default::default();
         let (is_near, relays) = (self.relays.is_near(node), self.relays.clone());
-        let link = Arc::new(Link { node, is_near, session, relays, notes, applied, is_closed });
+        let link = Arc::new(Link {
+            node,
+            is_near,
+            session,
+            relays,
+            notes,
+            has_urgent_note: Notify::new(),
+            applied,
+            is_closed,
+        });
         let (trust, condition, heard) = (Trust::Unknown, Condition::Stuck, Instant::now());
         let upstream = Upstream {
             link: link.clone(),

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use sv_engine::Progress;
+use sv_engine::{LATEST, Progress};
+use sv_model::Position;
 use sv_ports::{Outage, Priority, Tab};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -16,8 +17,12 @@ use crate::requests::{PageWanted, Request, SyncPage};
 use crate::shared::Shared;
 use crate::wire::{Answer, Call, EventReader};
 
-pub(super) fn rows_of(answer: Answer) -> Result<SyncPage, Refusal> {
-    if let Answer::Rows(rows, more) = answer { Ok(SyncPage { rows, more }) } else { Err(NO_NODE) }
+pub(super) fn rows_of(answer: Answer, at: Position) -> Result<SyncPage, Refusal> {
+    match answer {
+        Answer::Rows(rows, more) => Ok(SyncPage { at, rows, more }),
+        Answer::LaterRows(at, rows, more) => Ok(SyncPage { at, rows, more }),
+        _ => Err(NO_NODE),
+    }
 }
 
 impl Edge {
@@ -27,13 +32,21 @@ impl Edge {
                 Request::Await(position) => state.await_position(shared.id, position),
                 Request::FirstSync(wanted, reply) => {
                     let (edge, PageWanted { tab, user, at, after, .. }) = (self.clone(), *wanted);
+                    let (at, or_later) =
+                        if at == LATEST { (self.front.frontier(), true) } else { (at, false) };
                     tasks.spawn(async move {
-                        let call =
-                            |key| Call::FirstSync { key, user, at, after: after.clone(), wanted: u64::MAX };
+                        let call = |key| Call::FirstSync {
+                            key,
+                            user,
+                            at,
+                            or_later,
+                            after: after.clone(),
+                            wanted: u64::MAX,
+                        };
                         _ = reply.send(
                             edge.ask(&shared, Priority::FirstSync, tab, call)
                                 .await
-                                .and_then(|it| rows_of(it.1)),
+                                .and_then(|it| rows_of(it.1, at)),
                         );
                     });
                 }

@@ -77,11 +77,11 @@ impl RemoteSubset for Planned {
         wanted: u64,
     ) -> Result<SyncPage, Refusal> {
         let (call, about) = (
-            Call::FirstSync { key: self.key, user: client.user, at, after, wanted },
+            Call::FirstSync { key: self.key, user: client.user, at, or_later: false, after, wanted },
             (&*client.shared, client.tab.clone()),
         );
         let answer = self.link.call(Priority::FirstSync, call, Some(about)).await.map_err(|_| NO_NODE)?;
-        rows_of(client.shared.is_open().and(answer)?)
+        rows_of(client.shared.is_open().and(answer)?, at)
     }
 
     async fn divert(

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
-use sv_engine::Progress;
+use sv_engine::{LATEST, Progress};
 use sv_model::{Position, SourceHistory};
 use sv_ports::Tab;
 use tokio::time::timeout;
@@ -65,7 +65,8 @@ async fn answer(serve: &Serve, session: &Mutex<Session>, call: Call) -> Result<A
                 return Ok(Answer::Nothing);
             };
             let tail_end = match start {
-                Start::OnDemand => None,
+                // The edge's first client begins no earlier, unless it resumes.
+                Start::OnDemand => Some(position),
                 Start::Now => {
                     let hydrated = timeout(PATIENCE, Subscription::new(client.clone()).hydrate()).await;
                     hydrated.map_err(|_| Refusal::overtaken())?.map(|()| None)?
@@ -95,8 +96,13 @@ async fn answer_for(
     (client, reader): (&Client, Option<SubsetReader>),
     call: Call,
 ) -> Result<Answer, Refusal> {
-    let rows = |SyncPage { rows, more }| Answer::Rows(rows, more);
+    let rows = |SyncPage { rows, more, .. }| Answer::Rows(rows, more);
     let planned = match (call, reader) {
+        (Call::FirstSync { at, or_later: true, .. }, None) => {
+            client.reach(at).await?;
+            let SyncPage { at, rows, more } = client.first_sync(LATEST, None, None).await?;
+            return Ok(Answer::LaterRows(at, rows, more));
+        }
         (Call::FirstSync { at, after, .. }, None) => {
             return client.first_sync(at, after, None).await.map(rows);
         }

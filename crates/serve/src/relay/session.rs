@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use crate::client::Client;
 use crate::front::Front;
 use crate::lane::Lane;
-use crate::outbox::{Key, Outbox};
+use crate::outbox::{Key, Outbox, Unsent};
 use crate::refusal::Refusal;
 use crate::shared::Relayed;
 use crate::subset::SubsetReader;
@@ -152,11 +152,19 @@ impl Session {
         }
     }
 
-    /// Returns the number of an update that will have the log as far as the node has come by now.
+    /// Returns the number of an update that will have the log and the tails as far as the node has come by now.
     pub fn promise_update(&mut self) -> u64 {
+        let has_sent_log = matches!(*self.outbox.log.lock(), Unsent { outline: None, is_broken: false });
+        if has_sent_log && !self.is_urgent() {
+            return self.updates;
+        }
         self.owes_update = true;
         self.outbox.has_news.notify_one();
         self.updates + 1
+    }
+
+    fn is_urgent(&self) -> bool {
+        self.owes_update || self.round.is_some() || !self.outbox.changed.lock().is_empty()
     }
 
     pub fn tidy(&mut self) {
@@ -187,8 +195,7 @@ impl Session {
 
     /// It reads the frontiers, then the tails, and then the log, since each is written after the next.
     pub fn next_update(&mut self, condition: Condition, now: Instant) -> Result<Option<Update>, Closed> {
-        let is_urgent = self.owes_update || self.round.is_some() || !self.outbox.changed.lock().is_empty();
-        if !is_urgent && now - self.last_update < QUIET_PAUSE {
+        if !self.is_urgent() && now - self.last_update < QUIET_PAUSE {
             return Ok(None);
         }
         let (mut frontiers, mut keys) = self.round.take().unwrap_or_else(|| self.begin_round());
@@ -242,7 +249,9 @@ impl Session {
         let tail = taken.client.shared.tail.lock();
         let (Some(position), Some(lane)) = (tail.position(), tail.lane()) else {
             taken.client.shared.is_open()?;
-            (taken.sent, taken.is_live) = (None, false);
+            if std::mem::take(&mut taken.is_live) {
+                taken.sent = None;
+            }
             changes.push((key, TailChange::NotLive));
             return Ok(());
         };

@@ -15,7 +15,8 @@ use crate::shared::Shared;
 
 pub(super) enum Asker {
     FirstSync(Reply<SyncPage>),
-    CatchUp(Reply<CaughtUp>, Progress, Instant),
+    /// With the place that it goes on from, unless it only hydrates.
+    CatchUp(Reply<CaughtUp>, Option<Progress>, Instant),
 }
 
 impl Asker {
@@ -49,7 +50,7 @@ impl State {
             }
             Request::CatchUp { from, earlier_pages, reply } => {
                 is_allowed = is_allowed.and_then(|()| self.check_scan_resumes(&shared, &from));
-                let asker = Asker::CatchUp(reply, from.clone(), Instant::now());
+                let asker = Asker::CatchUp(reply, Some(from.clone()), Instant::now());
                 let input = match earlier_pages {
                     0 => Input::CatchUp { request, subscription, from },
                     _ => Input::NextPage { request, subscription, from, earlier_pages },
@@ -61,7 +62,7 @@ impl State {
                 return;
             }
             Request::Hydrate { tab, reply } => {
-                let asker = Asker::CatchUp(reply, Progress::Through(frontier), Instant::now());
+                let asker = Asker::CatchUp(reply, None, Instant::now());
                 (asker, tab, Input::Hydrate { request, subscription })
             }
         };
@@ -110,7 +111,7 @@ impl State {
             unreachable!("it asked for events")
         };
         // On a late node the page would push unread changes out of other tails, whose clients would then need pages too.
-        if shared.is_open().is_ok() && !self.is_late {
+        if let Some(from) = from.filter(|_| shared.is_open().is_ok() && !self.is_late) {
             self.tails.keep_page(shared.id, &from, &page);
         }
         self.woken += WRITE_COST + page.0.len();

@@ -1,4 +1,6 @@
 //! Publishes how far the engine's subscriptions have come. Each plan is a lane.
+//!
+//! On a busy node some window of each plan is always reading its first rows. Such a one joins its lane only afterwards.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -8,21 +10,41 @@ use sv_engine::{Engine, PlanId, SubscriptionId};
 
 use crate::front::Front;
 use crate::lane::{Frontier, Lane};
+use crate::tail_writer::TailWriter;
 
 #[derive(Default)]
 pub(super) struct Frontiers {
     frontier: Arc<Frontier>,
     lanes: SecondaryMap<PlanId, Arc<Lane>>,
     held: BTreeSet<PlanId>,
+    /// Those that have yet to join their lanes, and the one that they are in meanwhile, which never advances.
+    opening: Vec<(SubscriptionId, Arc<Lane>)>,
+    apart: Option<Arc<Lane>>,
 }
 
 impl Frontiers {
+    /// The lane for a subscription that has just gone live.
     pub fn lane_of(&mut self, front: &Front, engine: &Engine, id: SubscriptionId) -> Option<Arc<Lane>> {
-        Some(self.lanes.entry(engine.plan_of(id)?)?.or_insert_with(|| front.new_lane(&self.frontier)).clone())
+        let lane = self.lanes.entry(engine.plan_of(id)?)?.or_insert_with(|| front.new_lane(&self.frontier));
+        if !engine.is_opening(id) {
+            return Some(lane.clone());
+        }
+        self.opening.push((id, lane.clone()));
+        Some(self.apart.get_or_insert_with(|| front.new_held_lane(&self.frontier)).clone())
     }
 
     /// All of the engine's effects so far must have been carried out.
-    pub fn publish(&mut self, engine: &Engine) {
+    pub fn publish(&mut self, engine: &Engine, tails: &mut TailWriter) {
+        self.opening.retain(|(id, lane)| {
+            engine.is_opening(*id)
+                || engine.position_of(*id).is_some_and(|position| {
+                    let is_behind = position < lane.frontier();
+                    if !is_behind {
+                        tails.reach(*id, position, lane);
+                    }
+                    is_behind
+                })
+        });
         let former = std::mem::take(&mut self.held);
         for (plan, position) in engine.held_back() {
             if let Some(lane) = self.lanes.get(plan) {

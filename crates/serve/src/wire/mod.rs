@@ -119,6 +119,9 @@ pub(crate) enum Call {
         key: Key,
         user: u32,
         at: Position,
+        /// Whether the node may answer with [`Answer::LaterRows`].
+        #[serde(default)]
+        or_later: bool,
         after: Option<Cursor>,
         wanted: u64,
     },
@@ -182,6 +185,7 @@ pub(crate) enum Answer {
     Epoch(Option<Epoch>),
     Subscribed(Subscribed),
     Rows(#[serde(with = "format::packed")] Vec<Row>, Option<Cursor>),
+    LaterRows(Position, #[serde(with = "format::packed")] Vec<Row>, Option<Cursor>),
     Events(#[serde(with = "format::packed")] Events, SentProgress),
     Subset {
         key: Key,

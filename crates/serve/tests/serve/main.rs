@@ -4,6 +4,7 @@ mod edges;
 mod hot_groups;
 mod incarnations;
 mod omissions;
+mod openings;
 mod outages;
 mod overload;
 mod partial_outages;

@@ -1,0 +1,80 @@
+//! What a new query reads, and that nobody else waits for it.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use sv_query::{Narrowing, Shape, Window};
+use sv_serve::{Channel, Config, LATEST, Serve};
+use tokio::time::{Instant, sleep};
+
+use crate::channels::{checkpoint, synced, tasks};
+use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, pass_time, put, visible_to};
+use crate::world::{World, shape};
+
+/// Users 1 and 2 each have a team with ten projects, and each project has a task.
+async fn two_users() -> (std::sync::Arc<World>, Serve) {
+    let world = kestrel();
+    world.commit((10..30).flat_map(|id| [put(TEAM_PROJECTS, id, id / 10, id), put(TASKS, id, id, 0)]));
+    world.commit([1, 2].map(|user| put(MEMBERS, user, user, user)));
+    let serve = world.serve(Config { hot_group_bytes: 0, ..Config::default() }).await;
+    for user in [1, 2] {
+        serve.subscribe(&shape("tasks", &visible_to(user))).await.unwrap().hydrate().await.unwrap();
+    }
+    (world, serve)
+}
+
+fn newest(user: i64) -> Shape {
+    let window = Window::new(Some("id DESC".into()), Some("3")).unwrap();
+    Shape { window, ..shape("tasks", &visible_to(user)) }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_on_one_project_reads_that_group_once_and_has_nothing_to_catch_up_on() {
+    let (world, serve) = two_users().await;
+    let narrowing = Narrowing { filter: Some("project = 12".into()), ..Narrowing::default() };
+    let shape = Shape { narrowing: Some(narrowing.into()), ..newest(1) };
+    let subscription = serve.subscribe(&shape).await.unwrap();
+    let later = world.commit([put(TASKS, 99, 12, 0)]);
+    pass_time(&world, 1).await;
+    world.0.lock().reads = 0;
+
+    let page = subscription.first_sync(LATEST, None).await.unwrap();
+    assert!(page.at >= later && page.rows.len() == 2);
+    assert!(subscription.follow(page.at).next().await.unwrap().events.is_empty());
+    assert_eq!((world.0.lock().reads, subscription.take_source_bytes()), (1, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_is_opening_neither_holds_back_its_plan_nor_advances_with_it() {
+    let (world, serve) = two_users().await;
+    let (old, new) = (serve.subscribe(&newest(1)).await.unwrap(), serve.subscribe(&newest(2)).await.unwrap());
+    old.hydrate().await.unwrap();
+    world.0.lock().delay = Some(Box::new(|| Duration::from_secs(3)));
+    let start = new.head();
+    assert!(new.hydrate().now_or_never().is_none());
+    sleep(Duration::from_millis(10)).await;
+    let position = world.commit([put(TASKS, 99, 20, 0)]);
+    sleep(Duration::from_millis(10)).await;
+
+    let reached = [&old, &new].map(|it| it.follow(start).now().now_or_never().unwrap().unwrap().through);
+    assert_eq!(reached, [Some(position), Some(start)]);
+    pass_time(&world, 4).await;
+    let chunk = new.follow(start).now().now_or_never().expect("it has joined its lane").unwrap();
+    assert_eq!((chunk.events.len(), chunk.through), (2, Some(new.head())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_channel_waits_only_a_moment_for_another_users_move() {
+    let (world, serve) = two_users().await;
+    world.commit([put(TASKS, 40, 40, 0)]);
+    let mut channel = Channel::open(&serve).unwrap();
+    for (id, filter) in [(0, "assignee = 1"), (1, &visible_to(1))] {
+        channel.resume(id, tasks(&serve, filter), synced(&serve, filter).await);
+    }
+    checkpoint(&mut channel).await;
+    world.0.lock().delay = Some(Box::new(|| Duration::from_secs(3)));
+    world.commit([put(TEAM_PROJECTS, 40, 2, 40)]);
+    let (position, began) = (world.commit([put(TASKS, 99, 99, 1)]), Instant::now());
+    assert_eq!(checkpoint(&mut channel).await.position, position);
+    assert!(began.elapsed() < Duration::from_millis(50));
+}
