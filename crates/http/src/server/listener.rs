@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::Abortable;
 use tokio::net::TcpListener;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::access::rules::Access;
 use crate::config::Config;
@@ -28,6 +28,9 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// When another node fails, its clients arrive together. Their first requests are taken this many at a time, so that
 /// the deliveries to the clients who are already here do not queue behind all of them.
 const ACCEPTS_AT_ONCE: u64 = 16;
+/// A node that is so busy that this would be slower takes more at a time. Otherwise every connection in a full backlog
+/// would have been given up by its client before its turn, and the node would never gain another client.
+const ACCEPTS_PER_SECOND: f64 = 3000.0;
 /// How long responses that are under way get to finish.
 const DRAIN_TIME: Duration = Duration::from_secs(10);
 const SHARES_INTERVAL: Duration = Duration::from_millis(250);
@@ -90,11 +93,15 @@ impl Server {
     }
 
     async fn accept(&self, free: &Arc<Semaphore>, callers: &Arc<Callers>) {
-        for count in 1u64.. {
-            if count.is_multiple_of(ACCEPTS_AT_ONCE) {
+        let mut left = ACCEPTS_AT_ONCE;
+        loop {
+            if left == 0 {
+                let began = Instant::now();
                 // A task that yields runs again only after every other that is ready, on whichever thread this loop is.
                 _ = tokio::spawn(tokio::task::yield_now()).await;
+                left = ACCEPTS_AT_ONCE.max((began.elapsed().as_secs_f64() * ACCEPTS_PER_SECOND) as u64);
             }
+            left -= 1;
             match self.listener.accept().await {
                 Ok((stream, from)) => {
                     let descriptor = make_room(free, callers).await;
