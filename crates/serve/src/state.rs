@@ -21,7 +21,7 @@ use sv_ports::{StoreError, Tab};
 use sv_query::{Digest, Params, Plan};
 use tokio::time::Instant;
 
-use self::answers::Asker;
+use self::answers::{Asker, Awaits};
 use self::frontiers::Frontiers;
 use self::hand_overs::HandOvers;
 pub(crate) use self::slices::SLICE_ROWS;
@@ -61,6 +61,7 @@ pub(crate) struct State {
     /// The requests that the engine has yet to answer.
     requests: Map<RequestId, (Arc<Shared>, Asker)>,
     last_request: u64,
+    awaits: Awaits,
     /// Those of the requests that are charged for their reads.
     tabs: BTreeMap<(SubscriptionId, RequestId), Tab>,
     pub delays: Delays,
@@ -107,6 +108,7 @@ impl State {
             inbox,
             requests,
             last_request,
+            awaits: Awaits::default(),
             tabs: BTreeMap::new(),
             delays,
             scans: ScanCosts::default(),

@@ -1,9 +1,10 @@
 //! Gives clients' requests to the engine, and its answers to the clients.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use sv_engine::{Input, Progress, Reason, RequestId};
+use sv_engine::{Input, Progress, Reason, RequestId, SubscriptionId};
 use sv_model::Position;
 use sv_ports::StoreError;
 use tokio::time::Instant;
@@ -12,6 +13,30 @@ use super::{State, WRITE_COST};
 use crate::refusal::Refusal;
 use crate::requests::{CaughtUp, PageWanted, Reply, Request, SyncPage};
 use crate::shared::Shared;
+
+/// The later a node is, the more channels ask how far their shapes are. Answering them must leave it the time to catch up.
+const AWAITS_PER_SLICE: usize = 64;
+
+/// The [`Request::Await`]s that have had no answer, one for each subscription.
+#[derive(Default)]
+pub(super) struct Awaits {
+    order: VecDeque<SubscriptionId>,
+    wanted: BTreeMap<SubscriptionId, Position>,
+}
+
+impl Awaits {
+    fn push(&mut self, id: SubscriptionId, wanted: Position) {
+        let known = self.wanted.entry(id).or_insert_with(|| {
+            self.order.push_back(id);
+            wanted
+        });
+        *known = wanted.max(*known);
+    }
+
+    fn pop(&mut self) -> Option<(SubscriptionId, Position)> {
+        self.wanted.remove_entry(&self.order.pop_front()?)
+    }
+}
 
 pub(super) enum Asker {
     FirstSync(Reply<SyncPage>),
@@ -33,13 +58,18 @@ impl State {
         for (shared, request) in self.inbox.take() {
             self.take_request(shared, request);
         }
+        for _ in 0..AWAITS_PER_SLICE {
+            let Some((id, wanted)) = self.awaits.pop() else { return };
+            self.report_position(id, wanted);
+        }
+        self.inbox.has_work.notify_one();
     }
 
     fn take_request(&mut self, shared: Arc<Shared>, up: Request) {
         let (subscription, request) = (shared.id, RequestId(self.last_request + 1));
         let (frontier, mut is_allowed) = (self.engine.mark().frontier(), shared.is_open());
         let (asker, tab, input) = match up {
-            Request::Await(wanted) => return self.report_position(&shared, wanted),
+            Request::Await(wanted) => return self.awaits.push(subscription, wanted),
             Request::FirstSync(wanted, reply) => {
                 let PageWanted { tab, user, at, after, subset } = *wanted;
                 if after.is_none() {
@@ -87,13 +117,13 @@ impl State {
     }
 
     /// Most subscriptions that are asked about wait only for their lane.
-    fn report_position(&mut self, shared: &Shared, wanted: Position) {
-        match self.engine.position_of(shared.id).filter(|_| shared.is_open().is_ok()) {
+    fn report_position(&mut self, id: SubscriptionId, wanted: Position) {
+        match self.engine.position_of(id) {
             None => {}
-            Some(position) if position >= wanted => self.tails.deliver(shared.id, position, Arc::default()),
+            Some(position) if position >= wanted => self.tails.deliver(id, position, Arc::default()),
             Some(position) => {
-                self.tails.report(shared.id, position);
-                self.step(Input::Await(shared.id));
+                self.tails.report(id, position);
+                self.step(Input::Await(id));
             }
         }
     }
