@@ -228,7 +228,7 @@ impl Engine {
     /// The position up to which a subscription has been given every event, or `None` if it is not live.
     pub fn position_of(&self, id: SubscriptionId) -> Option<Position> {
         let own = self.workers.position_of(self.shared(), id)?;
-        Some(self.held_by_relations(id).map_or(own, |held| held.min(own)))
+        Some(self.position_with_relations(id, own))
     }
 
     pub fn plan_of(&self, id: SubscriptionId) -> Option<PlanId> {

@@ -149,9 +149,12 @@ impl Engine {
         }
     }
 
-    /// How far a live subscription's follower has come, if that is less far than its own rows.
-    pub(super) fn held_by_relations(&self, id: SubscriptionId) -> Option<Position> {
-        self.tasks[self.relations.subscriptions.get(id)?.number()].related.held_at(id)
+    /// How far a live subscription has come, given how far its own rows have.
+    pub(super) fn position_with_relations(&self, id: SubscriptionId, own: Position) -> Position {
+        self.relations
+            .subscriptions
+            .get(id)
+            .map_or(own, |it| self.tasks[it.number()].related.position_of(id, own))
     }
 
     pub(super) fn is_opening_relations(&self, id: SubscriptionId) -> bool {

@@ -135,6 +135,10 @@ impl Follower {
         if self.opening.is_some() { Some(self.at) } else { self.next_after(self.at).map(Position::before) }
     }
 
+    pub fn position(&self, own: Position) -> Position {
+        self.held_at().into_iter().fold(own.max(self.through), Position::min)
+    }
+
     fn next_after(&self, position: Position) -> Option<Position> {
         let outer = self.outer.get(self.outer.partition_point(|it| it.candidate.position <= position));
         let due = self.due.range(Position(position.0 + 1)..).next();

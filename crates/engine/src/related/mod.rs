@@ -286,17 +286,17 @@ impl Followers {
         self.pinned.contains(&view) || self.common.parties.index().uses(view)
     }
 
-    /// How far a live subscription has come, if that is less far than its own rows.
-    pub fn held_at(&self, subscription: SubscriptionId) -> Option<Position> {
-        let Entry { follower, held_at, .. } = &*self.entries[self.live.get(&subscription)?];
-        if follower.is_opening() { follower.held_at() } else { *held_at }
+    /// How far a live subscription has come. `own` is a lower bound for its own rows, and may be lower than it was, since
+    /// the subscription may have begun to read a view with an old barrier.
+    pub fn position_of(&self, subscription: SubscriptionId, own: Position) -> Position {
+        self.live.get(&subscription).map_or(own, |id| self.entries[id].follower.position(own))
     }
 
     pub fn is_opening(&self, subscription: SubscriptionId) -> bool {
         self.live.get(&subscription).is_some_and(|id| self.entries[id].follower.is_opening())
     }
 
-    /// [`Followers::held_at`] for all of a plan's that have opened. A plan may come several times.
+    /// Where the followers that have opened are held. A plan may come several times.
     pub fn held_back(&self) -> impl Iterator<Item = (PlanId, Position)> {
         self.held.keys().copied()
     }
