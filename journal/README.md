@@ -124,7 +124,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [A wave of resumes](waves-of-resumes.md): the survivor of a failover lacked time for them, and not history.
 - [Seeing and refusing scans](scans.md): the cost is measured time by table, and the refusal goes by name and not by size.
 - [Health](health.md): the leader judges whether it delivers and every node asks it. Errors say who is to blame, and a locked table holds up nobody else.
-- [Hot groups](hot-groups.md): each serve node keeps a copy of what it reads most, current from the log. They have since been removed.
+- [Hot groups](hot-groups.md): each serve node keeps a copy of what it reads most, current from the log. They were removed, and built again for [screens](screens.md).
 - [What earned its place](optional-mechanisms.md): on the rough mix the steered TCP window is needed, and hot groups gain nothing.
 
 ## Checking
@@ -161,5 +161,6 @@ These describe whole parts at more length than the manual has room for, as they 
 - [The file of shapes](shapes-file.md): what may stop a start, and why the log says which file replaced which.
 - [A unique index as a key](unique-keys.md): no trigger announces its loss in time, so the table is put in doubt.
 - [Opening a query](opening-a-query.md): one frame halves the cost, and first syncs share their encoded rows by content.
+- [Screens](screens.md): the mix costs five times its budget, and collapsed in two ways.
 - [Late seconds](late-seconds.md): the latency gate was missed for a TCP window that never closed and for too many threads, and not for the disk.
 - [The fleet](fleet.md): on 52 machines the limit was packets, not cores or the log. Bundling them let 1.5 million clients pass.

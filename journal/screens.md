@@ -1,0 +1,80 @@
+# Screens: following the bottleneck
+
+## The problem
+
+`--mix screens` in `machine` has 150,000 connections, 1.8 million queries and 7,500 openings a second, for 13 cores and 24 GiB. **It does not pass, and is not near.** No run was made at full size, since none could have passed.
+
+All runs here used the log producer, seed 801, 30 measured seconds and a release build without LTO. Each had 9 to 20 cores of a 32-core VM whose other cores were compiling, and which shares 32 MiB of L3. Most ran under `perf`. Each figure is from one run.
+A *tenth* divides clients, rows, commits and views by ten, and has two edges and two serve nodes.
+
+At the start a tenth took 6.5 cores in one run and 7.4 in another, and 5.5 GiB. Its share of the budget is 1.3 cores and 2.4 GiB.
+
+## The roofline
+
+A write to a socket with TLS took about 20 µs here, and a miss of the cache about 0.2 µs. The other costs are estimates.
+
+| at full size | cores |
+|---|--:|
+| 100,000 deliveries and about 25,000 heartbeats and pages a second, at 20 µs | 2.5 |
+| Encoding and deflating 7,500 first pages of 10 KB, at 0.1 ms | 0.8 |
+| Deciding 220,000 changes to queries on two nodes, at ten misses each | 0.9 |
+| The log, NATS and the store | 1.9 |
+
+That is about 6 cores, so the budget is twice the roofline, and the engine is about ten times it.
+
+## What was changed
+
+The counts are for one serve node and one second, at a tenth. Runs that would have timed each change by itself were spoilt by other work on the machine, so most have only a count, or a share of the profile.
+
+| change | before | after |
+|---|---|---|
+| **A move's quota grows with the plan's keys.** A project that moved was read until one window could be full. Each assignee has a few of its rows, so all their windows were cut, and read again. | 4,220 cuts, 5,250 reads for windows, 2.5 million units of work | 1 cut, 480 reads, 0.8 million |
+| **A window on one project reads that group.** It read all of its user's groups, and filtered them. | All of the user's groups | 1, by a test |
+| **Quiet margins are trimmed first.** So are those of windows that are not full, which need no rows. A row that no margin will keep is not copied. | 500 MB, which is the bound | 378 MB, with 65 refills |
+| **The engine chooses a first page's position.** At the edge's, the window was read there, again where it went live, and then caught up in between. | 235,000 pages of catch-up for 280,000 queries | One read and no catch-up, by a test |
+| **A window that is opening is in no lane,** and a channel waits 40 ms for a lane before it asks about its shapes. | Asking was in 11 of the 60 hottest functions of a serve node | About 3% of it |
+| **Notes that no client waits for gather for 20 ms.** A channel keeps its shapes compressed. | | Not measured |
+
+Together they took the first 5 s of a tenth from 7.5 cores and a p99 of 3.6 s to 6.0 cores and 132 ms. Without the first two it was 6.7 cores and 1.6 s.
+
+## Two ways to collapse
+
+**A full backlog.** When one of two edges was killed, 5,600 of its clients had no connection a minute later. The survivor had 7,670 files open and 4,097 connections in its backlog. It accepted 16 for each round of its scheduler, and clients give up after 3 s.
+It now accepts at least 3,000 a second.
+
+**Questions.** At three tenths the serve nodes were 5 s late after 5 s, and never recovered. Their drivers' threads were full, and most of the profile was channels asking how far their shapes were. The later the node, the more channels asked, and each answer had them ask again.
+A channel now doubles its wait each time, and a node answers 64 in a slice.
+
+That run had 45,000 connections and 515,000 queries, and came before both fixes. It is void, since the generator was late too.
+
+| gate | value | limit |
+|---|--:|--:|
+| wrong states, gaps, duplicates and refetches, in 769,000 queries | 0 | 0 |
+| queries with missing deliveries at the end | 74,861 | 0 |
+| latency: p50; p99 | 56 s; 82 s | 15 ms; 100 ms |
+| first rows; waking | 116 s; 111 s | 200 ms; 500 ms |
+| gathering | 68 s | 300 s |
+| cores; memory | 12.2; 12.6 GiB | 3.9; 7.2 GiB, as its share |
+
+## What is left
+
+- **No function has more than 5%.** Most of the time is misses of the cache. A delivery visits twelve slots and twelve subscriptions on its edge, and a decision follows five pointers to a view.
+- **The driver's thread** was half busy at a tenth. Routing, posting and writing tails all run on it.
+- **Spares double** the openings, the decisions and the memory of serve nodes. In these runs only about a fifth had been made, so the figures are too low.
+- **Planning** is a fifth of a serve node while clients gather, and is done again for the spare. A plan cannot be kept by its text, since values are folded into it.
+- **Caches.** At a tenth, a node had 300 MB of hot groups, 200 MB of own rows and 380 MB of windows, which are often the same rows. Each worker and each order has its own copy of a window's row.
+
+## Second reading
+
+A model that wrote none of them read the mix, hot groups and the refetch of stale windows. It found no wrong answer and no leak. Besides the costs above, it found these:
+
+- Every subscription's constants counted six times over against half of `--view-bytes`. By arithmetic, a node would have refused queries at about a million, whatever its `--max-subscriptions`.
+- A new shape could join only at the members' position, so one whose lane was always a moment behind theirs could wait for ever. A checkpoint may now be at its position.
+- The report did not say that the mix raises `--max-subscriptions`, that absences are no longer than the run, or at which checkpoints counts are checked.
+- In the random test, a query with related rows reported a position before its last event. It had begun to read a view with an old barrier. No client saw that, since a tail never goes back.
+
+These guesses were wrong:
+
+- *A hot group outlives a migration, or misses the first parts of a transaction.* A change to its table drops it, and it begins only between transactions.
+- *Plans that share a window's rows share columns or permissions.* A cached row is used only if its bytes equal those just read, and events are still shared within one plan.
+- *A plan's address is reused while its schema is cached.* The cache holds a weak reference, which keeps the allocation.
