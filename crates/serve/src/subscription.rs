@@ -171,7 +171,7 @@ impl Subscription {
 
     /// One page of the rows at a position. The order depends only on the access paths, so any node can go on
     /// from `after`, which it treats as untrusted. A page may be empty and still have `more`. The first may be asked
-    /// for at [`LATEST`](crate::LATEST), which is the head or later.
+    /// for at [`LATEST`](sv_engine::LATEST), which is the head or later.
     pub async fn first_sync(&self, at: Position, after: Option<Cursor>) -> Result<SyncPage, Refusal> {
         self.0.first_sync(at, after, None).await
     }
