@@ -26,7 +26,8 @@ The leader adds each tick to its transaction as a change of a table with one row
 With nothing more it would be exact, but each tick would test every row of every subscription, as any subquery without a key does. The rest is only to find fewer rows:
 
 - **The outer table's rows** are arranged by buckets of the compared column. A tick reads one bucket for the plan, and traces each row to the tick that crossed it. A jump, or a night's resume, reads the subscribers' own groups if that is cheaper: under 40 groups for 28,800 ticks, which cover 3,400 buckets.
-- **A subquery's rows** are in views, so the family indexes them by time. A crossed row is handed to the code for flips as if it had been written.
+- **A subquery's rows** are in views, so the family indexes them by time. A crossed row is then located as if it had been written, once for all the views that lose the same values.
+  At first (`4d852fcc`) it went to the exact flips, which list the team's projects again for each user. Memberships tend to end together, at midnight. Such a time was also at an end of two ticks, and so was read twice.
 - **Related rows** are tested one by one, and each sets an alarm for its own second.
 
 A timer for each delivered row was not an option, since a node that resumes a client has never seen its rows.
@@ -47,6 +48,8 @@ Postgres was asked for one group in the 12 s. The engine's counted work for an i
 ## What the tests found
 
 The engine's random test lets time go back, and ticks inside transactions that also write. It found nothing in 400 seeds, and catches both planted bugs within the first ten. `simulate --scenario times` found that a store could ask Postgres for a directory of the clock's table, which is not there. It then passed 120 seeds.
+
+By hand, on a data directory that `2b732361` had begun: the process was killed, a share ran out, and a row was written before and after that. On its resume the client was sent the first, then the deletes, and never the second.
 
 ## Not done
 

@@ -146,12 +146,18 @@ impl<'a> Locator<'a> {
         budget: &mut Budget,
     ) -> (Vec<Located>, Failures) {
         let (Router { views, plan, .. }, mut unnamed) = (self.router, Vec::new());
+        let (mut memos, mut failures) = (Map::default(), Failures::default());
         // A thousand users who join a team in one transaction have the same flips, which are followed once.
         let (mut by_flips, mut located) = (BTreeMap::new(), Vec::new());
         for (path, key) in changed {
             let Some(view) = views.find(plan.family(path), &key) else { continue };
             if let Some(select) = plan.timed_by(path) {
-                located.extend(self.by_time(select, ((path, key), view), &mut unnamed));
+                located.extend(self.by_time(
+                    select,
+                    ((path, key), view),
+                    &mut unnamed,
+                    (&mut memos, &mut failures.unlisted),
+                ));
                 continue;
             }
             let select = plan.select_of(path);
@@ -177,7 +183,6 @@ impl<'a> Locator<'a> {
                 by_flips.entry((path, flips, own)).or_insert((view, Vec::new())).1.push((path, key));
             }
         }
-        let (mut memos, mut failures) = (Map::default(), Failures::default());
         // Users who join a team one commit at a time flip the same value, each at a position of their own.
         let mut by_values = BTreeMap::<_, Vec<_>>::new();
         for ((path, flips, own), same) in by_flips {
@@ -189,7 +194,12 @@ impl<'a> Locator<'a> {
                 Some(needs) => located
                     .push(Located { views: alike.into_iter().map(|(_, views)| views).collect(), needs }),
                 None => located.extend(alike.into_iter().map(|(view, views)| Located {
-                    needs: self.by_name(view, &views, &mut memos, &mut failures.unlisted),
+                    needs: self.by_name(
+                        &Vec::from_iter(self.flipped(view)),
+                        &views,
+                        &mut memos,
+                        &mut failures.unlisted,
+                    ),
                     views: vec![views],
                 })),
             }
@@ -255,10 +265,10 @@ impl<'a> Locator<'a> {
         self.flipped(view).filter(|it| it.value.has_null() || sometimes_absent.contains(&it.rest)).collect()
     }
 
-    /// The cheaper of the first two ways. All the views have the same flips as `view`.
+    /// The cheaper of the first two ways. All the views have these flips, which are in order.
     fn by_name(
         &self,
-        view: &'a View,
+        flips: &[&Delta],
         views: &[ViewKey],
         memos: &mut Map<SubscriptionId, Memo>,
         unlisted: &mut Unlisted,
@@ -268,10 +278,10 @@ impl<'a> Locator<'a> {
         let mut needs = match plan.has_own_groups() {
             true => cheaper_of(
                 self.own_cost(),
-                |budget| self.by_value(select, view, budget, None),
+                |budget| self.by_value(select, flips, budget, None),
                 |budget| self.by_own_group(views, budget),
             ),
-            false => (self.by_value(select, view, &mut Budget::unlimited(), Some(&mut large)))
+            false => (self.by_value(select, flips, &mut Budget::unlimited(), Some(&mut large)))
                 .expect("the budget is unlimited"),
         };
         for by in large {
@@ -309,7 +319,7 @@ impl<'a> Locator<'a> {
     fn by_value(
         &self,
         select: SelectId,
-        view: &'a View,
+        flips: &[&Delta],
         budget: &mut Budget,
         mut large: Option<&mut Vec<(Position, Xid)>>,
     ) -> Option<Vec<Need>> {
@@ -320,7 +330,7 @@ impl<'a> Locator<'a> {
         // In `project_id = $1 AND project_id IN (…)`, a value matters only if it is somebody's constant.
         let own = plan.constant_paths().find(|path| plan.path(*path).index == *index);
         let is_named = |group: &Group| own.is_none_or(|path| self.router.subscribers.has(path, &group.key));
-        let mut deltas = self.flipped(view).filter(|delta| !delta.value.has_null()).peekable();
+        let mut deltas = flips.iter().copied().filter(|delta| !delta.value.has_null()).peekable();
         while let Some(&&Delta { position, xid, .. }) = deltas.peek() {
             let (mut select, mut values) = (select, Vec::new());
             while let Some(delta) = deltas.next_if(|delta| delta.position == position) {

@@ -7,7 +7,7 @@
 use std::ops::RangeInclusive;
 
 use serde::Serialize;
-use sv_expr::{Evaluator, Expr, Function, Op};
+use sv_expr::{Comparison, Evaluator, Expr, Function, Op};
 use sv_model::{Axis, Clock, Grid, Group, Key, KeyForm, KeySpec, Row, Slot, Table};
 
 use crate::parse::Checked;
@@ -35,6 +35,8 @@ pub struct TimeCondition {
     /// It keeps its constants, so that a tick's work is done once for all the plan's subscriptions.
     moment: Expr,
     subject: Subject,
+    /// How the moment is to be to the subject.
+    comparison: Comparison,
     /// Whether the user of a named shape wrote it, or chose one of its constants.
     is_clients: bool,
 }
@@ -83,6 +85,12 @@ impl TimeCondition {
             [before, after] if before == after => return Crossed::None,
             [Some(before), Some(after)] => (before.min(after), before.max(after)),
             _ => return Crossed::Any,
+        };
+        // A value that is a whole second is at an end of two ticks, and only one of them changes an inequality.
+        let (low, high) = match self.comparison {
+            Comparison::Less | Comparison::GreaterOrEqual => (low + 1, high),
+            Comparison::Greater | Comparison::LessOrEqual => (low, high - 1),
+            Comparison::Equal | Comparison::NotEqual => (low, high),
         };
         match &self.subject {
             Subject::Column(TimeColumn { ty, shift, rounding, .. }) => {
@@ -152,9 +160,9 @@ pub(crate) fn clock_among(selects: &[Select], parent: SelectId) -> Option<Select
 pub(crate) fn conditions(filter: &Expr, table: &Table) -> Checked<Vec<TimeCondition>> {
     let (mut found, mut todo) = (Vec::new(), vec![(filter, false)]);
     while let Some((expr, is_narrowing)) = todo.pop() {
-        let (moment, subjects) = match (comparison(expr, table), step_of(expr)) {
+        let (moment, comparison, subjects) = match (comparison(expr, table), step_of(expr)) {
             (Some(compared), _) => compared,
-            (_, Some(HOUR..)) => (expr, vec![Subject::Anything]),
+            (_, Some(HOUR..)) => (expr, Comparison::Equal, vec![Subject::Anything]),
             (_, Some(_)) => return Err(ADVICE.into()),
             (_, None) => {
                 todo.extend(expr.arguments.iter().map(|it| (it, is_narrowing || expr.op == Op::Narrowing)));
@@ -164,6 +172,7 @@ pub(crate) fn conditions(filter: &Expr, table: &Table) -> Checked<Vec<TimeCondit
         let is_clients = is_narrowing || has_clients_constant(expr);
         for condition in subjects.into_iter().map(|subject| TimeCondition {
             moment: moment.unnumbered(),
+            comparison,
             subject,
             is_clients,
         }) {
@@ -183,7 +192,7 @@ fn has_clients_constant(expr: &Expr) -> bool {
 }
 
 /// If the expression compares a moment with columns or instants, returns those.
-fn comparison<'e>(expr: &'e Expr, table: &Table) -> Option<(&'e Expr, Vec<Subject>)> {
+fn comparison<'e>(expr: &'e Expr, table: &Table) -> Option<(&'e Expr, Comparison, Vec<Subject>)> {
     let (Op::Compare(..) | Op::IsDistinct, [a, b]) = (&expr.op, &expr.arguments[..]) else { return None };
     // `x - y` is to a length as `x` is to `y` plus that.
     let difference = |difference: &'e Expr, length| match (&difference.op, &difference.arguments[..]) {
@@ -192,10 +201,16 @@ fn comparison<'e>(expr: &'e Expr, table: &Table) -> Option<(&'e Expr, Vec<Subjec
         }
         _ => None,
     };
-    let (a, b, length) = difference(a, b).or_else(|| difference(b, a)).unwrap_or((a, b, 0));
-    [(a, b, length), (b, a, -length)].into_iter().find_map(|(moment, other, shift)| {
-        Some((moment, subjects(other, table, step_of(moment)?, (shift, 0))?))
-    })
+    let written = if let Op::Compare(comparison, _) = expr.op { comparison } else { Comparison::Equal };
+    let ((a, b, length), comparison) = match difference(b, a) {
+        Some(sides) => (sides, written.flipped()),
+        None => (difference(a, b).unwrap_or((a, b, 0)), written),
+    };
+    [(a, comparison, b, length), (b, comparison.flipped(), a, -length)].into_iter().find_map(
+        |(moment, comparison, other, shift)| {
+            Some((moment, comparison, subjects(other, table, step_of(moment)?, (shift, 0))?))
+        },
+    )
 }
 
 /// `step` is the moment's, and the last two are what has been done to the expression's value.

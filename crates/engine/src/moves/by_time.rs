@@ -8,8 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use sv_model::{Group, planted};
 use sv_query::{Plan, SelectId};
 
-use super::{Located, Locator, Need, READER_COST, Unnamed};
+use super::{Located, Locator, Need, READER_COST, Unlisted, Unnamed};
 use crate::budget::{Budget, cheaper_of};
+use crate::ids::{Map, SubscriptionId};
+use crate::probe::Memo;
 use crate::progress::Span;
 use crate::reach::{Reach, ViewKey, roots};
 use crate::routing::Router;
@@ -61,24 +63,53 @@ impl Locator<'_> {
         select: SelectId,
         (key, clock): (ViewKey, &View),
         unnamed: &mut Vec<Unnamed>,
-    ) -> Option<Located> {
+        (memos, unlisted): (&mut Map<SubscriptionId, Memo>, &mut Unlisted),
+    ) -> Vec<Located> {
         let crossings = Crossings::of(&self.router.plan.plan.selects[select], clock, ticks(clock, self.span));
         if !crossings.of_any_row.is_empty() {
             let deltas =
                 crossings.of_any_row.iter().flat_map(|(position, _)| clock.deltas_in(Span::of(*position)));
             unnamed.push((key.clone(), deltas.cloned().collect()));
         }
-        if select != Plan::OUTER {
-            unnamed.extend(crossed_views(self.router, select, &crossings));
-            return None;
+        if select == Plan::OUTER {
+            return Vec::from_iter(self.crossed_rows(key, &crossings));
         }
+        let (plan, crossed) = (self.router.plan, crossed_views(self.router, select, &crossings));
+        let names_rows = |(term, index)| {
+            plan.term(term).ignores_nulls() && (self.in_order.is_none() || plan.only_index() == Some(index))
+        };
+        if !plan.outer_term(select).is_some_and(names_rows) {
+            unnamed.extend(crossed);
+            return Vec::new();
+        }
+        // A thousand memberships that end at midnight are followed once.
+        let mut by_flips = BTreeMap::new();
+        for (view @ (path, _), deltas) in &crossed {
+            let mut deltas = Vec::from_iter(deltas);
+            deltas.sort_by_key(|it| (it.position, &it.value));
+            let flips = Vec::from_iter(deltas.iter().map(|it| (it.position, &it.value)));
+            by_flips.entry((path, flips)).or_insert((deltas, Vec::new())).1.push(view.clone());
+        }
+        let locate = |(flips, views): (Vec<&Delta>, Vec<_>)| {
+            // A trail knows only of the views' own deltas, so each need must name its tick.
+            let ticks = BTreeSet::from_iter(flips.iter().map(|it| (it.position, it.xid)));
+            let mut needs = self.by_name(&flips, &views, memos, unlisted);
+            for need in Vec::from_iter(needs.extract_if(.., |need| need.moved_by.is_none())) {
+                needs.extend(ticks.iter().map(|tick| Need { moved_by: Some(*tick), ..need.clone() }));
+            }
+            Located { needs, views: vec![views] }
+        };
+        by_flips.into_values().map(locate).collect()
+    }
+
+    fn crossed_rows(&self, key: ViewKey, crossings: &Crossings) -> Option<Located> {
         // An ordinary tick touches one bucket or two. A crowded one, a jump or a night's ticks may cost more than all the readers' rows.
         let usual = crossings.sweeps.iter().map(|sweep| 2 * fill_cost(sweep)).reduce(|a, b| a + b)?;
         let (groups, is_access_group) = match self.in_order {
             Some(groups) => (groups.to_vec(), true),
             None => cheaper_of(
                 usual,
-                |budget| Some((self.buckets(&crossings, budget)?, false)),
+                |budget| Some((self.buckets(crossings, budget)?, false)),
                 |budget| Some((self.groups_of_readers(&key, budget)?, true)),
             ),
         };

@@ -94,3 +94,16 @@ fn a_resume_after_a_night_reads_its_own_rows_and_not_those_of_every_second() {
     let groups: usize = node.effects.iter().map(groups).sum();
     assert!(events == 400 && groups < 40, "{events} events from {groups} groups");
 }
+
+#[test]
+fn memberships_that_end_together_are_located_once() {
+    let work = [100, 400].map(|users| {
+        let node = &mut team_of(users, |filter| shape("tasks", filter));
+        node.log.extend(node.database.commit((1..2000).map(|id| row(1, id, [0, id])), usize::MAX));
+        tick(node, 1);
+        let before = node.engine.statistics().counters.locating_work;
+        assert_eq!(tick(node, 1000).1, users as usize);
+        node.engine.statistics().counters.locating_work - before
+    });
+    assert_eq!(work[0], work[1]);
+}

@@ -5,6 +5,7 @@ mod batching;
 mod catalog;
 mod chaos;
 mod claims;
+mod clock;
 mod continuity;
 mod database;
 mod election;

@@ -16,7 +16,7 @@ const DAY: i64 = 86_400 * SECOND;
 /// Is given `at` and `now()`, in microseconds.
 type TimeTest = fn(Option<i64>, i64) -> Option<bool>;
 
-pub const TIMED: [(&str, TimeTest); 10] = [
+pub const TIMED: [(&str, TimeTest); 12] = [
     ("at > now()", |at, now| Some(at? > now)),
     ("at < now() + interval '20 seconds'", |at, now| Some(at? < now + 20 * SECOND)),
     ("at BETWEEN now() - interval '30 seconds' AND now()", |at, now| {
@@ -25,10 +25,12 @@ pub const TIMED: [(&str, TimeTest); 10] = [
     ("coalesce(at, 'infinity') >= current_timestamp", |at, now| Some(at.is_none_or(|at| at >= now))),
     ("now() - at < interval '15 seconds'", |at, now| Some(now - at? < 15 * SECOND)),
     ("at + interval '10 seconds' = now()", |at, now| Some(at? + 10 * SECOND == now)),
-    ("at::date = current_date", |at, now| Some(at? / DAY == now / DAY)),
+    ("interval '10 seconds' <= now() - at", |at, now| Some(10 * SECOND <= now - at?)),
+    ("at - now() > interval '10 seconds'", |at, now| Some(at? - now > 10 * SECOND)),
+    ("at::date = current_date", |at, now| Some(at?.div_euclid(DAY) == now / DAY)),
     ("at >= current_date - 1", |at, now| Some(at? >= (now / DAY - 1) * DAY)),
     ("extract(dow FROM at) < extract(dow FROM current_date)", |at, now| {
-        Some((at? / DAY + 4) % 7 < (now / DAY + 4) % 7)
+        Some((at?.div_euclid(DAY) + 4) % 7 < (now / DAY + 4) % 7)
     }),
     ("now() < '1970-01-01 00:01:00'", |_, now| Some(now < 60 * SECOND)),
 ];
