@@ -30,3 +30,9 @@ A model that had not written the change asked three questions.
 **Can it fork the saved log? Yes, in one unlikely case.** The standby proves Postgres's history against what it remembers and has heard. Suppose that it missed the last broadcasts, and Postgres was then restored with its RAM. It appended the new history after the saved end of the old one. Only a reader that had seen both would have noticed. A leader's first append now checks that it follows the saved log's last transaction.
 
 Our first repair only made the leader step down, and the test still failed. The next leader is proved against the newest transaction that anybody broadcast, which by then was of the new history. So the mismatch ends the epoch.
+
+## What the campaign found
+
+Seed 9113 took 8.7, 8.9 and 7.6 s in three of its four losses. We first blamed its edges, since seed 9112 had none. But odd seeds have Postgres stream large transactions, and a new leader then often has to [start its stream again](streaming.md). Each attempt to lead began by reading the saved log, so the second attempt waited for the election. It now goes by memory too, unless the saved log has refused this leader.
+
+A leader that has led for over 10 s has no such memory. If its stream ends during an election, it waits, unless a standby takes over.

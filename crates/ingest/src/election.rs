@@ -166,8 +166,8 @@ impl Election {
 
     /// Stands by until the slot is free, and then leads until something fails.
     async fn attempt(&mut self) -> Result<Infallible, StepDown> {
-        // An ingester that cannot reach the log must leave the slot to one that can.
-        self.log.tail().await?;
+        // An ingester that is cut off from the log must leave the slot to one that is not.
+        self.tail_or(self.remembered_tail()).await?;
         let (log, is_shared) = (self.log.clone(), !self.config.has_private_log);
         let keep_fresh = async {
             loop {

@@ -137,6 +137,7 @@ impl Appender {
                     }
                 }
                 Ok(AppendOutcome::Lost(why)) if sightings + 1 == LOSS_SIGHTINGS => {
+                    *self.shared.last_end.lock() = None;
                     released.send_modify(|released| *released = Err(LogError::Superseded(why)));
                     return;
                 }

@@ -62,6 +62,17 @@ async fn a_standby_takes_over_during_an_election_and_saves_everything_after_it()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_new_leader_whose_stream_ends_during_the_election_starts_another() {
+    let (world, [leader, _standby], reader) = under_load(true).await;
+    world.memory.medium().electing = true;
+    drop(leader);
+    sleep(seconds(1)).await;
+    world.database.set(|state| state.holder = None);
+    assert!(delay_of_a_commit(&world, &reader).await < millis(500));
+    assert_eq!(reader.epochs(), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_standby_that_hears_few_nodes_evicts_nobody_without_the_saved_log() {
     let (world, _ingesters, _reader) = under_load(false).await;
     world.memory.medium().cut_off.push(3);
