@@ -21,10 +21,13 @@ const RUN_BYTES: usize = 1024;
 const SMALLEST_RUN_LIMIT: usize = 2 * RUN_BYTES;
 /// A run that has not been read for this many ticks is dropped, even if there is room for it.
 const LONGEST_IDLE: u32 = 3600;
+/// The same for one that is kept for readers who are behind, beside a later one.
+const LONGEST_IDLE_BEHIND: u32 = 60;
 /// A run that has been read within this many ticks is shortened before it is dropped.
 const SHORTEST_IDLE: u32 = 8;
 
 /// The keys of all the rows that one group had at one position, in one stretch of an order.
+#[derive(Clone)]
 pub struct SortedRun {
     pub at: Position,
     pub covers: Range<SortKey>,
@@ -76,7 +79,7 @@ impl SortedRun {
     }
 }
 
-/// One group's runs in one order. Nearly always there is one, which covers the whole group.
+/// One group's runs in one order, from the one that was read longest ago. Nearly always there is one, which covers the whole group.
 #[derive(Default)]
 pub struct Runs(pub Vec<SortedRun>);
 
@@ -246,7 +249,14 @@ impl SortedKeys {
             // The run behind a first key that is in use will be needed when the group next changes.
             let is_first =
                 |run: &SortedRun| first.as_ref().is_some_and(|first| run.covers.contains(&first.gap.start));
-            runs.0.retain(|run| now.saturating_sub(run.read_at) < idle || is_first(run));
+            let newest = runs.0.iter().max_by_key(|run| run.at).filter(|_| runs.0.len() > 1);
+            let newest = newest.map(|run| (run.at, run.covers.clone()));
+            runs.0.retain(|run| match &newest {
+                Some((at, covers)) if run.at < *at && covers.contains(&run.covers.start) => {
+                    now.saturating_sub(run.read_at) < idle.min(LONGEST_IDLE_BEHIND)
+                }
+                _ => now.saturating_sub(run.read_at) < idle || is_first(run),
+            });
             runs.0.iter_mut().for_each(|run| run.shrink_to(limit, &run.covers.start.clone(), (0, 0)));
             *run_bytes = runs.bytes();
             bytes += *run_bytes;

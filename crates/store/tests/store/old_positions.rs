@@ -199,3 +199,27 @@ async fn a_page_of_many_groups_changes_does_not_read_all_the_large_rows_of_a_tra
     assert!(bytes < 20 * payload.len(), "{bytes} bytes were read");
     assert_eq!(cluster.check_changes(0, &groups, after).await, Ok(50));
 }
+
+/// The first rows are all in one group that never changes, so only the choice of rows can need the history.
+#[tokio::test(start_paused = true)]
+async fn windows_that_read_small_groups_at_a_few_old_positions_undo_the_later_changes_once() {
+    let ((cluster, disk), groups) = (alone(Config { cache_bytes: 0, ..Config::default() }).await, by_a(0..6));
+    let database = &cluster.database;
+    database.write((1000..1020).map(|id| ((TABLES[0], id), Some(row(id, 5, None, "")))));
+    let rewrite = |_| (0..5).map(|a| database.put(a * 40..(a + 1) * 40, a)).max().unwrap();
+    let positions = Vec::from_iter((0..20).map(rewrite));
+    assert_eq!(cluster.check_rows(0, &groups).await, Ok(220));
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let round = async |places: &[usize]| {
+        let before = disk.bytes_read();
+        for want in places.iter().map(|place| first_rows(positions[*place])) {
+            let read = cluster.request(&groups, want.clone(), 1 << 20);
+            let page = cluster.call(0, async |node| node.read(read).await).await.unwrap().unwrap();
+            assert!(page.items == database.state.lock().answer(&groups, &want)[..10]);
+        }
+        disk.bytes_read() - before
+    };
+    round(&[19; 5]).await;
+    assert!(round(&[12, 6, 0]).await > 0);
+    assert_eq!(round(&[0, 19, 6, 12, 0]).await, 0);
+}

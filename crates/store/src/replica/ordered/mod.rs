@@ -27,6 +27,11 @@ use crate::history::HistoryQuery;
 
 /// The keys of a page must fit in memory, however many rows are asked for.
 const MAX_ROWS: usize = 1 << 16;
+/// A small group's run is copied to an earlier position if so many of its rows have changed since. Windows that catch up
+/// together read at the same positions, and each read would otherwise net all the later history again.
+const CHANGES_TO_COPY: usize = 4;
+/// The copy then takes the place of the run that was read longest ago, if the group has this many.
+const MOST_RUNS: usize = 4;
 /// A page also ends once its keys take this many chunks, since a key can be as large as its row.
 const KEY_CHUNKS: usize = 16;
 /// However large the keys are, a page needs one for its row and one that tells whether the answer goes on.
@@ -309,8 +314,17 @@ impl<'a> OrderedRead<'a> {
                 (runs.len() - 1, NetChanges::new())
             }
         };
-        let run = &mut runs[place];
-        if run.at < self.at {
+        let is_copied = runs[place].at > self.at
+            && changes.len() >= CHANGES_TO_COPY
+            && location.bytes as usize <= self.replica.config.chunk_bytes;
+        runs[place..].rotate_left(1);
+        if is_copied {
+            runs.extend_from_within(runs.len() - 1..);
+            runs.drain(..runs.len().saturating_sub(MOST_RUNS));
+            changes.values_mut().for_each(|ends| ends.reverse());
+        }
+        let run = runs.last_mut().expect("it was just put there");
+        if run.at < self.at || is_copied {
             changes.values().flat_map(|[old, _]| old).for_each(|old| run.remove(old));
             for (primary_key, [_, new]) in std::mem::take(&mut changes) {
                 new.into_iter().for_each(|new| run.insert(new, primary_key.clone()));
