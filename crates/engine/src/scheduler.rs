@@ -65,6 +65,8 @@ pub enum Job {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Scale {
     Small,
+    /// One of many small ones that came together, as after a bulk update or a change that a whole team sees.
+    Many,
     /// The logarithm of the rows that it and others have been given together.
     Bulk(u8),
     /// A window that is going live. Those arrive in waves.
@@ -236,7 +238,7 @@ impl Scheduler {
             (work as u64, subscriptions_of(lane.1).isqrt().clamp(1, LARGEST_PLAN_SHARE) as u64);
         let cost = if self.is_late { COST_WHILE_LATE } else { 1 };
         let time = match lane.0 {
-            Class::Deliveries(Scale::Small) => work / (SMALL_DELIVERY_SHARE * of_plan),
+            Class::Deliveries(Scale::Small | Scale::Many) => work / (SMALL_DELIVERY_SHARE * of_plan),
             // Small deliveries would otherwise take all of a busy node, since each costs more the sooner it is made.
             Class::Deliveries(Scale::Bulk(_)) | Class::Moves if self.is_late => {
                 work / (SMALL_DELIVERY_SHARE * of_plan)

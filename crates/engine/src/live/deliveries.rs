@@ -141,8 +141,10 @@ impl Deliveries {
             );
             self.drop_unwatched(shared, worker, barriers, span, &mut posts);
         }
+        let small =
+            if shared.tuning.many_posts.is_reached_by(posts.len()) { Scale::Many } else { Scale::Small };
         for (id, bundle) in posts {
-            let scale = if is_bulk { Scale::of_rows(bundle.rows_for_all()) } else { Scale::Small };
+            let scale = if is_bulk { Scale::of_rows(bundle.rows_for_all()) } else { small };
             self.pending_of(worker, id, scale).routed.push((span.after, bundle));
             self.routed += 1;
         }

@@ -158,6 +158,8 @@ tuning! {
         compaction: work(50_000) >= 2,
         /// A delivery that takes more work than this queues with the storms.
         small_delivery: work(64) >= 0,
+        /// Small ones queue apart if a batch brings a worker this many, so that the next batch's do not wait for them all.
+        many_posts: fixed(128) >= 0,
         /// A first sync that has spent this much on one of the store's pages gives way to those with ordinary filters.
         costly_page: work(1 << 19) >= 0,
         /// A listing of groups pauses after about this many, which take some milliseconds.

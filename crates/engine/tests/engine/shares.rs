@@ -48,6 +48,18 @@ fn the_many_clients_of_one_plan_do_not_wait_for_a_few_who_each_have_their_own() 
 }
 
 #[test]
+fn a_change_does_not_wait_for_all_whom_a_bulk_update_before_it_concerns() {
+    let node = &mut node_with([].into_iter());
+    let readers = Vec::from_iter((0..=4000).map(|project| follow(node, &format!("project = {project}"))));
+    for ids in [1..=4000, 0..=0] {
+        node.log.extend(node.database.commit(ids.map(|id| row(0, id, [id, 0])), usize::MAX));
+        node.follow_all();
+    }
+    let turns = turns_to_serve(node, &readers[..1]);
+    assert!(4 * turns < turns_to_serve(node, &readers), "it took {turns} turns");
+}
+
+#[test]
 fn a_storm_of_a_large_plan_leaves_turns_for_a_small_one() {
     let node = &mut node_with([].into_iter());
     let (crowd, loner) = (crowd(node), loners(node, 1));
