@@ -22,7 +22,9 @@ use crate::witnesses::Purpose;
 /// How long the other nodes have to bring the edge as far as a new one, before the edge skips the commits in between.
 /// That ends their sessions, so they have longer while one of them is fit and advances.
 const GAP_PATIENCE: Duration = Duration::from_secs(1);
-const LONGEST_GAP_PATIENCE: Duration = Duration::from_secs(10);
+const LONGER_GAP_PATIENCE: Duration = Duration::from_secs(10);
+/// An overloaded node needs as long as it is behind. A node that was added to help it would otherwise get all the work.
+const GAP_PATIENCE_IN_OVERLOAD: Duration = Duration::from_secs(60);
 
 impl Edge {
     /// Returns once the node is known to be in the edge's history, or the edge has changed over to the node's.
@@ -82,8 +84,12 @@ impl State {
     /// Takes in a node's next stretch of the log. It fails if the node has left the edge's history.
     pub(super) fn follow_log(&mut self, node: NodeId, log: Option<Outline>) -> Result<(), String> {
         let others = self.upstreams.values().filter(|it| it.link.node != node && it.is_trusted());
-        let works = |it: &Upstream| it.condition == Condition::Fit && it.advanced.elapsed() < GAP_PATIENCE;
-        let patience = others.map(|it| if works(it) { LONGEST_GAP_PATIENCE } else { GAP_PATIENCE }).max();
+        let patience_with = |it: &Upstream| match it.condition {
+            Condition::Fit if it.advanced.elapsed() < GAP_PATIENCE => LONGER_GAP_PATIENCE,
+            Condition::Busy if it.advanced.elapsed() < LONGER_GAP_PATIENCE => GAP_PATIENCE_IN_OVERLOAD,
+            _ => GAP_PATIENCE,
+        };
+        let patience = others.map(patience_with).max();
         let upstream = self.upstreams.get_mut(&node).ok_or("the edge has started afresh")?;
         let from = upstream.place.mark;
         let log = upstream.beyond_gap.take().into_iter().chain(log).reduce(Outline::followed_by);

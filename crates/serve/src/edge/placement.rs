@@ -91,11 +91,12 @@ impl State {
         let due =
             frontiers.front().filter(|it| is_old(it)).map_or(Position::default(), |(_, frontier)| *frontier);
         let is_late = |it: &Upstream| it.frontier.get() < due;
-        // An overloaded node holds the log for seconds at a time. Its work would only bring down another that is overloaded.
+        // An overloaded node holds the log for seconds at a time. All its work at once would bring down the next node too.
         let is_any_fit = (self.upstreams.values())
             .any(|it| it.is_trusted() && it.condition == Condition::Fit && !is_late(it));
+        let has_stopped = |it: &Upstream| it.condition != Condition::Busy && now - it.advanced > LAG;
         let condition = |it: &Upstream| match is_late(it) {
-            is_late if now - it.heard > LAG || is_late && is_any_fit && now - it.advanced > LAG => {
+            is_late if now - it.heard > LAG || is_late && is_any_fit && has_stopped(it) => {
                 it.condition.max(Condition::Stuck)
             }
             true => it.condition.max(Condition::Busy),

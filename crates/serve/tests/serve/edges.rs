@@ -508,3 +508,23 @@ async fn a_node_that_holds_the_log_is_not_emptied_into_another_that_is_overloade
     assert!(rig.serves[1].overload().is_some());
     assert_eq!(rig.counts(), shares);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_added_beside_an_overloaded_one_takes_over_without_ending_its_session() {
+    let rig = Rig::new().await;
+    let _feeds = rig.users().await;
+    rig.set([Wire::Open, Wire::Cut]);
+    pass_time(&rig.world, 2 * Config::default().linger.as_secs()).await;
+    let sessions = rig.nodes.sessions.lock()[0];
+    rig.world.0.lock().held_back = Some(Vec::new());
+    for step in 0..800 {
+        rig.set([Wire::Open, if step < 300 { Wire::Cut } else { Wire::Open }]);
+        (0..2).for_each(|_| _ = rig.world.commit([]));
+        for (node, number) in [(0, step), (1, 2 * step), (1, 2 * step + 1)] {
+            let world = rig.world.0.lock();
+            world.send_to(node, world.held_back.as_ref().unwrap()[number].clone());
+        }
+        sleep(MOMENT).await;
+    }
+    assert_eq!((rig.counts()[1], rig.nodes.sessions.lock()[0]), (USERS as usize, sessions));
+}
