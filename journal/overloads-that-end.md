@@ -52,6 +52,8 @@ Kestrel's `--overload` ran once in each form: `machine`, the standard mix, the l
 
 Both pass the first limits. **Both miss the raised ones,** which are 50 ms, 50 ms and 3.5 cores. The p99 and the cores missed them before the overload too. In the second run the load generator was also too slow for the raised limits.
 
+**One user's first syncs do not starve the others'.** While one token kept 180 of them open over 100,000 rows each, other users' took 7 ms at the median and 14 at most, against 5 and 11 alone. Their rows had been read before.
+
 ## The scenario was wrong twice
 
 **It did not end when it said.** A simulated process paid for a whole turn at its slow speed, so the stores stayed stopped for up to 57.5 s of the 60 that recovery is given. `bc094aa2` ends the slow spell on time, and adds a test that is slow for 100 s.
@@ -62,15 +64,13 @@ We kept the change. The limit and the load are the same, and the new test's outa
 
 ## Edges
 
-The same reader went through [spares](spares.md), and found no gap or duplicate. A test now promotes spares that are behind the edge and ahead of it. These three each have a test that failed (`663109a9`):
+The same reader went through [spares](spares.md), and found no gap or duplicate. A test now promotes spares that are behind the edge and ahead of it. These each have a test that failed:
 
-- A node that held the log for 1.2 s counted as stuck, and all its subscriptions went cold to another node, even if that was overloaded too. That now takes a node that is fit.
+- A node that held the log for 1.2 s counted as stuck, and all its subscriptions went cold to another node, even if that was overloaded too. That now happens only if another node is fit, and never to one that says it is overloaded.
+- A node that joined overloaded ones was ahead of them. After a second the edges skipped to it, which ended the others' sessions and gave it every subscription. They now wait up to a minute, during which the new node is of no use.
 - A spare that could not be made was tried every second for ever: 98 reads in 100 s. The pause now doubles.
 - A node that was stopping waited 2 s for spares that nobody released.
 
 ## What is left
 
-These were found by reading, and have no test.
-
-- A real migration while a node is far behind still makes the stores refuse it rows. The node then takes in the log as far as the migration, and may drop most subscriptions.
-- A node that joins while all the others are overloaded is ahead of them. After a second the edges skip to it, and it gets every subscription.
+A real migration while a node is far behind still makes the stores refuse it rows. The node then takes in the log as far as the migration, and may drop most subscriptions. That was found by reading, and has no test.

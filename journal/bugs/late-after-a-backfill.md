@@ -27,4 +27,7 @@ The stores had begun a new epoch ten seconds earlier, so it probably needed a fi
 
 ## What is open
 
-A move waits for the log twice: once to reach the serve node, and once for the store to apply it, or for a fill's watermark. Nothing in the serve node was found at fault, and neither seed was run again.
+A move waits for the log twice: once to reach the serve node, and once for the store to apply it, or for a fill's watermark. Nothing in the serve node was found at fault.
+
+Both seeds were run once more at about `c3b7e480`, with the same flags on four cores each, and passed. The slowest delivery during `role_timeouts` took 1.8 s, where 3 are allowed.
+Nothing was changed for this cause, and the campaign has gained aggregates and related rows since. So that does not show that it has gone.
