@@ -399,7 +399,12 @@ impl<'a> Router<'a> {
         };
         for inner in self.plan.paths_of(child) {
             let holders = self.views.holders(self.plan.family(inner)).get(key.encoded());
-            for view in holders.skip(part).step_by(parts).filter_map(|id| self.views.get(id)) {
+            let mut holders = Vec::from_iter(holders.skip(part).step_by(parts));
+            holders.sort_unstable();
+            let views = holders.iter().filter_map(|id| self.views.get(*id));
+            prefetch(views.clone().map(View::glance));
+            prefetch(views.clone().map(|view| self.subscribers.has(inner, &view.key)));
+            for view in views {
                 let is_kept = view.keeps(key, span) || planted!("flip-taken-as-certain");
                 readers(inner, &view.key).for_each(|id| visit(id, is_kept));
             }
@@ -446,12 +451,8 @@ impl<'a> Router<'a> {
                     reached.push((id, view, *key, bundle));
                 }
             }
-            prefetch(
-                reached.iter().map(|(_, view, ..)| (view.key.encoded().len(), view.since, view.deltas.len())),
-            );
-            if keyed.len() > 1 {
-                reached.sort_by_key(|(id, ..)| *id);
-            }
+            reached.sort_by_key(|(id, ..)| *id);
+            prefetch(reached.iter().map(|(_, view, ..)| view.glance()));
             // A team's members mostly have the same parts, and then share one union with its events.
             let mut unions = Map::<SmallVec<[usize; 4]>, Arc<Bundle>>::default();
             let unite = |same: &[(ViewId, &'a View, &Key, &Arc<Bundle>)]| {

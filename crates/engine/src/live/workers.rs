@@ -266,7 +266,9 @@ impl Workers {
         });
         let concerned = self.each.iter_mut().filter(|(worker, _)| worker.subscriptions.has_any_of(plan));
         run_each(&*self.threads, concerned, |(worker, by_plan)| {
-            let own = Vec::from_iter(found.iter().flat_map(|it| &it[worker.id.number()]).copied());
+            let mut own = Vec::from_iter(found.iter().flat_map(|it| &it[worker.id.number()]).copied());
+            // Every later step then goes through its tables in order.
+            own.sort_unstable();
             let (mut copies, mut uncertain) = (Copies::default(), vec![None; by_key.len()]);
             copies.rows = own.len();
             let post = |(id, number, is_certain): (_, u32, bool)| {

@@ -73,6 +73,11 @@ impl View {
         View { family, key, began, is_loaded: false, since: began, values, deltas, holds, bytes: VIEW_BYTES }
     }
 
+    /// Reads a little of each part that routing uses, for [`prefetch`](crate::budget::prefetch).
+    pub fn glance(&self) -> impl Sized + use<> {
+        (self.key.encoded().len(), self.since, self.deltas.len())
+    }
+
     pub fn is_hydrated_at(&self, position: Position) -> bool {
         self.is_loaded && self.since <= position
     }
