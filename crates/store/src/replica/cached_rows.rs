@@ -18,7 +18,7 @@ use sv_model::{Key, Position, Row, planted};
 use crate::Config;
 
 /// The changes are folded once they take one part in this many of the base's size, and of the largest group's.
-const FOLDED_FRACTIONS: [usize; 2] = [8, 512];
+const FOLDED_FRACTIONS: [usize; 2] = [4, 512];
 /// The newest changes, up to one part in this many of them, stay in the list for readers that are a little behind.
 const KEPT_FRACTION: usize = 4;
 /// A group may take one part in this many of the cache.
