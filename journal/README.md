@@ -54,6 +54,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Long resumes](long-resumes.md): a refetch replaces a history that is counted to be many times the rows, and decoded blocks are cached.
 - [Unused columns](unused-columns.md): a backfill of a column that a query does not use is sifted out, and a resume does not read it.
 - [Directories, cached rows and filters](store-directories-and-filters.md): the store went from 1.74 to 1.24 cores, and compaction was not its largest cost.
+- [Small groups in memory](store-rows-in-memory.md): writes to the tree are rationed, so compaction costs almost nothing, and a crash costs fills.
 - [Clustered history](clustered-history.md): a resident group's changes are written a second time, together, so a resume decodes only its own.
 - [Held rows](store-held-rows.md): they are written blindly, and a read rolls them back through the history.
 
@@ -62,6 +63,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [The layers of `http`](http-layers.md): two protocols on one gate and one admission, with no circles.
 - [One writer, and workers that only read](writer-and-workers.md): a task leaves requests for the owner of the views, and what still keeps workers on one thread.
 - [Workers on threads](workers-on-threads.md): the writer reads and routes each move once, and the workers decide side by side.
+- [A serve node under steady load](steady-load.md): a flat profile, two builds in one run, and resumes that made a long run late.
 - [Operators](operators.md): plain rows and windows behind one type, and events with a relation, a weight and several encodings.
 - [One tuning](tuning.md): every threshold counts when it is reached, and random tests shrink them until they are.
 - [Reads, pages, events and plans](seams.md): the types that filtered reads, folds and related rows will have.

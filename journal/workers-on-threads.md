@@ -45,9 +45,37 @@ Each commit reaches 16,000 subscriptions through two subqueries, with no sockets
 | one worker, at `d01dba59` | 0.43 | 4.1 |
 | four workers on one thread, at `d01dba59` | 0.52 | 4.7 |
 
-At `b50163be`, with a load average near 60 on 32 cores, one, four and eight workers gave 0.50, 0.57 and 0.62 for one row, and 5.3, 5.2 and 4.2 for ten. **So no gain from threads has been shown.**
+At `b50163be`, with a load average near 60 on 32 cores, one, four and eight workers gave 0.50, 0.57 and 0.62 for one row, and 5.3, 5.2 and 4.2 for ten. That was no gain.
 
-So a delivery costs about 2 µs, and a further row in it almost nothing. Roughly half of that profile is serial: routing, filling the tails and waking their clients. Four threads can therefore at most double the rate. The next step is for each worker to fill its own tails.
+So a delivery costs about 2 µs, and a further row in it almost nothing. Roughly half of that profile is serial: routing, filling the tails and waking their clients. Four threads can therefore at most double the rate.
+
+## Why threads gained nothing
+
+There were three causes, and `d1e9f933` removed them.
+
+1. **The writer routed to every member of a team.** It now stops at a key with 2,048 readers. The workers' threads share the rest of the walk, and each posts to its own subscriptions.
+2. **The driver filled every tail,** woke its clients and trimmed it. Each worker now does that.
+3. **All threads counted references to the same rows and events.** Each worker now has its own copies, which share the encodings.
+
+Lists of each key's readers, kept by each worker, would save the walk altogether. They were not built, since every change of a membership would have to keep them exact.
+
+Single runs of 2 s on ten cores of their own, on a busy host and without LTO, in millions of pairs a second. *For each* is a filter with a condition of the user's own, so that no decision is shared.
+
+| rows in a commit | 1 | 10 | 100 | for each: 1 | 10 | 100 |
+|---|--:|--:|--:|--:|--:|--:|
+| one worker | 0.66 | 5.8 | 60 | 0.30 | 0.94 | 1.6 |
+| four, with none of the three | 0.76 | 7.5 | 66 | 0.58 | 1.9 | 3.3 |
+| four, with only the second | 0.81 | 7.0 | 65 | 0.59 | 1.8 | 3.6 |
+| four, without the second | 0.93 | 8.6 | 64 | 0.56 | 2.3 | 4.0 |
+| four, without the third | 1.32 | 9.4 | 100 | 0.80 | 2.6 | 3.7 |
+| **four** | 1.67 | 13.3 | 88 | 0.89 | 2.8 | 4.7 |
+| eight, with none of the three | 0.88 | 7.3 | 84 | 0.61 | 3.3 | 3.7 |
+| **eight** | 1.95 | 18.7 | 118 | 1.21 | 4.6 | 6.9 |
+
+Either serial part hides the removal of the other. **The targets were 4 million on four workers, and six times one worker's rate on eight.** The first is missed for one row a commit, and the second everywhere: eight give 2.0 to 4.9 times.
+A quarter of eight workers' time goes on waking one another and looking for work. A slice ends after 480 deliveries for each worker, so that sockets get their turn, and each slice forks and joins three times.
+
+Visiting a team's members in the order of their ids then took one worker from 0.59 to 0.78 for one row, side by side on busy cores.
 
 ## Tests that changed
 
