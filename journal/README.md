@@ -53,6 +53,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Reads of many groups](many-groups.md): an empty group is answered from memory, a page pays only for the groups that it reaches, and polling replaces offers.
 - [Long resumes](long-resumes.md): a refetch replaces a history that is counted to be many times the rows, and decoded blocks are cached.
 - [Unused columns](unused-columns.md): a backfill of a column that a query does not use is sifted out, and a resume does not read it.
+- [Windows under bulk updates](windows-under-bulk-updates.md): the store keeps sorted keys at old positions, and a bulk update's deliveries queue apart.
 - [Directories, cached rows and filters](store-directories-and-filters.md): the store went from 1.74 to 1.24 cores, and compaction was not its largest cost.
 - [Small groups in memory](store-rows-in-memory.md): writes to the tree are rationed, so compaction costs almost nothing, and a crash costs fills.
 - [Clustered history](clustered-history.md): a resident group's changes are written a second time, together, so a resume decodes only its own.

@@ -43,6 +43,17 @@ What remains is flat: 40% in the engine's cohorts, 34% in the store and 17% in h
 A bulk update gives thousands of windows a few rows each, so all of those counted as small deliveries, and the next change queued behind them. Small deliveries that come 128 or more at a time now have a queue of their own, with the same share.
 With only that switched off, the bystander of 500 rows waited 32 to 141 ms, against 21 to 27. It gains little at 5,000 rows, where most deliveries were large already.
 
+## A million rows
+
+Kestrel's `maintenance` ran twice at about `c3b7e480`, with 12,000 clients and two edges. Nobody may be more than 1 s behind a bare reader of the slot. No answer was wrong.
+
+| commits a second | furthest behind the bare reader | the slowest client | |
+|---|--:|--:|---|
+| 25,000 | **1.75 s** | 3.5 s | The load generator was too slow, so the run is void. Postgres shared the engine's cores, and the backfill committed just as a serve node was killed. |
+| 10,000 | 0.04 s | 2.6 s | The engine had five cores of its own. The bare reader was itself 2.9 s late. |
+
+So the limit has not been shown to hold at the full rate.
+
 ## Not built
 
 The last window still takes 0.7 s for 5,000 rows, and no function has a tenth of that time. The bystander then waits for the rows to be decoded, routed and sorted, which is done without a pause.
