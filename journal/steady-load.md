@@ -35,7 +35,7 @@ That was 6% of the node after 70 s. Since `83dbb01d` a cohort looks its rows up 
 
 **Hot groups** kept 20 minutes of changes, and grew by 2 MB a second towards their bound of 1 GiB. Since `2481c71b` a group goes once the changes since its last read outweigh its rows and 32 KiB. This was not measured on the screens mix.
 
-Both were compared in one run of 180 s at a fifth of the size, on cores that were far too busy for its latencies to mean anything. **So it has not been shown that the late p99 has gone.**
+Both were compared in one run of 180 s at a fifth of the size, on cores that were far too busy for its latencies to mean anything. Our time limit ended its check of the answers. **So it has not been shown that the late p99 has gone.**
 
 | in the last minute | before | after |
 |---|--:|--:|
