@@ -49,6 +49,9 @@ Postgres was asked for one group in the 12 s. The engine's counted work for an i
 
 The engine's random test lets time go back, and ticks inside transactions that also write. It found nothing in 400 seeds, and catches both planted bugs within the first ten. `simulate --scenario times` found that a store could ask Postgres for a directory of the clock's table, which is not there. It then passed 120 seeds.
 
+A later round of 200 failed two. In one the test's evaluator rounded a time before 1970 to the wrong day, and Postgres agrees with the engine. In the other, a query with related rows took 30 s to catch up on one write of 80 rows, with pages of 64 bytes.
+Each of its pages worked the whole transaction out again, by inner pages that never grew. They now grow as a plain shape's do, and the seed passes, though with another schedule. Each page still repeats the transaction.
+
 By hand, on a data directory that `2b732361` had begun: the process was killed, a share ran out, and a row was written before and after that. On its resume the client was sent the first, then the deletes, and never the second.
 
 ## Not done

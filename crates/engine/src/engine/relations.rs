@@ -96,7 +96,7 @@ impl Engine {
             }
             for number in 0..self.tasks.len() {
                 for input in self.tasks[number].related.take_inputs() {
-                    if let Input::FirstSync { request, .. } | Input::CatchUp { request, .. } = input {
+                    if let Input::FirstSync { request, .. } | Input::NextPage { request, .. } = input {
                         self.relations.requests.insert(request, WorkerId::new(number));
                     }
                     self.take(input);

@@ -84,6 +84,8 @@ pub struct Follower {
     due: BTreeMap<Position, Due>,
     /// Whether it waits for the engine's answer to one of its inputs.
     is_asking: bool,
+    /// How many pages of its own rows' changes it has had.
+    pages: u32,
     owes_delivery: bool,
     events: Vec<Event>,
     wanted: Option<Box<Wanted>>,
@@ -101,6 +103,7 @@ impl Follower {
         Follower {
             id,
             subscription,
+            pages: 0,
             is_asking: matches!(goal, Goal::CatchUp(_)),
             goal,
             at,
@@ -163,7 +166,9 @@ impl Follower {
                 self.opening.take_if(|_| through == self.at);
             }
             (from, _) => {
-                common.inputs.push(Input::CatchUp { request: self.id, subscription: self.subscription, from })
+                self.pages += 1;
+                let (request, subscription, earlier_pages) = (self.id, self.subscription, self.pages);
+                common.inputs.push(Input::NextPage { request, subscription, from, earlier_pages })
             }
         }
     }
