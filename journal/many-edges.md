@@ -18,8 +18,9 @@ These are single runs of `756e5197`, without LTO, on one machine with a load ave
 | 40 | 6 | 2,000 | 1.54 | 0.83 | 23 / 111 |
 | 100 | 2 | 20 | 1.09 | 0.20 | 18 / 55 |
 | 300 | 2 | 10 | 2.57 | 0.31 | 11 / 1,114 |
+| 1,000, on 18 cores of their own | 2 | 10 | 9.04 | 0.96 | 16 / 46 |
 
-Four more serve nodes doubled the edges' cores, for the same clients. That is 0.005 core for each session at the edge's end, and at most 0.004 at the other. An edge that is nearly idle takes 0.009 core and 31 MiB.
+Four more serve nodes doubled the edges' cores, for the same clients. That is 0.005 core for each session at the edge's end, and at most 0.004 at the other. An edge that is nearly idle takes 0.009 core and about 30 MiB. Nothing broke for the number of edges alone: with a thousand, a killed serve node was replaced in 0.19 s. One machine cannot give them the full rate of commits.
 
 ## A thousand edges, on paper
 

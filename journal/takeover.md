@@ -35,4 +35,6 @@ Our first repair only made the leader step down, and the test still failed. The 
 
 Seed 9113 took 8.7, 8.9 and 7.6 s in three of its four losses. We first blamed its edges, since seed 9112 had none. But odd seeds have Postgres stream large transactions, and a new leader then often has to [start its stream again](streaming.md). Each attempt to lead began by reading the saved log, so the second attempt waited for the election. It now goes by memory too, unless the saved log has refused this leader.
 
+The same losses then took 0.9, 1.2 and 5.1 s, on crowded cores. **So the seed still fails.** In the silent zone four deliveries were just over its limit of 5 s. Four more were late around the starved edge, and we have not traced those.
+
 A leader that has led for over 10 s has no such memory. If its stream ends during an election, it waits, unless a standby takes over.
