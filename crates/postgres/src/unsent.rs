@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use sv_model::{Position, Priority, TableId, Xid};
+use sv_model::{Clock, Position, Priority, TableId, Xid};
 use sv_ports::Anchor;
 
 use crate::client::array;
@@ -40,8 +40,10 @@ pub async fn tables(
     session: &SessionState,
     transaction: Anchor,
     first: Position,
-    followed: Vec<TableId>,
+    mut followed: Vec<TableId>,
 ) -> Result<BTreeSet<TableId>> {
+    // Postgres has no such table, so it would seem to have been dropped.
+    followed.retain(|id| *id != Clock::TABLE);
     let files = files(session, transaction, first).await?;
     let spaces = array(files.iter().map(|(space, _)| space.to_string()));
     let numbers = array(files.iter().map(|(_, number)| number.to_string()));

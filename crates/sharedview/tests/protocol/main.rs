@@ -4,6 +4,7 @@ mod attacks;
 mod channel;
 mod channels;
 mod client;
+mod clock;
 mod connections;
 mod data_directory;
 mod dev;
