@@ -1,6 +1,6 @@
 //! The commands for a file of named shapes, which need only the database.
 
-use sv_testbed::Postgres;
+use sv_testbed::{Postgres, PostgresOptions};
 
 use crate::program::run;
 
@@ -148,6 +148,30 @@ async fn imported_policies_give_each_user_the_same_rows_and_drift_is_noticed() {
     ] {
         assert!(!succeeded && said.contains(difference), "{difference}: {said}");
     }
+}
+
+#[tokio::test]
+async fn an_expiry_in_local_time_is_imported_only_from_a_database_in_utc() {
+    let postgres = Postgres::start_with(PostgresOptions::default().set("log_timezone", "UTC")).await.unwrap();
+    postgres.execute("CREATE ROLE authenticated").await.unwrap();
+    for (table, ty, policy) in [
+        ("absolute", "timestamptz", "coalesce(ends, 'infinity') > now() - interval '1 hour'"),
+        ("by_date", "date", "ends >= current_date"),
+        ("by_month", "timestamptz", "ends > now() - interval '1 month'"),
+        ("unzoned", "timestamp", "ends > now()"),
+    ] {
+        let sql = format!(
+            "CREATE TABLE {table} (id int PRIMARY KEY, ends {ty}); GRANT SELECT ON {table} TO authenticated;
+            ALTER TABLE {table} ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON {table} USING ({policy})"
+        );
+        postgres.execute(&sql).await.unwrap();
+    }
+    let import = || run(&["shapes", "import-rls", "--database-url", &postgres.url()]).1;
+    let said = import();
+    assert!(said.contains("for 4 of the 4 tables"), "{said}");
+    postgres.execute("ALTER ROLE authenticated SET timezone = 'Asia/Tokyo'").await.unwrap();
+    let said = import();
+    assert!(said.contains("[shapes.absolute]") && said.matches("Asia/Tokyo").count() == 3, "{said}");
 }
 
 #[tokio::test]

@@ -40,13 +40,17 @@ const FUNCTIONS: &str = "SELECT to_json(ARRAY(SELECT json_build_object(
   WHERE nspname = $1::text AND proname = $2::text
     AND (provariadic <> 0 OR $3::text::int BETWEEN pronargs - pronargdefaults AND pronargs)))";
 
-/// Those of the role `$1`, of the database, the default, and those of each other role that can act as `$1`.
-const SEARCH_PATHS: &str = r#"SELECT json_agg(path ORDER BY rank, setdatabase DESC) FROM (
-    SELECT substr(setting, length('search_path=') + 1), CASE WHEN rolname = $1::text THEN 1 WHEN setrole = 0 THEN 2 ELSE 4 END, setdatabase
+/// The values of the setting `$2`: those of the role `$1`, of the database, the default `$3`, and those of each other role that
+/// can act as `$1`.
+const SETTINGS: &str = "SELECT json_agg(value ORDER BY rank, setdatabase DESC) FROM (
+    SELECT substr(setting, length($2::text) + 2), CASE WHEN rolname = $1::text THEN 1 WHEN setrole = 0 THEN 2 ELSE 4 END, setdatabase
     FROM pg_db_role_setting LEFT JOIN pg_roles r ON r.oid = setrole, unnest(setconfig) setting
-    WHERE starts_with(setting, 'search_path=') AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+    WHERE starts_with(setting, $2::text || '=') AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
       AND (setrole = 0 OR NOT rolsuper AND pg_has_role(r.oid, $1::text, 'MEMBER'))
-  UNION ALL SELECT '"$user", public', 3, 0) it(path, rank, setdatabase)"#;
+  UNION ALL SELECT $3::text, 3, 0) it(value, rank, setdatabase)";
+
+/// The names that a server in UTC usually has for its zone.
+const UTC: [&str; 4] = ["UTC", "Etc/UTC", "GMT", "Etc/GMT"];
 
 /// The schemas that Postgres searches, given the path `$1` and the role `$2`.
 const SEARCHED_SCHEMAS: &str = r#"SELECT to_json(coalesce(string_agg(quote_ident(nspname), ', ' ORDER BY place), ''))
@@ -60,7 +64,15 @@ const IS_OF_CITEXT: &str = "SELECT to_json(bool_and(EXISTS (SELECT FROM pg_depen
 
 /// Each `search_path` that a session of the role may begin with, the likeliest first.
 pub async fn search_paths(database: &mut Describer, role: &str) -> Result<Vec<String>> {
-    Ok(database.json(SEARCH_PATHS, &[role]).await?)
+    Ok(database.json(SETTINGS, &[role, "search_path", r#""$user", public"#]).await?)
+}
+
+/// A time zone other than UTC that a session of the role may begin with. Our own setting hides the server's, so that of
+/// its log stands for it: `initdb` sets the two alike.
+pub async fn other_zone(database: &mut Describer, role: &str) -> Result<Option<String>> {
+    let of_server: String = database.json("SELECT to_json(current_setting('log_timezone'))", &[]).await?;
+    let zones: Vec<String> = database.json(SETTINGS, &[role, "TimeZone", &of_server]).await?;
+    Ok(zones.into_iter().find(|zone| !UTC.iter().any(|it| it.eq_ignore_ascii_case(zone))))
 }
 
 /// Whether every operator of this name in the schema is `citext`'s, so that a filter can leave out the schema.

@@ -9,8 +9,9 @@ mod translate;
 use anyhow::{Result, bail, ensure};
 use serde_json::json;
 use sv_http::ShapesFile;
-use sv_model::{TableName, one_line};
+use sv_model::{Clock, TableName, one_line};
 use sv_ports::IngestError;
+use sv_query::{Query, QueryError};
 
 use self::session::Session;
 use self::translate::{Translator, tidied};
@@ -94,10 +95,18 @@ async fn shape_of(
         // The line and the name would mean nothing to the reader.
         Err(error) => bail!("{}", error.to_string().splitn(3, ": ").last().unwrap_or_default()),
     };
-    match schema.plan(&file.get(name)?.example()).await {
-        Err(error) if !error.downcast_ref().is_some_and(sv_query::QueryError::may_be_due_to_examples) => {
-            Err(error)
+    let shape = file.get(name)?.example();
+    let may_use_zone = match schema.plan(&shape).await {
+        Ok((plan, _)) => plan.may_use_zone(),
+        Err(error) if error.downcast_ref().is_some_and(QueryError::may_be_due_to_examples) => {
+            Query::parse(&shape)?.tables_with_clock().contains(&Clock::name())
         }
-        _ => Ok(entry),
+        Err(error) => return Err(error),
+    };
+    if may_use_zone && let Some(zone) = catalog::other_zone(&mut schema.database, role).await? {
+        bail!(
+            "its policies count days or local times in {zone}, and the engine's are in UTC: write its shape by hand"
+        );
     }
+    Ok(entry)
 }
