@@ -134,5 +134,16 @@ mod tests {
             ["a", "b", "c", "d", "x", "y", "z"].map(is_withdrawn),
             [true, true, false, true, true, false, false]
         );
+
+        // A slow clock does not stop a change, nor does a fast one bring back what that change has replaced.
+        for (number, files, in_force) in [
+            (3, &["e", "c"][..], "e"),
+            (9, &["c", "a"], "e"),
+            (4, &["c", "e", "a"], "c"),
+            (3, &["e", "c"], "c"),
+        ] {
+            catalog.change_shapes(version(number, files));
+            assert_eq!(catalog.shapes_for(FileId::of("a")).unwrap().text, in_force);
+        }
     }
 }
