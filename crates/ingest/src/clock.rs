@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use sv_model::Clock;
 use sv_ports::{CatalogEvent, Fill, FillPart, FillRequest, IngestError, Outage};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::leadership::Leadership;
 
@@ -46,7 +46,8 @@ impl Leadership {
                     tracing::warn!(%error, "cannot commit a tick, so now() stands still until something else commits");
                 }
             }
-            sleep(STEP).await;
+            // The tick says when the next is due. A whole step from now would be later in its second each time.
+            _ = timeout(STEP, self.published.clone().wait_for(|published| published.clock != clock)).await;
         }
     }
 

@@ -2,6 +2,7 @@ use sv_model::*;
 use sv_ports::Ingest;
 use tokio::time::{Instant, sleep};
 
+use crate::database::by;
 use crate::world::*;
 
 #[tokio::test(start_paused = true)]
@@ -32,4 +33,28 @@ async fn the_clock_ticks_while_it_is_used_and_starts_again_if_the_source_is_put_
 
     ticks_in(seconds(300)).await;
     assert_eq!(ticks_in(seconds(10)).await, (0, None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_source_ticks_at_the_start_of_each_second_and_only_once() {
+    let (world, leader, reader) = World::running(config()).await;
+    world.database.set(|state| state.clock_runs_from = Some(Instant::now()));
+    leader.join(Clock::name()).await.unwrap();
+    leader.arrange(vec![Arrangement { table: Clock::TABLE, ..by(&[Clock::ID]) }]).await.unwrap();
+    sleep(seconds(5)).await;
+    let (earlier, commits) = (reader.seen().transactions.len(), world.database.calls("commit"));
+    sleep(seconds(1200)).await;
+    let delays = Vec::from_iter(
+        (reader.seen().transactions[earlier..].iter())
+            .filter(|it| !it.changes.is_empty())
+            .map(|tick| tick.committed_at % Clock::STEP_MICROS),
+    );
+    let worst = delays.iter().max().unwrap();
+    assert!(delays.len() == 1200 && *worst < 50_000, "{} ticks, up to {worst} µs late", delays.len());
+
+    // No commit makes it tick while it waits for a source whose time has been put back.
+    world.database.set(|state| state.clock_runs_from = state.clock_runs_from.map(|it| it + seconds(30)));
+    sleep(seconds(30)).await;
+    let commits = world.database.calls("commit") - commits;
+    assert!(commits < 1300, "{commits} commits");
 }
