@@ -89,7 +89,8 @@ pub struct Appender {
     /// The furthest that the saved log has been seen to reach.
     saved: Mark,
     end: Option<End>,
-    has_appended: bool,
+    /// Where this writer last left the saved log.
+    own_tip: Option<Tip>,
     catalog: Option<SavedCatalog>,
     next_append: Instant,
     /// When some records were written, and their sequence numbers, oldest first. The log is trimmed at these.
@@ -112,7 +113,7 @@ impl Appender {
             confirmed,
             saved: Mark::whole(saved.checkpoint.position),
             end: None,
-            has_appended: false,
+            own_tip: None,
             catalog: None,
             next_append: Instant::now(),
             milestones: VecDeque::new(),
@@ -196,7 +197,8 @@ impl Appender {
         if group.as_ref().map_or(self.saved, |(envelopes, ..)| envelopes[0].from) > tip.to {
             return Ok(AppendOutcome::Lost(Conflict::Truncated));
         }
-        if !self.has_appended && group.as_ref().is_some_and(|(envelopes, ..)| contradicts(&envelopes[0], tip))
+        if self.own_tip != Some(tip)
+            && group.as_ref().is_some_and(|(envelopes, ..)| contradicts(&envelopes[0], tip))
         {
             // Stepping down is not enough, since the next leader would be proved against this one's broadcasts.
             self.shared.report_fork(self.epoch);
@@ -226,7 +228,7 @@ impl Appender {
         end.append(&*records, Payload::Envelopes, &envelopes, summary).await?;
         *self.confirmed.lock() = started;
         histogram!("sharedview_log_append_seconds").record(started.elapsed());
-        (self.end, self.has_appended) = (Some(end), true);
+        (self.end, self.own_tip) = (Some(end), Some(tip));
         Ok(AppendOutcome::Appended)
     }
 
@@ -297,7 +299,7 @@ impl Appender {
 }
 
 /// Whether the batch follows another transaction than the one that the saved log ends with. A leader has proved its
-/// source only against the log as it last read it, and its predecessor may have saved more since.
+/// source only against the log as it last read it, and its predecessor or its successor may have saved more since.
 fn contradicts(next: &Envelope, end: Tip) -> bool {
     let last = next.decode().ok().and_then(|batch| next.last_at(&batch, end.to));
     end.anchor.position <= end.to.position && last.is_some_and(|last| last != end.anchor)

@@ -44,7 +44,7 @@ pub enum Conflict {
     LostRace,
     #[error("a reader was given another history by an earlier leader")]
     Forked,
-    #[error("an earlier leader has saved a transaction that the source lacks")]
+    #[error("another leader has saved a transaction that the source lacks")]
     OtherHistory,
     #[error("another epoch has begun")]
     NewEpoch,

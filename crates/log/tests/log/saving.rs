@@ -91,6 +91,23 @@ async fn the_writer_on_an_old_primary_saves_nothing_once_the_server_has_been_cha
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_former_writer_goes_on_after_its_successor_only_if_they_have_one_history() {
+    for (first_xid, goes_on) in [(0, true), (1000, false)] {
+        let memory = MemoryLog::new(0);
+        let mut old = Writer::take_over(&*process(&memory, 1)).await.unwrap();
+        old.save(2).await;
+        memory.medium().cut_off = vec![1];
+        old.publish(5);
+        let mut new = Writer { first_xid, ..Writer::take_over(&*process(&memory, 2)).await.unwrap() };
+        new.save(2).await;
+        memory.medium().cut_off.clear();
+        assert_eq!(old.saved().await.is_ok(), goes_on);
+        let saved = process(&memory, 3).tail().await.unwrap().saved.unwrap();
+        assert_eq!(saved.checkpoint.position.0, if goes_on { old.position } else { new.position });
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_successor_knows_what_was_broadcast_and_not_saved() {
     let memory = MemoryLog::new(0);
     let standby = process(&memory, 2);

@@ -35,6 +35,8 @@ pub struct Writer {
     pub epoch: Epoch,
     pub position: u64,
     pub row_bytes: usize,
+    /// Writers that differ in this have different transactions at the same positions.
+    pub first_xid: u32,
 }
 
 impl Writer {
@@ -52,6 +54,7 @@ impl Writer {
             epoch,
             position: position.0,
             row_bytes: 100,
+            first_xid: 0,
         })
     }
 
@@ -63,7 +66,7 @@ impl Writer {
     pub fn publish(&mut self, transactions: u64) {
         let transaction = |position: u64| Transaction {
             position: Position(position),
-            xid: position as u32,
+            xid: self.first_xid + position as u32,
             committed_at: 0,
             catalog: position.is_multiple_of(10).then(|| catalog(position)),
             changes: [Change { table: TableId(1), old: None, new: Some(row(position, self.row_bytes)) }]
