@@ -30,6 +30,8 @@ pub struct SlowLeaderWatch {
     /// How many slow leaders this ingester has lately seen go, and when it last did.
     evictions: Option<(u32, Instant)>,
     not_before: Option<Instant>,
+    /// When a leader last lost ground. Handovers add up only if that was lately, since they have many other causes.
+    last_strike: Option<Instant>,
     /// A leader is not told why it lost the slot. If it finds a successor, it takes itself to have been slow.
     has_led: bool,
 }
@@ -67,6 +69,7 @@ impl SlowLeaderWatch {
             self.note_eviction();
         }
         if std::mem::take(&mut self.has_led) {
+            self.evictions.take_if(|_| self.last_strike.is_none_or(|last| now - last >= EVICTION_MEMORY));
             self.note_eviction();
         }
         let new =
@@ -89,6 +92,7 @@ impl SlowLeaderWatch {
         }
         let is_to_blame = backlog_bytes >= current.backlog_bytes && 3 * current.idle_polls >= current.polls;
         *current = next(if is_to_blame { current.strikes + 1 } else { 0 });
+        self.last_strike = is_to_blame.then_some(now).or(self.last_strike);
         current.strikes >= STRIKES && self.not_before.is_none_or(|time| now >= time)
     }
 

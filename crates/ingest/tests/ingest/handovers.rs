@@ -140,6 +140,21 @@ async fn a_leader_with_a_slow_link_is_replaced_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn handovers_for_other_causes_do_not_prolong_a_slow_leaders_time() {
+    let (world, ingesters, reader) = under_load(true).await;
+    for (process, successor) in [(1, 1), (3, 0)].repeat(4) {
+        world.memory.medium().cut_off = vec![process];
+        until_leading(&ingesters[successor]).await;
+        world.memory.medium().cut_off.clear();
+        sleep(seconds(31)).await;
+    }
+    world.database.set(|state| _ = state.slow_links.insert(1, millis(HALF)));
+    sleep(seconds(20)).await;
+    let delay = delay_of_a_commit(&world, &reader).await;
+    assert!(delay < millis(100), "{delay:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_leader_stays_if_postgres_is_slow_or_it_stands_still_or_it_is_catching_up() {
     let (world, _ingesters, reader) = under_load(true).await;
     for (of_postgres, of_link) in [(HALF, 0), (0, 30_000), (0, HALF / 3)] {
