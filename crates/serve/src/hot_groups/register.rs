@@ -30,7 +30,7 @@ const FILLS_AT_HAND: usize = 4;
 const LIFETIME: Duration = Duration::from_secs(20 * 60);
 /// This is its lifetime if it has no image or memory is short, and how long it is left alone after a fill has failed.
 const SHORT_LIFETIME: Duration = Duration::from_secs(90);
-/// A group goes once the changes since its last read outweigh both its image and this.
+/// A group goes once the changes since its last read outweigh both this and its fill, even one that failed.
 const LEAST_UNREAD_BYTES: usize = 32 << 10;
 const TICKS_PER_SWEEP: u32 = 200;
 
@@ -231,8 +231,9 @@ impl Register {
                             continue;
                         };
                         // Following it has now cost more than fetching it again would.
-                        let image_bytes = entry.image.as_ref().map_or(0, |image| image.charge.1);
-                        let is_unread = entry.unread_bytes > image_bytes.max(LEAST_UNREAD_BYTES);
+                        let wasted = if entry.is_too_large { self.fill_bytes } else { 0 };
+                        let fetched_bytes = entry.image.as_ref().map_or(wasted, |image| image.charge.1);
+                        let is_unread = entry.unread_bytes > fetched_bytes.max(LEAST_UNREAD_BYTES);
                         if is_unread
                             || self.meter.bytes() > self.limit_bytes
                             || change.bytes() > self.fill_bytes / 16

@@ -79,6 +79,23 @@ async fn a_busy_group_is_followed_only_while_it_is_read() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_few_changes_do_not_have_a_group_that_is_too_large_fetched_again() {
+    let world = kestrel();
+    world.commit((0..20_000).map(|id| put(TASKS, id, 1, id % 10)));
+    let serve = world.serve(Config { hot_group_bytes: 8 << 20, ..Config::default() }).await;
+    serve.subscribe(&newest("assignee < 10")).await.unwrap();
+    let mut reads = Vec::new();
+    for round in 10..13 {
+        let at = world.commit((0..200).map(|id| put(TASKS, id, 1, round)));
+        pass_time(&world, 1).await;
+        world.0.lock().reads = 0;
+        assert_eq!(ids(&serve, newest(&format!("assignee < {round}")), at).await, [19_999, 19_998, 19_997]);
+        reads.push(world.0.lock().reads);
+    }
+    assert!(reads[1].max(reads[2]) < reads[0], "{reads:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_project_that_moves_does_not_have_every_assignees_window_read_again() {
     let world = kestrel();
     world.commit((0..400).map(|id| put(TASKS, id, 7, id % 40)));
