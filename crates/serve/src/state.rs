@@ -315,6 +315,7 @@ impl lag::Subscriptions for State {
         self.engine
             .held_back()
             .map(|(_, position)| position)
+            .chain(self.frontiers.opening().filter_map(|id| self.engine.position_of(id)))
             .fold(self.engine.mark().frontier(), Position::min)
     }
 

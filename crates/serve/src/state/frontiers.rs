@@ -33,6 +33,11 @@ impl Frontiers {
         Some(self.apart.get_or_insert_with(|| front.new_held_lane(&self.frontier)).clone())
     }
 
+    /// Those that hold no lane back, however late they are.
+    pub fn opening(&self) -> impl Iterator<Item = SubscriptionId> {
+        self.opening.iter().map(|(id, _)| *id)
+    }
+
     /// All of the engine's effects so far must have been carried out.
     pub fn publish(&mut self, engine: &Engine, tails: &mut TailWriter) {
         self.opening.retain(|(id, lane)| {

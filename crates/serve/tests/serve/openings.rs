@@ -78,3 +78,20 @@ async fn a_channel_waits_only_a_moment_for_another_users_move() {
     assert_eq!(checkpoint(&mut channel).await.position, position);
     assert!(began.elapsed() < Duration::from_millis(50));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_cannot_open_is_reported_though_lag_is_measured_on_a_sample() {
+    let (world, serve) = two_users().await;
+    let mut others = Vec::new();
+    for user in 0..24_000 {
+        others.push(serve.subscribe(&shape("tasks", &format!("assignee = {user}"))).await.unwrap());
+    }
+    let window = serve.subscribe(&newest(1)).await.unwrap();
+    world.0.lock().delay = Some(Box::new(|| Duration::from_secs(3600)));
+    assert!(window.first_sync(LATEST, None).now_or_never().is_none());
+    pass_time(&world, 10).await;
+    for _ in 0..9 {
+        assert_eq!(serve.stall().map(|stall| stall.subscriptions), Some(1));
+        pass_time(&world, 1).await;
+    }
+}
