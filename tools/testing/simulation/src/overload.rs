@@ -50,12 +50,21 @@ pub struct Overload {
     /// Past these two bounds, the serve node leaves a late subscription to catch up from the store.
     bounds_memory: bool,
     bounds_time: bool,
+    /// All the rows would fit in them, and a move would then never need a store.
+    has_hot_groups: bool,
 }
 
 impl Overload {
     /// As much as the node can carry, which is no overload.
-    pub const STEADY: Overload =
-        Overload { seconds: 60, load: 2.0, slow: &[], slowness: 1, bounds_memory: true, bounds_time: true };
+    pub const STEADY: Overload = Overload {
+        seconds: 60,
+        load: 2.0,
+        slow: &[],
+        slowness: 1,
+        bounds_memory: true,
+        bounds_time: true,
+        has_hot_groups: false,
+    };
     /// Even at the steady rate, its backlog would be gone in 60 s.
     pub const BURST: Overload = Overload { seconds: 20, load: 5.0, ..Overload::STEADY };
     pub const SLOW_SERVE: Overload =
@@ -71,13 +80,18 @@ impl Overload {
         Overload { bounds_memory: false, bounds_time: false, ..self }
     }
 
+    /// The same with hot groups, as a node has by default.
+    pub const fn with_hot_groups(self) -> Overload {
+        Overload { has_hot_groups: true, ..self }
+    }
+
     pub fn run(self, seed: u64) -> Outcome {
         observe(seed, |world| _ = Rig::new(world, self.serve_config()).play(self))
     }
 
     fn serve_config(self) -> sv_serve::Config {
-        // All the rows would fit, and a move would then never need a store.
-        let mut config = sv_serve::Config { hot_group_bytes: 0, ..Default::default() };
+        let mut config = sv_serve::Config::default();
+        config.hot_group_bytes = if self.has_hot_groups { config.hot_group_bytes / SCALE } else { 0 };
         config.page_bytes /= SCALE;
         config.buffer_bytes = if self.bounds_memory { config.buffer_bytes / SCALE } else { 1 << 40 };
         config.lease *= if self.bounds_time { 1 } else { 100 };

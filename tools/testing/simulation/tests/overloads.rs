@@ -38,6 +38,12 @@ fn a_serve_node_that_was_slow_catches_up() {
     assert_recovers(Overload::SLOW_SERVE, "out_of_memory");
 }
 
+#[test]
+fn hot_groups_prolong_neither_of_those() {
+    assert_eq!(Overload::BURST.with_hot_groups().run(0).violation, None);
+    assert_eq!(Overload::SLOW_SERVE.with_hot_groups().run(0).violation, None);
+}
+
 /// In this seed a tick is due at each of the driver's steps for over six seconds.
 #[test]
 fn ticks_do_not_keep_a_slow_serve_node_from_the_log() {
