@@ -71,6 +71,16 @@ The same reader went through [spares](spares.md), and found no gap or duplicate.
 - A spare that could not be made was tried every second for ever: 98 reads in 100 s. The pause now doubles.
 - A node that was stopping waited 2 s for spares that nobody released.
 
+## Second reading
+
+A model that had written none of it read `49274b55`, `50d771bc`, `663109a9`, `556e7783` and `5f11836d`, and found no fault. These guesses were wrong:
+
+- *A dropped subscription is never live again.* Its last page clears the mark, and a client that finds no tail asks for one more.
+- *The log stays held for a delivery that has ended.* Every step of the driver reviews that while the buffer is full.
+- *Spares back off while no node is fit, and then come a minute late.* Those sweeps are not counted.
+
+It judged `aa53181b` to be as strict as the scenarios at `c0b884c6`, where no node had hot groups, and stricter by its new check. But no overload then ran with hot groups, which a node has by default. The burst and the slow serve node now run both ways.
+
 ## What is left
 
 A real migration while a node is far behind still makes the stores refuse it rows. The node then takes in the log as far as the migration, and may drop most subscriptions. That was found by reading, and has no test.

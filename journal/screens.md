@@ -78,3 +78,20 @@ These guesses were wrong:
 - *A hot group outlives a migration, or misses the first parts of a transaction.* A change to its table drops it, and it begins only between transactions.
 - *Plans that share a window's rows share columns or permissions.* A cached row is used only if its bytes equal those just read, and events are still shared within one plan.
 - *A plan's address is reused while its schema is cached.* The cache holds a weak reference, which keeps the allocation.
+
+### Openings, lanes and narrowed windows
+
+Another model read `25eb3a49`, `6a378455`, `6586c347`, `6f8585c8` and `2258e2eb`. It found no wrong answer, and one stall that went unreported.
+
+**Two changes that were each right hid it.** [Lag is measured on a sample](steady-load.md) unless a lane is held back, and a window that is opening no longer holds its lane. Among 24,000 subscriptions, one whose first rows never came was therefore not reliably reported within 10 s. Openings now count too.
+
+The queue of channels' questions has a cost that was not measured. While somebody else's move holds a lane, a node answers 64 in a slice, so 100,000 channels would wait for about 1,600 slices.
+
+| wrong guess | |
+|---|---|
+| A window is in its lane while it still opens, and the lane passes its events. | It opens in the step that makes it live, and joins only once it is as far as the lane. |
+| An edge gives rows at a position that it has not reached, or under an old handle. | It waits for the node's log as far as the rows, and then checks that the subscription has not ended. |
+| An edge's tail claims a stretch that the node's lacks. | It starts at the later of the two positions. |
+| A channel sleeps for ever on the lane that never advances. | Its timer asks again, at least every 640 ms. |
+| A borrowed row is listed twice, because another thread shares it meanwhile. | Each worker has its own pages. |
+| A move is skipped because nobody names its value, though its rows have a second key that somebody does. | A subquery's left side is plain columns, so a row has one key there. |

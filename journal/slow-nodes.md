@@ -23,6 +23,12 @@ A standby judges it, since a starved process cannot be relied on to judge itself
 
 Two standbys also reach their verdict at nearly the same moment, and an eviction ended whichever walsender had the slot. So the second could evict the first. It now ends only the walsender that was judged.
 
+### Second reading
+
+A leader is not told why it lost the slot, and counted every loss as a slow leader's eviction. So ordinary handovers doubled its restraint too, up to 16 minutes. In a test with eight of them, a slow link then made a commit 21 s late. A leader's own losses now add up only if it has seen a leader lose ground within the hour.
+
+A former leader still spares its successor for 30 s, so the limit of 12 s does not hold just after a handover.
+
 ## Serve nodes and edges
 
 A node that is 5 s late asks a NATS queue group, which only nodes that are under 1 s late have joined (`bbfe0494`). For each consent it closes a 32nd of its connections (`d0fbe84a`). A node consents at most every 0.4 s. So nobody moves while all are late, and nodes that are on time send no messages.

@@ -61,3 +61,20 @@ A node had 60,000 subscriptions at second 5, and 70,000 at second 25. Its heap w
 | Delete twins, quiet views, quotas or skimming | [Each has a workload that needs it](summaries.md#what-went-and-what-did-not). They were not timed again. |
 
 **A wrong guess:** that `MIMALLOC_ALLOW_THP` would show what huge pages gain. Nothing changed, not even the memory. Kestrel is built with the same allocator, which turns huge pages off for the process, and its nodes inherit that.
+
+## Second reading
+
+A model that had not written them read these changes, and [the workers' own tails](workers-on-threads.md). It found no wrong answer. Sampling the lag could [hide a stalled opening](screens.md#openings-lanes-and-narrowed-windows), and one change wasted reads:
+
+**A group that is too large to keep has no image, so it was let go after 32 KiB of changes.** The node then forgot that it was too large, and the next window fetched a megabyte to learn that again. A failed fill now weighs as much as it cost.
+
+Races between threads were only reasoned about.
+
+| wrong guess | |
+|---|---|
+| A worker's delivery overtakes the start of its tail, or a new incarnation's handle. | It stops filling at the first start or end, and a catalog is published before any worker runs. |
+| Workers' runs are trimmed out of order, and leave a hole. | A tail always forgets its own oldest delivery, whichever run is trimmed. |
+| Workers that share a bundle sort it at the same time. | Only collated keys are sorted in place, and those bundles are still copied. |
+| A resume traces its rows in a view that has been trimmed. | A cohort whose holds have expired begins again. |
+| A reader in the past raises a group's first key, and hides a later row. | A key is kept only if the group has not changed since the read's position, and it names that last change. |
+| Reading only some of a cached group's blocks misses a change. | The whole list of changes is still applied. |

@@ -31,6 +31,8 @@ A model that had not written the change asked three questions.
 
 Our first repair only made the leader step down, and the test still failed. The next leader is proved against the newest transaction that anybody broadcast, which by then was of the new history. So the mismatch ends the epoch.
 
+**That repaired one direction of two,** as a third reader found. A former leader that had been cut off from NATS could come back after the restore, and append its unsaved end of the old history to its successor's. It had appended before, so nothing was checked. Every append is now checked unless the saved log ends where this writer left it. That reader also guessed that a promotion would have the same hole, but the saved log names its server, and refuses the former one.
+
 ## What the campaign found
 
 Seed 9113 took 8.7, 8.9 and 7.6 s in three of its four losses. We first blamed its edges, since seed 9112 had none. But odd seeds have Postgres stream large transactions, and a new leader then often has to [start its stream again](streaming.md). Each attempt to lead began by reading the saved log, so the second attempt waited for the election. It now goes by memory too, unless the saved log has refused this leader.

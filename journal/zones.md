@@ -45,6 +45,12 @@ Two more faults came out of the same runs and the reading:
 
 **What is left.** A far store pays two round trips for unread rows, where one would do. Each far node takes the log across by itself, unless the region has a NATS leaf node. Timeouts are still fixed, and would fail near a round trip of 0.5 s.
 
+### Second reading
+
+A model that had not written it found no wrong answer. It guessed that one slow answer would mark a near store as far for good, but only the quickest counts, and background copies and health checks go on measuring.
+
+It did note a price. A store that lacks rows now reads Postgres even if the far copy has them. So while Postgres is down, that first sync or move waits.
+
 ## Status
 
 `sharedview status` had no line for a dead node. Every node now keeps an entry in a stream until it stops cleanly (`7821c959`). In the first rehearsal of a lost zone, the command said only that it could not connect: it tried one NATS server of the three. It now tries each.
