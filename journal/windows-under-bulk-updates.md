@@ -57,3 +57,7 @@ So the limit has not been shown to hold at the full rate.
 ## Not built
 
 The last window still takes 0.7 s for 5,000 rows, and no function has a tenth of that time. The bystander then waits for the rows to be decoded, routed and sorted, which is done without a pause.
+
+## Second reading
+
+A model that had not written them read `0d67dd29` and `eb3a95b5`, and found no fault. It guessed that a run copied back across a migration would be carried forwards again with old values, but a reader drops every run from before its order's last migration.
