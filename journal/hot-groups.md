@@ -1,5 +1,7 @@
 # Hot groups: a copy on each serve node, kept current from the log
 
+This is the first version, which [was removed](optional-mechanisms.md). [Screens](screens.md) brought a second.
+
 **The problem.** A group lives on two store nodes and is read from one. Serve nodes already share one read for a live
 move, but 40,000 members of one team sync at 40,000 different positions, and each reads the team's groups.
 

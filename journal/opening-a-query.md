@@ -16,6 +16,17 @@ The aims were 0.15 ms for an opening and 0.5 ms for the first sync, and neither 
 | The same query again, whose subscription has lingered | 0.68 | 0.36 | 0.27 |
 | A warm first sync of 1,000 rows with gzip | 5.2 | 4.9 | 2.1 |
 
+A later measurement had 16 cores to itself, 800 users on their own channels, and eight requests at a time. Each query looks up one row by its id. The figures in brackets are from a second run on busy cores, so the gain is within the noise.
+
+| | before [the changes for screens](screens.md) | after |
+|---|--:|--:|
+| A new query, ms | 0.32 (0.36) | 0.28 (0.39) |
+| The same again, ms | 0.16 (0.15) | 0.12 (0.13) |
+| 1,000 rows, ms | 1.17 (1.34) | 0.82 (1.18) |
+| Growth of the process for each lingering subscription, KB | 1.4 (1.3) | 1.2 (1.4) |
+
+Parsing and planning are 27% of a new query.
+
 ## One frame
 
 A channel takes a shape with the offset `-1`, and sends its rows in the same write as the checkpoint that it joins. The read has a task of its own, since a channel is not polled while its client does not read, and would keep turns and memory that others wait for.

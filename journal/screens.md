@@ -24,26 +24,27 @@ That is about 6 cores, so the budget is twice the roofline, and the engine is ab
 
 ## What was changed
 
-The counts are for one serve node and one second, at a tenth. Runs that would have timed each change by itself were spoilt by other work on the machine, so most have only a count, or a share of the profile.
+The counts are for one serve node and one second, at a tenth. The changes were switched off in groups, and not one by one.
 
 | change | before | after |
 |---|---|---|
 | **A move's quota grows with the plan's keys.** A project that moved was read until one window could be full. Each assignee has a few of its rows, so all their windows were cut, and read again. | 4,220 cuts, 5,250 reads for windows, 2.5 million units of work | 1 cut, 480 reads, 0.8 million |
 | **A window on one project reads that group.** It read all of its user's groups, and filtered them. | All of the user's groups | 1, by a test |
 | **Quiet margins are trimmed first.** So are those of windows that are not full, which need no rows. A row that no margin will keep is not copied. | 500 MB, which is the bound | 378 MB, with 65 refills |
-| **The engine chooses a first page's position.** At the edge's, the window was read there, again where it went live, and then caught up in between. | 235,000 pages of catch-up for 280,000 queries | One read and no catch-up, by a test |
-| **A window that is opening is in no lane,** and a channel waits 40 ms for a lane before it asks about its shapes. | Asking was in 11 of the 60 hottest functions of a serve node | About 3% of it |
+| **The engine chooses a first page's position.** At the edge's, the window was read there, again where it went live, and then caught up in between. | 911 pages of catch-up, 731 reads for windows | 265 and 388 |
+| **A window that is opening is in no lane,** and a channel waits 40 ms for a lane before it asks about its shapes. | 6.1 cores with both off | No gain that a tenth shows |
 | **Notes that no client waits for gather for 20 ms.** A channel keeps its shapes compressed. | | Not measured |
 
-Together they took the first 5 s of a tenth from 7.5 cores and a p99 of 3.6 s to 6.0 cores and 132 ms. Without the first two it was 6.7 cores and 1.6 s.
+Together they took the first 5 s of a tenth from 7.5 cores and a p99 of 3.6 s to 6.0 cores and 132 ms. Without the first two it was 6.7 cores and 1.6 s. With the first page's position and the notes as they were, it was 5.9 to 6.3 cores.
+So only the first two are shown to save cores. We had guessed that lanes and catch-ups were the largest costs.
 
 ## Two ways to collapse
 
 **A full backlog.** When one of two edges was killed, 5,600 of its clients had no connection a minute later. The survivor had 7,670 files open and 4,097 connections in its backlog. It accepted 16 for each round of its scheduler, and clients give up after 3 s.
-It now accepts at least 3,000 a second.
+It now accepts at least 3,000 a second. The backlog was then empty, and everybody was current after 29 s. A run that got only two or three cores still did not recover in a minute.
 
 **Questions.** At three tenths the serve nodes were 5 s late after 5 s, and never recovered. Their drivers' threads were full, and most of the profile was channels asking how far their shapes were. The later the node, the more channels asked, and each answer had them ask again.
-A channel now doubles its wait each time, and a node answers 64 in a slice.
+A channel now doubles its wait each time, and a node answers 64 in a slice. Three tenths has not been run since.
 
 That run had 45,000 connections and 515,000 queries, and came before both fixes. It is void, since the generator was late too.
 
@@ -56,11 +57,29 @@ That run had 45,000 connections and 515,000 queries, and came before both fixes.
 | gathering | 68 s | 300 s |
 | cores; memory | 12.2; 12.6 GiB | 3.9; 7.2 GiB, as its share |
 
+## The last run
+
+A tenth on 8 cores, with all of the changes, is the largest size that completed. Before the kills, the p99 of each 6 s was 103 to 395 ms. The kills leave one serve node and one edge, and the long times below are theirs.
+
+| gate | value | limit |
+|---|--:|--:|
+| `exact` | 0 in every check | 0 |
+| `latency`: p50; p99; slowest | 48 ms; 31 s; 47 s | 15 ms; 100 ms; 2 s |
+| `broadcast` | none at this size | 250 ms |
+| `storm`; `revocation` | 45 s; 32 s | 1 s; 1 s |
+| `first_rows`; on unread data | 32 s; 34 s | 200 ms; 1 s |
+| `waking` | 28 s | 500 ms |
+| `failover`; `edge_failover` | 34 s; 29 s | 2 s; 2 s |
+| `patience` | 31% | 99.9% |
+| `gathering` | 50 s | 300 s |
+| `cores` | 6.4: serve 3.2, edges 1.8, store 0.7, NATS 0.4, producer 0.3 | 1.3, as its share |
+| `memory` | 5.7 GiB | 2.4 GiB, as its share |
+
 ## What is left
 
 - **No function has more than 5%.** Most of the time is misses of the cache. A delivery visits twelve slots and twelve subscriptions on its edge, and a decision follows five pointers to a view.
 - **The driver's thread** was half busy at a tenth. Routing, posting and writing tails all run on it.
-- **Spares double** the openings, the decisions and the memory of serve nodes. In these runs only about a fifth had been made, so the figures are too low.
+- **Spares double** the openings, the decisions and the memory of serve nodes. In these runs under half had been made, so the figures are too low.
 - **Planning** is a fifth of a serve node while clients gather, and is done again for the spare. A plan cannot be kept by its text, since values are folded into it.
 - **Caches.** At a tenth, a node had 300 MB of hot groups, 200 MB of own rows and 380 MB of windows, which are often the same rows. Each worker and each order has its own copy of a window's row.
 
