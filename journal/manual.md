@@ -37,4 +37,4 @@ Each statement was kept if a buyer would decide differently without it, or a use
 
 ## A wrong guess
 
-The limit looked so tight that the first draft left out many small, useful facts. It came to about 20,000 words without the reference, so a second pass over the old pages put those back.
+The limit looked so tight that the first draft left out many small, useful facts. It came to about 20,000 words without the reference, so a second pass over the old pages put many back.
