@@ -73,6 +73,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Tails and feeds](tail-and-feeds.md): the interface at which workers and edges will be cut.
 - [Edges](edges.md): how that cut was made, where it left the plan, and how a lost serve node is replaced.
 - [Edges at full size](edges-at-full-size.md): the small reproducer hid stalls, a slow failover and half the edges' cost.
+- [Spares](spares.md): a second node keeps each subscription live, and a failover is one note.
 - [Filters](filters.md): evaluated exactly as in Postgres, on rows that stay text, or else refused.
 - [Spellings](spellings.md): our own lexer follows Postgres's rules, and a test enumerates what can be written.
 - [The gaps in the language](language.md): `CASE`, row comparisons and subqueries as values are rewritten into terms that already have access paths.
@@ -155,7 +156,6 @@ These describe whole parts at more length than the manual has room for, as they 
 ## Speed
 
 - [The baseline](baseline.md): the first commit that did the whole job, against which later ones are measured.
-- [Spares](spares.md): a second node keeps each subscription live, and a failover is one note.
 - [Beside Zero](peer.md): huge pages were 45% of our memory, and the first load flattered us.
 - [Narrowing a named shape](narrowing.md): how a client's filter is kept from hidden rows, which of its keys may be used, and how a window grows.
 - [A user's share of memory for filters](filter-memory.md): why it is estimated from the text.
