@@ -91,7 +91,7 @@ pub mod packed {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
     pub fn serialize<S: Serializer>(list: &impl Serialize, output: S) -> Result<S::Ok, S::Error> {
-        output.serialize_bytes(&postcard::to_stdvec(list).expect("plain data encodes"))
+        output.serialize_bytes(&postcard::to_io(list, Vec::with_capacity(2048)).expect("plain data encodes"))
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>, T: DeserializeOwned>(input: D) -> Result<T, D::Error> {

@@ -115,20 +115,25 @@ impl Tail {
     /// All that it has after the position, or after its own start if that is later, and which of the two that is. The
     /// first delivery may also have earlier events.
     pub fn deliveries_after(&self, position: Position) -> (Position, Vec<Delivery>) {
-        let first = self.deliveries.partition_point(|(through, _)| *through <= position);
+        let first = self.first_after(position);
         (position.max(self.since.unwrap_or_default()), self.deliveries.range(first..).cloned().collect())
+    }
+
+    /// The index of the first delivery that goes beyond the position.
+    fn first_after(&self, position: Position) -> usize {
+        let has = |(through, _): &Delivery| *through <= position;
+        // Nearly every reader lacks one delivery at most, and each step of a binary search misses the cache.
+        match self.deliveries.iter().rev().take(2).position(has) {
+            Some(lacking) => self.deliveries.len() - lacking,
+            None => self.deliveries.partition_point(has),
+        }
     }
 
     pub fn after(&self, progress: &Progress) -> Found {
         if !self.reaches_back_to(progress) {
             return Found::Behind;
         }
-        let has = |(through, _): &(Position, _)| *through <= progress.complete();
-        // Nearly every client lacks one delivery at most, and each step of a binary search misses the cache.
-        let first = match self.deliveries.iter().rev().take(2).position(has) {
-            Some(lacking) => self.deliveries.len() - lacking,
-            None => self.deliveries.partition_point(has),
-        };
+        let first = self.first_after(progress.complete());
         let (Some((_, oldest)), Some((newest, _))) = (self.deliveries.get(first), self.deliveries.back())
         else {
             return Found::Nothing;
