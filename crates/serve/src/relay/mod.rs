@@ -7,7 +7,7 @@ mod calls;
 mod session;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -30,8 +30,6 @@ use crate::wire::{Call, Condition, Hello, Reply};
 /// none has moved for [`HANDOVER_PAUSE`].
 const HANDOVER_TIME: Duration = Duration::from_secs(30);
 const HANDOVER_PAUSE: Duration = Duration::from_secs(2);
-/// News that concerns no tail can wait this long.
-const SOON: Duration = Duration::from_millis(5);
 
 pub struct Relay {
     serve: Serve,
@@ -105,9 +103,7 @@ impl sv_ports::Relay for Relay {
                     return Some((format::encode(&update), state));
                 }
                 let next_look = session.lock().next_look(now);
-                outbox.looks_soon.store(next_look <= now + SOON, SeqCst);
                 _ = timeout_at(next_look, outbox.has_news.notified()).await;
-                outbox.looks_soon.store(false, SeqCst);
             }
         });
         let sent_bytes = metrics::counter!("sharedview_relayed_bytes_total");

@@ -1,6 +1,7 @@
 //! One edge's subscriptions, and how much of their tails it has been sent.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -22,6 +23,8 @@ const HEARTBEAT: Duration = Duration::from_millis(250);
 /// News that concerns no tail waits for this long after the last update. A batch is worked on in several slices, and the
 /// edge would otherwise be woken for each.
 const QUIET_PAUSE: Duration = Duration::from_millis(5);
+/// The same for an edge that has taken nothing, as those of other zones have.
+const IDLE_PAUSE: Duration = Duration::from_millis(100);
 /// An update takes no further tail once it has this many bytes.
 const UPDATE_BYTES: usize = 256 << 10;
 /// An edge that has taken no update for this long is cut loose.
@@ -190,12 +193,19 @@ impl Session {
 
     /// When there may be an update although nothing new has happened.
     pub fn next_look(&self, last_look: Instant) -> Instant {
-        self.last_update + if last_look - self.last_update < QUIET_PAUSE { QUIET_PAUSE } else { HEARTBEAT }
+        let is_soon = last_look - self.last_update < self.quiet_pause();
+        self.outbox.looks_soon.store(is_soon, SeqCst);
+        self.last_update + if is_soon { self.quiet_pause() } else { HEARTBEAT }
+    }
+
+    fn quiet_pause(&self) -> Duration {
+        if self.taken.is_empty() { IDLE_PAUSE } else { QUIET_PAUSE }
     }
 
     /// It reads the frontiers, then the tails, and then the log, since each is written after the next.
     pub fn next_update(&mut self, condition: Condition, now: Instant) -> Result<Option<Update>, Closed> {
-        if !self.is_urgent() && now - self.last_update < QUIET_PAUSE {
+        self.outbox.looks_soon.store(false, SeqCst);
+        if !self.is_urgent() && now - self.last_update < self.quiet_pause() {
             return Ok(None);
         }
         let (mut frontiers, mut keys) = self.round.take().unwrap_or_else(|| self.begin_round());
