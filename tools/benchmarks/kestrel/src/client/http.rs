@@ -106,17 +106,18 @@ impl Connection {
 
     /// Waits for the head of the response, which must have a status. Returns as much of the body as came with it.
     pub async fn expect(&mut self, response: &mut Response, status: u16) -> Result<Vec<u8>> {
-        let mut body = Vec::new();
+        let (mut found, mut body) = (0, Vec::new());
         while response.expecting == Expecting::Head {
             let take = |piece: Piece| {
                 match piece {
-                    Piece::Head(head) => ensure!(head.status == status, "status {}", head.status),
+                    Piece::Head(head) => found = head.status,
                     Piece::Body(bytes) => body.extend(bytes),
                 }
                 Ok(())
             };
             self.read(response, take).await?;
         }
+        ensure!(found == status, "status {found}: {}", String::from_utf8_lossy(&body));
         Ok(body)
     }
 
