@@ -28,6 +28,7 @@ use arguments::{Arguments, Command};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
+    process::allow_huge_pages(false);
     #[cfg(debug_assertions)]
     sv_model::planted::switch_on(std::env::var("SV_PLANTED_BUG").ok().as_deref());
     // The files that the engine writes hold rows, past all of Postgres's permissions.

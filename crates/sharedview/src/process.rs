@@ -70,6 +70,12 @@ pub fn stop_signal(notice: Duration) -> Result<impl Future<Output = Duration>> {
     })
 }
 
+/// Huge pages save a cluster's large nodes about 7% of their CPU, but make a small process up to 70% larger. See
+/// `journal/spares.md`.
+pub fn allow_huge_pages(are_allowed: bool) {
+    _ = nix::sys::prctl::set_thp_disable(!are_allowed);
+}
+
 /// The process's resident memory. It is known only on Linux.
 pub fn resident_bytes() -> Option<u64> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;

@@ -17,7 +17,7 @@ use sv_ports::Ingest;
 use sv_serve::Serve;
 
 use crate::arguments::{ServeArguments, check_secret_length};
-use crate::cluster::{self, Membership};
+use crate::cluster::{self, Membership, Role};
 use crate::health::HealthCheck;
 use crate::process::DirectoryLock;
 use crate::roles::Roles;
@@ -29,7 +29,12 @@ pub fn run(arguments: &ServeArguments) -> Result<()> {
     environment::log_ignored();
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     // The default is few threads, because delivering a batch wakes every one of them. See `journal/cpu.md`.
-    let threads = arguments.threads.map_or(cores.min(arguments.cluster.role_count() + 1), usize::from);
+    let (cluster, is_plain) = (&arguments.cluster, arguments.http.tls_certificate.is_none());
+    let wanted = if cluster.roles == [Role::Edge] && is_plain { 1 } else { cluster.role_count() + 1 };
+    let threads = arguments.threads.map_or(cores.min(wanted), usize::from);
+    process::allow_huge_pages(
+        !arguments.is_single_process() && (cluster.has(Role::Serve) || cluster.has(Role::Store)),
+    );
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let outcome = runtime.block_on(serve(arguments));
     runtime.shutdown_timeout(Duration::from_secs(1));
