@@ -54,15 +54,16 @@ impl Engine {
             return Some(input);
         };
         let Some(&worker) = self.relations.subscriptions.get(subscription) else { return Some(input) };
+        let earlier_pages = if let Input::NextPage { earlier_pages, .. } = input { earlier_pages } else { 0 };
         let (goal, at) = match &mut input {
             Input::FirstSync { at, after, .. } => (Goal::Page(Page::after(after.as_ref()).into()), *at),
             Input::CatchUp { from, .. } | Input::NextPage { from, .. } => {
                 let at = from.complete();
-                (Goal::CatchUp(std::mem::replace(from, Progress::Through(at))), at)
+                (Goal::CatchUp { from: std::mem::replace(from, Progress::Through(at)), earlier_pages }, at)
             }
             _ => unreachable!("it is one of those"),
         };
-        let is_catch_up = matches!(goal, Goal::CatchUp(_));
+        let is_catch_up = matches!(goal, Goal::CatchUp { .. });
         self.tasks[worker.number()].related.add(
             self.workers.get_mut(worker),
             (request, subscription),

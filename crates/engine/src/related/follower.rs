@@ -24,13 +24,16 @@ use crate::interface::{Effect, Input, Reason};
 use crate::plan::SharedPlan;
 use crate::probe::Reader;
 use crate::progress::{Progress, Span};
-use crate::tuning::Limits;
+use crate::scan::grown;
+use crate::tuning::Tuning;
 use crate::views::Views;
 
 /// An opening takes the query's rows so many at a time. That decides the order of a first sync, so all nodes must agree.
 const OPENING_ROWS: usize = 64;
 /// Each level of relations and of their subqueries takes a load. With more, views are being trimmed as fast as they come.
 const MOST_WAITS: usize = 512;
+/// Other pages count their rows' bytes. A catch-up's count their events', which for short rows are about this many times more.
+const EVENT_OVERHEAD: usize = 32;
 
 /// What the followers of one worker share.
 #[derive(Default)]
@@ -47,7 +50,7 @@ pub struct Common {
 
 pub enum Goal {
     Page(Box<Page>),
-    CatchUp(Progress),
+    CatchUp { from: Progress, earlier_pages: u32 },
     Live,
 }
 
@@ -84,7 +87,7 @@ pub struct Follower {
     due: BTreeMap<Position, Due>,
     /// Whether it waits for the engine's answer to one of its inputs.
     is_asking: bool,
-    /// How many pages of its own rows' changes it has had.
+    /// How many pages of its own rows' changes it has had, with those that its client had before.
     pages: u32,
     owes_delivery: bool,
     events: Vec<Event>,
@@ -92,8 +95,9 @@ pub struct Follower {
 }
 
 /// Each page of a catch-up opens afresh, so they are larger than others.
-fn catch_up_bytes(limits: &Limits) -> usize {
-    limits.page_bytes.max(limits.buffer_bytes / 32)
+fn catch_up_bytes(tuning @ Tuning { limits, .. }: &Tuning, earlier_pages: u32) -> usize {
+    let first = limits.page_bytes.max(limits.buffer_bytes / 32);
+    grown(tuning, first.div_ceil(EVENT_OVERHEAD), earlier_pages).saturating_mul(EVENT_OVERHEAD)
 }
 
 impl Follower {
@@ -103,8 +107,8 @@ impl Follower {
         Follower {
             id,
             subscription,
-            pages: 0,
-            is_asking: matches!(goal, Goal::CatchUp(_)),
+            pages: if let Goal::CatchUp { earlier_pages, .. } = goal { earlier_pages } else { 0 },
+            is_asking: matches!(goal, Goal::CatchUp { .. }),
             goal,
             at,
             opening: Some(Box::default()),
@@ -128,7 +132,7 @@ impl Follower {
     pub fn priority(&self) -> Priority {
         match self.goal {
             Goal::Live => Priority::Move,
-            Goal::CatchUp(_) => Priority::Resume,
+            Goal::CatchUp { .. } => Priority::Resume,
             Goal::Page { .. } => Priority::FirstSync,
         }
     }
@@ -161,7 +165,7 @@ impl Follower {
     pub fn take_page(&mut self, events: &[Event], reached: Progress, common: &mut Common) {
         self.outer.extend(events.iter().cloned());
         match (reached, &self.goal) {
-            (Progress::Through(through), Goal::CatchUp(from)) if through >= from.begun() => {
+            (Progress::Through(through), Goal::CatchUp { from, .. }) if through >= from.begun() => {
                 (self.through, self.is_asking) = (through, false);
                 self.opening.take_if(|_| through == self.at);
             }
@@ -216,9 +220,9 @@ impl Follower {
         budget: &mut Budget,
     ) -> Result<(Turn, Option<Missing>), Reason> {
         let (request, subscription) = (self.id, self.subscription);
-        let limits = &reader.plan.tuning.limits;
+        let tuning = &reader.plan.tuning;
         let outcome = loop {
-            if self.is_full(limits) {
+            if self.is_full(tuning) {
                 self.through = self.at;
                 break (Turn::Finished, None);
             } else if let Some(opening) = &mut self.opening {
@@ -248,22 +252,24 @@ impl Follower {
             }
         };
         if self.opening.is_none() {
-            common.parties.seek_equal(self.id, &reader.plan.tuning);
+            common.parties.seek_equal(self.id, tuning);
         }
-        self.report(outcome.0 == Turn::Finished, limits, common);
+        self.report(outcome.0 == Turn::Finished, tuning, common);
         Ok(outcome)
     }
 
     /// Whether it has enough for a page. A catch-up's may have far more, and is then cut.
-    fn is_full(&self, limits: &Limits) -> bool {
+    fn is_full(&self, tuning: &Tuning) -> bool {
         match &self.goal {
             Goal::Page(page) => page.end.is_some(),
-            Goal::CatchUp(_) => self.events.len() * size_of::<Candidate>() > catch_up_bytes(limits),
+            Goal::CatchUp { earlier_pages, .. } => {
+                self.events.len() * size_of::<Candidate>() > catch_up_bytes(tuning, *earlier_pages)
+            }
             Goal::Live => false,
         }
     }
 
-    fn report(&mut self, is_finished: bool, limits: &Limits, common: &mut Common) {
+    fn report(&mut self, is_finished: bool, tuning: &Tuning, common: &mut Common) {
         let (request, subscription) = (self.id, self.subscription);
         let through = self.held_at().filter(|_| !is_finished).unwrap_or(self.through);
         let effect = match &mut self.goal {
@@ -282,8 +288,8 @@ impl Follower {
                 Effect::Deliver { subscription, through, events }
             }
             _ if !is_finished => return,
-            Goal::CatchUp(from) => {
-                let reached = cut(&mut self.events, (from, through), catch_up_bytes(limits));
+            Goal::CatchUp { from, earlier_pages } => {
+                let reached = cut(&mut self.events, (from, through), catch_up_bytes(tuning, *earlier_pages));
                 Effect::CaughtUp { request, events: std::mem::take(&mut self.events).into(), reached }
             }
             Goal::Page(page) => {

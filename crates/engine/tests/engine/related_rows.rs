@@ -1,6 +1,6 @@
 //! What related rows cost, in reads and in work, and where they end.
 
-use sv_engine::{Effect, Input, Limits, Reason, SubscriptionId};
+use sv_engine::{Effect, Input, Limits, Progress, Reason, SubscriptionId};
 use sv_query::{Link, Query, Related, Shape};
 
 use crate::database::{Database, Write, shape};
@@ -198,4 +198,22 @@ fn no_query_takes_the_memory_that_small_ones_need() {
     assert!(opened > 30 && refusal(node) == Some(Reason::NoRoomForViews), "{opened} were opened");
     open_liked(node, "id < 50");
     assert_eq!(refusal(node), None);
+}
+
+#[test]
+fn small_pages_of_related_changes_grow_for_a_client_that_stays_behind() {
+    let node = &mut team_within(Limits { page_bytes: 64, buffer_bytes: 8 << 10, ..LIMITS });
+    let subscription = open_liked(node, "id = 1");
+    let (mut from, mut earlier_pages, mut given) = (Progress::Through(node.database.position), 0, 0);
+    commit(node, (100..300).map(|id| row(COMMENTS, id, [1, 1])));
+    while from != Progress::Through(node.database.position) {
+        let request = node.new_request();
+        node.step(Input::NextPage { request, subscription, from, earlier_pages });
+        node.settle();
+        let Some(Effect::CaughtUp { events, reached, .. }) = node.effects.pop() else {
+            panic!("it has no page")
+        };
+        (from, earlier_pages, given) = (reached, earlier_pages + 1, given + events.len());
+    }
+    assert!(given == 200 && earlier_pages < 12, "{given} events in {earlier_pages} pages");
 }
