@@ -50,3 +50,7 @@ A reader who had not written it looked for wrong digits, for keys of tallies tha
 - **A fold did not count its sums' digits,** so a page or a tally of long numbers could take several times its bound.
 - **The client asked for more spare values only on the first page** of a first sync.
 - **Left as it is:** an aggregate's offset holds its page's last keys whole, where a plain shape's counts rows past 1 KiB. A first sync of several pages over keys of several kilobytes may exceed a proxy's limit on headers.
+
+## Second reading of shared tallies
+
+Another reader guessed that a tally of a view applies its first subscriber's constants to others, or counts a membership that has expired. Both are wrong. Its key has every constant outside the subquery that only reaches the view, and `now()` in the view's own filter rules the tally out. Nothing was changed.

@@ -56,3 +56,13 @@ A step used to remove and add watches as it went. Logged as two lists, a view th
 800 seeds of the engine's random test missed it, since two relations there seldom have the same views. The client's test on a cluster caught it in 9 of 10 runs, before it was merged. It now has a test of its own, and the index asserts against a second add.
 
 Half of the random test's seeds now give all subscriptions the same constants in their relations. Of 80 such seeds, 4 and 27 caught the two bugs that I planted. The test of the watchers' bound needed different constants for each query, since equal ones no longer fill it.
+
+## Second reading of parties
+
+Another reader found no wrong answer. These guesses were wrong, by reading:
+
+- *A member that lags misses a change to a view that the others have dropped.* The watch lingers until it has passed that step.
+- *Parties that merge at different positions copy each other's steps.* A cause has its position, and any other step that changes the needs splits them.
+- *Emptied constants let one user have another's rows.* Only those equal to the parent's are emptied, and their subquery is never read.
+
+The simulation passed 300 fresh seeds of faults, of which 85 had related events, and then found [pages that never grew](time.md#second-reading). It has only two clients for each query with relations, so it says little about large parties.

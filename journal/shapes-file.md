@@ -78,3 +78,9 @@ These guesses were wrong:
 - *The database's owner can write a change of shapes to the log.* It may not call the functions.
 
 A `citext` column still cannot be matched with a subquery's. A view's output must be a plain key, and `lower()` can fail on a row.
+
+## Second reading of the order of versions
+
+`cccf9f44` changed a test's case from "d replaces c" to "d replaces a". Another reader judged that right: a file that knows of the one in force must win, and the new case is a true tie. But nothing then tested the first rule, nor a rollback, so both were added.
+
+One looser rule can still come back. If A is replaced by B and rolled back, a deploy of B that arrives afterwards wins, since it looks just like a second try. Every node whose own file is A then warns, so the guess that it would go unnoticed was wrong.

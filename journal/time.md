@@ -60,3 +60,24 @@ By hand, on a data directory that `2b732361` had begun: the process was killed, 
 - Each tick reads its whole bucket again. A filter in the store's read would save most of that.
 - A tick that arrives while the plan waits for a view holds back all the plan's clients until that is loaded.
 - `count(*) FILTER (WHERE due_at < now())` needs an event for a row that neither changes nor moves.
+
+## Second reading
+
+A model that wrote none of this tried to break it. The decoder takes the clock for one of Postgres's tables, which caused two of these bugs. The simulation has no decoder.
+
+| bug | outcome |
+|---|---|
+| A transaction with a value that Postgres cannot stream could not be skipped if it went on to write an unsynced table. The clock seemed to have been dropped, so the slot was replaced and every client refetched. | Fixed. |
+| DDL at `REPEATABLE READ` lists the tables that stay, and the clock is not among them. So `ALTER TABLE unsynced ADD more int` gives a client of `now()` a 409. | Open. `Message::Only` should pass over the clock. |
+| The leader slept a whole second after each tick's commit, so ticks drifted through their second. In 20 simulated minutes one was lost, and one was 0.98 s late. | It waits for the tick, which says when the next is due. None is 0.05 s late. |
+| `import-rls` began to accept `ends > now()` on a `timestamp`, which for a role in Tokyo ends nine hours later in the engine. | Such a table is left out. The server's own zone is guessed from `log_timezone`. |
+| In one simulated seed of 600, a query with related rows had not caught up a minute after the faults. With a small buffer its own pages had one event each, and never grew. | It takes about 11 s, and all 600 pass. Growing them as plain pages do took 56 s, since those count rows' bytes and these count events'. The default sizes are unchanged. |
+
+A shape that is written by hand still reads a `timestamp` as UTC. Refusing it would need the application's zone, which the engine cannot see.
+
+These guesses were wrong:
+
+- *Some spelling is evaluated rightly, but its rows are not found.* 47 filters ran as shapes and as windows, with differences, rows, joins, `NOT IN`, `UNION`, a midnight and the end of a month. Resumed and fresh clients had Postgres's rows at five times, across a backfill, a new column and index, `kill -9` and a restart of Postgres. `2b732361` had begun the data directory.
+- *A new leader loses the running maximum, or its fill of the clock is behind the store.* The summary has the first, and the store replays the second up to its own frontier.
+- *A tally, a store's filter or a remembered answer ignores the time.* Each excludes `now()`, or is kept for one position.
+- *It costs a database that does not use it.* Nothing is committed or saved until a query joins the clock.

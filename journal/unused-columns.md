@@ -29,3 +29,11 @@ Each figure is one run of one process, without LTO, on a saturated machine. The 
   So a client that resumes across a backfill still reads all of it.
 
 The rule for [a refetch](long-resumes.md) weighs the narrowed changes against whole rows, so such a client is now less often told to refetch.
+
+## Second reading
+
+Another reader found nothing. These guesses were wrong:
+
+- *A cache keeps a stale column, and gives it to another plan.* Summaries and tallies are for one plan, and hot groups read whole rows.
+- *A row that is backfilled and moved in one transaction has another place in a live stream than in a catch-up.* Changed and moved rows are both ordered by position, group and key.
+- *A window's order or a relation's link uses a column that is left out.* Both must be returned.
