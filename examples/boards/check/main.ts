@@ -63,12 +63,25 @@ const scroll = (page: Page, direction: number, screens: number) =>
     return tops
   }, { direction, screens })
 
+/** Scrolls up faster than earlier tasks can load. */
+const keepsItsPlaceAtTheTop = (page: Page) =>
+  page.locator("#backlog ol").evaluate(async (list) => {
+    let first: HTMLElement | null = null
+    while (!first?.previousElementSibling) {
+      first = list.querySelector("li")
+      list.scrollTop = 0
+      await new Promise(requestAnimationFrame)
+    }
+    return Math.abs(first.offsetTop - list.scrollTop) < list.clientHeight
+  })
+
 const users = [await signIn("ada"), await signIn("ben")] as const
 const [{ page: ada }, { page: ben }] = users
 
-for (const [direction, screens] of [[1, 30], [-1, 20]] as const) {
+for (const [direction, screens] of [[1, 45], [-1, 20]] as const) {
   const tops = await scroll(ada, direction, screens)
   assert.deepEqual(tops, tops.toSorted((a, b) => direction * (b - a)), "the list jumped back")
+  if (direction > 0) assert(await keepsItsPlaceAtTheTop(ada), "the list skipped the tasks that it had just loaded")
 }
 await card(ada, "done", "").last().scrollIntoViewIfNeeded()
 await card(ada, "done", "").nth(49).waitFor({ state: "attached" })

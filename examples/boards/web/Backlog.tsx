@@ -4,7 +4,7 @@
 // an unbroken stretch of the list at one moment. Near either end, it moves on to two round the task at the top of the screen.
 
 import { useQuery } from "@sharedview/client/react"
-import { useEffect, useRef, useState } from "react"
+import { useEffect, useLayoutEffect, useRef, useState } from "react"
 import { and, Card, type Filter, include } from "./Card"
 
 const [LIMIT, SPARE] = [60, 25]
@@ -31,6 +31,14 @@ export function Backlog({ filter }: { filter: Filter }) {
     if (top >= 0 && isNearEnd && next === from) setNext(tasks[top]?.rank ?? from)
   }
   useEffect(keepTasksInHand)
+
+  // A browser keeps its place when cards are added above, unless the list is scrolled to the very top.
+  const shown = useRef<{ from: number; first: HTMLElement | null }>({ from, first: null })
+  useLayoutEffect(() => {
+    const [cards, former] = [list.current as HTMLOListElement, shown.current]
+    if (former.from !== from && cards.scrollTop === 0) cards.scrollTop = former.first?.offsetTop ?? 0
+    shown.current = { from, first: cards.querySelector("li") }
+  })
 
   return (
     <ol ref={list} aria-busy={isLoading} data-from={from} onScroll={keepTasksInHand}>
