@@ -60,11 +60,19 @@ async fn first_sync(scene: &Scene, query: &Query) -> Result<Vec<Value>> {
 
 #[tokio::test]
 async fn pages_by_key_range_give_every_row_once_in_order_from_one_fill() -> Result<()> {
-    let scene = Scene::start(
+    // By default the serve node keeps so small a table, and the store is never asked to sort it.
+    let from_store = EngineOptions::default().flag("--hot-group-bytes", 0);
+    tokio::try_join!(page_by_key_range(from_store, 1.0), page_by_key_range(EngineOptions::default(), 0.0))
+        .map(drop)
+}
+
+async fn page_by_key_range(options: EngineOptions, store_sorts: f64) -> Result<()> {
+    let scene = Scene::start_with(
         "CREATE TABLE posts (id text PRIMARY KEY, at timestamptz NOT NULL);
          INSERT INTO posts SELECT md5(n::text), '2027-01-01'::timestamptz + n / 7 * interval '1 s' FROM generate_series(1, 5000) n;
          CREATE INDEX ON posts (at, id);
          ANALYZE",
+        options,
     )
     .await?;
     let (mut query, mut found) = (Query::all("posts"), Vec::new());
@@ -75,7 +83,7 @@ async fn pages_by_key_range_give_every_row_once_in_order_from_one_fill() -> Resu
         query = Query::new("posts", "(at, id) < ($1, $2)").param(cell(last, "at")).param(cell(last, "id"));
         found.extend(rows.iter().map(|row| cell(row, "id")));
         if page == 40 {
-            assert_eq!(scene.engine.metric("sharedview_store_sorts_total").await?, 1.0);
+            assert_eq!(scene.engine.metric("sharedview_store_sorts_total").await?, store_sorts);
         }
     }
     let expected =
