@@ -33,6 +33,9 @@ const LATE: f64 = 0.01;
 /// The stream is behind if a commit is this old when it is read. The window is then narrowed for some time.
 const BEHIND: f64 = 0.06;
 const NARROW_FOR: f64 = 5.0;
+/// A stream that is behind again within this long of the window's opening needs it narrow, and keeps it so for longer.
+const RELAPSE: f64 = 30.0;
+const NARROW_AFTER_RELAPSE: f64 = 600.0;
 
 pub struct Window {
     /// Whether the newest message waited for longer than the window explains, so that a pause would only add to that.
@@ -61,7 +64,7 @@ impl Window {
             transit: unknown,
             transit_at_probe: unknown,
             last_probe: 0.0,
-            narrow_until: 0.0,
+            narrow_until: f64::NEG_INFINITY,
         }
     }
 
@@ -89,7 +92,9 @@ impl Window {
     /// after its commit the newest transaction was sent. Returns the new width.
     pub fn relax(&mut self, now: f64, unsent_for: f64) -> usize {
         if unsent_for + (now - self.last_sent - self.transit) > BEHIND {
-            self.narrow_until = now + NARROW_FOR;
+            let is_relapse = (0.0..RELAPSE).contains(&(now - self.narrow_until));
+            let time = if is_relapse { NARROW_AFTER_RELAPSE } else { NARROW_FOR };
+            self.narrow_until = self.narrow_until.max(now + time);
         }
         if now >= self.narrow_until {
             self.bytes = WIDEST_BYTES as f64;
@@ -205,6 +210,9 @@ mod tests {
         assert!(!is_narrow_after(3, 0.001));
         assert!(is_narrow_after(2, 1.0) && is_narrow_after(4, 0.001));
         assert!(!is_narrow_after(2, 0.001));
+        assert!(is_narrow_after(60, 1.0) && !is_narrow_after(6, 0.001));
+        assert!(is_narrow_after(1, 1.0) && is_narrow_after(1, 1.0) && is_narrow_after(500, 0.001));
+        assert!(!is_narrow_after(200, 0.001));
     }
 
     #[test]
