@@ -139,6 +139,8 @@ impl Replica {
         // Rows from a later incarnation than the history's may be from one that a restore has since undone.
         let is_doubtful = rows.is_some_and(|rows| !coverage.catalog.lineage.knows(rows.incarnation));
         let rows_mark = rows.filter(|_| !is_doubtful).map_or(coverage.mark, |rows| rows.mark);
+        let unconfirmed =
+            rows.and_then(|rows| rows.last).filter(|it| !is_doubtful && it.position > coverage.mark.position);
         let newest = rows_mark.max(coverage.mark).position;
         let replica = Replica {
             epoch: saved.epoch,
@@ -152,7 +154,7 @@ impl Replica {
             volume,
             history,
             coverage: Mutex::new(coverage.clone()),
-            writer: Mutex::new(LogProgress::new(coverage.mark)),
+            writer: Mutex::new(LogProgress::new(coverage.mark, unconfirmed)),
             undos: Mutex::default(),
             old_rows: Mutex::default(),
             sorted_keys: SortedKeys::new(config.sorted_key_bytes),

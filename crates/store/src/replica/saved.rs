@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sv_model::{DecodeError, Epoch, Incarnation, Mark, format};
+use sv_ports::Anchor;
 
 use super::commit_times::StoredCommits;
 use super::coverage::Coverage;
@@ -51,6 +52,9 @@ impl SavedState {
 pub struct RowsMark {
     pub mark: Mark,
     pub incarnation: Incarnation,
+    /// The newest commit that they may reflect. A restore can give its position to another, in the same incarnation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last: Option<Anchor>,
 }
 
 impl RowsMark {
@@ -109,7 +113,8 @@ mod tests {
         assert_eq!(golden::bytes("store-commit-times", &block), block);
         let history = saved.history.without_shards();
         golden::check("store-saved-state", &SavedState { history, commits: None, ..saved });
-        golden::check("store-rows-mark", &RowsMark::read(&*volume).unwrap().unwrap());
+        let rows = RowsMark::read(&*volume).unwrap().unwrap();
+        golden::check("store-rows-mark", &RowsMark { last: None, ..rows });
         let record = volume.get(&[&b"h"[..], &(1u64 << 36).to_be_bytes()].concat()).unwrap().unwrap();
         golden::check(
             "store-group",

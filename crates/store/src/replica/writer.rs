@@ -30,11 +30,15 @@ const GATHERED_CHUNKS: usize = 8;
 pub struct LogProgress {
     mark: Mark,
     unfinished: Option<Transaction>,
+    /// The newest commit that has been applied since the disk was opened, or is being applied.
+    last: Option<Anchor>,
+    /// The commit that the rows had reached before a crash, until the log has repeated it.
+    unconfirmed: Option<Anchor>,
 }
 
 impl LogProgress {
-    pub fn new(mark: Mark) -> LogProgress {
-        LogProgress { mark, unfinished: None }
+    pub fn new(mark: Mark, unconfirmed: Option<Anchor>) -> LogProgress {
+        LogProgress { mark, unfinished: None, last: None, unconfirmed }
     }
 }
 
@@ -110,6 +114,12 @@ impl<'a> Writer<'a> {
             .placements
             .reserve(transactions.len() * coverage.catalog.arrangements.len().min(USUAL_GROUPS));
         let last = transactions.last().map(Anchor::of).or(coverage.last);
+        self.received.last = last;
+        if let Some(seen) = self.received.unconfirmed.take_if(|it| it.position <= mark.position)
+            && !transactions.iter().any(|it| Anchor::of(it) == seen)
+        {
+            self.release_undone_rows()?;
+        }
         self.replica.commits.note(transactions.iter().map(CommitTime::of));
         for transaction in transactions {
             if let Some(catalog) = transaction.catalog.clone() {
@@ -146,6 +156,11 @@ impl<'a> Writer<'a> {
         (fresh, mark.max(self.replica.coverage().mark))
     }
 
+    fn release_undone_rows(&mut self) -> Result<(), DiskError> {
+        self.received.unconfirmed = None;
+        self.release(|_| !planted!("undone-rows-kept"))
+    }
+
     fn change_catalog(&mut self, catalog: Arc<Catalog>, at: Position) -> Result<(), DiskError> {
         let (replica, before) = (self.replica, self.replica.coverage().catalog.clone());
         let mut tables = before.tables.iter();
@@ -159,7 +174,7 @@ impl<'a> Writer<'a> {
         }
         // After a crash the rows were ahead of the history, and a restore has since undone what they had seen.
         if !catalog.lineage.includes(before.lineage.current(), replica.rows_ready_at().position) {
-            self.release(|_| !planted!("undone-rows-kept"))?;
+            self.release_undone_rows()?;
             (*replica.rows_ready_at.lock(), *replica.migrated_at.lock()) = (replica.coverage().mark, at);
             *replica.dropped_at.lock() = at;
         }
@@ -265,7 +280,8 @@ impl<'a> Writer<'a> {
         }
         let (mark, incarnation) =
             (mark.max(self.replica.rows_ready_at()), self.replica.source_history().incarnation);
-        RowsMark { mark, incarnation }.add_to(&mut writes);
+        let last = self.received.unconfirmed.or(self.received.last);
+        RowsMark { mark, incarnation, last }.add_to(&mut writes);
         self.replica.volume.write(writes)
     }
 }

@@ -334,3 +334,28 @@ async fn a_warm_group_is_read_from_memory_before_and_after_its_last_changes() {
         assert_eq!(disk.scans() == scans, cached_row_bytes > 0);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_were_ahead_of_the_history_are_kept_only_if_the_log_repeats_their_commit() {
+    for is_undone in [false, true] {
+        let config = Config { save_interval: 3600 * SECOND, ..crate::cluster::only_on_disk() };
+        let (cluster, _) = alone(config).await;
+        let (database, groups) = (&cluster.database, by_a(1..2));
+        database.put(0..1, 1);
+        assert_eq!(cluster.check_rows(0, &groups).await, Ok(1));
+        cluster.stop(0).await;
+        cluster.start(0).await;
+        // The crash leaves this in the rows, and not in the history.
+        let ahead = database.put(1..2, 1);
+        cluster.settle(0).await;
+        cluster.kill(0).await;
+
+        // No new incarnation shows this restore.
+        database.state.lock().commits.retain(|commit| !is_undone || commit.transaction.position != ahead);
+        database.put(2..3, 1);
+        cluster.start(0).await;
+        cluster.settle(0).await;
+        let expected = if is_undone { (Ok(2), 2) } else { (Ok(3), 1) };
+        assert_eq!((cluster.check_rows(0, &groups).await, cluster.source_reads()), expected);
+    }
+}
