@@ -49,7 +49,7 @@ Two more faults came out of the same runs and the reading:
 
 A model that had not written it found no wrong answer. It guessed that one slow answer would mark a near store as far for good, but only the quickest counts, and background copies and health checks go on measuring.
 
-It did note a price. A store that lacks rows now reads Postgres even if the far copy has them. So while Postgres is down, that first sync or move waits.
+It did note a price. A store that lacks rows reads Postgres even if the far copy has them, so that first sync or move waited while Postgres was down. A test confirmed it. The store now asks the far copies once the read has failed, or has brought nothing for 0.5 s, and the read goes on meanwhile. Asking both at once would have sent a question across for every fill.
 
 ## Status
 

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use super::bill::Bill;
 use super::directories::Means;
 use super::fill_queue::SharedFill;
-use super::peer_fill::fill_from_peers;
+use super::peer_fill::{fill_from_peers, or_from_far_peers};
 use super::session::{StoreSession, new_turns};
 use crate::replica::Intake;
 
@@ -80,7 +80,8 @@ async fn carry_out(
         let outcome = bill.run(fill_from_source(session, fill.priority, intake)).await;
         outcome.inspect_err(|error| session.fills.note_answer(table, Some(error)))
     };
-    stream::iter(parts).map(Ok).try_for_each_concurrent(REQUESTS_AT_ONCE, request).await
+    let from_source = stream::iter(parts).map(Ok).try_for_each_concurrent(REQUESTS_AT_ONCE, request);
+    or_from_far_peers(session, fill, &groups, from_source).await
 }
 
 async fn fill_from_source(

@@ -7,12 +7,15 @@
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
+use futures::TryFutureExt;
 use futures::future::join_all;
 use sv_model::{Group, Mark};
-use sv_ports::{NodeId, Page, Priority, Read, Shard, Want};
+use sv_ports::{NodeId, Page, Priority, Read, Shard, StoreError, Want};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::fill_queue::SharedFill;
@@ -38,12 +41,15 @@ struct Inquiry {
 }
 
 impl Inquiry {
-    async fn make(session: &StoreSession, priority: Priority, groups: &[Group]) -> Inquiry {
+    async fn make(
+        session: &StoreSession,
+        priority: Priority,
+        groups: &[Group],
+        is_worth_asking: impl Fn(&NodeId) -> bool + Copy,
+    ) -> Inquiry {
         let (mut holders, mut indexes_by_node) = (vec![None; sv_ports::SHARDS], BTreeMap::<_, Vec<_>>::new());
         for (index, shard) in groups.iter().map(Shard::of).enumerate() {
             let peers = &session.context.peers;
-            let is_worth_asking =
-                |node: &NodeId| priority == Priority::Background || !peers.is_beyond_source(*node);
             let look_up =
                 || Vec::from_iter(peers.holders(shard).into_iter().flatten().filter(is_worth_asking));
             for node in holders[shard.index()].get_or_insert_with(look_up) {
@@ -97,16 +103,16 @@ pub async fn fill_from_peers(
     while groups.first().is_some_and(has_unknown_peers) && began.elapsed() < 2 * INQUIRY_TIMEOUT {
         sleep(POLL_INTERVAL).await;
     }
+    let is_near = |node: &NodeId| {
+        fill.priority == Priority::Background || !session.context.peers.is_beyond_source(*node)
+    };
     let (began, mut round) = (Instant::now(), 0u32);
     while !groups.is_empty() && began.elapsed() < patience {
         fill.claim(groups.clone());
         let Inquiry { resident, claimed, claimant, absent } =
-            Inquiry::make(session, fill.priority, &groups).await;
+            Inquiry::make(session, fill.priority, &groups, is_near).await;
         fill.claim(absent);
-        let copies = resident.into_iter().map(|(node, groups)| copy_rows(session, fill, node, groups));
-        for error in join_all(copies).await.into_iter().filter_map(Result::err) {
-            tracing::debug!(%error, "the rows of a peer's resident groups could not be copied");
-        }
+        copy_all(session, fill, resident).await;
         let missing = groups.into_iter().filter(|group| !session.replica.resident.contains(group));
         let unclaimed: Vec<_>;
         (groups, unclaimed) = missing.partition(|group| claimed.binary_search(group).is_ok());
@@ -122,6 +128,41 @@ pub async fn fill_from_peers(
         round += 1;
     }
     groups
+}
+
+/// Runs a read of the source. If that fails or stands still, the peers that were too far to ask first may have the groups.
+pub async fn or_from_far_peers(
+    session: &Arc<StoreSession>,
+    fill: &SharedFill,
+    groups: &[Group],
+    from_source: impl Future<Output = Result<(), StoreError>>,
+) -> Result<(), StoreError> {
+    let failed = Notify::new();
+    let from_source = from_source.inspect_err(|_| failed.notify_one());
+    let from_peers = async {
+        let mut bytes = fill.accepted_bytes.load(Relaxed);
+        while timeout(INQUIRY_TIMEOUT, failed.notified()).await.is_err()
+            && std::mem::replace(&mut bytes, fill.accepted_bytes.load(Relaxed)) != bytes
+        {}
+        let is_far = |node: &NodeId| session.context.peers.is_beyond_source(*node);
+        let Inquiry { resident, .. } = Inquiry::make(session, fill.priority, groups, is_far).await;
+        let has_any = !resident.is_empty();
+        copy_all(session, fill, resident).await;
+        has_any && groups.iter().all(|group| session.replica.resident.contains(group))
+    };
+    tokio::pin!(from_source, from_peers);
+    tokio::select! {
+        biased;
+        outcome = &mut from_source => if outcome.is_err() && from_peers.await { Ok(()) } else { outcome },
+        has_all = &mut from_peers => if has_all { Ok(()) } else { from_source.await },
+    }
+}
+
+async fn copy_all(session: &Arc<StoreSession>, fill: &SharedFill, resident: BTreeMap<NodeId, Vec<Group>>) {
+    let copies = resident.into_iter().map(|(node, groups)| copy_rows(session, fill, node, groups));
+    for error in join_all(copies).await.into_iter().filter_map(Result::err) {
+        tracing::debug!(%error, "the rows of a peer's resident groups could not be copied");
+    }
 }
 
 /// A peer's rows are exact at a position, so they are taken in like those of a snapshot that saw exactly that far.

@@ -22,6 +22,7 @@ pub struct Cluster {
     /// Sees each request between nodes, and may change its reply.
     pub tap: Mutex<Option<Tap>>,
     pub peer_delay: Mutex<Duration>,
+    pub peers_are_far: Mutex<bool>,
     members: Mutex<Vec<Member>>,
 }
 
@@ -69,6 +70,10 @@ impl Peers for Link {
         Some((0..members.len()).filter(holds).map(|index| NodeId(index as u64)).collect())
     }
 
+    fn is_beyond_source(&self, _: NodeId) -> bool {
+        self.0.upgrade().is_some_and(|cluster| *cluster.peers_are_far.lock())
+    }
+
     async fn ask(&self, node: NodeId, _: Priority, request: Bytes) -> Result<Bytes, Outage> {
         sleep(Duration::from_millis(1)).await;
         let cluster = self.0.upgrade().ok_or(Outage::Peer("gone".into()))?;
@@ -92,6 +97,7 @@ impl Cluster {
             config,
             tap: Mutex::default(),
             peer_delay: Mutex::default(),
+            peers_are_far: Mutex::default(),
             members: Mutex::default(),
         })
     }

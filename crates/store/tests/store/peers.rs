@@ -100,6 +100,23 @@ async fn a_move_does_not_wait_long_for_a_peers_fill() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_far_copy_is_asked_only_if_the_source_fails_or_is_silent() {
+    for failure_after in [None, Some(Duration::ZERO), Some(100 * SECOND)] {
+        let (cluster, _) = pair().await;
+        *cluster.peers_are_far.lock() = true;
+        // The second node cannot copy the rows in the background.
+        *cluster.tap.lock() = Some(Box::new(|_, _| Default::default()));
+        assert_eq!(cluster.check_rows(0, &by_a(0..4)).await, Ok(40));
+        sleep(3 * SECOND + SECOND / 10).await;
+        *cluster.tap.lock() = None;
+        cluster.database.state.lock().lock_wait = failure_after;
+        let rows = timeout(SECOND, cluster.check_rows(1, &by_a(0..4))).await;
+        let reads = if failure_after.is_some() { 1 } else { 2 };
+        assert_eq!((rows, cluster.source_reads()), (Ok(Ok(40)), reads), "{failure_after:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_empty_old_or_damaged_disk_is_rebuilt_from_the_peer_and_not_the_source() {
     for harm in ["empty", "old", "damaged"] {
         let (cluster, disk) = pair().await;
