@@ -186,10 +186,14 @@ impl Run {
 
     /// Every query is an aggregate. In most seeds, nearly every view and group has a tally.
     fn of_aggregates(seed: u64) -> Run {
+        Run::of_aggregates_with_large_teams_from(seed, 2)
+    }
+
+    fn of_aggregates_with_large_teams_from(seed: u64, values: usize) -> Run {
         let tuned = || {
             Run::tuned(seed, false, 11..24, |tuning| {
                 (tuning.tallied_values, tuning.tallied_rows) = (Threshold::new(1), Threshold::new(2));
-                tuning.values_tallied_for_one = Threshold::new(2);
+                tuning.values_tallied_for_one = Threshold::new(values);
                 tuning.unused_tally = Threshold::new(Duration::from_secs(5));
             })
         };
@@ -800,6 +804,12 @@ fn every_state_is_right_if_moves_are_answered_from_the_caches() {
 #[test]
 fn every_state_is_right_at_the_time_of_its_position() {
     run_seeds(Run::of_times);
+}
+
+/// In the next test nearly every team is large, so an aggregate may fall behind whenever its user joins one.
+#[test]
+fn an_aggregate_stays_live_and_right_while_its_teams_are_small() {
+    run_seeds(|seed| Run::of_aggregates_with_large_teams_from(seed, 4096));
 }
 
 #[test]

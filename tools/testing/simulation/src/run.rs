@@ -325,12 +325,13 @@ impl Run {
             self.world.database.lock().write(self.random.random_range(1..4));
             let written = self.world.database.lock().timeline().commits.len() - 1;
             self.within(DELIVERY, 0.0, "Late", |run| {
-                // The later commits differ from that one only in their time.
+                // The later commits are ticks. One may undo the change, so it counts only for a client that has reached it.
                 let commits = run.world.database.lock().timeline().commits[written..].to_vec();
                 let places = &run.audience.lock().places;
                 let current = |number: &usize| {
-                    places[*number].as_ref().is_some_and(|(.., rows)| {
-                        commits.iter().any(|it| *rows == *run.queries[*number].answer(&it.state))
+                    places[*number].as_ref().is_some_and(|(_, position, _, rows)| {
+                        let reached = commits.iter().rfind(|it| it.anchor.position <= *position);
+                        *rows == *run.queries[*number].answer(&reached.unwrap_or(&commits[0]).state)
                     })
                 };
                 (0..places.len())
