@@ -27,13 +27,23 @@ Two standbys also reach their verdict at nearly the same moment, and an eviction
 
 A leader is not told why it lost the slot, and counted every loss as a slow leader's eviction. So ordinary handovers doubled its restraint too, up to 16 minutes. In a test with eight of them, a slow link then made a commit 21 s late. A leader's own losses now add up only if it has seen a leader lose ground within the hour.
 
-A former leader still spares its successor for 30 s, so the limit of 12 s does not hold just after a handover.
+A former leader still spares its successor for 30 s, so the limit of 12 s does not hold just after a handover. A test shows it, and the guarantees say so.
 
 ## Serve nodes and edges
 
 A node that is 5 s late asks a NATS queue group, which only nodes that are under 1 s late have joined (`bbfe0494`). For each consent it closes a 32nd of its connections (`d0fbe84a`). A node consents at most every 0.4 s. So nobody moves while all are late, and nodes that are on time send no messages.
 
 The 24 s are the price of going gradually: the node took about 10 s to be 5 s late, and 32 shares take 16 s more.
+
+**Behind edges, the 5 s hold only for about 1,000 queries an edge.** We suspected `92267495`, since which a node that says that it is busy is never taken to be stuck. But a node says so only when it is 5 s late already, and until then it is judged as before. On a paused clock, with two nodes and one edge:
+
+| the slow node | 20 queries | thousands |
+|---|---|---|
+| was on time, and its log stops | in time | all 12,000 in time |
+| was on time, and crawls | in time | 945 of 5,000 are late |
+| was overloaded like the other, which recovers, and its log stops | in time | 3,686 of 12,000 are late |
+
+Only the last row depends on that commit. In both of the last two, an edge waits for 3 s and then moves 1,280 queries a second. That is left as it is, because moving them all at once is what brought the next node down, and a faster pace needs runs under load.
 
 **What it cannot see.**
 

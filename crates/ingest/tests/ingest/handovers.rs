@@ -155,6 +155,19 @@ async fn handovers_for_other_causes_do_not_prolong_a_slow_leaders_time() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_former_leader_spares_a_slow_successor_for_half_a_minute() {
+    let (world, ingesters, _reader) = under_load(true).await;
+    world.memory.medium().cut_off = vec![1];
+    until_leading(&ingesters[1]).await;
+    world.memory.medium().cut_off.clear();
+    world.database.set(|state| _ = state.slow_links.insert(3, millis(HALF)));
+    let began = tokio::time::Instant::now();
+    sleep(seconds(28)).await;
+    until_leading(&ingesters[0]).await;
+    assert!((29..36).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_leader_stays_if_postgres_is_slow_or_it_stands_still_or_it_is_catching_up() {
     let (world, _ingesters, reader) = under_load(true).await;
     for (of_postgres, of_link) in [(HALF, 0), (0, 30_000), (0, HALF / 3)] {

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use sv_engine::Ending;
 use sv_model::{Batch, Incarnation, TableId};
 use sv_ports::{Ingest, NodeId, Outage, Priority, Relay as _, Relays, Tab, watch};
 use sv_serve::{Channel, Config, Feed, Refusal, Relay, Serve};
+use tokio::task::unconstrained;
 use tokio::time::{sleep, timeout};
 
 use crate::channels::{checkpoint, synced, tasks};
@@ -527,4 +528,58 @@ async fn a_node_that_is_added_beside_an_overloaded_one_takes_over_without_ending
         sleep(MOMENT).await;
     }
     assert_eq!((rig.counts()[1], rig.nodes.sessions.lock()[0]), (USERS as usize, sessions));
+}
+
+/// The first node goes on sending heartbeats. With `late_steps`, both were overloaded until now, and it says that it is busy.
+async fn leave_slow_node(users: i64, late_steps: usize, steps_per_batch: usize) {
+    let (rig, mut feeds, mut sent) = (Rig::new().await, Vec::new(), [0; 2]);
+    rig.world.commit((USERS..users).map(|user| put(MEMBERS, user, 1, user)));
+    for user in 0..users {
+        feeds.push(live(&rig.edge, &visible_to(user)).await);
+    }
+    pass_time(&rig.world, 4).await;
+    rig.world.0.lock().held_back = Some(Vec::new());
+    let mut step = async |most: [usize; 2]| {
+        (0..2).for_each(|_| _ = rig.world.commit([]));
+        for (node, sent) in sent.iter_mut().enumerate() {
+            let world = rig.world.0.lock();
+            let unsent = &world.held_back.as_ref().unwrap()[*sent..];
+            world.send_to(node, Batch { to: unsent[0].from, transactions: Vec::new(), ..unsent[0] });
+            for batch in unsent.iter().take(most[node]) {
+                world.send_to(node, batch.clone());
+                *sent += 1;
+            }
+        }
+        sleep(MOMENT).await;
+    };
+    for _ in 0..late_steps {
+        step([1, 1]).await;
+    }
+    for number in 1..110 {
+        // By now the node has a backlog that it would take over 5 s to pass.
+        if number == 10 {
+            rig.world.commit([put(TASKS, 1, 1, 0)]);
+        }
+        step([usize::from(number % steps_per_batch == 0), usize::MAX]).await;
+        assert!(late_steps == 0 || rig.serves[0].overload().is_some());
+    }
+    let mut late = 0;
+    for feed in &mut feeds {
+        late += usize::from(unconstrained(next_tasks(feed, 1)).now_or_never() != Some(vec![1]));
+    }
+    assert_eq!(late, 0, "feeds are over 5 s late");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_log_stops_or_crawls_is_left_within_five_seconds() {
+    for (late_steps, steps_per_batch) in [(0, 1000), (0, 10), (320, 1000), (320, 10)] {
+        leave_slow_node(USERS, late_steps, steps_per_batch).await;
+    }
+}
+
+/// An edge takes only 1,280 subscriptions a second from a node that still advances, or that says that it is busy.
+#[tokio::test(start_paused = true)]
+#[should_panic = "feeds are over 5 s late"]
+async fn known_issue_thousands_of_queries_leave_a_slow_node_too_slowly() {
+    leave_slow_node(5000, 0, 10).await;
 }
