@@ -58,8 +58,15 @@ impl Engine {
         let (goal, at) = match &mut input {
             Input::FirstSync { at, after, .. } => (Goal::Page(Page::after(after.as_ref()).into()), *at),
             Input::CatchUp { from, .. } | Input::NextPage { from, .. } => {
-                let at = from.complete();
-                (Goal::CatchUp { from: std::mem::replace(from, Progress::Through(at)), earlier_pages }, at)
+                let (at, frontier) = (from.complete(), self.shared().frontier());
+                (
+                    Goal::CatchUp {
+                        from: std::mem::replace(from, Progress::Through(at)),
+                        earlier_pages,
+                        frontier,
+                    },
+                    at,
+                )
             }
             _ => unreachable!("it is one of those"),
         };
@@ -109,7 +116,8 @@ impl Engine {
     }
 
     fn give_to_followers(&mut self, effect: Effect) {
-        let Engine { relations, workers, tasks, .. } = self;
+        let Engine { relations, workers, tasks, writer, .. } = self;
+        let tuning = &writer.shared().tuning;
         let Some(id) = relations.worker_for(&effect) else { return };
         let ((worker, mut live), followers) = (workers.with_live(id), &mut tasks[id.number()].related);
         match effect {
@@ -127,9 +135,9 @@ impl Engine {
             | Effect::CaughtUp { request, .. }
             | Effect::Refused { request, .. } => {
                 relations.requests.remove(&request);
-                followers.take(worker, &mut live, effect);
+                followers.take(tuning, worker, &mut live, effect);
             }
-            _ => followers.take(worker, &mut live, effect),
+            _ => followers.take(tuning, worker, &mut live, effect),
         }
     }
 

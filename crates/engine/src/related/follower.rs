@@ -34,6 +34,8 @@ const OPENING_ROWS: usize = 64;
 const MOST_WAITS: usize = 512;
 /// Other pages count their rows' bytes. A catch-up's count their events', which for short rows are about this many times more.
 const EVENT_OVERHEAD: usize = 32;
+/// A catch-up opens once for up to so many pages of its own rows' changes, since each may cover very few transactions.
+const PAGES_PER_OPENING: u8 = 8;
 
 /// What the followers of one worker share.
 #[derive(Default)]
@@ -50,7 +52,12 @@ pub struct Common {
 
 pub enum Goal {
     Page(Box<Page>),
-    CatchUp { from: Progress, earlier_pages: u32 },
+    /// The frontier is the node's when it was asked.
+    CatchUp {
+        from: Progress,
+        earlier_pages: u32,
+        frontier: Position,
+    },
     Live,
 }
 
@@ -89,6 +96,10 @@ pub struct Follower {
     is_asking: bool,
     /// How many pages of its own rows' changes it has had, with those that its client had before.
     pages: u32,
+    /// How many of its own have ended between transactions.
+    whole_pages: u8,
+    /// The size of all their events.
+    outer_bytes: usize,
     owes_delivery: bool,
     events: Vec<Event>,
     wanted: Option<Box<Wanted>>,
@@ -108,6 +119,8 @@ impl Follower {
             id,
             subscription,
             pages: if let Goal::CatchUp { earlier_pages, .. } = goal { earlier_pages } else { 0 },
+            whole_pages: 0,
+            outer_bytes: 0,
             is_asking: matches!(goal, Goal::CatchUp { .. }),
             goal,
             at,
@@ -162,10 +175,16 @@ impl Follower {
     }
 
     /// A related row can depend on any of a transaction's events, so it asks for more until it has a whole one.
-    pub fn take_page(&mut self, events: &[Event], reached: Progress, common: &mut Common) {
+    pub fn take_page(&mut self, events: &[Event], reached: Progress, tuning: &Tuning, common: &mut Common) {
         self.outer.extend(events.iter().cloned());
+        self.outer_bytes += events.iter().map(|it| it.candidate.bytes()).sum::<usize>();
+        self.whole_pages = self.whole_pages.saturating_add(reached.cursor().is_none().into());
+        let has_enough =
+            self.whole_pages >= PAGES_PER_OPENING || self.outer_bytes >= catch_up_bytes(tuning, self.pages);
         match (reached, &self.goal) {
-            (Progress::Through(through), Goal::CatchUp { from, .. }) if through >= from.begun() => {
+            (Progress::Through(through), Goal::CatchUp { from, frontier, .. })
+                if through >= from.begun() && (has_enough || through >= *frontier) =>
+            {
                 (self.through, self.is_asking) = (through, false);
                 self.opening.take_if(|_| through == self.at);
             }
@@ -186,7 +205,8 @@ impl Follower {
 
     /// Whether a transaction of which it has a part is already certain to break the limit.
     pub fn is_swamped(&self) -> bool {
-        self.is_asking && self.outer.len() > 3 * MOST_ROWS
+        let position = |back| self.outer.iter().nth_back(back).map(|it| it.candidate.position);
+        self.is_asking && position(3 * MOST_ROWS).is_some_and(|it| Some(it) == position(0))
     }
 
     /// The query's own rows have no further events through the position.
@@ -288,7 +308,7 @@ impl Follower {
                 Effect::Deliver { subscription, through, events }
             }
             _ if !is_finished => return,
-            Goal::CatchUp { from, earlier_pages } => {
+            Goal::CatchUp { from, earlier_pages, .. } => {
                 let reached = cut(&mut self.events, (from, through), catch_up_bytes(tuning, *earlier_pages));
                 Effect::CaughtUp { request, events: std::mem::take(&mut self.events).into(), reached }
             }

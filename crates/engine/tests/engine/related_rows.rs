@@ -217,3 +217,21 @@ fn small_pages_of_related_changes_grow_for_a_client_that_stays_behind() {
     }
     assert!(given == 200 && earlier_pages < 12, "{given} events in {earlier_pages} pages");
 }
+
+#[test]
+fn a_query_is_not_opened_again_for_each_page_of_its_own_changes() {
+    let node = &mut team_within(Limits { page_bytes: 32, ..LIMITS });
+    let subscription = open_liked(node, "id = 1");
+    let (mut from, mut openings, mut given) = (Progress::Through(node.database.position), 0, 0);
+    (2..202).for_each(|assignee| _ = commit(node, [row(0, 1, [1, assignee])]));
+    while from != Progress::Through(node.database.position) {
+        let request = node.new_request();
+        node.step(Input::CatchUp { request, subscription, from });
+        node.settle();
+        let Some(Effect::CaughtUp { events, reached, .. }) = node.effects.pop() else {
+            panic!("it has no page")
+        };
+        (from, openings, given) = (reached, openings + 1, given + events.len());
+    }
+    assert!(given == 200 && openings < 5, "{given} events took {openings} openings");
+}
