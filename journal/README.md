@@ -159,6 +159,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Beside Zero](peer.md): huge pages were 45% of our memory, and the first load flattered us.
 - [Narrowing a named shape](narrowing.md): how a client's filter is kept from hidden rows, which of its keys may be used, and how a window grows.
 - [A user's share of memory for filters](filter-memory.md): why it is estimated from the text.
+- [Four slow seeds and a wrong one](failed-seeds.md): a related query opened afresh for every page of catch-up, and a store kept rows that a restore had undone.
 - [Related rows](related-rows.md): why they are a stage after the engine's effects, and what they cost.
 - [Parties](parties.md): what a second reading of related rows found, and how equal lists share their counts and work.
 - [The file of shapes](shapes-file.md): what may stop a start, and why the log says which file replaced which.

@@ -117,7 +117,6 @@ impl Engine {
 
     fn give_to_followers(&mut self, effect: Effect) {
         let Engine { relations, workers, tasks, writer, .. } = self;
-        let tuning = &writer.shared().tuning;
         let Some(id) = relations.worker_for(&effect) else { return };
         let ((worker, mut live), followers) = (workers.with_live(id), &mut tasks[id.number()].related);
         match effect {
@@ -135,9 +134,9 @@ impl Engine {
             | Effect::CaughtUp { request, .. }
             | Effect::Refused { request, .. } => {
                 relations.requests.remove(&request);
-                followers.take(tuning, worker, &mut live, effect);
+                followers.take(writer.shared(), worker, &mut live, effect);
             }
-            _ => followers.take(tuning, worker, &mut live, effect),
+            _ => followers.take(writer.shared(), worker, &mut live, effect),
         }
     }
 

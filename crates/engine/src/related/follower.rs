@@ -96,10 +96,8 @@ pub struct Follower {
     is_asking: bool,
     /// How many pages of its own rows' changes it has had, with those that its client had before.
     pages: u32,
-    /// How many of its own have ended between transactions.
-    whole_pages: u8,
-    /// The size of all their events.
-    outer_bytes: usize,
+    /// How many more times it may ask for those after it has opened.
+    further_pages: u8,
     owes_delivery: bool,
     events: Vec<Event>,
     wanted: Option<Box<Wanted>>,
@@ -119,8 +117,7 @@ impl Follower {
             id,
             subscription,
             pages: if let Goal::CatchUp { earlier_pages, .. } = goal { earlier_pages } else { 0 },
-            whole_pages: 0,
-            outer_bytes: 0,
+            further_pages: 0,
             is_asking: matches!(goal, Goal::CatchUp { .. }),
             goal,
             at,
@@ -152,7 +149,8 @@ impl Follower {
 
     /// The position through which it has given every event, unless it is as far as the query's own rows.
     pub fn held_at(&self) -> Option<Position> {
-        if self.opening.is_some() { Some(self.at) } else { self.next_after(self.at).map(Position::before) }
+        let is_waiting = self.opening.is_some() || self.is_asking && !self.is_live();
+        if is_waiting { Some(self.at) } else { self.next_after(self.at).map(Position::before) }
     }
 
     pub fn position(&self, own: Position) -> Position {
@@ -175,25 +173,49 @@ impl Follower {
     }
 
     /// A related row can depend on any of a transaction's events, so it asks for more until it has a whole one.
-    pub fn take_page(&mut self, events: &[Event], reached: Progress, tuning: &Tuning, common: &mut Common) {
+    pub fn take_page(&mut self, events: &[Event], reached: Progress, views: &Views, common: &mut Common) {
         self.outer.extend(events.iter().cloned());
-        self.outer_bytes += events.iter().map(|it| it.candidate.bytes()).sum::<usize>();
-        self.whole_pages = self.whole_pages.saturating_add(reached.cursor().is_none().into());
-        let has_enough =
-            self.whole_pages >= PAGES_PER_OPENING || self.outer_bytes >= catch_up_bytes(tuning, self.pages);
         match (reached, &self.goal) {
-            (Progress::Through(through), Goal::CatchUp { from, frontier, .. })
-                if through >= from.begun() && (has_enough || through >= *frontier) =>
-            {
+            (Progress::Through(through), Goal::CatchUp { frontier, .. }) if self.opening.is_none() => {
+                // Its earlier steps may not have seen a subquery's flips beyond that frontier.
+                self.go_on(Span { after: self.through, through: through.min(*frontier) }, views, common)
+            }
+            (Progress::Through(through), Goal::CatchUp { from, .. }) if through >= from.begun() => {
                 (self.through, self.is_asking) = (through, false);
                 self.opening.take_if(|_| through == self.at);
+                self.further_pages = if self.opening.is_some() { PAGES_PER_OPENING - 1 } else { 0 };
             }
-            (from, _) => {
-                self.pages += 1;
-                let (request, subscription, earlier_pages) = (self.id, self.subscription, self.pages);
-                common.inputs.push(Input::NextPage { request, subscription, from, earlier_pages })
-            }
+            (from, _) => self.ask_for_page(from, common),
         }
+    }
+
+    fn ask_for_page(&mut self, from: Progress, common: &mut Common) {
+        (self.pages, self.is_asking) = (self.pages.saturating_add(1), true);
+        let (request, subscription, earlier_pages) = (self.id, self.subscription, self.pages);
+        common.inputs.push(Input::NextPage { request, subscription, from, earlier_pages })
+    }
+
+    /// Whether a catch-up that has taken all that it was given, and still has room, waits for more.
+    fn asks_for_more(&mut self, common: &mut Common) -> bool {
+        let Goal::CatchUp { frontier, .. } = self.goal else { return false };
+        if !self.is_asking && self.further_pages > 0 && self.through < frontier {
+            (self.at, self.further_pages) = (self.through, self.further_pages - 1);
+            self.ask_for_page(Progress::Through(self.through), common);
+        }
+        self.is_asking
+    }
+
+    /// Lets a catch-up take a further span, unless a group's history has been trimmed while it waited.
+    fn go_on(&mut self, span: Span, views: &Views, common: &Common) {
+        let watches = Vec::from_iter(common.parties.needs(self.id).watches());
+        let has_history = |id| views.get(id).is_some_and(|view| view.is_hydrated_at(span.after));
+        if common.parties.needs(self.id).references.views().all(has_history) {
+            changes_to(&watches, views, span).for_each(|notice| note(&mut self.due, notice));
+            self.through = span.through;
+        } else {
+            self.further_pages = 0;
+        }
+        self.is_asking = false;
     }
 
     pub fn take_delivery(&mut self, events: &[Event], through: Position) {
@@ -205,8 +227,7 @@ impl Follower {
 
     /// Whether a transaction of which it has a part is already certain to break the limit.
     pub fn is_swamped(&self) -> bool {
-        let position = |back| self.outer.iter().nth_back(back).map(|it| it.candidate.position);
-        self.is_asking && position(3 * MOST_ROWS).is_some_and(|it| Some(it) == position(0))
+        self.is_asking && self.outer.len() > 3 * MOST_ROWS
     }
 
     /// The query's own rows have no further events through the position.
@@ -263,6 +284,9 @@ impl Follower {
             }
             let next = self.next_after(self.at).filter(|next| *next <= self.through);
             let Some(position) = self.opening.as_ref().map(|_| self.at).or(next) else {
+                if self.asks_for_more(common) {
+                    return Ok((Turn::Waiting, None));
+                }
                 break (Turn::Finished, None);
             };
             if budget.is_spent() {

@@ -41,7 +41,6 @@ use crate::progress::Span;
 use crate::requests::{Leaving, Request};
 use crate::scheduler::{Job, Task};
 use crate::shared::Shared;
-use crate::tuning::Tuning;
 use crate::views::Hold;
 use crate::worker::Worker;
 
@@ -134,7 +133,7 @@ impl Followers {
     }
 
     /// Takes one of the engine's effects about a query's own rows.
-    pub fn take(&mut self, tuning: &Tuning, worker: &mut Worker, live: &mut Live<'_>, effect: Effect) {
+    pub fn take(&mut self, shared: &Shared, worker: &mut Worker, live: &mut Live<'_>, effect: Effect) {
         let id = match effect {
             Effect::FellBehind { subscription, .. } => {
                 self.stop_delivering(worker, subscription);
@@ -156,7 +155,7 @@ impl Followers {
                 return self.fail(worker, live, request, Reason::TooManyRelatedRows);
             }
             Effect::CaughtUp { events, reached, .. } => {
-                follower.take_page(&events, reached, tuning, &mut self.common)
+                follower.take_page(&events, reached, &shared.views, &mut self.common)
             }
             _ => unreachable!("it has been dealt with"),
         }
