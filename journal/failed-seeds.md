@@ -19,7 +19,7 @@ The first two also pass on later commits that have no fix, because schedules shi
 
 **The guess was that each page repeats a large transaction.** Growing the pages does mend 7500254, and 5009 passes since B. But 7400291 had room for far more than it gave. Its pages ended with the first page of the query's own changes, which covered one or two transactions, and each opened the query afresh. That was 5,134 reads for openings, against 3,942 for changes. With D it is 1,522.
 
-C, which is the commit before D, lost because related rows can fill the page after one transaction, and the other seven reads are then thrown away. D has two things to be careful about. It goes no further than the node's frontier at the request, since its earlier steps have seen no later flips. And it stops if a group's history was trimmed while it waited.
+C (`0383ecaa`) lost because related rows can fill the page after one transaction, and the other seven reads are then thrown away. D has two things to be careful about. It goes no further than the node's frontier at the request, since its earlier steps have seen no later flips. And it stops if a group's history was trimmed while it waited.
 
 **What is left.** Both seeds are still slow, with pages that the simulation shrinks to as little as 32 bytes. A transaction that is larger than a page is still worked out again for each page.
 

@@ -115,6 +115,7 @@ mod tests {
         golden::check("store-saved-state", &SavedState { history, commits: None, ..saved });
         let rows = RowsMark::read(&*volume).unwrap().unwrap();
         golden::check("store-rows-mark", &RowsMark { last: None, ..rows });
+        golden::check("store-rows-mark-with-commit", &rows);
         let record = volume.get(&[&b"h"[..], &(1u64 << 36).to_be_bytes()].concat()).unwrap().unwrap();
         golden::check(
             "store-group",
