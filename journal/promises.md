@@ -16,11 +16,12 @@ or if a checker gains an excuse for it. Only the verdicts may change. An excepti
 | `3b8a5743` | 76 | 38 | 0 | 125 |
 | `9dca4370` | 76 | 38 | 0 | 125 |
 | `4b7e79f9` | 79, of which 3 were carried over | 35 | 0 | 115 of the 119 that still give a verdict |
-| `87fe0cff` | **77, of which 5 were carried over** | **37** | **0** | **the same, but 10 of those in `late/` were not run** |
+| `87fe0cff` | 77, of which 5 were carried over | 37 | 0 | the same, but 10 of those in `late/` were not run |
+| `339bcf29` | **77, of which 2 were carried over** | **37** | **0** | **none newly fails, but 4 in `late/` were not run** |
 
-**D67 and D69 are lost, and none is gained.** That is [the price of closing a leak](#at-87fe0cff): with a secret, a new stream asks Postgres for its position. B2, D2, D61 and D79 are broken only under `--electric-subsets`, so 81 hold without that flag.
-The check was made by a model that wrote none of the change. [Its runs](#the-runs-at-87fe0cff) found no lost change, wrong answer, leak or crash. Most were made at `c392ba49`, and a shorter set at `87fe0cff`.
-B10, D65, D84, D92 and D98 were carried over without a run. So was each part of a verdict that says so, each known issue but K67, and each script in `late/` but the five that are named with the runs.
+**No promise is lost, and none is gained.** Each broken one still has a known issue, or is broken by design. B2, D2, D61 and D79 are broken only under `--electric-subsets`, so 81 hold without that flag.
+The check was made by a model that wrote none of the change. [Its runs](#the-runs-at-339bcf29) found no new lost change, wrong answer, leak or crash. [The shorter manual promises less](#what-the-shorter-manual-dropped) in a few places.
+B10 and D98 were carried over without a run. So was each part of a verdict that says so, and each known issue but K67.
 
 Some promises have been changed on purpose. D21 no longer covers `pglite-sync`. Its on-demand and progressive modes, and D32 to D34, need `--electric-subsets`. D37 is about the new client, and D50 has higher minimum releases and Postgres 19.
 D96 covers what `2b732361` stored, and nodes of one release together. Clients with a token refetch once at that upgrade. The promises of [the new client](#what-is-new) and of [later features](#what-the-later-features-promise) are counted apart.
@@ -28,11 +29,11 @@ D96 covers what `2b732361` stored, and nodes of one release together. Clients wi
 - `check PROFILE` is the reviewers' `check.mjs PROFILE SEED`, and `documents` is their `documents.mjs`. Neither shares code with the project, and both are kept outside it.
 - The campaign is `make faults`. Other names are the project's own tests, which were not run for these verdicts. A page is a file in `docs/`.
 - **Held** means that the named check found nothing, at the size that it says. **BROKEN** names the reviewers' scripts that fail, without `.mjs`, and [the known issues](#known-issues) K1 to K73.
-  One known issue breaks a promise, however rare it is. A script is listed under the promises that it breaks most directly. [The raw summaries](results/promises/87fe0cff.txt) have every script's verdict.
+  One known issue breaks a promise, however rare it is. A script is listed under the promises that it breaks most directly. [The raw summaries](results/promises/339bcf29.txt) have every script's verdict.
 
 ## The customer's promises
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `87fe0cff` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `339bcf29` |
 |---|---|---|---|---|---|
 | B1 | A change that is committed in Postgres is never lost, whatever engine nodes crash or restart. | requirements; guarantees | `check nodes`, `check mixed` (`Gap`, `NoRecovery`); campaign | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration` (held in both checkers) | held: no gap in `check` or the campaign; its script passes |
 | B2 | Each client sees its subset change in log order, with no gap or duplicate, and every state equals its query at one log position, moves included. | requirements; guarantees | `check` with any profile (`WrongState`, `Gap`, `OutOfOrder`); campaign | **BROKEN**: `query/shared-plan-skips-a-subquerys-condition`, `source/restored-dump-misses-migrations`, `source/partition-emptied-in-its-own-transaction`, `source/truncation-from-an-old-snapshot-is-lost`, `promises/hidden-partition-leaves-phantom-rows`, `promises/late-subset-reply-loses-a-change`, `sharing/shared-plan-has-another-users-paths`, `sharing/subset-during-a-migration-spoils-others-windows`, `store/flipped-bit-in-manifest-gives-old-rows`, `access/huge-transaction-is-dropped-silently-by-the-package` (held in both checkers) | **BROKEN**: K1, K4, K61, all under `--electric-subsets` (its scripts pass) |
@@ -52,7 +53,7 @@ D96 covers what `2b732361` stored, and nodes of one release together. Clients wi
 
 ### Streams
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `87fe0cff` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `339bcf29` |
 |---|---|---|---|---|---|
 | D1 | At `up-to-date` the rows are the query's at `global_last_seen_lsn`, and every later change has a greater `lsn`. | protocol | `check` | **BROKEN**: `sharing/shared-plan-has-another-users-paths`, `promises/hidden-partition-leaves-phantom-rows` (held in both checkers) | held: `check`; the campaign; its 2 scripts pass |
 | D2 | No insert of a held key, no update or delete of an absent one, and no key twice in a transaction. | protocol | `check` | held | **BROKEN**: by design, a client of subsets is sent each update as an insert, even of a key that it holds. That needs `--electric-subsets` |
@@ -80,7 +81,7 @@ D96 covers what `2b732361` stored, and nodes of one release together. Clients wi
 
 ### Filters, windows and subsets
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `87fe0cff` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `339bcf29` |
 |---|---|---|---|---|---|
 | D24 | A filter gives Postgres's answer, or a 400 that names the problem. | queries | `check`; `cargo test -p sv-query` | **BROKEN**: `query/shared-plan-skips-a-subquerys-condition`, `query/seek-by-unordered-primary-key-loses-rows`, `query/lower-of-a-final-sigma-differs`, `query/search-for-an-emoji-fails-other-clients`, `sharing/shared-plan-has-another-users-paths` (held in `check`) | held: `check`; its 5 scripts pass |
 | D25 | A row that makes a filter fail ends only that subscription, with a 400. | queries | `documents` | **BROKEN**: `query/strangers-row-fails-a-guarded-subquery` | held: `documents`, adapted: the 400 follows one 409; its script passes |
@@ -96,7 +97,7 @@ D96 covers what `2b732361` stored, and nodes of one release together. Clients wi
 
 ### Channels
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `87fe0cff` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `339bcf29` |
 |---|---|---|---|---|---|
 | D35 | At every checkpoint all members equal their queries at one position, across resumes, joins, removals and refetches. | guarantees; channels | `check` (`Torn`); campaign | held on the wire | held: `check`, on the wire |
 | D36 | A checkpoint's position never decreases. | guarantees | `check` | **BROKEN**: `access/checkpoint-goes-back-on-a-lagging-node` (held in `check`) | **BROKEN**: by design, after a restore has undone the last checkpoint (held in `check`, and in its script's scenario with the new client) |
@@ -108,12 +109,12 @@ D96 covers what `2b732361` stored, and nodes of one release together. Clients wi
 
 ### Time
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `87fe0cff` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `339bcf29` |
 |---|---|---|---|---|---|
 | D42 | Clock jumps, stalled or reconnecting clients, migrations, vacuums, dumps and partition maintenance leave the limit at **2 s**. | guarantees | campaign (`--only Everyday`) | **BROKEN**: `source/vacuum-holds-up-the-stream` (held for steady clients in seed 8102, but for backfills) | **BROKEN**: K31, K33, K45, K50, K60, K66 (its script passes) |
 | D43 | With any node restarted by SIGTERM, or an ingester or a NATS server killed or wiped, a change takes at most **2 s**. | guarantees | `check nodes` (`LateInFault`); campaign | held | **BROKEN**: K32, K37 |
 | D44 | With one store node killed, paused, cut off, added or with a bad disk, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: `store/lagging-store-is-still-asked-first` | held: `check network`; the campaign; `features`; its script passes |
-| D45 | With a serve node killed, or the engine's sessions terminated, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: in Kestrel's rough mix on an idle machine, the last client of a killed node was current after 22.7 s (held in `check` and in `late/failover-of-windows`) | **BROKEN**: seed 1090222; K39 (its script passes) |
+| D45 | With a serve node killed, or the engine's sessions terminated, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: in Kestrel's rough mix on an idle machine, the last client of a killed node was current after 22.7 s (held in `check` and in `late/failover-of-windows`) | **BROKEN**: K39; seed 1090222, which was not run again (its script passes) |
 | D46 | With an ingester paused or cut off from NATS, at most **5 s**. | guarantees | `check nodes`, `check network`; campaign | held in 6 faults aimed at the leader: 3.3 to 4.7 s | **BROKEN**: K32, K42 |
 | D47 | A transaction of up to **250,000 rows or 50 MB** keeps every delivery within **2 s**. A million narrow rows delay others by at most **1 s** on a quiet engine. | limits; postgres | campaign (`backfill`), read without its allowance | **BROKEN**: 12 steady clients took up to 2.9 s behind two transactions of 100,000 rows (seed 8102); `late/large-transaction-delays-everybody` | **BROKEN**: `late/large-transaction-delays-everybody`; K24, K26, K33, K60 |
 | D48 | Within **60 s** of a fault's healing every node is healthy, every shard has two copies and 97% of busy clients are current. A node or client that is behind gains on the log. | guarantees; architecture | `check` (`NoRecovery`, which requires 100%); campaign | **BROKEN**: `failover/dead-read-connection-stalls-a-move`, `failover/full-disk-is-never-trimmed`, `late/recovery-after-a-pause`, `late/resumed-windows-lose-ground`, `failover/long-search-for-a-crash-never-ends` (held in both checkers) | **BROKEN**: `late/recovery-after-a-pause`; K22, K29, K30, K34, K41, K53, K67, K73 (4 of its 5 scripts pass) |
@@ -121,7 +122,7 @@ D96 covers what `2b732361` stored, and nodes of one release together. Clients wi
 
 ### Postgres
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `87fe0cff` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `339bcf29` |
 |---|---|---|---|---|---|
 | D50 | Postgres 15 to 18 work, and releases before 15.13, 16.9 and 17.5 are refused. | postgres | `check` with each `PG_BIN` | held on 15 and 18; no old release was tried | held: `check` on 18; a script each on 17.5 and 19. The others are carried over |
 | D51 | A harmless migration (index, constraint, default, grant, `VACUUM FULL`, empty partition) causes no refetch. | postgres | `documents`; campaign | **BROKEN**: `source/ordinary-commands-begin-an-epoch` | **BROKEN**: K55; by design, `REINDEX CONCURRENTLY` of a deferrable key causes a refetch (held in `documents`; its script passes) |
@@ -138,7 +139,7 @@ D96 covers what `2b732361` stored, and nodes of one release together. Clients wi
 | D62 | On Postgres 17 and 18 a prepared promotion costs no refetch, and `promotion_is_free` says truly whether it would. | promotions | `check promotions`; campaign | held on 18 | **BROKEN**: K14, K52 |
 | D63 | After a free promotion, 4,000 clients get changes within **2.1 s** (a measured figure; the campaign requires 2 s), if there is CPU to spare. | promotions | campaign (`--only Promote`) | **BROKEN**: up to 3.4 s in seed 9101 and 5.9 s in 9102, with the cores at most 87% busy | **BROKEN**: K36 |
 | D64 | No promotion gives a wrong answer. The engine follows the primary on the latest timeline, and the first in the URL if two tie. | promotions | `check promotions`, `check history` | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/failing-back-decodes-with-an-old-definition`, `failover/two-standbys-promoted-to-one-timeline`, `failover/ingesters-take-the-log-from-each-other` (held in `check`) | held: `check mixed`, `check history`; the campaign; its 4 scripts pass |
-| D65 | A standby that holds the stream back is logged within **2 s**, and fails every health check after **5 s**. | promotions | stop a standby named in `synchronized_standby_slots` | not checked | held: carried over |
+| D65 | A standby that holds the stream back is logged within **2 s**, and fails every health check after **5 s**. | promotions | stop a standby named in `synchronized_standby_slots` | not checked | held: `rest`. It was logged after 0.2 s, and every check failed after 3.2 s |
 | D66 | A wide column that was left out of the log is right once a query uses it, and nobody refetches. | postgres | `check` (late clients); campaign | held | held: `check` (late clients); the campaign |
 | D67 | Rows that the store has are served without a query to Postgres. | guarantees | `documents` | held | **BROKEN**: by design, a new signed stream asks Postgres for its position, and gets a 503 while Postgres is down (`cached`; held in `documents`) |
 | D68 | One change moves rows into **30,000** subscriptions for **one** query to Postgres, or none. | README; guarantees | `documents`; Kestrel's `source` gate | held for 500 | held: `documents`, for 500. Kestrel's 2,000 are carried over |
@@ -149,7 +150,7 @@ D96 covers what `2b732361` stored, and nodes of one release together. Clients wi
 
 ### Security
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `87fe0cff` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `339bcf29` |
 |---|---|---|---|---|---|
 | D73 | A node does not start without `--insecure` or a secret of **16** bytes. A stranger gets no rows. No secret, token or URL is logged. | SECURITY | `documents` | **BROKEN**: `access/post-channel-body-smuggles-a-request` (held in `documents`) | held: `documents`; its script passes |
 | D74 | No text from a client reaches Postgres as SQL, and catalogs cannot be synced. | guarantees | `documents` | held by example | held: `documents`, by example |
@@ -162,25 +163,25 @@ D96 covers what `2b732361` stored, and nodes of one release together. Clients wi
 | D81 | No one user can use up a node's memory, connections or time. | SECURITY | `tests/protocol/attacks` | **BROKEN**: `query/one-subset-request-freezes-the-node`, `query/one-request-allocates-gigabytes-while-planning`, `access/one-user-fills-memory-with-unopened-channels`, `store/keys-of-empty-groups-are-unbounded` | **BROKEN**: K18, K71 (its 4 scripts pass) |
 | D82 | A stranger holds at most **256 KiB** on a connection and **256 MiB** in all, guesses once a second, and keeps nobody out. | SECURITY | `tests/protocol/attacks` | **BROKEN**: `access/stranger-holds-memory-with-compressed-frames`, `access/wrong-secrets-cut-off-large-post-channels` | held: its 2 scripts pass, and nothing else tried it |
 | D83 | A role that can only connect or read cannot cause a refetch or a wrong answer. A table's owner gains no privilege, and harms only that table's clients. | SECURITY; postgres | `crates/postgres/tests` | **BROKEN**: `source/message-prefix-replaces-the-slot`, `source/statistics-make-an-unreadable-event`, `source/logical-message-is-held-in-memory`, `access/table-owner-gains-bypassrls`, `operations/doctor-prints-a-table-owners-commands` | **BROKEN**: K10, K44, K55 (its 5 scripts pass) |
-| D84 | Only a holder of `--peer-secret` can join, and links between nodes and to NATS can be encrypted. | SECURITY; deployment | the test `cluster` | not checked | held: carried over |
+| D84 | Only a holder of `--peer-secret` can join, and links between nodes and to NATS can be encrypted. | SECURITY; deployment | the test `cluster` | not checked | held: `rest`, for the secret. Encryption is carried over |
 | D85 | An operator's mistake is a 503 with no detail, never a 400, and no client learns the database role. | guarantees | `documents`; campaign (`Leak`) | held | held: `documents` |
 | D86 | `sharedview dev` listens only on loopback, and answers only pages on localhost. | install | `tests/protocol/installed.rs` | **BROKEN**: `access/dev-database-readable-through-browser-cache` | held: its script passes, and nothing else tried it |
 
 ### Failures and resources
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `87fe0cff` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `339bcf29` |
 |---|---|---|---|---|---|
 | D87 | After `kill -9` a single process's clients resume with the same handle. An empty or old directory gives a 409, never a gap. | guarantees | `documents`; `check single+nodes` | held | held: `documents`; `check single+nodes` |
 | D88 | A second process on the same directory takes over with no refetch, and answers 202 only if it could lead. | deployment | `documents`; campaign (`Handover`) | **BROKEN**: `failover/standby-that-cannot-lead-says-ready` (held for the takeover) | held: `documents`; the campaign's handovers; its script passes |
 | D89 | The cluster recovers by itself after losing every NATS server, store node or ingester, or everything. | guarantees | `check nodes`, `check mixed`; campaign | held | **BROKEN**: K41. Every node recovered in these runs |
 | D90 | A node that has stopped delivering says so within **10 s**, with a reason, and none raises a false alarm. | guarantees; configuration | `documents`; campaign (`FalseHealth`) | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/dead-read-connection-stalls-a-move` (held in both) | **BROKEN**: K66, K67, K73 (held in `documents` and the campaign; its 2 scripts pass) |
 | D91 | Clients keep their connections while no node hears the log, and for **90 s** while the store is away. | guarantees | campaign (`Disconnected`) | not checked; no round had such an outage alone | held: a script with outages of NATS and of the ingester for 50 s, and of the store for 85 s |
-| D92 | A full or overloaded node answers 503 with `Retry-After`. | guarantees; limits | `tests/protocol/connections.rs` | not checked | held: carried over |
+| D92 | A full or overloaded node answers 503 with `Retry-After`. | guarantees; limits | `tests/protocol/connections.rs` | not checked | held: `rest`, for a full node |
 | D93 | History that both copies lost is read back from the saved log, with no refetch. A store node that is down is waited for **30 s**. | guarantees; store | `check nodes` (`empty disks`); campaign | held | held: a script that empties every store and then asks for every old offset |
 | D94 | A store node with an old, empty, corrupt or full disk gives no wrong answer, and recovers by itself. | guarantees | `check nodes`; campaign (`--only Disk`) | **BROKEN**: `store/flipped-bit-in-manifest-gives-old-rows`, `store/foreign-table-file-loses-rows`, `store/restart-on-full-disk-never-makes-room`, `store/unreadable-history-is-never-replaced` | held: `check nodes+tight`; its 4 scripts pass |
 | D95 | SIGTERM stops a node cleanly, and a rolling restart fails no request. | guarantees | `check nodes`; `cluster/serve` | held for clean stops | held: `check nodes+tight`, for clean stops |
 | D96 | A cluster is upgraded or rolled back a node at a time with no refetch, from `c37e495` on. A node refuses a format that it cannot read. | upgrading; formats | `cluster/upgrade` | not checked | **BROKEN**: by design, the clients of a table with a `box[]` or a `geometry[]` refetch at the upgrade (held in a script that upgrades a cluster and asks for every old offset) |
-| D97 | Clocks affect speed, and never an answer. | guarantees | campaign (`ClockJump`) | not checked | held: the two jumps of clocks in the short round. The rest is carried over |
+| D97 | Clocks affect speed, and never an answer. | guarantees | campaign (`ClockJump`) | not checked | held: two jumps of nodes' clocks in the campaign. The rest is carried over |
 | D98 | A subscription or a window takes at most **2 KiB** beyond what it shares. | guarantees; windows | Kestrel's `memory` gate | not checked | held: carried over |
 | D99 | Every queue, cache and history has a bound, and a node exits by itself only if its disk is full or corrupt. | guarantees; architecture | `check` (`Crash`); Kestrel's `memory` gate | **BROKEN**: `query/row-with-a-long-array-exhausts-memory`, `store/evicted-rows-stay-on-disk`, `store/page-copies-a-row-for-each-group`, `late/slow-readers-pin-catch-up-pages`, `query/ordering-in-canadian-french-panics`, `query/one-row-has-gigabytes-of-composite-keys`, `operations/huge-flag-value-panics` (held no crash in either checker) | held: no crash in any run; its 7 scripts pass |
 | D100 | Engines with different names keep apart. An ingester exits, or stands by, if another engine has its name or its slot. | deployment; configuration; operations | start two engines | **BROKEN**: `operations/copy-of-the-database-takes-over-the-log`, `operations/wrong-database-url-steals-productions-slot`, `operations/names-of-two-engines-collide` | held: its 3 scripts pass |
@@ -246,6 +247,53 @@ All five have since been [replaced by rules](faults.md), which still allow any d
 | E5 | `protocol.rs:44` accepts any 429 or 5xx at any time, and no first sync is timed. | A first sync or a refetch that is refused until the end of a round, with nothing wrong. |
 
 ## What the check found
+
+### At `339bcf29`
+
+**`now()` had never met real faults,** so we wrote `screen`. Twelve of our clients each follow 14 queries on one channel, with aggregates, related rows, windows and memberships that run out. They connect through two edges in three zones. Each role, NATS and whole zones are killed or paused, and some lose their disks.
+
+The oracle cannot ask Postgres after each commit, as `check` does, because the engine commits too. A slot of our own gives every commit's position and time. The writes are then replayed in a second database, with `now()` replaced by that time. With the oracle's clock a second ahead, 29,932 of 86,508 states failed, as they should. With the right clock, none of two million did.
+
+**Our first rule for lateness was wrong, and two runs failed by it,** with delays of up to 4 s. It timed every commit, but a channel whose rows do not change gets a checkpoint only every 4 s. The rule now times each commit or second that changes the client's results, with the same limits. The second run's seed then passed, and its slowest undisturbed change took 257 ms. Nobody else has read that change.
+
+**All four scripts in `outages/` pass,** which none did at `2b732361`. An overload of 20 s made changes up to 22 s late, and was over 51 s later. The clients of a starved serve node were up to 22 s late before they moved, and 27 s behind a starved edge. The manual gives those no limit.
+
+**Known issues.** K71 is no longer listed, and K21 and K67 are narrower. No verdict changes, since D81 still has K18, and D48 and D90 have others. The campaign's limits are no looser than they were, and it now judges aggregates and related rows.
+Two issues were listed just after this build, and we did not reproduce them. K74 is DDL at `REPEATABLE READ`, which makes queries with `now()` refetch (D9, D51). K75 is a slow serve node with over 1,000 queries for one edge (N33).
+
+#### What the shorter manual dropped
+
+We compared today's pages with this list, and with the guarantees, edges and known issues of `c0b884c6`. The five main promises and their times stand.
+
+| against | what changed |
+|---|---|
+| D67, D69 | The guarantees say that Postgres's load does not grow with clients, and have lost the exception for signed streams and its bound of 1,000 a second. **That promises more than is true:** 1,245 first syncs of cached rows took 2,505 statements. |
+| D83 | No page says that a role which can only read cannot make an answer wrong. The threat model covers one that can only connect. |
+| D87 | Clients resume after `kill -9`, but no longer "with the same handle". |
+| D42, D44, D48 | The table of times no longer names a storm of migrations or a lost store node. The page no longer says that the 2 s holds again after a recovery. |
+| D9 | There is one new cause of a refetch: Postgres's clock is put back under a query with `now()`. |
+| B4 | The 10 s for a first sync is now only in the campaign's README. |
+| N13 to N15 | An edge's 0.75 s, 1.2 s, 6 s and 10 s are gone. A silent serve node now keeps its place for 1.2 s, and the promise is 5 s for a change. Each query is evaluated on two nodes. |
+
+#### What the newest features promise
+
+Of the earlier ones, N1 to N3, N5, N8, N10 to N12, N14, N16 to N20, N23 and N25 held again. N22's script now passes, but K67 remains for a migration during an overload. The others were not checked again.
+
+| | promise | page | verdict |
+|---|---|---|---|
+| N27 | Aggregates have Postgres's values and digits at every checkpoint. | queries | held: `screen`, for all five functions, groups and `FILTER`; the campaign |
+| N28 | So do related rows, nested and with a limit for each parent. A relation grants nothing. | queries | held: `screen`; the campaign |
+| N29 | `now()` is the latest commit's second, for all of a client's queries. A permission that runs out in an outage admits nothing later. | queries | held: `screen`, with outages of up to 25 s and crashes of Postgres; the simulation |
+| N30 | A row moves within **1 s** of its time, plus the usual delay, even with no writes. | queries | held: `screen` |
+| N31 | If Postgres's clock is put back, `now()` waits, or its clients refetch. | queries | not checked |
+| N32 | An optimistic write is applied once, and its guess and result are never shown together. | client | held: `screen`, with an API that loses answers. Reloads, tabs and refusals were not tried |
+| N33 | With spares, a killed serve node costs at most **3 s**, a paused or slow one **5 s**, and clients stay connected. | guarantees; deployment | **BROKEN**: K72, K75 (held at a small load: 0.3, 1.3 and 3.6 s) |
+| N34 | A killed machine costs **2 s**, a killed zone **3 s**, and a silent one **5 s**. A shard's copies are in different zones. | guarantees; deployment | held: 0.7, 1.0 and 4.0 s in the campaign; `outages/zone-takes-both-copies` |
+| N35 | A leader with a slow link costs **12 s**. | guarantees | held: 10.0 s in the campaign; its script. The manual has since excepted a new leader |
+| N36 | A node that is **5 s** behind hands its clients to the others. | operations | held: its script |
+| N37 | After `SIGHUP`, every node changes its shapes at one commit, and only the changed shapes' clients refetch. | permissions | held: `screen`, for the one commit, also during faults. Which queries refetched was not judged |
+| N38 | A far region delays no other zone. | deployment | not checked |
+| N39 | A refetch that compares rows gives the same result. | client | not checked |
 
 ### At `87fe0cff`
 
@@ -706,6 +754,23 @@ Such a refetch is now excused only if all of these hold: its reason is `restored
 
 A developer wrote it, and two readers each added a condition. We wrote none of it, and read it again. **It is sound.** A client with such an offset has seen what the restore undid, so D60 requires that 409. It never excuses a wrong state or a gap.
 In a scripted run, before the last condition was added, it excused the real case and none of four forged ones. It still reports an undone offset from inside a first sync, or from before a lossy promotion.
+
+## The runs at `339bcf29`
+
+These runs had no cores of their own, on a machine of 32 that was mostly 65 to 95% busy, with a load of 30 to 80. The build had no LTO. The campaign had a tenth of its load, and every seed was fresh. `check` and `documents` were the last check's copies. [The raw summaries](results/promises/339bcf29.txt) have the runs, and the new scripts.
+
+| run | result |
+|---|---|
+| the campaign: 1100101 with edges, 1100102 without, machines and zones 1100103, handovers 1100104, clocks 1100105 | ok |
+| `check mixed+edges+narrow`, `nodes+network`, `history`, `nodes+tight` and `single+nodes+narrow`, 1100111 to 1100115 | ok |
+| `screen` 1100120 and 1100121, with its first rule for lateness | **failed:** 1 and 11 `Late` |
+| `screen` 1100121; with two faults at once, 1100122, and 1100124 to 1100126 with tiny buffers, long outages without edges, and crashes of Postgres | ok |
+| 139 scripts, with all four of `outages/` and 11 of `late/` | 137 pass. As before, **that for `pglite-sync` fails,** and 1 has no verdict. |
+| `documents`, `features`, `rest`, the upgrade, the scripts for B9 and D91, four scenarios of the old package | ok |
+| `cached` | **failed,** as before |
+| the simulation: 600 seeds of faults, 300 of times, 6 of bursts, and the 1,000 recorded streams | ok |
+
+**Not run:** the campaign at its full load, and the rest of its awkward round; power cuts; Kestrel; the benchmark `subscriptions`; the four scripts in `late/` that are known issues; browsers and adapters; the project's other tests.
 
 ## The runs at `87fe0cff`
 
