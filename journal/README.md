@@ -74,6 +74,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Edges](edges.md): how that cut was made, where it left the plan, and how a lost serve node is replaced.
 - [Edges at full size](edges-at-full-size.md): the small reproducer hid stalls, a slow failover and half the edges' cost.
 - [Spares](spares.md): a second node keeps each subscription live, and a failover is one note.
+- [The gates with Postgres as the source](with-postgres.md): the walsender is the limit, and opening its window made it late every six seconds.
 - [Filters](filters.md): evaluated exactly as in Postgres, on rows that stay text, or else refused.
 - [Spellings](spellings.md): our own lexer follows Postgres's rules, and a test enumerates what can be written.
 - [The gaps in the language](language.md): `CASE`, row comparisons and subqueries as values are rewritten into terms that already have access paths.

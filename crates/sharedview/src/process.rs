@@ -71,7 +71,7 @@ pub fn stop_signal(notice: Duration) -> Result<impl Future<Output = Duration>> {
 }
 
 /// Huge pages save a cluster's large nodes about 7% of their CPU, but make a small process up to 70% larger. See
-/// `journal/spares.md`.
+/// `journal/with-postgres.md`.
 pub fn allow_huge_pages(are_allowed: bool) {
     _ = nix::sys::prctl::set_thp_disable(!are_allowed);
 }
