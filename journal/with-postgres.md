@@ -43,7 +43,7 @@ The nodes of one role have equal loads, so half of them were given the change wi
 | one thread in place of two | −7% | −11% | −8% | Kept for edges without TLS. The others also plan and read on those threads, and the one run with a single thread in every serve node and ingester had twice the p99. |
 | batches every 8 ms, in a run of its own | about 0 | about 0 | −15% | Not kept. NATS also fell by a quarter. |
 
-Commits now reach an edge as differences, a relay that is about to look is not woken, and an edge that has taken nothing from a node gets ten updates a second. We did not measure those three.
+Commits now reach an edge as differences, a relay that is about to look is not woken, and an edge that has taken nothing from a node gets 25 updates a second. We did not measure those three.
 
 **The roofline.** On this host the kernel's `send` took 36% of the edges, which is about 1.5 cores for 115,000 writes a second. With the store, NATS and the ingester at 1.6, the gate of 5 leaves 1.9 cores for what now takes 4.4. The same work cost a quarter to a third less on the fastest host that we saw.
 

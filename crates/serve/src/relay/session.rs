@@ -24,7 +24,7 @@ const HEARTBEAT: Duration = Duration::from_millis(250);
 /// edge would otherwise be woken for each.
 const QUIET_PAUSE: Duration = Duration::from_millis(5);
 /// The same for an edge that has taken nothing, as those of other zones have.
-const IDLE_PAUSE: Duration = Duration::from_millis(100);
+const IDLE_PAUSE: Duration = Duration::from_millis(40);
 /// An update takes no further tail once it has this many bytes.
 const UPDATE_BYTES: usize = 256 << 10;
 /// An edge that has taken no update for this long is cut loose.
