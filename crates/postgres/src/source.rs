@@ -137,7 +137,6 @@ impl PostgresSource {
             && let Some(holder) = slot.holder
         {
             *self.held_slot_start.lock() = Some(slot.start());
-            *self.held_stream.lock() = slot.stream;
             let is_own = *self.own_walsender.lock() == Some(holder.to_string());
             self.is_held_slot_own.store(is_own, Ordering::Relaxed);
             if !was_waiting {
@@ -148,6 +147,7 @@ impl PostgresSource {
                 evict && judged.zip(slot.stream).is_none_or(|(then, now)| then.walsender == now.walsender);
             // Making a slot can take long, and evicting its maker would only start the wait again.
             if !(evict || slot.is_abandoned) || slot.confirmed.is_none() {
+                *self.held_stream.lock() = slot.stream;
                 *self.waiting.lock() = Some((address.clone(), control));
                 return Err(Error::SlotTaken);
             }
