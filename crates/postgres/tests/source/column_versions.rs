@@ -162,12 +162,13 @@ async fn a_vacuum_alone_costs_nothing(options: PostgresOptions) -> Result<()> {
     Ok(())
 }
 
-/// Fills the last page of `pg_attribute` until it has room for `#` more plain rows.
+/// Fills the last page of `pg_attribute` until it has room for `#` more plain rows. Only a page that it has filled from
+/// the start shows how many fit.
 const LEAVE_ROOM: &str = "CREATE TABLE s.padding (); DO $$ DECLARE item int; previous int; capacity int; BEGIN
     FOR n IN 1..200 LOOP
       EXECUTE format('ALTER TABLE s.padding ADD c%s int', n);
       item := (SELECT (ctid::text::point)[1] FROM pg_attribute WHERE attrelid = 's.padding'::regclass AND attnum = n);
-      IF item = 1 THEN capacity := previous; END IF;
+      IF item = 1 AND n > previous THEN capacity := previous; END IF;
       IF item = capacity - # THEN RETURN; END IF;
       previous := item;
     END LOOP;
