@@ -148,11 +148,12 @@ async fn try_each_change(options: PostgresOptions, role: Role) -> Result<()> {
             (&identity, &vec![0])
         );
     }
-    // A session that polls can find the new index once more, which undoes the join. Ingest then has its client ask again.
+    // A check can find the new index once more, which undoes the join. Ingest then has its client ask again.
     follower.opened.session.join(name("away3")).await?;
-    if follower.news().await?.is_empty() && POLLS_CATALOG.get() {
+    if follower.news().await?.is_empty() {
         follower.join("away3").await?;
     }
+    assert_eq!(follower.table("away3").primary_key, [0, 1]);
     postgres.execute("ANALYZE away3; INSERT INTO away3 VALUES (3, 3, 3)").await?;
     assert_eq!(follower.news().await?, ["> 3|3|3"], "{role:?}");
     Ok(())
