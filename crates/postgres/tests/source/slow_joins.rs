@@ -124,7 +124,16 @@ async fn a_table_in_doubt_comes_back_whatever_its_kind(options: PostgresOptions)
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "it left twice")]
 async fn known_issue_a_doubt_that_the_monitor_finds_too_makes_a_table_leave_twice() {
-    let schema = "CREATE TABLE t (id int PRIMARY KEY DEFERRABLE)";
+    reindex_beside_a_slow_monitor("CREATE TABLE t (id int PRIMARY KEY DEFERRABLE)").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "it left twice")]
+async fn known_issue_so_does_one_about_a_unique_index_that_is_the_key() {
+    reindex_beside_a_slow_monitor("CREATE TABLE t (id int NOT NULL UNIQUE)").await;
+}
+
+async fn reindex_beside_a_slow_monitor(schema: &str) {
     let (postgres, mut follower) = start(PostgresOptions::default(), schema).await.unwrap();
     follower.join("t").await.unwrap();
     let catalog = follower.catalog.clone();
