@@ -47,6 +47,21 @@ Commits now reach an edge as differences, a relay that is about to look is not w
 
 **The roofline.** On this host the kernel's `send` took 36% of the edges, which is about 1.5 cores for 115,000 writes a second. With the store, NATS and the ingester at 1.6, the gate of 5 leaves 1.9 cores for what now takes 4.4. The same work cost a quarter to a third less on the fastest host that we saw.
 
+## Beside the release
+
+[Performance](../docs/performance.md) has the ranges of `b4bc2644` and `2b732361`, under the same Kestrel. The rough mix had seed 821 in all six runs.
+
+| rough mix, in order | seconds waited for the host | worst p99 | p99 of each fifth before the kills | cores | |
+|---|--:|--:|--:|--:|---|
+| release, 30 s | 112 | 9,241 ms | 4,112–8,356 ms | 10.97 | void |
+| new | 59 | 479 | 103–251 | 8.51 | void, and one group was read three times |
+| release, 30 s | 45 | 4,096 | 614–1,303 | 10.91 | void |
+| new | 1 | 276 | 82–172 | 7.76 | one group was read three times |
+| release, 180 s | 6 | 3,998 | 365–1,458 | 11.02 | |
+| new | 26 | 381 | 122–216 | 7.71 | void, and 0.4% of clients waited 1 s |
+
+The release used 11 of its 12 cores, so that limit may have cost it more than it did the new build. In the short runs the new build's worst 10 s are about twice its worst fifth, so they are probably those of a kill. Edges take 4.2 to 4.6 of its cores.
+
 ## Wrong guesses
 
 - That the walsender's stalls were its `fsync`s at our restart points. It was in `fsync` for 3 samples of 5,100.
