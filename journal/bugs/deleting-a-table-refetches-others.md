@@ -1,6 +1,4 @@
-# Deleting a table's shapes also ends those whose subqueries read it
-
-It is open.
+# Deleting a table's shapes also ended those whose subqueries read it
 
 ## How it showed
 
@@ -9,16 +7,21 @@ The refetch is explicit, and no answer is wrong. It takes `--allow-shape-deletio
 
 ## Cause
 
-A deletion with no query starts a new schema version of the table, as a `TRUNCATE` does (`catalog_events.rs` in `sv-ingest`). Every shape that reads the table depends on that version.
-The same happens when more than 1,024 of a table's shapes have been deleted one by one.
+A deletion with no query started a new schema version of the table, as a `TRUNCATE` does (`catalog_events.rs` in `sv-ingest`). Every shape that reads the table depends on that version.
+The same happened when more than 1,024 of a table's shapes had been deleted one by one.
 
-## Why it was not fixed
+## Fix
 
-The catalog would need a new mark, for "all the shapes whose own table this is". An earlier build would ignore that mark. During an upgrade, or after going back, its nodes would go on serving the deleted shapes.
-The two builds would also give those shapes different handles, so a client would refetch each time it moved between them. That is worse than one needless refetch.
+The table's list of deleted shapes has one reserved hash, `Table::EVERY_SHAPE`. A shape's identity takes the later of that entry and its own, and reads only the list of its own table. The table keeps its schema version, so the store keeps its rows too. The 409's reason is now `deleted`, where it was `schema`.
 
-To spare the other shapes, delete by handle or by definition.
+This had been put off because an earlier build would ignore the mark, and two builds would give one shape different handles. A cluster now runs one release, so that reason has gone.
+
+Folding the old event in the new way would have been shorter. But the slot can still hold an event that the released build has already broadcast, and the next leader must reach the same catalog. So the leader writes a new event, and the old one means what it did. No stored format changes.
+
+## What is left
+
+The list holds 1,024 shapes. A leader that finds it full deletes every shape on that table. Deletions that race past the bound still restart the table.
 
 ## Tests
 
-`known_issue_deleting_by_table_ends_the_shapes_whose_subqueries_read_it` in the protocol's `streams.rs`.
+`deleting_by_table_spares_the_shapes_whose_subqueries_read_it` in the protocol's `streams.rs`, and `a_deletion_that_finds_the_list_full_deletes_every_shape_and_keeps_the_table` in ingest's `catalog.rs`.

@@ -90,8 +90,7 @@ impl Subscriptions {
 }
 
 pub fn identity(epoch: Epoch, catalog: &Catalog, query: u64, plan: &Plan) -> Identity {
-    let deleted = catalog.tables.get(&plan.table.id).and_then(|table| table.deleted_shapes.get(&query));
-    let deleted = deleted.copied().unwrap_or_default();
+    let deleted = catalog.tables.get(&plan.table.id).map(|table| table.deleted_at(query)).unwrap_or_default();
     let version = u64::from_le_bytes(*plan.version.first_chunk().expect("a digest has 16 bytes")) ^ deleted.0;
     Identity { epoch, query, version, since: plan.since.max(deleted) }
 }

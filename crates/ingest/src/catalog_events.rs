@@ -11,7 +11,7 @@ use sv_ports::{CatalogEvent, Rewritten};
 use crate::omissions::can_omit;
 
 /// Past this many deleted shapes, one more deletion makes every shape on the table refetch, which clears the list.
-const MAX_DELETED_SHAPES: usize = 1024;
+pub const MAX_DELETED_SHAPES: usize = 1024;
 /// Past this many renames, the table's clients refetch, which clears the list. A table can have only 1,600 columns,
 /// counting those that were dropped.
 const MAX_NAME_CHANGES: usize = 4096;
@@ -64,6 +64,9 @@ pub fn fold(catalog: &mut Catalog, catalog_event: CatalogEvent, at: Position) {
         CatalogEvent::SigningBegan => _ = catalog.signed_from.get_or_insert(at),
         CatalogEvent::ShapeDeleted(id, Some(query)) => {
             let Some(table) = catalog.tables.get_mut(&id).map(Arc::make_mut) else { return };
+            if query == Table::EVERY_SHAPE {
+                table.deleted_shapes.clear();
+            }
             table.deleted_shapes.insert(query, at);
             if table.deleted_shapes.len() > MAX_DELETED_SHAPES {
                 restart(table, at);

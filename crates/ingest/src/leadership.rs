@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use sv_model::collation::{CollationId, CollationReport};
 use sv_model::{
     Arrangement, ArrangementId, Catalog, Clock, ColumnId, ColumnStatistics, Epoch, Position, SourceHistory,
-    TableId, TableName,
+    Table, TableId, TableName,
 };
 use sv_ports::{
     CatalogEvent, IngestError, Outage, SavedLog, SharedReading, SingleFlight, SourceServer, SourceSession,
@@ -24,7 +24,7 @@ use tokio::sync::{OwnedMutexGuard, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Config;
-use crate::catalog_events::earliest_start;
+use crate::catalog_events::{MAX_DELETED_SHAPES, earliest_start};
 use crate::fills::Fills;
 use crate::incarnations::MISSING_ANCHORS;
 use crate::omissions::Omissions;
@@ -74,7 +74,7 @@ pub struct Leadership {
     joins: SingleFlight<TableName, Result<Position, IngestError>>,
     joining: Semaphore,
     arrangings: SingleFlight<Vec<Arrangement>, Result<Position, IngestError>>,
-    deletions: SingleFlight<(TableId, Option<u64>), Result<Position, IngestError>>,
+    deletions: SingleFlight<(TableId, u64), Result<Position, IngestError>>,
     /// The lock is held while the source sorts the sample, so that clients can make it do only one at a time.
     collations: tokio::sync::Mutex<BTreeMap<CollationId, CollationReport>>,
     usage: Mutex<Usage>,
@@ -273,17 +273,17 @@ impl Leadership {
         query: Option<u64>,
     ) -> Result<Position, IngestError> {
         let before = self.published.borrow().last_transaction;
+        let listed = self.catalog().tables.get(&id).map_or(0, |table| table.deleted_shapes.len());
+        let query = query.filter(|_| listed < MAX_DELETED_SHAPES).unwrap_or(Table::EVERY_SHAPE);
         let deleted = move |published: &Published| {
-            published.catalog.tables.get(&id).is_none_or(|table| {
-                let shape = query.and_then(|query| table.deleted_shapes.get(&query));
-                table.schema_version > before || shape.is_some_and(|deleted| *deleted > before)
-            })
+            let table = published.catalog.tables.get(&id);
+            table.is_none_or(|table| table.schema_version.max(table.deleted_at(query)) > before)
         };
         let leadership = self.clone();
         let delete = async move {
             if leadership.catalog().tables.contains_key(&id) {
                 leadership
-                    .while_leading(leadership.session.emit(Some(CatalogEvent::ShapeDeleted(id, query))))
+                    .while_leading(leadership.session.emit(Some(CatalogEvent::ShapeDeleted(id, Some(query)))))
                     .await?;
             }
             leadership.until(deleted).await

@@ -98,7 +98,7 @@ pub struct Table {
     pub columns: Vec<Column>,
     pub primary_key: Vec<Slot>,
     /// For each shape that was deleted through the API, the hash of its query and the position of the
-    /// deletion.
+    /// deletion. [`Table::EVERY_SHAPE`] stands for them all.
     pub deleted_shapes: BTreeMap<u64, Position>,
     #[serde(default)]
     pub name_changes: NameChanges,
@@ -122,6 +122,15 @@ impl Table {
     /// Whether no two rows can have the same key, because it has the whole primary key.
     pub fn is_identified_by(&self, by: &KeySpec) -> bool {
         self.primary_key.iter().all(|slot| by.0.iter().any(|(other, form)| other == slot && form.is_plain()))
+    }
+
+    /// Stands for every shape on the table, in place of a query's hash. Shapes that only read it are not among them.
+    pub const EVERY_SHAPE: u64 = u64::MAX;
+
+    /// When the shape on this table whose query has that hash was last deleted, or else zero.
+    pub fn deleted_at(&self, query: u64) -> Position {
+        let at = |query| self.deleted_shapes.get(&query).copied().unwrap_or_default();
+        at(query).max(at(Table::EVERY_SHAPE))
     }
 
     /// Takes from an earlier definition of the table all that the engine decides, and Postgres does not: the schema

@@ -28,6 +28,7 @@ pub enum CatalogEvent {
     Left(TableId),
     Arranged(Vec<Arrangement>),
     Abandoned(Vec<ArrangementId>),
+    /// It has a query's hash, or [`Table::EVERY_SHAPE`]. Earlier releases wrote `None`, which restarts the table.
     ShapeDeleted(TableId, Option<u64>),
     /// New statistics for some columns. They change access paths, and no result.
     Revised(Vec<(TableId, Slot, ColumnStatistics)>),

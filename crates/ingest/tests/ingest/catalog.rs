@@ -170,3 +170,18 @@ async fn deleted_shapes_are_bounded_by_restarting_the_table() {
     reader.reach(position).await;
     assert_eq!((table().schema_version, table().deleted_shapes.len()), (position, 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_that_finds_the_list_full_deletes_every_shape_and_keeps_the_table() {
+    let (world, leader, reader) = World::running(config()).await;
+    let table = || Arc::clone(&reader.seen().catalog.tables[&TASKS]);
+    let joined = table().schema_version;
+    let delete = |query| SourceEvent::CatalogEvent(CatalogEvent::ShapeDeleted(TASKS, Some(query)));
+    reader.reach(world.database.commit((1..=1024).map(delete))).await;
+    for query in [Some(0), None] {
+        let position = leader.delete_shape(TASKS, query).await.unwrap();
+        reader.reach(position).await;
+        assert_eq!((table().schema_version, table().deleted_shapes.len()), (joined, 1));
+        assert_eq!([0, 7, 5000].map(|query| table().deleted_at(query)), [position; 3]);
+    }
+}

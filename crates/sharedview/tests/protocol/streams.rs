@@ -185,16 +185,16 @@ async fn deleting_by_handle_definition_or_table() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a shape on another table must refetch")]
-async fn known_issue_deleting_by_table_ends_the_shapes_whose_subqueries_read_it() {
+async fn deleting_by_table_spares_the_shapes_whose_subqueries_read_it() {
     let schema = format!("{TASKS}; CREATE TABLE owners (id int PRIMARY KEY); INSERT INTO owners VALUES (1)");
     let world = World::new(&schema, &["--allow-shape-deletion"]).await;
     let shape = "table=tasks&where=owner+IN+(SELECT+id+FROM+owners)";
     let page = world.shape(&format!("{shape}&offset=-1")).await;
     assert_eq!(world.client.request("DELETE", "/v1/shape?table=owners", "").await.status, 202);
     let status = world.shape(&format!("{shape}&{}", page.place())).await.status;
-    assert!(status != 409, "a shape on another table must refetch");
-    assert_eq!(status, 200);
+    assert_eq!(status, 200, "a shape on another table must refetch");
+    world.sql("DELETE FROM owners").await;
+    assert_eq!(ids(&world.poll(shape, &page).await.messages()), [1]);
 }
 
 #[tokio::test]
