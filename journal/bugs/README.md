@@ -148,6 +148,8 @@ A name such as `query/lower-of-a-final-sigma-differs` is one of the readers' scr
 - [A backfill that matched nobody made scans late](backfill-that-matches-nobody.md)
 - [A first sync waited for a paused store node](first-sync-waits-for-a-paused-store.md)
 - [A long array was read for each of a few subscriptions](long-array-read-for-each-of-a-few.md)
+- [A planned reconnect looked like a failure](planned-reconnect-looks-like-a-failure.md)
+- [Deleting a table's shapes also ended those whose subqueries read it](deleting-a-table-refetches-others.md)
 
 ## Fixed in part
 
@@ -209,9 +211,7 @@ What is left has a test that is expected to fail, unless the README says otherwi
 |---|---|
 | [Two fault rounds were late behind large transactions](late-after-a-backfill.md) | The outage before them was not the cause. A move waits for a backfill twice. |
 | [Recovery from a pause is slow](recovery-after-a-pause.md) | Most of the time is Postgres's walsender's. |
-| [A planned reconnect looks like a failure](planned-reconnect-looks-like-a-failure.md) | It refuses requests and fails a health check for under a second. A standby cannot tell it from a crash without a new message between nodes. |
 | [A `SERIALIZABLE` migration just before a promotion makes every client refetch](serializable-migration-before-a-promotion.md) | The first check on a new timeline cannot place a doubt. It probably explains a refetch that a reader once saw. |
-| [Deleting a table's shapes also ends those whose subqueries read it](deleting-a-table-refetches-others.md) | It costs only a refetch. By reading, a cure needs a mark in the catalog that earlier builds would ignore. |
 
 ## Not reached
 

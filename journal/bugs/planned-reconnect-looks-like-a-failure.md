@@ -1,6 +1,6 @@
-# A reconnect that the ingester plans refuses requests, and fails its health check
+# A reconnect that the ingester planned refused requests, and failed its health check
 
-**Open.** No answer is wrong, and nobody refetches.
+This is fixed. No answer was wrong, and nobody refetched.
 
 ## How it showed
 
@@ -19,15 +19,20 @@ Serve nodes stay healthy, since they tolerate an outage elsewhere for 5 s.
 
 A 503 or an alarm when nothing has failed breaks [two of our promises](../../docs/guarantees.md), for well under a second on idle cores.
 
-## Why it is not fixed
+## Fix
 
-We tried no fix, since we found no small one.
+The source says that it ended its session on purpose (`Outage::Reconnecting`). The ingester then goes back to starting, where it went to failing, and requests already wait for an ingester that is starting. A call that the reconnect cuts short is made again (`Ingester::call`). If a standby has won the slot, the caller hears `NotLeader`, and a cluster's nodes then ask the next ingester, as they always did.
 
-- The ingester that reconnects could hide the outage for a moment. But a standby usually takes the slot first, and cannot tell a planned reconnect from a crash. Telling it takes a new message between nodes.
-- Every new leader could call itself healthy for its first seconds. That would weaken the rule that [a node is not ready until it has caught up](node-answers-before-catching-up.md), on which rolling restarts rely.
-- A serve node could try such a request again. It cannot tell the two cases apart either, so that would also hold requests in a real outage.
+For 3 s after a planned reconnect, the health check does not count starting or catching up as a symptom. The same holds for a standby that has heard a leader and then finds the slot free, since it was healthy a moment ago. Any failure ends that time at once, and the leader's own report is unchanged, so a standstill still fails every check after 5 s.
+
+## What we had thought
+
+We had found no small fix, because each idea tried to tell other nodes the difference.
+
+- A standby cannot tell a planned reconnect from a crash. It need not: taking over is no fault of its own in either case.
+- Every new leader could call itself healthy for its first seconds. That would weaken the rule that [a node is not ready until it has caught up](node-answers-before-catching-up.md). A process that starts and finds the slot free gets no such time, and nor does one that evicts.
+- A serve node that tried every failed request again would hold requests in a real outage. Only the ingester tries again, and it knows which case it is in.
 
 ## Tests
 
-Both expected failures are in [`planned_reconnects.rs`](../../crates/sharedview/tests/end_to_end/planned_reconnects.rs): `known_issue_a_planned_reconnect_fails_the_ingesters_health_check` and `known_issue_the_request_that_makes_the_schema_large_is_refused`.
-Neither has a standby. The first tries up to five times, since an ingester that meets its own old walsender stands by, and is then healthy.
+Both former expected failures are in [`planned_reconnects.rs`](../../crates/sharedview/tests/end_to_end/planned_reconnects.rs). The one about health now also requires an alarm if the reconnect hangs. It runs once, where it needed five tries to meet the bug. The standby's case is in ingest's `election.rs`.

@@ -145,7 +145,17 @@ impl Election {
         let mut retry = POLL_INTERVAL;
         loop {
             let started = Instant::now();
-            let reason = match self.attempt().await {
+            let outcome = self.attempt().await;
+            retry =
+                if started.elapsed() > LONGEST_RETRY { POLL_INTERVAL } else { LONGEST_RETRY.min(retry * 2) };
+            let reason = match outcome {
+                Err(StepDown::Failed(Outage::Reconnecting(reason))) => {
+                    tracing::info!(%reason, "ingest stopped on purpose, and will reconnect");
+                    self.begin_handover();
+                    self.phase.send_replace(Phase::Starting);
+                    sleep(retry).await;
+                    continue;
+                }
                 Err(StepDown::Discontinuous(reason)) => Outage::Source(reason.to_string()),
                 Err(StepDown::Failed(reason)) => reason,
                 Err(StepDown::NameTaken) => {
@@ -153,15 +163,19 @@ impl Election {
                     Outage::Misconfigured(NAME_TAKEN.into())
                 }
             };
-            self.failures.send_modify(|failures| failures.latest = Some((Instant::now(), reason.clone())));
+            self.failures.send_modify(|failures| {
+                (failures.latest, failures.handover) = (Some((Instant::now(), reason.clone())), None);
+            });
             if !matches!(&*self.phase.borrow(), Phase::Failing(known) if *known == reason) {
                 tracing::warn!(%reason, "ingest stopped, and will try again");
             }
             self.phase.send_replace(Phase::Failing(reason));
-            retry =
-                if started.elapsed() > LONGEST_RETRY { POLL_INTERVAL } else { LONGEST_RETRY.min(retry * 2) };
             sleep(retry).await;
         }
+    }
+
+    fn begin_handover(&self) {
+        self.failures.send_modify(|failures| failures.handover = Some(Instant::now()));
     }
 
     /// Stands by until the slot is free, and then leads until something fails.
@@ -225,15 +239,25 @@ impl Election {
 
     /// Returns once this ingester has the slot.
     async fn stand_by(&mut self) -> Result<OpenedSource, StepDown> {
-        let mut keepalives = self.log.keepalives_heard();
+        let first_keepalives = self.log.keepalives_heard();
+        let mut keepalives = first_keepalives;
         let mut silence = Duration::ZERO;
         let mut patience = self.draw_patience();
         let mut note_at = Some(keepalives + SETTLED_KEEPALIVES);
         loop {
             let polled_at = Instant::now();
             match self.source.open(false).await {
+                // Its last walsender has yet to exit, so requests go on waiting for this ingester.
+                Err(IngestError::NotLeader)
+                    if self.source.is_held_slot_own() && self.failures.borrow().is_handing_over() => {}
                 Err(IngestError::NotLeader) => _ = self.phase.send_replace(Phase::Standby),
-                opened => return Ok(opened?),
+                opened => {
+                    // It has heard a leader, so this is not its start, nor its own next attempt.
+                    if keepalives != first_keepalives {
+                        self.begin_handover();
+                    }
+                    return Ok(opened?);
+                }
             }
             // A poll is slower on busy cores, where the wait can least afford to grow. But a standby that was
             // itself paused must not blame the leader for it.

@@ -13,7 +13,7 @@ use sv_ports::{
     SourceSnapshot, watch,
 };
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::election::{Election, NAME_TAKEN};
 use crate::leadership::Leadership;
@@ -21,6 +21,10 @@ use crate::{Config, Policy, fills};
 
 /// How long a request waits for an ingester that is about to lead.
 const START_TIMEOUT: Duration = Duration::from_secs(2);
+/// A call that the end of a leadership has cut short is made again after this long.
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// A handover that takes longer than this is an outage.
+const LONGEST_HANDOVER: Duration = Duration::from_secs(3);
 /// A failure that is older than this is no longer offered as the reason for a standstill.
 const FAILURE_MEMORY: Duration = Duration::from_secs(60);
 
@@ -48,6 +52,14 @@ pub enum Phase {
 pub struct Failures {
     pub latest: Option<(Instant, Outage)>,
     pub is_name_taken: bool,
+    /// When it last gave up the slot on purpose, or took one that a leader had freed, unless it has failed since.
+    pub handover: Option<Instant>,
+}
+
+impl Failures {
+    pub fn is_handing_over(&self) -> bool {
+        self.handover.is_some_and(|began| began.elapsed() < LONGEST_HANDOVER)
+    }
 }
 
 /// Leads or stands by until it is dropped.
@@ -87,6 +99,11 @@ impl Ingester {
         matches!(&*self.phase.borrow(), Phase::Leading(leadership) if leadership.is_catching_up())
     }
 
+    /// Whether it has only just begun a planned reconnect, or taken over from a leader that it stood by for.
+    pub fn is_handing_over(&self) -> bool {
+        self.failures.borrow().is_handing_over()
+    }
+
     /// See [`SourceHealth::promotion_obstacles`].
     pub fn promotion_obstacles(&self) -> Option<Vec<String>> {
         self.source.health().promotion_obstacles.filter(|_| self.is_leader())
@@ -110,31 +127,56 @@ impl Ingester {
             _ => Err(IngestError::NotLeader),
         }
     }
+
+    /// Makes an idempotent call, and makes it again if a planned reconnect cuts it short. After a failure, or if another
+    /// ingester has taken over, there is no next leadership to wait for, and the caller is told so.
+    async fn call<T, F: Future<Output = Result<T, IngestError>>>(
+        &self,
+        call: impl Fn(Arc<Leadership>) -> F,
+    ) -> Result<T, IngestError> {
+        let mut first_cut = None;
+        loop {
+            match call(self.leadership().await?).await {
+                Err(IngestError::NotLeader | IngestError::Unavailable(Outage::Reconnecting(_))) => {}
+                outcome => return outcome,
+            }
+            if first_cut.get_or_insert_with(Instant::now).elapsed() > LONGEST_HANDOVER {
+                return Err(IngestError::NotLeader);
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
 }
 
 #[async_trait]
 impl Ingest for Ingester {
     async fn join(&self, table: TableName) -> Result<Position, IngestError> {
         self.policy.check_name(&table)?;
-        self.leadership().await?.join(table).await
+        self.call(|leadership| leadership.join(table.clone())).await
     }
 
     async fn arrange(&self, arrangements: Vec<Arrangement>) -> Result<Position, IngestError> {
-        let leadership = self.leadership().await?;
-        let catalog = leadership.catalog();
-        arrangements.iter().try_for_each(|wanted| self.policy.check_table(&catalog, wanted.table))?;
-        leadership.arrange(arrangements).await
+        let arrangements = &arrangements;
+        self.call(|leadership| async move {
+            let catalog = leadership.catalog();
+            arrangements.iter().try_for_each(|wanted| self.policy.check_table(&catalog, wanted.table))?;
+            leadership.arrange(arrangements.clone()).await
+        })
+        .await
     }
 
     async fn use_columns(&self, columns: Vec<ColumnId>) -> Result<Position, IngestError> {
-        self.leadership().await?.use_columns(columns).await
+        let columns = &columns;
+        self.call(|leadership| async move { leadership.use_columns(columns.clone()).await }).await
     }
 
     async fn delete_shape(&self, table: TableId, query: Option<u64>) -> Result<Position, IngestError> {
         self.policy.check_shape_deletion()?;
-        let leadership = self.leadership().await?;
-        self.policy.check_table(&leadership.catalog(), table)?;
-        leadership.delete_shape(table, query).await
+        self.call(|leadership| async move {
+            self.policy.check_table(&leadership.catalog(), table)?;
+            leadership.delete_shape(table, query).await
+        })
+        .await
     }
 
     async fn change_shapes(&self, version: sv_model::ShapesVersion) -> Result<Position, IngestError> {
@@ -148,8 +190,8 @@ impl Ingest for Ingester {
 
     async fn describe(&self, table: TableName) -> Result<sv_model::Table, IngestError> {
         self.policy.check_name(&table)?;
-        let leadership = self.leadership().await?;
-        leadership.while_leading(leadership.session.describe(table)).await
+        let table = &table;
+        self.call(|it| async move { it.while_leading(it.session.describe(table.clone())).await }).await
     }
 
     async fn collation(
@@ -157,11 +199,12 @@ impl Ingest for Ingester {
         history: SourceHistory,
         id: CollationId,
     ) -> Result<CollationReport, IngestError> {
-        self.leadership().await?.collation(history, id).await
+        let id = &id;
+        self.call(|leadership| async move { leadership.collation(history, id.clone()).await }).await
     }
 
     async fn head(&self) -> Result<Position, IngestError> {
-        self.leadership().await?.visible_head().await
+        self.call(Leadership::visible_head).await
     }
 
     async fn confirmed_head(&self) -> Result<Position, IngestError> {
@@ -172,7 +215,7 @@ impl Ingest for Ingester {
     }
 
     async fn snapshot(&self) -> Result<SourceSnapshot, IngestError> {
-        self.leadership().await?.snapshot().await
+        self.call(Leadership::snapshot).await
     }
 
     async fn fill(&self, request: FillRequest) -> Result<Fill, IngestError> {

@@ -46,13 +46,18 @@ pub enum Outage {
     /// The caller went away, or did not take its rows in time.
     #[error("the rows were not read in time")]
     Abandoned,
+    /// The leader has ended its session with the database on purpose, and nothing has failed.
+    #[error("{0}")]
+    Reconnecting(String),
 }
 
 impl Outage {
     /// What a client is told.
     pub fn summary(&self) -> &'static str {
         match self {
-            Outage::Misconfigured(_) | Outage::Source(_) | Outage::NoLeader => "the database is unavailable",
+            Outage::Misconfigured(_) | Outage::Source(_) | Outage::NoLeader | Outage::Reconnecting(_) => {
+                "the database is unavailable"
+            }
             Outage::Delayed(_) => "changes from the database are delayed",
             Outage::Log(_) => "the log is unavailable",
             Outage::Peer(_) => "another node is unavailable",

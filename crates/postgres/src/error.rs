@@ -125,6 +125,10 @@ impl Error {
             Error::TableLocked(table) => Outage::TableLocked(table),
             Error::Abandoned => Outage::Abandoned,
             Error::Outage(outage) => outage,
+            Error::SessionEnded(IngestError::Unavailable(planned @ Outage::Reconnecting(_))) => planned,
+            planned @ (Error::SchemaGrown | Error::DetourOver | Error::BlocksInDoubt(_)) => {
+                Outage::Reconnecting(planned.to_string())
+            }
             other => Outage::Source(other.to_string()),
         }
     }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use sv_cluster::net::NatsOffers;
 use sv_cluster::{Punctuality, Relief, Roster};
-use sv_ingest::Status;
+use sv_ingest::{Ingester, Status};
 use sv_jetstream::Nats;
 use sv_log::BatchLog;
 use sv_ports::{Health, Ingest, Log, Outage, Store, StoreCopy};
@@ -160,7 +160,7 @@ impl HealthCheck {
             let outdone = self.relief.is_outdone().then(|| OUTDONE.into());
             return refusal.or(outdone).or(lacks_shards.then(|| "waiting for store nodes".into()));
         }
-        match self.roles.ingester.as_ref().map(|ingester| ingester.status()) {
+        match self.settled_ingester().map(Ingester::status) {
             Some(Status::Failing(outage)) => Some(outage.to_string()),
             Some(Status::Starting) => Some("ingest is starting".into()),
             _ if self.roles.store.as_ref().is_some_and(|store| store.status().frontier.is_none()) => {
@@ -173,9 +173,14 @@ impl HealthCheck {
         }
     }
 
+    /// This node's ingester, except during a handover, when it is no symptom that it has yet to lead or to catch up.
+    fn settled_ingester(&self) -> Option<&Ingester> {
+        self.roles.ingester.as_deref().filter(|ingester| !ingester.is_handing_over())
+    }
+
     /// Neither role gives a stale answer meanwhile, but a deployment must not go on to stop the next node.
     fn is_catching_up(&self) -> bool {
-        self.roles.ingester.as_ref().is_some_and(|ingester| ingester.is_catching_up())
+        self.settled_ingester().is_some_and(Ingester::is_catching_up)
             || self.roles.store.is_some() && !self.has_store_caught_up.load(Ordering::Relaxed)
     }
 

@@ -205,3 +205,16 @@ async fn another_database_does_not_take_a_log_that_is_in_use() {
     drop(leader);
     until_leading(&stranger).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_a_standby_that_takes_a_freed_slot_is_in_a_handover_and_not_for_long() {
+    let (world, leader, reader) = World::running(config()).await;
+    assert!(!leader.is_handing_over());
+    let standby = world.ingester();
+    sleep(seconds(1)).await;
+    drop(leader);
+    reader.transaction(world.database.commit([])).await;
+    assert!(standby.is_leader() && standby.is_handing_over());
+    sleep(seconds(3)).await;
+    assert!(!standby.is_handing_over());
+}

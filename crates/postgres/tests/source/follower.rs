@@ -194,9 +194,10 @@ impl Follower {
 
     pub async fn take(source: &PostgresSource, catalog: Catalog) -> Result<Follower> {
         let opened = eventually("the slot", LIMIT, async || match source.open(false).await {
-            Err(error @ (IngestError::NotLeader | IngestError::Unavailable(Outage::Source(_)))) => {
-                Err(error.into())
-            }
+            Err(
+                error @ (IngestError::NotLeader
+                | IngestError::Unavailable(Outage::Source(_) | Outage::Reconnecting(_))),
+            ) => Err(error.into()),
             settled => Ok(settled),
         });
         Ok(Follower::of(opened.await??, catalog))

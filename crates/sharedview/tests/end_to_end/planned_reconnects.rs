@@ -1,12 +1,12 @@
-//! An ingester that reconnects of its own accord steps down as it does after a failure.
+//! An ingester that reconnects of its own accord refuses no request, and stays healthy.
 //!
 //! It reconnects here because the schema has become large. It does the same around a second decoding.
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use sv_checker::Query;
-use sv_testbed::{Cluster, ClusterOptions, EngineOptions, Link, Postgres, Proxy};
+use sv_testbed::{Cluster, ClusterOptions, EngineOptions, Link, Postgres, Proxy, eventually};
 use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 
@@ -22,15 +22,14 @@ fn polling() -> EngineOptions {
 
 /// The join is passed on only by the next leader, so the request always meets the reconnect.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "it was refused though nothing had failed")]
-async fn known_issue_the_request_that_makes_the_schema_large_is_refused() {
+async fn the_request_that_makes_the_schema_large_is_answered() {
     let scene = Scene::start_with(MANY, polling()).await.unwrap();
     let response = scene.ask("GET", &Query::all("many"), &[("offset", "-1")]).await.unwrap();
-    assert!(response.status() != 503, "it was refused though nothing had failed");
+    assert_eq!(response.status(), 200, "it was refused though nothing had failed");
 }
 
-/// Returns the ingester's health just after it has begun to open a new connection.
-async fn health_during_a_planned_reconnect() -> Result<(u16, String)> {
+#[tokio::test]
+async fn a_planned_reconnect_fails_the_ingesters_health_check_only_if_it_hangs() -> Result<()> {
     let postgres = Postgres::start().await?;
     postgres.execute(MANY).await?;
     let (proxy, slow_server) = (Proxy::start(postgres.port())?, TcpListener::bind("127.0.0.1:0").await?);
@@ -65,15 +64,11 @@ async fn health_during_a_planned_reconnect() -> Result<(u16, String)> {
         accepted = timeout(PATIENCE, reconnects) => accepted??,
         never = first_use => never,
     };
-    cluster.ingest[0].get("/v1/health").await
-}
-
-#[tokio::test]
-#[should_panic(expected = "it is unhealthy though nothing has failed")]
-async fn known_issue_a_planned_reconnect_fails_the_ingesters_health_check() {
-    // If the redirect is late, the ingester can find its own old walsender, and stand by. A standby is healthy.
-    for _ in 0..5 {
-        let (status, body) = health_during_a_planned_reconnect().await.unwrap();
-        assert!(status == 200, "it is unhealthy though nothing has failed: {body}");
-    }
+    let (status, body) = cluster.ingest[0].get("/v1/health").await?;
+    assert!(status == 200, "it is unhealthy though nothing has failed: {body}");
+    let alarm = async || {
+        ensure!(cluster.ingest[0].get("/v1/health").await?.0 == 503, "it is still healthy");
+        Ok(())
+    };
+    eventually("the health check to fail", PATIENCE, alarm).await
 }
