@@ -87,4 +87,4 @@ The store's memory of a lock was only read. For 12 s after a lock has gone, a fi
   Each part has fewer subscriptions or groups than its whole, so dividing always ends. Each new test fails without the fix, or without the limit that it guards.
 - **Only read:** channels, whose shapes catch up like any other.
 - **A second reader of that mend** found a cost: one slow read of changes, by any client of any query, stops the division of every load on the node. A bystander then waits for the locked read to fail, as it did before loads were divided.
-  `known_issue_a_resume_waits_for_locked_views_while_any_read_of_changes_is_slow` is expected to fail. Quick reads cannot vouch for the store, since it answers most reads of changes from memory. The mend only skips a division, so it cannot make an answer wrong.
+  Now only a slow read of the load's own plan does (`a_resume_does_not_wait_for_locked_views_because_another_plan_s_changes_are_slow`). Quick reads cannot vouch for the store, since it answers most reads of changes from memory. The mend only skips a division, so it cannot make an answer wrong.

@@ -18,7 +18,7 @@ use sv_model::Priority;
 
 use crate::budget::Budget;
 use crate::cohort::Cohort;
-use crate::ids::{CohortId, LoadId, PlanId, SubscriptionId};
+use crate::ids::{CohortId, LoadId, Map, PlanId, SubscriptionId};
 use crate::interface::Reason;
 use crate::live::Live;
 use crate::member::Member;
@@ -117,8 +117,8 @@ pub struct CatchUps {
     last_tick: Duration,
     /// The cohorts that were then waiting for a slow load.
     awaiting_slow_loads: BTreeSet<CohortId>,
-    /// Just after a read of changes was last seen to be slow. Those never wait for a lock.
-    store_is_slow_until: Duration,
+    /// When each plan last had a slow read of changes, if it has lately. Those never wait for a lock.
+    slow_plans: Map<PlanId, Duration>,
 }
 
 impl CatchUps {

@@ -28,9 +28,9 @@ impl CatchUps {
         let spells = |until: Duration, began| until.saturating_sub(began).as_micros() / patience.as_micros();
         let is_of_changes = |read: &Read| matches!(read.request.want, Want::Changes { .. });
         let reads = || worker.reads.iter().chain(writer.reads.iter());
-        if reads().any(|read| is_of_changes(read) && now - read.began >= patience / 2) {
-            self.store_is_slow_until = now + patience;
-        }
+        let slow_changes = reads().filter(|read| is_of_changes(read) && now - read.began >= patience / 2);
+        self.slow_plans.extend(slow_changes.map(|read| (read.task.plan, now)));
+        self.slow_plans.retain(|_, seen| now - *seen < patience);
         let slow = reads().filter(|read| {
             !is_of_changes(read)
                 && shared.tuning.slow_read.count(spells(now, read.began) > spells(before, read.began))
@@ -40,8 +40,8 @@ impl CatchUps {
         cohorts.retain(|id| self.running.get(*id).is_some_and(|(_, it)| it.reading_since().is_none()));
         for (task, began) in Vec::from_iter(slow.map(|read| (read.task, read.began))) {
             match task.job {
-                // By the next tick the store may have answered some of its parts, unless it is slow with everything.
-                Job::Load(id) if now >= self.store_is_slow_until => {
+                // By the next tick the store may have answered some of its parts, unless it is slow with all that the plan reads.
+                Job::Load(id) if !self.slow_plans.contains_key(&task.plan) => {
                     let waiting = self.divide_slow_load(shared, worker, id, is_busy);
                     self.awaiting_slow_loads.extend(waiting);
                 }

@@ -149,8 +149,7 @@ fn is_answered_beside_a_stranger(is_stranger_slow: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "waits for the lock")]
-fn known_issue_a_resume_waits_for_locked_views_while_any_read_of_changes_is_slow() {
+fn a_resume_does_not_wait_for_locked_views_because_another_plan_s_changes_are_slow() {
     assert!(is_answered_beside_a_stranger(false));
     assert!(is_answered_beside_a_stranger(true), "the first user waits for the lock");
 }
