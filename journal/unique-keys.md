@@ -31,5 +31,5 @@ The child's case moved from `each_change_of_values_ends_the_history` to `a_new_c
 
 ## A join that is undone
 
-`no_change_of_the_index_lets_a_duplicate_through` failed in five of nine runs while polling, and once with notices, always at its last step. A table whose index had been replaced joined again, and the check that followed put it in doubt a second time, which undid the join. No change was passed on, and ingest answers such a join with a 503.
+`no_change_of_the_index_lets_a_duplicate_through` failed in five of nine runs while polling, and once with notices, always at its last step. A table whose index had been replaced joined again, and the check that followed put it in doubt a second time, which undid the join. No change was passed on, and the request got a 503. The planner now asks for the join again, within its usual number of attempts.
 The likely cause is that the monitor finds the same doubt, as it can for [a deferrable key](bugs/primary-key-that-does-not-hold.md#eighth-reading). An expected failure in `slow_joins.rs` shows that for a unique index. A mistake in excusing it could give a wrong answer, so the check is unchanged, and the test now allows one more join.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use sv_model::{Catalog, ColumnId, Epoch, Position, SourceHistory};
+use sv_ports::{IngestError, Outage};
 use sv_query::{
     CollationChoice, Collations, Digest, HOW_TO_PAGE, KeyChoice, Params, Plan, Query, QueryError, Shape,
     Subset, SubsetPlan,
@@ -256,7 +257,11 @@ impl Planner {
     ) -> Result<Option<(Plan, Params)>, Refusal> {
         let absent =
             parsed.query.tables_with_clock().into_iter().filter(|name| catalog.table_named(name).is_none());
-        let joined = try_join_all(absent.map(|name| self.node.ingest.join(name))).await?;
+        let joined = match try_join_all(absent.map(|name| self.node.ingest.join(name))).await {
+            // A migration has undone a join, so it is tried again like any attempt that one overtakes.
+            Err(IngestError::Unavailable(Outage::Stale)) => return Ok(None),
+            joined => joined?,
+        };
         if let Some(position) = joined.into_iter().max() {
             return self.node.pass(epoch, position).await.map(|()| None);
         }

@@ -219,3 +219,13 @@ async fn a_request_with_a_tab_pays_for_its_views_and_rows_and_not_for_those_of_a
     tokio::try_join!(metered.first_sync(free.head(), None), free.first_sync(free.head(), None)).unwrap();
     assert_eq!([Tab::take_sum(&mut charges), free.take_source_bytes()], [1, 1]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_request_whose_join_is_undone_gets_the_outcome_of_another() {
+    let world = kestrel();
+    let serve = world.serve(Config::default()).await;
+    world.0.lock().undoes_next_join = true;
+    let refusal = serve.subscribe(&shape("dropped", "id = 1")).await.err();
+    assert!(matches!(refusal, Some(Refusal::Invalid(_))), "{refusal:?}");
+    assert!(!world.0.lock().undoes_next_join);
+}

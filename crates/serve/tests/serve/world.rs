@@ -46,6 +46,7 @@ pub struct Inner {
     /// The rows of a group are refused if it has more than this many now.
     pub most_group_rows: Option<usize>,
     pub new_arrangements_lack_history: bool,
+    pub undoes_next_join: bool,
     /// Whether the history is gone for any read that has a cursor.
     pub later_pages_are_too_old: bool,
     /// The changes up to here are on a store node that is away.
@@ -274,6 +275,9 @@ impl Log for World {
 #[async_trait]
 impl Ingest for World {
     async fn join(&self, table: TableName) -> Result<Position, IngestError> {
+        if std::mem::take(&mut self.0.lock().undoes_next_join) {
+            return Err(Outage::Stale.into());
+        }
         Err(IngestError::Invalid(format!("{table} does not exist")))
     }
 
