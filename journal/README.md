@@ -168,4 +168,5 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Opening a query](opening-a-query.md): one frame halves the cost, and first syncs share their encoded rows by content.
 - [Screens](screens.md): the mix costs five times its budget, and collapsed in two ways.
 - [Late seconds](late-seconds.md): the latency gate was missed for a TCP window that never closed and for too many threads, and not for the disk.
+- [What is still late](what-is-still-late.md): why each known issue of lateness remains, and which promises each keeps broken.
 - [The fleet](fleet.md): on 52 machines the limit was packets, not cores or the log. Bundling them let 1.5 million clients pass.
