@@ -233,6 +233,11 @@ impl TailWriter {
         }
     }
 
+    /// Leaves it to the caller to wake the clients of the subscription that has just changed.
+    pub fn take_last_changed(&mut self) -> Arc<Shared> {
+        self.own.to_wake.pop().expect("one has just changed")
+    }
+
     /// Wakes the clients of all the subscriptions that have changed. Call it once the frontiers are published, so that a
     /// channel finds its other shapes as far as the one that woke it.
     pub fn wake_clients(&mut self) {

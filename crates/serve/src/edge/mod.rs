@@ -8,6 +8,7 @@
 //! between nodes, and their feeds notice nothing.
 
 mod awaiting;
+mod crowds;
 mod history;
 mod link;
 mod placement;
@@ -40,7 +41,7 @@ use crate::lane::Lane;
 use crate::outbox::Key;
 use crate::refusal::Refusal;
 use crate::requests::{CaughtUp, Reply};
-use crate::shared::Requests;
+use crate::shared::{Requests, Shared};
 use crate::tail_writer::TailWriter;
 use crate::wire::{Answer, Call};
 
@@ -59,6 +60,7 @@ pub(crate) struct Edge {
 struct State {
     front: Arc<Front>,
     tails: TailWriter,
+    crowds: Arc<crowds::Crowds<Arc<Shared>>>,
     subscriptions: SlotMap<SubscriptionId, Entry>,
     upstreams: BTreeMap<NodeId, Upstream>,
     placement: Placement,
@@ -116,6 +118,7 @@ impl Edge {
             let state = State {
                 front: front.clone(),
                 tails,
+                crowds: Arc::default(),
                 subscriptions,
                 upstreams,
                 placement,
@@ -134,6 +137,7 @@ impl Edge {
         let (mut tasks, mut links, mut ticks) = (JoinSet::new(), BTreeMap::new(), interval(TICK));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         tasks.spawn(self.clone().keep_spares());
+        tasks.spawn(self.state.lock().crowds.clone().run(|shared| shared.wake_clients()));
         loop {
             let is_tick = tokio::select! {
                 biased;

@@ -8,6 +8,7 @@ use sv_model::{Position, planted};
 use sv_ports::NodeId;
 use tokio::time::Instant;
 
+use super::crowds::have_a_crowd;
 use super::link::Link;
 use super::{Source, State};
 use crate::outbox::Key;
@@ -44,6 +45,7 @@ impl State {
             }
         }
         let upstream = self.upstreams.get_mut(&node).expect("its log was just followed");
+        let mut is_in_crowd = false;
         for (key, change) in update.tails {
             let Some(&id) = upstream.subscriptions.get(&key) else { continue };
             self.subscriptions[id].source.as_mut().expect("it has a key").is_followed = true;
@@ -52,7 +54,9 @@ impl State {
                 // Its lane is further than this, so it joins that only after its events.
                 TailChange::Live(since) => self.tails.go_live(id, self.no_lane.clone(), since),
                 TailChange::Events(through, list) => {
-                    self.tails.deliver(id, through, events.list(list).map_err(|error| error.to_string())?)
+                    let events = events.list(list).map_err(|error| error.to_string())?;
+                    is_in_crowd = have_a_crowd(&events);
+                    self.tails.deliver(id, through, events)
                 }
                 TailChange::Reached(position, number) => {
                     let lane = upstream.lanes.entry(number).or_insert_with(|| {
@@ -60,6 +64,9 @@ impl State {
                         self.front.new_held_lane(&upstream.frontier)
                     });
                     self.tails.reach(id, position, lane);
+                    if std::mem::take(&mut is_in_crowd) {
+                        self.crowds.add(self.tails.take_last_changed(), now);
+                    }
                 }
             }
         }
