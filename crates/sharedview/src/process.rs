@@ -72,8 +72,10 @@ pub fn stop_signal(notice: Duration) -> Result<impl Future<Output = Duration>> {
 
 /// Huge pages save a cluster's large nodes about 7% of their CPU, but make a small process up to 70% larger. See
 /// `journal/with-postgres.md`.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables, reason = "only Linux has them"))]
 pub fn allow_huge_pages(are_allowed: bool) {
-    _ = nix::sys::prctl::set_thp_disable(!are_allowed);
+    #[cfg(target_os = "linux")]
+    let _ = nix::sys::prctl::set_thp_disable(!are_allowed);
 }
 
 /// The process's resident memory. It is known only on Linux.
