@@ -74,3 +74,4 @@ A model that had not written it gave every test of the source the default, on ev
 
 `a_thousand_tags_are_read_a_few_at_a_time…` allowed 32 statements, which is the least possible. After these changes it counted 33 to 35 in 5 of 23 runs on a busy machine, where `c4532aff` passed 6 of 6. In the one that we watched, each group was still read once.
 We take it that the two clients' pages overlap in other ways now, and did not find which change does that. The test now allows 40 statements, and requires exactly 1,000 groups.
+A later trace showed fills of 512 and 488 groups in 15 of 16 runs, and of 512, 456 and 32 in the other. Each fill can end with a short statement. So the test again requires exactly 32, of a client that is alone.

@@ -342,5 +342,11 @@ async fn a_thousand_tags_are_read_a_few_at_a_time_while_rows_move_between_them()
     assert_eq!(scene.engine.metric("sharedview_source_groups_read_total").await? - groups_before, 1000.0);
     // A statement has 32 tags at most. The two clients' pages overlap, so each page can end with a short one.
     assert!((32.0..=40.0).contains(&reads), "{reads} reads");
+    let tags = Vec::from_iter((1000..2000).map(|tag| tag.to_string())).join(",");
+    scene
+        .synced(&Query::new("posts", "tags && $1").param(format!("{{{tags}}}")), Transport::LongPoll)
+        .await?;
+    let of_one_client = scene.engine.metric("sharedview_source_reads_total").await? - before - reads;
+    assert_eq!(of_one_client, 32.0);
     scene.judge().await.map(drop)
 }
