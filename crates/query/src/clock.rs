@@ -79,25 +79,6 @@ impl TimeCondition {
         if let Subject::Column(column) = &self.subject { Some(column) } else { None }
     }
 
-    /// Whether it means the same in every time zone. Days differ in length, and begin at different instants.
-    fn ignores_zone(&self) -> bool {
-        fn is_absolute(moment: &Expr) -> bool {
-            match (&moment.op, &moment.arguments[..]) {
-                (Op::Now(_), _) => true,
-                (_, [operand, length]) => {
-                    is_absolute(operand) && length_of(length).is_some_and(|(length, _)| length.abs() < DAY)
-                }
-                _ => false,
-            }
-        }
-        is_absolute(&self.moment)
-            && match &self.subject {
-                Subject::Column(column) => column.ty == Ty::Timestamptz && column.shift.abs() < DAY,
-                Subject::Constant(instant) => time::is_infinite(*instant),
-                Subject::Anything => false,
-            }
-    }
-
     /// Is given the clock's readings before and after the tick.
     pub fn crossed(&self, readings: [i64; 2]) -> Crossed {
         let (low, high) = match readings.map(|reading| value_of(&at(&self.moment, reading))) {
@@ -155,11 +136,6 @@ impl Plan {
     /// The select that gives `now()` to another's filter.
     pub fn clock_of(&self, select: SelectId) -> Option<SelectId> {
         clock_among(&self.selects, select)
-    }
-
-    /// Whether its uses of `now()` may mean something else to a session whose time zone is not UTC.
-    pub fn may_use_zone(&self) -> bool {
-        !self.selects.iter().flat_map(|select| &select.timed).all(TimeCondition::ignores_zone)
     }
 
     /// A client can choose any number of moments, and the source must not scan the table for each.

@@ -34,6 +34,8 @@ pub struct Dependency {
     pub ordered: BTreeSet<Slot>,
     /// The columns whose enum type a cast names.
     pub cast_to: BTreeSet<Slot>,
+    /// See [`Plan::may_use_zone`](crate::Plan::may_use_zone). Only the outer table's entry says so.
+    pub may_use_zone: bool,
 }
 
 impl Dependencies {
@@ -48,6 +50,10 @@ impl Dependencies {
 
     pub fn on(&mut self, table: TableId) -> &mut Dependency {
         self.0.get_mut(&table).expect("a plan uses only the tables that its query names")
+    }
+
+    pub fn may_use_zone(&self) -> bool {
+        self.0.values().any(|it| it.may_use_zone)
     }
 
     pub fn note_enum_name(&mut self, name: &str) {
@@ -131,7 +137,17 @@ impl Dependency {
     fn new(table: Arc<Table>) -> Dependency {
         let [returned, read, ordered, cast_to] = Default::default();
         let [column_names, enum_names] = Default::default();
-        Dependency { table, column_names, enum_names, returns_all: false, returned, read, ordered, cast_to }
+        Dependency {
+            table,
+            column_names,
+            enum_names,
+            returns_all: false,
+            may_use_zone: false,
+            returned,
+            read,
+            ordered,
+            cast_to,
+        }
     }
 
     pub fn note_column_name(&mut self, name: &str) {

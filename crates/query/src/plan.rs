@@ -126,6 +126,11 @@ impl Plan {
         self.with_relations().flat_map(|plan| plan.dependencies.used_columns())
     }
 
+    /// Whether it may mean something else to a session whose time zone is not UTC.
+    pub fn may_use_zone(&self) -> bool {
+        self.with_relations().any(|plan| plan.dependencies.may_use_zone())
+    }
+
     /// Whether planning the query against `catalog` would give this plan again, and the log has all the columns that
     /// it uses. It does not plan, so it is cheap.
     pub fn holds_in(&self, catalog: &Catalog) -> bool {

@@ -11,6 +11,7 @@ mod order;
 mod scalar;
 mod subquery;
 mod typed;
+mod zone;
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -92,6 +93,7 @@ struct Binder<'a> {
     allowance: Rc<Allowance>,
     /// Who chose the parameters that have been seen so far under the node that is being bound.
     origin: Origin,
+    mixture: zone::Mixture,
 }
 
 impl<'a> Binder<'a> {
@@ -109,6 +111,7 @@ impl<'a> Binder<'a> {
             weight: 0,
             allowance: Allowance::new(0).into(),
             origin: Origin::Author,
+            mixture: zone::Mixture::default(),
         }
     }
 
@@ -127,7 +130,10 @@ impl<'a> Binder<'a> {
     /// The result has the origin of the parameters under the node, even if they were folded into one constant.
     fn bind_in(&mut self, node: &'a Node, context: Context) -> Checked<Typed> {
         let siblings = std::mem::take(&mut self.origin);
-        let typed = self.bind_node(node, context)?;
+        let typed = self.noting_zone(|binder| {
+            binder.bind_node(node, context).inspect(|it| binder.mixture.add_result(node, &it.ty))
+        })?;
+        self.mixture.add_operand(&typed);
         let origin = self.origin;
         self.origin = origin.max(siblings);
         Ok(Typed { origin, allowance: Some(self.allowance.clone()), ..typed }.chosen_by(origin))

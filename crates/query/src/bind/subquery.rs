@@ -167,7 +167,7 @@ impl<'a> Binder<'a> {
                 if name == "="
                     && !sides.iter().any(|side| matches!(side, Node::Row(_) | Node::Scalar(_))) =>
             {
-                let (left, right) = (self.bind(&sides[0])?, self.bind(&sides[1])?);
+                let (left, right) = self.noting_zone(|it| Ok((it.bind(&sides[0])?, it.bind(&sides[1])?)))?;
                 let (a, b) = (relations(&left.expr), relations(&right.expr));
                 if !a.is_empty() && !b.is_empty() && a != b {
                     conditions.links.push([left, right]);

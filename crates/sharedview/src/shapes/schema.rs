@@ -51,7 +51,7 @@ pub struct Schema<D = Describer> {
     pub database: D,
     text_order: TextOrderPolicy,
     /// The tables that have been asked about so far, and why any of them cannot be synced.
-    catalog: Catalog,
+    pub catalog: Catalog,
     refused: BTreeMap<TableName, String>,
     collations: KnownCollations,
 }

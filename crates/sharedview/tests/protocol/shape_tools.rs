@@ -153,12 +153,24 @@ async fn imported_policies_give_each_user_the_same_rows_and_drift_is_noticed() {
 #[tokio::test]
 async fn an_expiry_in_local_time_is_imported_only_from_a_database_in_utc() {
     let postgres = Postgres::start_with(PostgresOptions::default().set("log_timezone", "UTC")).await.unwrap();
-    postgres.execute("CREATE ROLE authenticated").await.unwrap();
+    let schema =
+        "CREATE ROLE authenticated; CREATE TABLE plain (id int PRIMARY KEY, day timestamp, at timestamptz);
+        GRANT SELECT ON plain TO authenticated";
+    postgres.execute(schema).await.unwrap();
     for (table, ty, policy) in [
         ("absolute", "timestamptz", "coalesce(ends, 'infinity') > now() - interval '1 hour'"),
         ("by_date", "date", "ends >= current_date"),
         ("by_month", "timestamptz", "ends > now() - interval '1 month'"),
         ("unzoned", "timestamp", "ends > now()"),
+        ("local", "timestamp", "ends > localtimestamp"),
+        ("by_day", "timestamptz", "ends::date <= '2027-01-01'"),
+        ("by_hour", "timestamptz", "extract(hour FROM ends) < 9"),
+        ("by_midnight", "timestamptz", "ends < date '2027-01-01'"),
+        ("matched", "timestamptz", "ends IN (SELECT day FROM plain)"),
+        ("correlated", "timestamptz", "EXISTS (SELECT FROM plain WHERE day = ends)"),
+        ("fixed", "timestamptz", "ends < '2027-01-01' AND id > 0"),
+        ("in_utc", "timestamptz", "(ends AT TIME ZONE 'UTC')::date <= '2027-01-01'"),
+        ("inherited", "timestamptz", "ends IN (SELECT at FROM plain WHERE plain.id = 1)"),
     ] {
         let sql = format!(
             "CREATE TABLE {table} (id int PRIMARY KEY, ends {ty}); GRANT SELECT ON {table} TO authenticated;
@@ -168,10 +180,16 @@ async fn an_expiry_in_local_time_is_imported_only_from_a_database_in_utc() {
     }
     let import = || run(&["shapes", "import-rls", "--database-url", &postgres.url()]).1;
     let said = import();
-    assert!(said.contains("for 4 of the 4 tables"), "{said}");
+    assert!(said.contains("for 13 of the 13 tables"), "{said}");
     postgres.execute("ALTER ROLE authenticated SET timezone = 'Asia/Tokyo'").await.unwrap();
     let said = import();
-    assert!(said.contains("[shapes.absolute]") && said.matches("Asia/Tokyo").count() == 3, "{said}");
+    assert!(
+        ["absolute", "fixed", "in_utc", "inherited"]
+            .iter()
+            .all(|it| said.contains(&format!("[shapes.{it}]"))),
+        "{said}"
+    );
+    assert_eq!(said.matches("Asia/Tokyo").count(), 9, "{said}");
 }
 
 #[tokio::test]

@@ -9,6 +9,7 @@ mod translate;
 use anyhow::{Result, bail, ensure};
 use serde_json::json;
 use sv_http::ShapesFile;
+use sv_model::value::Ty;
 use sv_model::{Clock, TableName, one_line};
 use sv_ports::IngestError;
 use sv_query::{Query, QueryError};
@@ -99,7 +100,12 @@ async fn shape_of(
     let may_use_zone = match schema.plan(&shape).await {
         Ok((plan, _)) => plan.may_use_zone(),
         Err(error) if error.downcast_ref().is_some_and(QueryError::may_be_due_to_examples) => {
-            Query::parse(&shape)?.tables_with_clock().contains(&Clock::name())
+            // Without a plan, any mention of an instant counts.
+            let tables = Query::parse(&shape)?.tables_with_clock();
+            let mut columns =
+                tables.iter().filter_map(|it| schema.catalog.table_named(it)).flat_map(|it| &it.columns);
+            tables.contains(&Clock::name())
+                || columns.any(|it| *Ty::of(&it.ty).element() == Ty::Timestamptz && entry.contains(&*it.name))
         }
         Err(error) => return Err(error),
     };
