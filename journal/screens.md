@@ -75,6 +75,49 @@ A tenth on 8 cores, with all of the changes, is the largest size that completed.
 | `cores` | 6.4: serve 3.2, edges 1.8, store 0.7, NATS 0.4, producer 0.3 | 1.3, as its share |
 | `memory` | 5.7 GiB | 2.4 GiB, as its share |
 
+## The two kills, apart
+
+The last run could not tell the kills apart, since the edge died before the serve node's loss was made good. One later run of `75edb5d1` was small enough to separate them. **Nothing was changed after it,** so the options below are untried.
+
+It had a twenty-fifth of `machine`: 6,000 connections and 77,000 queries. It had no cores of its own, and other work took 16 of the 32. The build had frame pointers and no LTO, and ran partly under `perf`. No answer was wrong.
+
+```sh
+kestrel run --profile machine --mix screens --seed 801 --seconds 20 --producer target/release/kestrel-producer \
+  --serve-nodes 2 --edges 2 --subscriptions 1600 --clients 6000 --rows 1200000 --commits-per-second 1000 --views 0.04
+```
+
+| | value | limit |
+|---|--:|--:|
+| p99 of each 4 s before the kills | 14 to 77 ms | 100 ms |
+| a serve node is killed: the slowest delivery | 0.14 s | 2 s |
+| an edge is killed: the last of 2,983 clients is current | **6.3 s** | 2 s |
+| cores | 5.6: serve 2.7, edges 1.2, store 0.7, NATS 0.7, producer 0.3 | 0.5, as its share |
+| memory | 3.7 GiB | 1.0 GiB, as its share |
+
+**A serve node's death is cheap once the spares exist.** The edge that we watched had them for 97% of its subscriptions. At a tenth under half had been made, which may explain its 34 s. We did not test that. An edge filled a restarted node at 4,000 to 5,000 spares a second, as the writes ended.
+
+**After an edge's death, the limit is the other edge.** It took 1.8 cores, and has two threads. The one serve node took 1.1, was at most 28 ms late when sampled, and read no more pages of catch-up than before.
+The edge took 37,000 more subscriptions, and made up to 21,000 calls a second. By the code, each resumed query makes two: `Subscribe`, and then a `CatchUp` that the node answers from its tail.
+The edge grew from 259 to 689 MB. All the resumes run at once, on the threads that also serve the clients that it already had.
+
+| untried option | why |
+|---|---|
+| Subscribe with `Start::After` at a resuming client's offset | It would save the second call. |
+| Admit a bounded number of resuming channels at once | Live changes would not queue behind all of them. Allocating and copying were over 12% of the edge. |
+| More threads on an edge with TLS | `--threads` allows it now. [Each batch wakes all of them](cpu.md). |
+
+**A small run's cores do not scale to a large one.** A twenty-fifth took 5.6 cores and a tenth 6.4, though on differently loaded hosts. Much of the cost therefore seems fixed, and a share of the budget is a poor yardstick. Only a run at full size can give the gap.
+
+Before the kills, these were the shares of the samples. They overlap.
+
+| | serve nodes | edges |
+|---|--:|--:|
+| System calls | 18% | 32% |
+| Finding or making a subscription | 11% | 3% |
+| The allocator's two busiest functions | 7% | 5% |
+| Decoding messages | 6% | 4% |
+| `Engine::held_back` and `Pipelines::bytes` | 5% | |
+
 ## What is left
 
 - **No function has more than 5%.** Most of the time is misses of the cache. A delivery visits twelve slots and twelve subscriptions on its edge, and a decision follows five pointers to a view.
