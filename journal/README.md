@@ -2,6 +2,7 @@
 
 Each entry is one decision: the problem, the options with their numbers, what was chosen, and what was guessed wrongly.
 An entry describes the code when it was written. [The architecture](../docs/architecture.md) describes it now.
+Every reader and reviewer that an entry mentions was a model.
 
 ## Designs in detail
 
@@ -10,7 +11,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [A tour of the code](design/tour.md) follows one commit from the slot to a socket.
 - The parts are [the log](design/log.md), [the store](design/store.md), [the serve role](design/engine.md), [the cost of queries](design/queries.md), [Postgres](design/postgres.md), [migrations](design/migrations.md) and [Electric's subsets](design/subsets.md).
 - The tests are [the checker and its faults](design/checks.md), [the simulation](design/simulation.md) and [Kestrel's load](design/kestrel.md).
-- Past results are of [one machine](results/performance.md), [the fleet](results/fleet.md) and [the sweep](results/sweep.md).
+- Past results are of [one machine](results/performance.md), [the fleet](results/fleet.md) and [the sweep](results/sweep.md). There are also the runs of [windows](results/windows.md) and [subsets](results/subsets.md), and failed runs of [channels](results/channels/failed-runs.md), [an upgrade](results/upgrade/slow-resume.md) and [the simulation](results/simulation/seed-519.md).
 
 ## The source
 
@@ -73,6 +74,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Tails and feeds](tail-and-feeds.md): the interface at which workers and edges will be cut.
 - [Edges](edges.md): how that cut was made, where it left the plan, and how a lost serve node is replaced.
 - [Edges at full size](edges-at-full-size.md): the small reproducer hid stalls, a slow failover and half the edges' cost.
+- [Many edges](many-edges.md): what breaks first at a thousand edges, and at 5 million clients.
 - [Spares](spares.md): a second node keeps each subscription live, and a failover is one note.
 - [The gates with Postgres as the source](with-postgres.md): the walsender is the limit, and opening its window made it late every six seconds.
 - [Filters](filters.md): evaluated exactly as in Postgres, on rows that stay text, or else refused.

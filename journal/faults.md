@@ -42,7 +42,7 @@ A first version excused the epoch only if a commit was lost, and failed 3 of the
 Seed 26,024 fails under the old judge. It now passes with the same two forks and six refetches. With nothing planted, 1,200 seeds of the trial passed, and 111 of them had such a promotion.
 The test is `a_synchronized_promotion_excuses_only_the_loss_of_what_a_replaced_primary_streamed`.
 
-**A third person read that change, `e427354`, and it stays.** The old judge was wrong: it asked for a free promotion where the documents promise none.
+**A third model read that change, `e427354`, and it stays.** The old judge was wrong: it asked for a free promotion where the documents promise none.
 
 - **Both halves are needed.** Seed 26,024 fails without the positions. Without the epoch, 7 of 400 new seeds of a like trial failed, and with both none did. The excuse arose in 49 of them, and never went beyond the first fork.
 - **It is narrow, but not the narrowest.** As after a restore, it goes by position alone, so it also covers a client that reaches those positions in the new history. And the one epoch may end at any time, even if none had to, as in seed 26,024.

@@ -38,3 +38,12 @@ Each statement was kept if a buyer would decide differently without it, or a use
 ## A wrong guess
 
 The limit looked so tight that the first draft left out many small, useful facts. It came to about 20,000 words without the reference, so a second pass over the old pages put many back.
+
+## A second reading
+
+A model that had not seen the project read the manual at `75edb5d1`, beside [the promises](promises.md) and fourteen pages of `2b732361`.
+
+- **Shortening had dropped promises of a few words each:** a storm of migrations, a lost store node, a role that can only read, and closing a query without a scan. It had also dropped steps that a user needs, such as restarting Postgres after the doctor's script, and how to get a transaction's id. They are back.
+- **The sizing advice was all from the earlier engine.** It now starts from the three loads that this one has run, and marks what is carried over or extrapolated. One rule for each delivery was rejected, since 15,000 clients with twelve queries each cost as much as 150,000 with one.
+- **No flag of `2b732361` has gone,** by a comparison of the two binaries' `--help`.
+- **Thirty rewritten copies of the demo's shapes file** gave no silent misreading in `sharedview types`. Thirteen gave the expected result, and the other 17 were refused with a cause.

@@ -26,7 +26,7 @@ B10 and D98 were carried over without a run. So was each part of a verdict that 
 Some promises have been changed on purpose. D21 no longer covers `pglite-sync`. Its on-demand and progressive modes, and D32 to D34, need `--electric-subsets`. D37 is about the new client, and D50 has higher minimum releases and Postgres 19.
 D96 covers what `2b732361` stored, and nodes of one release together. Clients with a token refetch once at that upgrade. The promises of [the new client](#what-is-new) and of [later features](#what-the-later-features-promise) are counted apart.
 
-- `check PROFILE` is the reviewers' `check.mjs PROFILE SEED`, and `documents` is their `documents.mjs`. Neither shares code with the project, and both are kept outside it.
+- The reviewers were models. `check PROFILE` is their `check.mjs PROFILE SEED`, and `documents` is their `documents.mjs`. Neither shares code with the project, and both are kept outside it.
 - The campaign is `make faults`. Other names are the project's own tests, which were not run for these verdicts. A page is a file in `docs/`.
 - **Held** means that the named check found nothing, at the size that it says. **BROKEN** names the reviewers' scripts that fail, without `.mjs`, and [the known issues](#known-issues) K1 to K73.
   One known issue breaks a promise, however rare it is. A script is listed under the promises that it breaks most directly. [The raw summaries](results/promises/339bcf29.txt) have every script's verdict.

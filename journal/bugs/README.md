@@ -278,7 +278,7 @@ Someone who did not make each change has judged it.
 | Expected failures that became tests: of a long key, of a window's catch-up, of many skips, and two of the package | They follow their fixes. | As strict. That of many skips accepts the refetch, and has 5,000 commits where it had 20. That alone is **looser,** so two tests with a paused clock hold the exact bounds. |
 | Three tests of a node's peak memory, in `attacks` | A peak that the kernel reports lower than before counts as no growth. | As strict: the bounds are the same. |
 | The model of a paused node, in `placement.rs` | Bulk calls fail after 3 s, as real ones do, and not after 1 s. | As strict. |
-| The readers' `check` and `documents` | [Two adaptations](../promises.md#changes-to-the-reviewers-checkers), by the person who ran them. | That for JetStream is sound. That for D25 is **looser** than the frozen text. |
+| The readers' `check` and `documents` | [Two adaptations](../promises.md#changes-to-the-reviewers-checkers), by the model that ran them. | That for JetStream is sound. That for D25 is **looser** than the frozen text. |
 | `migrations::partitions`, and the test of a new label in a window | They expect a join and exact changes, where they expected a refusal and a refetch. | As strict. |
 | Expected failures that became tests after `6299762` | Most have a narrower successor. That of `NOT IN` is unchanged. | As strict. |
 | `handovers::an_invisible_commit…` | It begins again if the monitor's commit carried the migration, which was a race in the test. | As strict. |

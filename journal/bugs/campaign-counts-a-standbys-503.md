@@ -11,7 +11,7 @@ The load, the limits and the seeds are unchanged, and so is the rule for a clust
 
 **The test** is `only_the_standby_of_the_moment_may_answer_503`, in [`answers.rs`](../../tools/testing/checker/tests/answers.rs). It fails without the fix.
 
-The person who ran the check of `a2b0756` made this change.
+The model that ran the check of `a2b0756` made this change.
 
 **A second reader** found that it hides no refusal of the process that serves. The round names a standby only after that has answered 202 and the other 200, and the next handover replaces the name from its start.
 A cluster's rounds name none. The test also fails if any process is excused, and a round with seed 740311 passed. The rule does not read the reason of the standby's 503, but a standby has no other answer to give.
