@@ -11,7 +11,7 @@ Most known issues of lateness were listed before the engine and the store were r
 
 The last keeps its entry, since its test that counts work still fails. We did not run `many-scans-fall-behind`.
 
-**Promotions are now in time if there is CPU to spare.** Seed 9102 of the campaign once had changes 5.9 s late. With 8 promotions in place of 17, on ten cores, it had no violation among 4,312 clients, and the slowest change took 1.2 s. The entry stays, because every client still has to resume.
+**Promotions are now in time if there is CPU to spare.** Seed 9102 of the campaign once had changes 5.9 s late. With 8 promotions in place of 17, on ten cores, it had no violation among 4,312 clients, and the slowest change took 1.2 s. Seed 9101, with all 17 and on shared cores, had none among 4,906, and its slowest took 1.35 s. The entry stays, because every client still has to resume.
 
 ## Why each remains
 
