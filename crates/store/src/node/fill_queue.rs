@@ -30,9 +30,12 @@ const PATIENCE: Duration = Duration::from_millis(250);
 /// bytes. The readers of one storm want the same groups, so they go on sharing one fill.
 const LARGE_FILL_RATIO: usize = 8;
 const LARGE_FILL_BYTES: u64 = 4 << 20;
-/// Only a move does so if it wants this many of a fill's groups, or nearly all of a fill that has so many. Any other reader
-/// would read the same rows from their start, on one more of the few connections that first syncs have.
+/// Only a move does so if it wants this many of a fill's groups. Any other reader would read the same rows from their
+/// start, on one more of the few connections that first syncs have.
 pub const WIDE_FILL_GROUPS: usize = 1024;
+/// A second read of nearly all of such a fill would end after the first. So a move asks for one only if the fill has had
+/// no rows yet, or none for this long.
+const STANDSTILL: Duration = Duration::from_secs(2);
 /// For this long after a fill has met a lock, the source may let another queue for it, which can take seconds.
 const LOCK_MEMORY: Duration = Duration::from_secs(12);
 
@@ -91,6 +94,14 @@ struct FillState {
     payers: Payers,
 }
 
+/// How much of a fill a reader wants. Of one that is not [wide](WIDE_FILL_GROUPS), it is always little.
+#[derive(PartialEq)]
+enum Overlap {
+    Little,
+    Much,
+    NearlyAll,
+}
+
 impl SharedFill {
     /// Peers that want these groups will wait for this fill. A background fill never goes to the source.
     pub fn claim(&self, groups: Vec<Group>) {
@@ -119,14 +130,21 @@ impl SharedFill {
     fn may_hold_up(&self, priority: Priority, wanted: &[Group]) -> bool {
         let is_wider =
             |state: &FillState| state.has_started && state.groups.len() >= LARGE_FILL_RATIO * wanted.len();
-        let wants_much = |FillState { groups, .. }: &FillState| {
-            let others = groups.iter().filter(|group| wanted.binary_search(group).is_err()).count();
-            groups.len() - others >= WIDE_FILL_GROUPS
-                || groups.len() >= WIDE_FILL_GROUPS && LARGE_FILL_RATIO * others < groups.len()
-        };
         match priority {
             Priority::Move => self.is_less_urgent_than(priority) || is_wider(&self.state.lock()),
-            _ => self.is_less_urgent_than(priority) && !wants_much(&self.state.lock()),
+            _ => self.is_less_urgent_than(priority) && self.overlap(wanted) == Overlap::Little,
+        }
+    }
+
+    fn overlap(&self, wanted: &[Group]) -> Overlap {
+        let groups = &self.state.lock().groups;
+        let others = groups.iter().filter(|group| wanted.binary_search(group).is_err()).count();
+        if groups.len() >= WIDE_FILL_GROUPS && LARGE_FILL_RATIO * others < groups.len() {
+            Overlap::NearlyAll
+        } else if groups.len() - others >= WIDE_FILL_GROUPS {
+            Overlap::Much
+        } else {
+            Overlap::Little
         }
     }
 
@@ -158,14 +176,21 @@ impl FillQueue {
     pub async fn fill(&self, groups: &[Group], asker: Asker<'_>) -> Result<(), StoreError> {
         let (joined, priority) = (self.add(groups, asker, &[]).await?, asker.priority);
         let doubtful = Vec::from_iter(joined.iter().filter(|fill| fill.may_hold_up(priority, groups)));
-        let holds_up = |fill: &Arc<SharedFill>| {
-            fill.is_less_urgent_than(priority) || fill.accepted_bytes.load(Relaxed) > LARGE_FILL_BYTES
-        };
         let overtake = async {
-            let mut shunned = Vec::new();
+            let (mut shunned, mut progress) = (Vec::new(), vec![(0, Instant::now()); doubtful.len()]);
             while shunned.is_empty() {
                 sleep(PATIENCE).await;
-                shunned.extend(doubtful.iter().copied().filter(|fill| holds_up(fill)).cloned());
+                for (&fill, (bytes, since)) in doubtful.iter().zip(&mut progress) {
+                    if std::mem::replace(bytes, fill.accepted_bytes.load(Relaxed)) != *bytes {
+                        *since = Instant::now();
+                    }
+                    let is_flowing = *bytes > 0 && since.elapsed() < STANDSTILL;
+                    if (fill.is_less_urgent_than(priority) || *bytes > LARGE_FILL_BYTES)
+                        && !(is_flowing && fill.overlap(groups) == Overlap::NearlyAll)
+                    {
+                        shunned.push(fill.clone());
+                    }
+                }
             }
             let is_unfinished = |group: &&Group| self.state.lock().fills.contains_key(*group);
             let left = Vec::from_iter(groups.iter().filter(is_unfinished).cloned());

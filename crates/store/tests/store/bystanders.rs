@@ -80,6 +80,24 @@ async fn a_resume_shares_the_fill_of_a_large_team_unless_it_wants_only_a_part() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_move_shares_the_fill_of_a_large_team_unless_it_wants_only_a_part_or_the_fill_stands_still() {
+    for (wanted, rows, seconds, reads) in
+        [(1010..3000, 10, 2, 1), (1000..2100, 10, 2, 2), (1010..3000, 0, 2, 2), (1010..3000, 10, 10, 2)]
+    {
+        let (cluster, _) = alone(Config::default()).await;
+        cluster.database.put(0..10, if rows > 0 { 1500 } else { 1 });
+        cluster.database.state.lock().fill_delay = SECOND * seconds;
+        let moved = async {
+            sleep(SECOND).await;
+            cluster.read(&[0], rows_of(&cluster, &by_a(wanted), Priority::Move)).await.unwrap().len()
+        };
+        let team = by_a(1000..3000);
+        assert_eq!(tokio::join!(cluster.check_rows(0, &team), moved), (Ok(rows), rows));
+        assert_eq!(cluster.source_reads(), reads);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_large_team_is_not_read_again_because_the_node_that_has_it_is_slow_to_say_so() {
     let disks = [(); 2].map(|()| Arc::new(MemoryDisk::default()) as Arc<dyn Disk>);
     let (cluster, team) = (Cluster::on(&disks, Config::default()).await, by_a(0..5000));
