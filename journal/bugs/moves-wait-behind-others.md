@@ -44,3 +44,20 @@ The test is `a_resume_shares_the_fill_of_a_large_team_unless_it_wants_only_a_par
 
 A second reader found nothing in that. A resume joins a less urgent fill only if it has started, so it never waits in the queue of first syncs. The store's model and the simulation passed with every fill counted as wide,
 and with [ordered reads](rough-mix.md) scanning nearly every group of which they want a row.
+
+## A move read it again too
+
+The rough mix failed Kestrel's `source` gate in two runs of three, with three reads of a group. We took that for one unlucky group. But even a run that passed had 50,202 second reads, and one from the log producer had 175,742 repeats, with five reads of a group.
+
+A trace of the fills showed the large team's 50,000 projects being read for a resume, and 1.2 s later all of them again for a move. The first reads took 5.3 and 6.1 s, for 810 MB. The move's ended 1.1 and 1.2 s after them, so its own connections had gained it nothing.
+
+A move that wants over seven eighths of a wide fill now shares it, as long as its rows are coming. It asks again if the fill has had none yet, since that may be queueing at the source, or none for 2 s. It may thus wait for the eighth that it does not need.
+
+| `make bench-rough`'s clients, seed 801, with the log producer | reads of the team | until the first read ended, on each store |
+|---|--:|--:|
+| before, one run | 2 | 5.3, 6.1 s |
+| after, two runs | 1, 1 | 5.0, 6.0 s; 5.2, 6.0 s |
+
+These runs were on a busy machine, without LTO, and were stopped once every client was current. **We never traced a third read, and have not run the gate at full size since.** The code still allows one: a first sync, a resume and a move can each overtake the last for a few groups, and a move waits for the other copy's claim for only 1 s and 100 µs a group.
+
+Two other ways were not built. To share whenever a move wants 1,000 groups, as a resume does, could make it wait for 64 times its own. Never to ask again would leave it behind a hung backend for a minute.

@@ -65,7 +65,7 @@ There is no directory for a table that takes longer or has over 16 million keys,
   a block decode it only once. That cache, the cache of index pages and the Bloom filters each take up to 32 MiB.
 
 Moves, resumes and first syncs each have turns of their own, for quick reads and again for long ones such as sorts. So a live client never queues behind a first sync.
-If a group that it needs is part of a less urgent fill, or of a much larger one, it waits 250 ms for that. The node then reads the group a second time, for the move. A resume does the same, unless it wants about 1,000 of that fill's groups or more.
+If a group that it needs is part of a less urgent fill, or of a much larger one, it waits 250 ms for that. The node then reads the group a second time, for the move. A resume does the same, unless it wants about 1,000 of that fill's groups or more. A move that wants nearly all of so wide a fill shares it while its rows are coming.
 
 Writes to the LSM tree wait in a queue of up to 16 MiB, and reads see them there. So a slow sync to disk does not delay the reads for a move.
 
