@@ -177,16 +177,18 @@ impl FillQueue {
         let (joined, priority) = (self.add(groups, asker, &[]).await?, asker.priority);
         let doubtful = Vec::from_iter(joined.iter().filter(|fill| fill.may_hold_up(priority, groups)));
         let overtake = async {
-            let (mut shunned, mut progress) = (Vec::new(), vec![(0, Instant::now()); doubtful.len()]);
+            let (mut shunned, mut progress) = (Vec::new(), vec![(0, Instant::now(), None); doubtful.len()]);
             while shunned.is_empty() {
                 sleep(PATIENCE).await;
-                for (&fill, (bytes, since)) in doubtful.iter().zip(&mut progress) {
+                for (&fill, (bytes, since, wants_all)) in doubtful.iter().zip(&mut progress) {
                     if std::mem::replace(bytes, fill.accepted_bytes.load(Relaxed)) != *bytes {
                         *since = Instant::now();
                     }
                     let is_flowing = *bytes > 0 && since.elapsed() < STANDSTILL;
+                    // A fill that has rows has all its groups, and comparing 50,000 of them takes milliseconds.
+                    let compare = || fill.overlap(groups) == Overlap::NearlyAll;
                     if (fill.is_less_urgent_than(priority) || *bytes > LARGE_FILL_BYTES)
-                        && !(is_flowing && fill.overlap(groups) == Overlap::NearlyAll)
+                        && !(is_flowing && *wants_all.get_or_insert_with(compare))
                     {
                         shunned.push(fill.clone());
                     }
