@@ -46,7 +46,6 @@ const TAILS_WHILE_LATE: usize = 3;
 struct Entry {
     /// Whether live delivery has given up on it, and it has not caught up since.
     has_fallen_behind: bool,
-    scanned_tables: Box<[TableName]>,
 }
 
 pub(crate) struct State {
@@ -54,6 +53,8 @@ pub(crate) struct State {
     /// The engine's time counts from here.
     started: Instant,
     subscriptions: SecondaryMap<SubscriptionId, Entry>,
+    /// It lists only the subscriptions that scan a table, which are few.
+    scanned_tables: BTreeMap<SubscriptionId, Box<[TableName]>>,
     front: Arc<Front>,
     pub tails: TailWriter,
     frontiers: Frontiers,
@@ -102,6 +103,7 @@ impl State {
             engine: Engine::with_threads(front.config.engine_tuning(), front.config.threads.clone()),
             started: Instant::now(),
             subscriptions,
+            scanned_tables: BTreeMap::new(),
             tails: TailWriter::new(front.clone()),
             front,
             frontiers,
@@ -192,7 +194,8 @@ impl State {
     }
 
     fn forget(&mut self, id: SubscriptionId) {
-        self.scans.remove(&self.subscriptions.remove(id).expect("it ends once").scanned_tables);
+        self.subscriptions.remove(id).expect("it ends once");
+        self.scans.remove(&self.scanned_tables.remove(&id).unwrap_or_default());
     }
 
     pub fn shared(&self, id: SubscriptionId) -> Option<&Arc<Shared>> {
@@ -247,7 +250,10 @@ impl State {
         let (place, lineage) = ((subscription, self.inbox.clone()), self.engine.catalog().lineage.clone());
         let shared = Arc::new(Shared::new(place, identity, lineage, plan, paths));
         shared.was_used.store(true, Relaxed);
-        self.subscriptions.insert(subscription, Entry { has_fallen_behind: false, scanned_tables });
+        self.subscriptions.insert(subscription, Entry { has_fallen_behind: false });
+        if !scanned_tables.is_empty() {
+            self.scanned_tables.insert(subscription, scanned_tables);
+        }
         self.tails.add(name, shared.clone());
         Ok(shared)
     }

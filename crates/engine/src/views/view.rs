@@ -62,8 +62,10 @@ pub struct View {
     pub values: KeyMap<Supports>,
     /// Everything that changed after `since`, oldest first.
     pub deltas: VecDeque<Delta>,
-    /// Both positions and ticks ascend, so the first that has not expired is the oldest in force.
-    holds: Vec<Hold>,
+    /// Both positions and ticks ascend, so the first that has not expired is the oldest in force. They are boxed, since
+    /// only a view that has lately changed has any.
+    #[expect(clippy::box_collection)]
+    holds: Option<Box<Vec<Hold>>>,
     pub bytes: usize,
 }
 
@@ -140,18 +142,21 @@ impl View {
 
     pub fn hold(&mut self, hold: Hold) {
         if self.needs(hold) {
-            self.holds.truncate(self.holds.partition_point(|other| other.position < hold.position));
-            if self.holds.last().is_none_or(|last| last.tick < hold.tick) {
-                self.holds.push(hold);
+            let holds = self.holds.get_or_insert_default();
+            holds.truncate(holds.partition_point(|other| other.position < hold.position));
+            if holds.last().is_none_or(|last| last.tick < hold.tick) {
+                holds.push(hold);
             }
         }
     }
 
     /// Forgets the holds that were taken before a tick, and returns the position of the oldest that is left.
     pub fn expire_holds(&mut self, tick: u64) -> Option<Position> {
-        self.holds.drain(..self.holds.partition_point(|hold| hold.tick < tick));
-        self.holds.shrink_to(2 * self.holds.len());
-        self.holds.first().map(|hold| hold.position)
+        self.holds.take_if(|holds| holds.last().is_none_or(|newest| newest.tick < tick));
+        let holds = self.holds.as_mut()?;
+        holds.drain(..holds.partition_point(|hold| hold.tick < tick));
+        holds.shrink_to(2 * holds.len());
+        holds.first().map(|hold| hold.position)
     }
 
     /// The form in which the view keeps a support's kind.

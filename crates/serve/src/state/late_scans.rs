@@ -6,7 +6,7 @@ use sv_engine::{Input, Progress, Reason};
 use sv_model::TableName;
 use sv_query::Digest;
 
-use super::{Entry, State};
+use super::State;
 use crate::refusal::Refusal;
 use crate::scan_limit::TOO_MANY_SCANS;
 use crate::shared::Shared;
@@ -35,7 +35,7 @@ impl State {
         let (frontier, has_work) = (self.engine.mark().frontier(), self.engine.has_work());
         let Some(due) = self.scan_limits.tick(frontier, has_work) else { return };
         let mut behind = BTreeMap::<TableName, Vec<_>>::new();
-        for (id, Entry { scanned_tables, .. }) in &self.subscriptions {
+        for (&id, scanned_tables) in &self.scanned_tables {
             let table = &self.tails[id].plan.table.name;
             let position = scanned_tables.contains(table).then(|| self.engine.position_of(id)).flatten();
             if let Some(at) = position.filter(|at| *at < due.behind) {
@@ -55,8 +55,8 @@ impl State {
     pub(super) fn check_scan_resumes(&self, shared: &Shared, from: &Progress) -> Result<(), Refusal> {
         let (table, rows) = (&shared.plan.table, self.engine.expected_rows(shared.id).unwrap_or(u64::MAX));
         // Inside a transaction, the client's response has begun.
-        if let (Progress::Through(from), Some(entry)) = (from, self.subscriptions.get(shared.id))
-            && entry.scanned_tables.contains(&table.name)
+        if let (Progress::Through(from), Some(scanned)) = (from, self.scanned_tables.get(&shared.id))
+            && scanned.contains(&table.name)
             && self.scan_limits.is_refetch_due(table, rows, *from)
         {
             return Err(Reason::TooFarBehind.into());
