@@ -259,7 +259,8 @@ async fn main() -> Result<()> {
             let (recorder, capture) = (Recorder::create(&part.record)?, Capture::begin(&database_url).await?);
             let writers = part.workload.write(&database_url, rand::random());
             tokio::time::sleep(Duration::from_secs(part.seconds)).await;
-            let _paused = writers.pause().await;
+            // They must not wake while the process ends, or clients would get commits that the history lacks.
+            std::mem::forget(writers.pause().await);
             recorder.write(&Entry::History(capture.finish(&database_url).await?));
             recorder.flush()
         }
