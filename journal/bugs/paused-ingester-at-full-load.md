@@ -53,3 +53,9 @@ The run is too large for CI. The `known_issue_…` there adds that run's time fo
 ## Second reading
 
 It was only read. The counted silence is never more than the time that has passed, so no leader is evicted before its 2.5 s. A standby needs at least 13 polls in a row without a keepalive.
+
+## A shorter random wait
+
+An eviction now names its walsender, so the random part of the wait is 0.1 s, where it was 0.5. No leader is evicted before 2.5 s, as before. The test that took 5.3 s now passes its limit of 5, and is no longer an expected failure. The run at full size has still not been repeated.
+
+Waiting 2 s would gain more, but would evict leaders that only stall. It was not built.

@@ -18,7 +18,7 @@ pub struct Config {
     pub spill_directory: PathBuf,
     /// While this much of the log is not durable, the source is not read.
     pub backlog_bytes: usize,
-    /// A standby evicts a leader that has been silent for this long, and up to a fifth more.
+    /// A standby evicts a leader that has been silent for this long, and up to 4% more.
     pub evict_after: Duration,
     /// Whether no other ingester can write this log, as in a single process. No keepalives are then heard.
     pub has_private_log: bool,

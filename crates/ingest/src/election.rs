@@ -363,7 +363,7 @@ impl Election {
     /// How long the leader may be silent. It is partly random, so that two standbys do not evict at the same
     /// moment.
     fn draw_patience(&mut self) -> Duration {
-        self.config.evict_after.mul_f64(self.random.random_range(1.0..1.2))
+        self.config.evict_after.mul_f64(self.random.random_range(1.0..1.04))
     }
 
     async fn lead(

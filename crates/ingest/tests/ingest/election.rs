@@ -81,10 +81,9 @@ async fn a_few_polls_that_outlast_the_standbys_patience_evict_nobody() {
 }
 
 /// In the one run at 25,000 commits a second, the slowest change came 2 s after the new leader's first, and a walsender
-/// takes 0.35 s to start. This puts that time into the stream's start, so it shows only that the wait leaves too little.
+/// takes 0.35 s to start. This puts that time into the stream's start, so it shows only that the wait leaves that much.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a paused leader cost over 5 s")]
-async fn known_issue_the_wait_for_a_paused_leader_leaves_too_little_time_for_a_large_backlog() {
+async fn the_wait_for_a_paused_leader_leaves_time_for_a_large_backlog() {
     let (_, most) = delays_of_a_paused_leader(Duration::ZERO, millis(2350)).await;
     assert!(most <= seconds(5), "a paused leader cost over 5 s: {most:?}");
 }
