@@ -59,3 +59,18 @@ It was only read. The counted silence is never more than the time that has passe
 An eviction now names its walsender, so the random part of the wait is 0.1 s, where it was 0.5. No leader is evicted before 2.5 s, as before. The test that took 5.3 s now passes its limit of 5, and is no longer an expected failure. The run at full size has still not been repeated.
 
 Waiting 2 s would gain more, but would evict leaders that only stall. It was not built.
+
+### Two standbys could evict each other
+
+A review asked whether the shorter random wait lets two standbys duel. They could, but the length of that wait was not the cause. An eviction named the walsender of the standby's last poll, while the silence had been counted against the one before.
+So a standby that missed the winner's first keepalives ended the winner's stream. That is likely when the leader's machine takes a NATS server with it. It cost one more takeover, and no wrong answer.
+
+The count now starts again whenever the slot has another walsender. The tests could not show the duel, because their eviction took 0.6 s, which is longer than either random wait. `standbys_that_cannot_hear_each_other_yet_do_not_evict_each_other` evicts at once, and loses every broadcast for about 4 s:
+
+| | rounds with a second takeover, of 40 |
+|---|--:|
+| A random wait of up to 0.5 s | 40 |
+| Up to 0.1 s | 39 |
+| That, with silence counted for each walsender | 0 |
+
+Standbys that stay deaf to each other for longer than 2.5 s still take turns, with a wait that doubles each time.

@@ -244,6 +244,7 @@ impl Election {
         let mut silence = Duration::ZERO;
         let mut patience = self.draw_patience();
         let mut note_at = Some(keepalives + SETTLED_KEEPALIVES);
+        let mut holder = None;
         loop {
             let polled_at = Instant::now();
             match self.source.open(false).await {
@@ -258,6 +259,11 @@ impl Election {
                     }
                     return Ok(opened?);
                 }
+            }
+            // Another standby may have taken over unheard, and the last holder's silence says nothing about it.
+            let walsender = self.source.held_stream().map(|stream| stream.walsender);
+            if std::mem::replace(&mut holder, walsender) != walsender {
+                silence = Duration::ZERO;
             }
             // A poll is slower on busy cores, where the wait can least afford to grow. But a standby that was
             // itself paused must not blame the leader for it.
@@ -360,8 +366,8 @@ impl Election {
         }
     }
 
-    /// How long the leader may be silent. It is partly random, so that two standbys do not evict at the same
-    /// moment.
+    /// How long the leader may be silent. Two standbys that evict at the same moment end the same walsender, and
+    /// Postgres gives the slot to one of them, so the random part can be small.
     fn draw_patience(&mut self) -> Duration {
         self.config.evict_after.mul_f64(self.random.random_range(1.0..1.04))
     }

@@ -110,6 +110,7 @@ pub struct State {
     pub paused: BTreeSet<u64>,
     /// How long it takes to say that the slot is held.
     pub refusal_delay: Duration,
+    pub evicts_at_once: bool,
     /// How long a stream takes to start, and then each time that it has events.
     pub start_delay: Duration,
     pub stream_delay: Duration,
@@ -172,7 +173,7 @@ impl Database {
     }
 
     pub fn connection(&self, process: u64) -> Arc<dyn Source> {
-        Arc::new(Connection { database: self.clone(), process })
+        Arc::new(Connection { database: self.clone(), process, judged: Arc::default() })
     }
 }
 
@@ -180,6 +181,8 @@ impl Database {
 struct Connection {
     database: Database,
     process: u64,
+    /// The holder that its last poll found, which is the only one that it may evict.
+    judged: Arc<std::sync::Mutex<Option<(u64, usize)>>>,
 }
 
 impl Connection {
@@ -198,8 +201,9 @@ impl Connection {
 impl Source for Connection {
     async fn open(&self, evict: bool) -> Result<OpenedSource, IngestError> {
         self.call(if evict { "evict" } else { "open" }).await;
-        let evicted = self.database.state().holder.filter(|_| evict);
-        if evict {
+        let holder = self.database.state().holder;
+        let evicted = std::mem::replace(&mut *self.judged.lock().unwrap(), holder).filter(|_| evict);
+        if evict && !self.database.state().evicts_at_once {
             sleep(EVICTION_TIME).await;
         }
         if self.database.state().holder.is_some_and(|holder| Some(holder) != evicted) {

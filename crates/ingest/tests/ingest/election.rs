@@ -39,6 +39,29 @@ async fn one_of_several_standbys_evicts_a_paused_leader_who_wakes_as_a_standby()
     assert_eq!((reader.epochs(), world.database.calls("evict")), (1, 1));
 }
 
+/// The leader's machine may take a NATS server with it, so the standbys cannot count on hearing each other at first.
+#[tokio::test(start_paused = true)]
+async fn standbys_that_cannot_hear_each_other_yet_do_not_evict_each_other() {
+    let mut handovers = Vec::new();
+    for round in 0..40 {
+        let (world, _leader, reader) = World::running(config()).await;
+        world.database.set(|state| state.evicts_at_once = true);
+        let _first = world.ingester();
+        sleep(seconds(1)).await;
+        world.pause(1);
+        world.memory.medium().loss = 1.0;
+        // The second standby's wait ends this much later, as if it had been stalled.
+        sleep(millis(13 * round)).await;
+        let _second = world.ingester();
+        sleep(millis(3500)).await;
+        world.memory.medium().loss = 0.0;
+        sleep(seconds(20)).await;
+        reader.transaction(world.database.commit([write("", "1 a")])).await;
+        handovers.push(world.database.calls("hold") - 1);
+    }
+    assert_eq!(handovers, [1; 40]);
+}
+
 /// The least and the most time for which a paused leader holds up a commit, over several draws of the standby's patience.
 async fn delays_of_a_paused_leader(refusal_delay: Duration, start_delay: Duration) -> (Duration, Duration) {
     let mut delays = Vec::new();
