@@ -89,3 +89,15 @@ By reading, the other direction was unsafe: a leading tab of that build would ha
 | `tutorial.mjs` expects three first syncs, and not two, and counts those on the channel too | The third is `writers`. It also writes while offline, and grows the list. |
 | React's tests in `adapters.test.ts` give the provider `keep={0}` | They assert that a query closes with its component. |
 | The model's rows have the engine's keys | A guess builds its row's key. |
+
+## One user in two organizations
+
+Without `user`, a write that was made offline in one organization went out with the next token that had the same `sub`.
+
+| option | verdict |
+|---|---|
+| Hold it if any claim differs | Not built. A new role or session id would strand writes that cannot be replaced. |
+| An outbox for each organization | Not built. It would change the owners of stored writes. |
+| **Record the claims that name an organization, and hold the write while they differ** | Chosen. Later writes wait behind it, `writes.error` says why, and it can be cancelled. |
+
+The claims are known by their names, so an app whose claim has an unusual one must still put it in `user`.

@@ -84,3 +84,13 @@ A `citext` column still cannot be matched with a subquery's. A view's output mus
 `cccf9f44` changed a test's case from "d replaces c" to "d replaces a". Another reader judged that right: a file that knows of the one in force must win, and the new case is a true tie. But nothing then tested the first rule, nor a rollback, so both were added.
 
 One looser rule can still come back. If A is replaced by B and rolled back, a deploy of B that arrives afterwards wins, since it looks just like a second try. Every node whose own file is A then warns, so the guess that it would go unnoticed was wrong.
+
+## A path that no catalog shows
+
+A connection can set its own `search_path`, as applications with a schema for each tenant do. The import tried only the configured paths, and so read such a function's tables in `public`.
+It now also tries each schema that the role may use in first place, with all the others behind it, and stops at the first reading that differs. That is less strict than the rule which the second reading turned down: a reading that Postgres rejects, as for a column that `auth.users` lacks, does not count.
+
+## Why a late deploy still wins after a rollback
+
+A node that restarts with B, after A, B and A, has the same file, record and log whether the deploy is late or is a second try. To let no restart bring back a known file would ignore the second try, which may be a tightening. Only a revision number in the file could tell them apart.
+To outlive the loss of every disk, the version would have to be kept in Postgres. We built neither.

@@ -49,3 +49,10 @@ A model that had not written it listed every caller of `sealed` and of `head`. I
 | A request shares a reading of the head that began before it. | False, by reading: a caller takes the number of the next reading, on the node and on the leader. |
 | A token's remembered position serves a newer token, or another history. | False, by reading: it is kept under all the claims and the history. |
 | First rows in a channel, subsets or edges skip the wait. | False, by reading. |
+
+## No design closes the unsigned handles' leak without a refetch
+
+Take a client that the release left at offset X with a row R, which was then deleted. It must not refetch, so the answer to its handle and X must name R's key, which is the only way in which Electric's protocol removes a row.
+A newcomer who may have the same query can send the same bytes: the handle has no secret, and the release recorded no clients. So the newcomer learns R's key.
+
+That proves only that the keys of deleted rows must leak. Today their values leak too, if they were written after X, and so do overwritten values. Answering an unsigned handle with the net change up to the present would leave just the keys. It needs a catch-up that nets across pages, and is not built.

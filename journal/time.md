@@ -82,3 +82,17 @@ These guesses were wrong:
 - *A new leader loses the running maximum, or its fill of the clock is behind the store.* The summary has the first, and the store replays the second up to its own frontier.
 - *A tally, a store's filter or a remembered answer ignores the time.* Each excludes `now()`, or is kept for one position.
 - *It costs a database that does not use it.* Nothing is committed or saved until a query joins the clock.
+
+## Local times are refused unless they name their zone
+
+The second reading left `ends > now()` on a `timestamp` in UTC, so a pass that an application in Tokyo had stored ran out nine hours late. It was wrong that a refusal needs the application's zone: not knowing it is the reason to refuse. Only the last option was built.
+
+| option | verdict |
+|---|---|
+| Use the database's `TimeZone` | It needs the server's zone files, and each connection can set another zone. |
+| Refuse only if the database or a role has another zone | It misses those connections, and a setting that changes later is not in the log. |
+| **Refuse unless the filter says `now() AT TIME ZONE 'UTC'`** | No release has `now()`, so nothing breaks. Applications that keep UTC in a `timestamp` must write four more words, and `import-rls` leaves out their policies that lack them. |
+
+The same goes for `current_date`, `localtimestamp`, a cast of `now()`, and `date_trunc` of it to an hour or more.
+The import had taken `now() AT TIME ZONE 'UTC'` for `localtimestamp`, which the parser wrote in that way, and so left it out of a database in another zone. It now takes it anywhere.
+Two things still give the answer of a session in UTC. A conversion of a column or a constant did so in the last release. And `now() + interval '7 days'` is an hour off across a change to summer time, but refusing it would refuse the commonest use.

@@ -175,3 +175,16 @@ function userOf(token: string | null | undefined): string {
 /** It is the same for a token that has only been renewed. */
 export const rightsOf = (token: string | null | undefined) =>
   JSON.stringify({ ...claimsOf(token), exp: 0, iat: 0, nbf: 0, jti: 0 })
+
+/** The names under which sign-in services and applications put the organization that a user is acting in. */
+const TENANT = /(^|[/_:-])(tid|o\/id|(active|current)?(org|organi[sz]ation|tenant|workspace|team|account)([/_-]?id)?)$/i
+
+/** The token's claims of that kind, at any depth. A list says where its user may act, and so is not one. */
+export function tenantOf(token: string | undefined): string | undefined {
+  const find = (value: unknown, path: string): string[] => {
+    if (value === null || Array.isArray(value)) return []
+    if (typeof value !== "object") return TENANT.test(path) ? [`${path}=${value}`] : []
+    return Object.entries(value).flatMap(([name, inner]) => find(inner, `${path}/${name}`))
+  }
+  return find(claimsOf(token), "").sort().join(" ") || undefined
+}

@@ -335,6 +335,25 @@ story(
   },
 )
 
+story("a write waits for its own organization, whatever the token's other claims", async (app, first, id, world) => {
+  first.tab.crash()
+  let token = tokenOf("ada", { app: { org_id: 1 } })
+  const { route } = app
+  const { tab, writes, queries } = app.open("ada", { token: () => token, onError: () => {} })
+  for (const query of Object.values(queries)) query.close()
+  await world.run(3000)
+  app.route = offline
+  writes.run("mark", { id, mark: 1 })
+  await world.run()
+  ;[app.route, token] = [route, tokenOf("ada", { app: { org_id: 2 } })]
+  await Promise.all([tab.client.refresh(), world.run(20_000)])
+  assert.equal(app.decided.length, 0)
+  assert.match(`${writes.error}`, /organization/)
+  token = tokenOf("ada", { app: { org_id: 1 }, role: "admin" })
+  await Promise.all([tab.client.refresh(), world.run(60_000)])
+  assert.equal(app.decided.length, 1)
+})
+
 story("a write that is made while another kind of store loads is sent", async (app, first, id, world) => {
   const saved = first.tab.client.state()
   first.tab.crash()

@@ -1,7 +1,7 @@
 //! The conditions of a filter that use `now()`, and the rows that a tick of the clock can move by each.
 //!
 //! A filter is evaluated as it was written. This is only to find rows, and may find too many. A *moment* is `now()` with
-//! some constant arithmetic, such as `date_trunc('day', now()) - interval '1 month'`. If a column is compared with one, a tick
+//! some constant arithmetic, such as `now() - interval '1 month'`. If a column is compared with one, a tick
 //! can move only the rows whose values lie between the old moment and the new. Moments need not advance: a month before 31 March begins 28 February again.
 
 use std::ops::RangeInclusive;
@@ -25,7 +25,7 @@ const UNINDEXED: i32 = 30;
 const DAILY: i32 = 36;
 const ADVICE: &str = "now() must be compared with one column, as in `due_at < now() + interval '1 month'`, so that the engine \
     can find the rows that each second moves. Move any other arithmetic to the side of now(), or store its result in a column. \
-    current_date and date_trunc('hour', now()) can be used anywhere";
+    date_trunc('hour', now() AT TIME ZONE 'UTC') can be used anywhere";
 
 /// Microseconds since 1970.
 pub type TimeRange = RangeInclusive<i128>;

@@ -16,6 +16,7 @@ mod estimates;
 mod examples;
 mod explain;
 mod footprint;
+mod local_time;
 mod lookups;
 mod narrowing;
 mod null_sides;

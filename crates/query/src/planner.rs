@@ -299,7 +299,9 @@ impl Planner<'_> {
         let mut reads: BTreeSet<Slot> = filter.columns().into_iter().map(|(_, slot)| slot).collect();
         reads.extend(table.primary_key.iter().filter(|_| needs_two_rows));
         self.dependencies.on(table.id).read.extend(reads.iter().copied().chain(slots(&output)));
-        let timed = self.clock.map_or(Ok(Vec::new()), |_| clock::conditions(&filter, table));
+        let timed = self.clock.map_or(Ok(Vec::new()), |_| {
+            crate::local_time::check(&filter).and_then(|()| clock::conditions(&filter, table))
+        });
         let timed = timed.map_err(|refusal| self.refusal = Some(refusal)).unwrap_or_default();
         // A select is numbered before its subqueries. Its access paths are chosen after theirs, which they
         // depend on.

@@ -24,6 +24,8 @@ export interface Content {
   readonly kinds: string
   /** Whom the token named, if that was known. */
   readonly user?: string
+  /** The organization that the token named, if the app has no `user` to say so. */
+  readonly tenant?: string
 }
 
 export interface Entry extends Content {

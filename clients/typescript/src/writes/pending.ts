@@ -11,7 +11,7 @@ import { lenientJson } from "../pages.js"
 import { listen, type Overlay } from "../query.js"
 import type { Rows } from "../results.js"
 import type { Timer } from "../timing.js"
-import { rightsOf } from "../token.js"
+import { rightsOf, tenantOf } from "../token.js"
 import type { Guess, PendingWrite, Tables, Write, Writes, WritesOptions, WritesSnapshot } from "./api.js"
 import { Refusal } from "./api.js"
 import { Draft } from "./draft.js"
@@ -295,7 +295,7 @@ export class PendingWrites implements Writes, Overlay {
     this.#outboxes.set(identity, outbox)
     this.#outbox = outbox
     for (const { content, saved, confirmed } of this.#early.splice(0)) {
-      const added = outbox.add({ ...content, user })
+      const added = outbox.add({ ...content, user, tenant: options.user ? undefined : tenantOf(token.text) })
       saved.settle(added.saved)
       this.#promised.set(added.entry, confirmed)
     }

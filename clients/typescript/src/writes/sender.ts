@@ -5,6 +5,7 @@ import { QueryError } from "../api.js"
 import { lenientJson } from "../pages.js"
 import { describe, isTransient } from "../protocol.js"
 import { backOff, sleep } from "../timing.js"
+import { tenantOf } from "../token.js"
 import type { SentWrite } from "./api.js"
 import type { Entry, Outbox } from "./outbox.js"
 
@@ -100,7 +101,9 @@ export class Sender {
     const { token, user } = await this.host.credentials()
     const entries = this.host.outbox()?.entries
     if (!entries?.includes(entry) || signal.aborted) return
-    const { writer, number, name } = entry
+    const { writer, number, name, tenant } = entry
+    if (tenant && tenant !== tenantOf(token) && !this.#cancelled.has(entry))
+      throw new Error(`a write waits for a token of the organization in which it was made: ${tenant}`)
     const after = entries.some((it) => it.writer === writer && it.number < number) ? number - 1 : 0
     const post = async (more: Partial<SentWrite>) => {
       const response = await this.host.send({ writer, number, after, user, name, ...more }, token, signal)

@@ -14,11 +14,11 @@ const FILTERS = [
   "true",
   "at BETWEEN now() - interval '3 seconds' AND current_timestamp + interval '1.5 seconds'",
   "now() - at < interval '2 seconds' AND at - statement_timestamp() <= interval '1 second'",
-  "at = now() OR local = localtimestamp + interval '2 seconds'",
+  "at = now() OR local = now() AT TIME ZONE 'UTC' + interval '2 seconds'",
   "old <= now() - interval '1 month' AND NOT (coalesce(local, 'infinity') < now() AT TIME ZONE 'UTC')",
-  "id < 40 AND day < (now() + SHIFT)::date",
-  "id < 40 AND date(day + time '12:00') = date(now() + SHIFT) AND current_date - day < 2",
-  "id < 40 AND extract(dow FROM day) = extract(dow FROM date_trunc('day', now() + SHIFT))",
+  "id < 40 AND day < (now() AT TIME ZONE 'UTC' + SHIFT)::date",
+  "id < 40 AND date(day + time '12:00') = date(now() AT TIME ZONE 'UTC' + SHIFT) AND date(timezone('UTC', now())) - day < 2",
+  "id < 40 AND extract(dow FROM day) = extract(dow FROM date_trunc('day', now() AT TIME ZONE 'UTC' + SHIFT))",
 ]
 const SOON = "at > now() AND at < now() + interval '4 seconds'"
 const VISIBLE = `FROM visits WHERE room IN (SELECT room FROM passes
@@ -113,10 +113,7 @@ test("every state is that of Postgres at one second", async () => {
     const now = `(SELECT at + ${second - 1} * interval '1 s' FROM seconds WHERE id = 1)`
     const expected = []
     for (const [, sql] of queries()) {
-      const fixed = sql
-        .replaceAll(/now\(\)|current_timestamp|statement_timestamp\(\)/g, now)
-        .replace("localtimestamp", `${now}::timestamp`)
-        .replace("current_date", `${now}::date`)
+      const fixed = sql.replaceAll(/now\(\)|current_timestamp|statement_timestamp\(\)/g, now)
       expected.push(textOf((await source.query(fixed)).rows))
     }
     for (const result of results) assert.deepEqual(JSON.parse(result), expected, `at second ${second}`)

@@ -285,7 +285,11 @@ fn at_time_zone(instant: Typed, zone: &Typed) -> Found {
     }
     match instant.ty {
         Ty::Timestamp => instant.cast(&Ty::Timestamptz).map(Some),
-        Ty::Timestamptz => instant.cast(&Ty::Timestamp).map(Some),
+        // A plain cast names no zone, and so would refuse `now()`.
+        Ty::Timestamptz => {
+            let cast = Function::Cast { from: Ty::Timestamptz, to: Ty::Timestamp };
+            Typed::call(cast, [instant], Ty::Timestamp).map(Some)
+        }
         _ => Ok(None),
     }
 }

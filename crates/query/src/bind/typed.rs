@@ -9,6 +9,7 @@ use super::by_text::is_citext;
 use super::collation::Derivation;
 use crate::Origin;
 use crate::examples::{NO_VALUE, UNGIVEN, example};
+use crate::local_time::{NEEDS_ZONE, has_bare_now};
 use crate::parse::Checked;
 use crate::value::{Allowance, Ty, Value, cast};
 
@@ -173,6 +174,9 @@ impl Typed {
         }
         if !cast::is_supported(&from, to) {
             return Err(format!("a cast from {from} to {to} is not supported"));
+        }
+        if from == Ty::Timestamptz && to.is_instant() && has_bare_now(&self.expr) {
+            return Err(NEEDS_ZONE.into());
         }
         Typed::call(Function::Cast { from, to: to.clone() }, [self], to.clone())
     }

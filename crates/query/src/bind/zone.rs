@@ -28,10 +28,8 @@ impl Mixture {
     }
 
     pub fn add_result(&mut self, node: &Node, ty: &Ty) {
-        // The parser writes `localtimestamp` as `now() AT TIME ZONE 'UTC'`.
-        let is_now = |node: &Node| matches!(node, Node::Call(name, _) if name == "now()");
         match node {
-            Node::Call(name, operands) if name == "AT TIME ZONE" && !is_now(&operands[0]) => {
+            Node::Call(name, _) if name == "AT TIME ZONE" || name == "timezone()" => {
                 *self = Mixture::default();
             }
             _ => self.add_type(ty),

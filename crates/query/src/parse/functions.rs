@@ -65,10 +65,7 @@ impl Converter<'_> {
             let is_bare = function.args == FunctionArguments::None;
             return match name {
                 "current_timestamp" if is_bare => Ok(self.now()),
-                "current_date" if is_bare => Ok(Node::Call("date()".into(), vec![self.now()])),
-                "localtimestamp" if is_bare => {
-                    Ok(Node::Call("AT TIME ZONE".into(), vec![self.now(), Node::Untyped(Some("UTC".into()))]))
-                }
+                "current_date" | "localtimestamp" if is_bare => Err(crate::local_time::NEEDS_ZONE.into()),
                 _ => Err(unsupported(&function)),
             };
         };

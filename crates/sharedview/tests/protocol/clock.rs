@@ -35,3 +35,37 @@ async fn goes_on_after(sql: &str) {
 async fn the_clock_does_not_keep_a_value_that_cannot_be_streamed_from_being_skipped() {
     goes_on_after(r"INSERT INTO tasks VALUES (3, 1, E'\x81'); INSERT INTO unsynced VALUES (1)").await;
 }
+
+#[tokio::test]
+async fn the_local_time_is_refused_unless_its_zone_is_named() {
+    let postgres = Postgres::start().await.unwrap();
+    let expired = "SET timezone = 'Asia/Tokyo';
+        CREATE TABLE passes (id int PRIMARY KEY, at timestamptz, ends timestamp, day date);
+        INSERT INTO passes SELECT n, at, at, at FROM generate_series(1, 2) n,
+          LATERAL (SELECT now() + (2 * n - 3) * interval '1 hour' AS at) it";
+    postgres.execute(expired).await.unwrap();
+    let engine = Engine::start_with(options(&["--database-url", &postgres.url()])).await.unwrap();
+    let world = World { client: Client::new(engine.port()), engine, postgres };
+    let get = async |filter: &str| {
+        let filter = String::from_iter(filter.bytes().map(|it| format!("%{it:02X}")));
+        world.shape(&format!("table=passes&offset=-1&where={filter}")).await
+    };
+    for filter in [
+        "ends > now()",
+        "now() - ends < interval '1 hour'",
+        "coalesce(at, ends) > now()",
+        "ends > localtimestamp",
+        "ends > now()::timestamp",
+        "day >= now()",
+        "day >= current_date",
+        "at::date = date(now())",
+        "at > date_trunc('day', now())",
+        "now() < date '2100-01-01'",
+    ] {
+        let page = get(filter).await;
+        assert!(page.status == 400 && page.text().contains("name the zone"), "{filter}: {page:?}");
+    }
+    for filter in ["at > now()", "ends > now() AT TIME ZONE 'UTC' + interval '9 hours'"] {
+        assert_eq!(ids(&get(filter).await.messages()), [2], "{filter}");
+    }
+}

@@ -163,6 +163,8 @@ async fn an_expiry_in_local_time_is_imported_only_from_a_database_in_utc() {
         ("by_month", "timestamptz", "ends > now() - interval '1 month'"),
         ("unzoned", "timestamp", "ends > now()"),
         ("local", "timestamp", "ends > localtimestamp"),
+        ("zoned", "timestamp(3)", "ends > now() AT TIME ZONE 'UTC' - interval '1 day'"),
+        ("zoned_by_call", "date", "ends >= timezone('utc', now())::date"),
         ("by_day", "timestamptz", "ends::date <= '2027-01-01'"),
         ("by_hour", "timestamptz", "extract(hour FROM ends) < 9"),
         ("by_midnight", "timestamptz", "ends < date '2027-01-01'"),
@@ -179,17 +181,36 @@ async fn an_expiry_in_local_time_is_imported_only_from_a_database_in_utc() {
         postgres.execute(&sql).await.unwrap();
     }
     let import = || run(&["shapes", "import-rls", "--database-url", &postgres.url()]).1;
+    let left_out = |said: &str, reason: &str| {
+        let lines = said.lines().filter(|it| it.contains(reason));
+        Vec::from_iter(lines.filter_map(|it| it.split('"').nth(3))).join(" ")
+    };
     let said = import();
-    assert!(said.contains("for 13 of the 13 tables"), "{said}");
+    assert!(said.contains("for 12 of the 15 tables"), "{said}");
+    assert_eq!(left_out(&said, "name the zone"), "by_date local unzoned");
     postgres.execute("ALTER ROLE authenticated SET timezone = 'Asia/Tokyo'").await.unwrap();
     let said = import();
-    assert!(
-        ["absolute", "fixed", "in_utc", "inherited"]
-            .iter()
-            .all(|it| said.contains(&format!("[shapes.{it}]"))),
-        "{said}"
-    );
-    assert_eq!(said.matches("Asia/Tokyo").count(), 9, "{said}");
+    assert!(said.contains("for 6 of the 15 tables"), "{said}");
+    assert_eq!(left_out(&said, "name the zone"), "by_date local unzoned");
+    assert_eq!(left_out(&said, "Asia/Tokyo"), "by_day by_hour by_midnight by_month correlated matched");
+}
+
+/// A connection can choose its own `search_path`, and no catalog shows that.
+#[tokio::test]
+async fn a_function_whose_table_is_in_two_schemas_is_imported_only_with_its_own_path() {
+    let postgres = Postgres::start().await.unwrap();
+    let schema = "CREATE ROLE authenticated; CREATE TABLE open (id int PRIMARY KEY);
+        CREATE SCHEMA tenant CREATE TABLE open (id int PRIMARY KEY); GRANT USAGE ON SCHEMA tenant TO authenticated;
+        CREATE FUNCTION opened() RETURNS SETOF int LANGUAGE sql AS 'SELECT id FROM open';
+        CREATE TABLE notes (id int PRIMARY KEY); GRANT SELECT ON notes, open, tenant.open TO authenticated;
+        ALTER TABLE notes ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON notes USING (id IN (SELECT opened()))";
+    postgres.execute(schema).await.unwrap();
+    let import = || run(&["shapes", "import-rls", "--database-url", &postgres.url()]).1;
+    let said = import();
+    assert!(said.contains("differs with the search_path"), "{said}");
+    postgres.execute("ALTER FUNCTION opened SET search_path = tenant").await.unwrap();
+    let said = import();
+    assert!(said.contains("[shapes.notes]") && said.contains("tenant.open"), "{said}");
 }
 
 #[tokio::test]

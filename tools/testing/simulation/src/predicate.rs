@@ -27,9 +27,9 @@ pub const TIMED: [(&str, TimeTest); 12] = [
     ("at + interval '10 seconds' = now()", |at, now| Some(at? + 10 * SECOND == now)),
     ("interval '10 seconds' <= now() - at", |at, now| Some(10 * SECOND <= now - at?)),
     ("at - now() > interval '10 seconds'", |at, now| Some(at? - now > 10 * SECOND)),
-    ("at::date = current_date", |at, now| Some(at?.div_euclid(DAY) == now / DAY)),
-    ("at >= current_date - 1", |at, now| Some(at? >= (now / DAY - 1) * DAY)),
-    ("extract(dow FROM at) < extract(dow FROM current_date)", |at, now| {
+    ("at::date = (now() AT TIME ZONE 'UTC')::date", |at, now| Some(at?.div_euclid(DAY) == now / DAY)),
+    ("at >= (now() AT TIME ZONE 'UTC')::date - 1", |at, now| Some(at? >= (now / DAY - 1) * DAY)),
+    ("extract(dow FROM at) < extract(dow FROM (now() AT TIME ZONE 'UTC')::date)", |at, now| {
         Some((at?.div_euclid(DAY) + 4) % 7 < (now / DAY + 4) % 7)
     }),
     ("now() < '1970-01-01 00:01:00'", |_, now| Some(now < 60 * SECOND)),

@@ -3,6 +3,8 @@
 //! Postgres itself parses each of them, as the body of a temporary function, and prints it back. Every table and function
 //! then has its schema, every column has its table, and every operator has its parentheses.
 
+use std::collections::HashSet;
+
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use sv_model::TableName;
@@ -62,9 +64,18 @@ const IS_OF_CITEXT: &str = "SELECT to_json(bool_and(EXISTS (SELECT FROM pg_depen
     WHERE classid = 'pg_operator'::regclass AND objid = o.oid AND deptype = 'e' AND extname = 'citext')) IS TRUE)
   FROM pg_operator o JOIN pg_namespace n ON n.oid = oprnamespace WHERE nspname = $1::text AND oprname = $2::text";
 
-/// Each `search_path` that a session of the role may begin with, the likeliest first.
+const SCHEMAS: &str = "SELECT to_json(ARRAY(SELECT quote_ident(nspname) FROM pg_namespace
+  WHERE nspname !~ '^pg_' AND nspname <> 'information_schema' ORDER BY nspname <> 'public', nspname))";
+
+/// The `search_path`s that a session of the role may have, the likeliest first. A connection can set its own, which no
+/// catalog shows, so each schema leads one. A name that two schemas have then gets two readings.
 pub async fn search_paths(database: &mut Describer, role: &str) -> Result<Vec<String>> {
-    Ok(database.json(SETTINGS, &[role, "search_path", r#""$user", public"#]).await?)
+    let mut paths: Vec<String> =
+        database.json(SETTINGS, &[role, "search_path", r#""$user", public"#]).await?;
+    let schemas: Vec<String> = database.json(SCHEMAS, &[]).await?;
+    let rest = schemas.join(", ");
+    paths.extend(schemas.iter().map(|first| format!("{first}, {rest}")));
+    Ok(paths)
 }
 
 /// A time zone other than UTC that a session of the role may begin with. Our own setting hides the server's, so that of
@@ -166,24 +177,25 @@ impl Function {
 
     /// Its body as one `SELECT`. That must mean the same under each of the paths with which it can run at all.
     pub async fn select(&self, database: &mut Describer, paths: &[String], role: &str) -> Result<Vec<Item>> {
-        let mut readings = Vec::new();
+        let (mut tried, mut first, mut failure) = (HashSet::new(), None, None);
         for path in paths {
             let path = if self.is_parsed { "" } else { path };
             let schemas: String = database.json(SEARCHED_SCHEMAS, &[path, role]).await?;
-            if readings.iter().all(|(other, _)| *other != schemas) {
-                let reading = self.select_within(database, &schemas).await;
-                readings.push((schemas, reading));
+            if !tried.insert(schemas.clone()) {
+                continue;
+            }
+            match self.select_within(database, &schemas).await {
+                Ok(reading) => {
+                    let (others, first) = first.get_or_insert_with(|| (schemas.clone(), reading.clone()));
+                    ensure!(
+                        print(first) == print(&reading),
+                        "it differs with the search_path ({others}, or {schemas}): give it one by SET search_path"
+                    );
+                }
+                Err(error) => _ = failure.get_or_insert(error),
             }
         }
-        readings.sort_by_key(|(_, reading)| reading.is_err());
-        let (schemas, first) = readings.remove(0);
-        let first = first?;
-        match readings.iter().find(|(_, it)| it.as_ref().is_ok_and(|it| print(it) != print(&first))) {
-            Some((others, _)) => bail!(
-                "it differs with the search_path ({schemas}, or {others}): give it one by SET search_path"
-            ),
-            None => Ok(first),
-        }
+        first.map(|(_, reading)| reading).ok_or_else(|| failure.expect("there is a path"))
     }
 
     /// Gives the temporary function's name to each `function.parameter`. It is `None` if a table may have the same name.
