@@ -94,3 +94,16 @@ It now also tries each schema that the role may use in first place, with all the
 
 A node that restarts with B, after A, B and A, has the same file, record and log whether the deploy is late or is a second try. To let no restart bring back a known file would ignore the second try, which may be a tightening. Only a revision number in the file could tell them apart.
 To outlive the loss of every disk, the version would have to be kept in Postgres. We built neither.
+
+## Revisions
+
+We then built the first. A file may have a `revision`, which orders two related versions before anything else does. Equal revisions are ordered as before, so that a tightening is not lost because someone forgot to raise the number.
+
+| option | verdict |
+|---|---|
+| Order files by their time of modification | A copy, a checkout or an image's build resets it. |
+| Require a revision | The files of `2b732361` have none. |
+| One highest revision for the whole cluster | Nodes for customers would take the file for staff. |
+| **The higher revision wins among related files** | Chosen. It still cannot place a file that the log has never seen, on a node with an empty disk. |
+
+It was not enough to compare revisions in the log. A node that had been away would have served its late file until its own proposal had come back as the loser. It now looks for a related version with a higher revision before each answer, and logs its own only so that any stream which began under it ends.

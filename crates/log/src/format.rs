@@ -272,6 +272,7 @@ pub fn unseal<T: DeserializeOwned>(sealed: &[u8]) -> Result<T, DecodeError> {
 #[cfg(test)]
 mod tests {
     use sv_fixtures::{golden, sample};
+    use sv_model::{FileId, ShapesVersion};
 
     use super::*;
 
@@ -364,6 +365,12 @@ mod tests {
         let mut with_clock = record(Payload::Envelopes, SERVER);
         with_clock.summary.clock = Clock(Some(i64::MAX));
         golden::check("log-record-with-clock", &with_clock);
+        let file = FileId::of("text");
+        let (files, defined_in) = (vec![file], [("tasks".into(), file)].into());
+        let shapes = ShapesVersion { number: 1, revision: Some(2), text: "text".into(), files, defined_in };
+        // `check` would take the map of shapes for a struct, and add a field to it.
+        let recorded = golden::bytes("shapes-with-a-revision", &format::encode(&shapes));
+        assert_eq!(format::decode(&recorded), Ok(shapes));
         assert_eq!(unseal(&golden::bytes("log-seal", &seal(&7u8))), Ok(7u8));
     }
 

@@ -36,6 +36,9 @@ pub struct ShapeName {
 pub struct ShapesVersion {
     /// See [`ShapesVersion::is_after`]. It is zero for a file that has replaced none.
     pub number: u64,
+    /// The file's own `revision`. Nothing else can tell a deploy that is late from one that is meant to go back.
+    #[serde(rename = "!revision", default, skip_serializing_if = "Option::is_none")]
+    pub revision: Option<u64>,
     pub text: String,
     /// This file, and then those that it replaces, the latest first.
     pub files: Vec<FileId>,
@@ -49,8 +52,11 @@ impl ShapesVersion {
     }
 
     /// Which of two related versions is in force. A node that was away can propose a file that has been replaced meanwhile,
-    /// and with a greater number. So the numbers decide only if the lists of files do not.
+    /// and with a greater number. So the numbers decide only if the revisions and the lists of files do not.
     pub fn is_after(&self, other: &ShapesVersion) -> bool {
+        if self.revision != other.revision {
+            return self.revision > other.revision;
+        }
         let has_overtaken =
             |a: &Self, b: &Self| a.files.contains(&b.files[0]) && !b.files.contains(&a.files[0]);
         has_overtaken(self, other) || !has_overtaken(other, self) && self.number > other.number
@@ -77,6 +83,16 @@ impl Catalog {
     /// The version that is in force for the nodes that have this file, if it is part of any change.
     pub fn shapes_for(&self, file: FileId) -> Option<&Arc<ShapesVersion>> {
         self.named_shapes.iter().find(|version| version.files.contains(&file))
+    }
+
+    /// The version that a node must take in place of its own. If neither of two is after the other, the log decides.
+    pub fn shapes_after(&self, own: &ShapesVersion) -> Option<&Arc<ShapesVersion>> {
+        match self.shapes_for(own.files[0]) {
+            Some(it) => {
+                (it.is_after(own) || !own.is_after(it) && it.defined_in != own.defined_in).then_some(it)
+            }
+            None => self.named_shapes.iter().find(|it| it.revision > own.revision && it.is_related_to(own)),
+        }
     }
 
     /// Whether the shape has been changed or removed since that file.
@@ -108,14 +124,35 @@ impl Catalog {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_change_reaches_the_files_that_it_replaces_and_a_late_one_undoes_nothing() {
-        let version = |number, files: &[&str]| ShapesVersion {
+    fn version(number: u64, files: &[&str]) -> ShapesVersion {
+        ShapesVersion {
             number,
+            revision: None,
             text: files[0].into(),
             files: files.iter().map(|it| FileId::of(it)).collect(),
             defined_in: [("tasks".into(), FileId::of(files[0]))].into(),
-        };
+        }
+    }
+
+    #[test]
+    fn the_highest_revision_wins_in_any_order_even_before_a_lower_one_is_logged() {
+        let versions = [(9, "b", None), (8, "c", Some(1)), (7, "d", Some(2))]
+            .map(|(number, file, revision)| ShapesVersion { revision, ..version(number, &[file, "a"]) });
+        for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+            let (mut catalog, mut highest) = (Catalog::default(), 0);
+            for index in order {
+                let own = &versions[index];
+                highest = highest.max(index);
+                assert_eq!(catalog.shapes_after(own).map_or(own, |it| it).text, versions[highest].text);
+                catalog.change_shapes(own.clone());
+                assert_eq!(catalog.shapes_for(own.files[0]).unwrap().text, versions[highest].text);
+            }
+            assert_eq!(catalog.shapes_after(&version(0, &["unrelated"])), None);
+        }
+    }
+
+    #[test]
+    fn a_change_reaches_the_files_that_it_replaces_and_a_late_one_undoes_nothing() {
         let mut catalog = Catalog::default();
         for (number, files) in [
             (1, ["b", "a"]),

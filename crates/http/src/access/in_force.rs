@@ -36,8 +36,9 @@ impl LoadedShapes {
     /// A file that replaces no other.
     pub fn first(text: String) -> Result<LoadedShapes, AccessError> {
         let id = FileId::of(&text);
-        let defined_in = ShapesFile::parse(&text)?.shapes.into_keys().map(|name| (name, id)).collect();
-        LoadedShapes::of(Arc::new(ShapesVersion { number: 0, text, files: vec![id], defined_in }))
+        let ShapesFile { shapes, revision, .. } = ShapesFile::parse(&text)?;
+        let defined_in = shapes.into_keys().map(|name| (name, id)).collect();
+        LoadedShapes::of(Arc::new(ShapesVersion { number: 0, revision, text, files: vec![id], defined_in }))
     }
 
     /// The version in which this file replaces another. Its number is at least `now`, so that it also wins over changes
@@ -72,13 +73,7 @@ impl ShapesInForce {
     /// It fails only if this build cannot read the file that is in the catalog.
     pub fn current(&self) -> Result<Arc<LoadedShapes>, AccessError> {
         let catalog = self.serve.get().map(Serve::catalog);
-        // If neither of two versions is after the other, the log decides.
-        self.advance(|own| {
-            let is_later = |it: &&Arc<ShapesVersion>| {
-                it.is_after(own) || !own.is_after(it) && it.defined_in != own.defined_in
-            };
-            catalog.as_ref()?.shapes_for(own.files[0]).filter(is_later).cloned()
-        })
+        self.advance(|own| catalog.as_ref()?.shapes_after(own).cloned())
     }
 
     /// Changes over to the version, if any, that `later` gives for the one in force.

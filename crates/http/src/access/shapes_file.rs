@@ -19,6 +19,7 @@ use crate::transport::problem::Problem;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Contents {
+    revision: Option<u64>,
     #[serde(default)]
     limits: Limits,
     #[serde(default)]
@@ -28,6 +29,7 @@ struct Contents {
 
 /// A file that has passed every check which needs no database.
 pub struct ShapesFile {
+    pub(crate) revision: Option<u64>,
     pub(crate) limits: Limits,
     pub shapes: BTreeMap<String, Arc<NamedShape>>,
     /// The file as it was written, without its comments and layout.
@@ -39,9 +41,10 @@ pub struct ShapesFile {
 impl ShapesFile {
     pub fn parse(text: &str) -> Result<ShapesFile, AccessError> {
         let malformed = |error: toml::de::Error| AccessError(error.to_string());
-        let Contents { limits, subqueries, shapes } = toml::from_str(text).map_err(malformed)?;
+        let Contents { revision, limits, subqueries, shapes } = toml::from_str(text).map_err(malformed)?;
         let written = toml::from_str(text).map_err(malformed)?;
-        let mut file = ShapesFile { limits, written, shapes: BTreeMap::new(), lines: BTreeMap::new() };
+        let mut file =
+            ShapesFile { revision, limits, written, shapes: BTreeMap::new(), lines: BTreeMap::new() };
         let line_ends = Vec::from_iter(text.match_indices('\n').map(|(at, _)| at));
         file.note_lines(&[], DeTable::parse(text).map_err(malformed)?.get_ref(), &line_ends);
         let subqueries = Subqueries(subqueries);

@@ -33,6 +33,7 @@ const START_PATIENCE: Duration = Duration::from_secs(5);
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// The text is sent to every node with each change of the catalog.
 const MAX_LOGGED_BYTES: usize = 1 << 20;
+const LOWER_REVISION: &str = "the file in force has a higher `revision`";
 const IS_INSTALLED: &str = "SELECT to_json(EXISTS (SELECT FROM pg_namespace WHERE nspname = $1::text))";
 
 /// What a node keeps in its data directory. One that has no shapes keeps a `null`.
@@ -72,7 +73,9 @@ pub struct Keeper {
     pub in_force: Arc<ShapesInForce>,
     /// The node's own file, as it was at the start.
     pub own: LoadedShapes,
-    /// Whether that differs from the one it last ran with. An empty disk cannot tell.
+    /// The version with which it started, before it had read the log.
+    first: Arc<ShapesVersion>,
+    /// Whether its own file differs from the one it last ran with, and is not known to be older. An empty disk cannot tell.
     is_new: Option<bool>,
     path: PathBuf,
     data_dir: PathBuf,
@@ -93,7 +96,11 @@ impl Keeper {
     pub fn open(path: &Path, arguments: &ServeArguments) -> Result<Keeper> {
         let (own, data_dir, tables) = (load(path)?, arguments.data_dir.clone(), &arguments.access.tables);
         let (record, file) = (recall(&data_dir), own.version.files[0]);
-        let is_news = |it: &Record| it.own != file && !it.in_force.leads_from(it.own, file);
+        let is_news = |it: &Record| {
+            it.own != file
+                && !it.in_force.leads_from(it.own, file)
+                && own.version.revision >= it.in_force.revision
+        };
         let is_new = record.as_ref().map(|it| it.as_ref().is_none_or(is_news));
         let earlier = record.flatten().and_then(|it| LoadedShapes::of(it.in_force).ok());
         let version = match earlier {
@@ -105,8 +112,9 @@ impl Keeper {
         };
         let max_window_rows = arguments.limits.max_window_rows;
         Ok(Keeper {
-            in_force: Arc::new(ShapesInForce::new(LoadedShapes::of(version)?)),
+            in_force: Arc::new(ShapesInForce::new(LoadedShapes::of(version.clone())?)),
             own,
+            first: version,
             is_new,
             path: path.into(),
             data_dir,
@@ -188,6 +196,10 @@ impl Keeper {
                     saved = record;
                 }
                 let reason = refusal.as_deref().filter(|_| on_disk == last_tried);
+                let at_start = &self.own.version;
+                let is_lower =
+                    on_disk == Some(at_start.files[0]) && at_start.revision < shapes.version.revision;
+                let reason = reason.or(is_lower.then_some(LOWER_REVISION));
                 let reason = reason.unwrap_or("bring it up to date, or send SIGHUP to apply it");
                 self.warnings.lock().file =
                     (!is_in_force).then(|| format!("{} is not in force: {reason}", self.path.display()));
@@ -243,6 +255,7 @@ impl Keeper {
             if old.version.text == new.version.text {
                 return Ok(());
             }
+            ensure!(new.version.revision >= old.version.revision, LOWER_REVISION);
             let version = new.replacing(&old, now());
             // A shape that a migration has broken must not keep another from being tightened.
             let mut refused = self.refused(&new.file, serving).await?;
@@ -252,14 +265,16 @@ impl Keeper {
         }
     }
 
-    /// The log lacks the version in force if the node started with it, or if a new epoch has begun.
+    /// The log lacks the version in force if the node started with it, or if a new epoch has begun. It must also hear of a
+    /// first version that has given way to a higher revision, since that ends the streams which began under it.
     async fn keep_logged(&self, (serve, ingest): &Serving) -> Infallible {
         loop {
-            if let Ok(shapes) = self.in_force.current()
-                && shapes.version.number > 0
-                && serve.catalog().lacks_shapes(&shapes.version)
-            {
-                _ = ingest.change_shapes((*shapes.version).clone()).await;
+            if let Ok(shapes) = self.in_force.current() {
+                let outranked = Some(&self.first).filter(|it| it.revision < shapes.version.revision);
+                let mut versions = [&shapes.version].into_iter().chain(outranked);
+                if let Some(version) = versions.find(|it| it.number > 0 && serve.catalog().lacks_shapes(it)) {
+                    _ = ingest.change_shapes((**version).clone()).await;
+                }
             }
             sleep(ROUND).await;
         }

@@ -227,6 +227,46 @@ async fn neither_a_late_deploy_nor_a_standby_undoes_a_tightening() -> Result<()>
 }
 
 #[tokio::test]
+async fn a_lower_revision_never_replaces_a_higher() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    postgres.execute(TASKS).await?;
+    let (loose, tight) = (|n| format!("revision = {n}{LOOSE}"), |n| format!("revision = {n}{}", tight()));
+    let (file, flags) = file_of(&tight(1))?;
+    let mut engine = Engine::start_with(flags.flag("--database-url", postgres.url())).await?;
+    let record = engine.data_dir().join("shapes-in-force.json");
+    let record_of = async |revision: u32| {
+        let text = format!("revision = {revision}");
+        let read =
+            async || Some(fs::read_to_string(&record)?).filter(|it| it.contains(&text)).context("not yet");
+        eventually("the record", PATIENCE, read).await
+    };
+    let first_record = record_of(1).await?;
+    for (shapes, revision) in [(loose(2), 2), (tight(5), 5)] {
+        change(&engine, &file, &shapes)?;
+        record_of(revision).await?;
+    }
+    change(&engine, &file, &loose(2))?;
+    warns(&engine, "a higher `revision`").await?;
+
+    // One that was rolled back, one with no revision, one that was never in force, and such a one on a node that was away.
+    for (late, was_away) in [(loose(2), false), (LOOSE.into(), false), (loose(3), false), (loose(4), true)] {
+        engine.stop().await?;
+        fs::write(&file, &late)?;
+        if was_away {
+            fs::write(&record, &first_record)?;
+        }
+        engine.restart().await?;
+        assert_eq!(eventually("rows", PATIENCE, || rows(&engine, "mine")).await?, [1], "{late}");
+        warns(&engine, "a higher `revision`").await?;
+    }
+    engine.stop().await?;
+    fs::write(&file, loose(6))?;
+    engine.restart().await?;
+    assert_eq!(eventually("rows", PATIENCE, || rows(&engine, "mine")).await?, [1, 2]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_file_may_have_any_character_and_a_parameter_called_select() -> Result<()> {
     let postgres = Postgres::start().await?;
     postgres
