@@ -90,14 +90,14 @@ One looser rule can still come back. If A is replaced by B and rolled back, a de
 A connection can set its own `search_path`, as applications with a schema for each tenant do. The import tried only the configured paths, and so read such a function's tables in `public`.
 It now also tries each schema that the role may use in first place, with all the others behind it, and stops at the first reading that differs. That is less strict than the rule which the second reading turned down: a reading that Postgres rejects, as for a column that `auth.users` lacks, does not count.
 
-## Why a late deploy still wins after a rollback
+Trying every schema made the import of 20 tables take 76 s in place of 0.8 s, in a database with 300 schemas. So it tries only those that have an operator, or a name that is a word of the function's body.
+
+## A late deploy after a rollback
 
 A node that restarts with B, after A, B and A, has the same file, record and log whether the deploy is late or is a second try. To let no restart bring back a known file would ignore the second try, which may be a tightening. Only a revision number in the file could tell them apart.
-To outlive the loss of every disk, the version would have to be kept in Postgres. We built neither.
+To outlive the loss of every disk, the version would have to be kept in Postgres. We have not built that.
 
-## Revisions
-
-We then built the first. A file may have a `revision`, which orders two related versions before anything else does. Equal revisions are ordered as before, so that a tightening is not lost because someone forgot to raise the number.
+A file may now have a `revision`, which orders two related versions before anything else does. Equal revisions are ordered as before, so that a tightening is not lost because someone forgot to raise the number.
 
 | option | verdict |
 |---|---|

@@ -211,6 +211,15 @@ async fn a_function_whose_table_is_in_two_schemas_is_imported_only_with_its_own_
     postgres.execute("ALTER FUNCTION opened SET search_path = tenant").await.unwrap();
     let said = import();
     assert!(said.contains("[shapes.notes]") && said.contains("tenant.open"), "{said}");
+
+    // Each reading takes transaction ids, and a schema that has none of the function's names must not cost one.
+    let others = "DROP TABLE tenant.open; ALTER FUNCTION opened RESET search_path; DO $$ BEGIN FOR n IN 1..100 LOOP
+        EXECUTE format('CREATE SCHEMA t%s AUTHORIZATION authenticated CREATE TABLE other ()', n); END LOOP; END $$";
+    postgres.execute(others).await.unwrap();
+    let session = postgres.connect().await.unwrap();
+    let next_id = async || session.query_one("SELECT txid_current()", &[]).await.unwrap().get::<_, i64>(0);
+    let (before, said) = (next_id().await, import());
+    assert!(said.contains("public.open") && next_id().await - before < 100, "{said}");
 }
 
 #[tokio::test]

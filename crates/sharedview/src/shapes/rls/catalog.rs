@@ -64,18 +64,26 @@ const IS_OF_CITEXT: &str = "SELECT to_json(bool_and(EXISTS (SELECT FROM pg_depen
     WHERE classid = 'pg_operator'::regclass AND objid = o.oid AND deptype = 'e' AND extname = 'citext')) IS TRUE)
   FROM pg_operator o JOIN pg_namespace n ON n.oid = oprnamespace WHERE nspname = $1::text AND oprname = $2::text";
 
-const SCHEMAS: &str = "SELECT to_json(ARRAY(SELECT quote_ident(nspname) FROM pg_namespace
-  WHERE nspname !~ '^pg_' AND nspname <> 'information_schema' ORDER BY nspname <> 'public', nspname))";
+/// The schemas that could supply a name in the SQL `$1`. An operator always could, since `IN` and `LIKE` stand for some.
+const SUPPLYING_SCHEMAS: &str = r#"SELECT to_json(ARRAY(SELECT quote_ident(nspname) FROM pg_namespace
+  WHERE nspname !~ '^pg_' AND nspname <> 'information_schema' AND oid IN (
+    SELECT oprnamespace FROM pg_operator UNION SELECT schema FROM (
+      SELECT relnamespace, relname FROM pg_class UNION ALL SELECT typnamespace, typname FROM pg_type UNION ALL
+      SELECT pronamespace, proname FROM pg_proc UNION ALL SELECT collnamespace, collname FROM pg_collation) it(schema, name)
+    WHERE regexp_split_to_array(lower(name), '[^0-9a-z_]+')
+      <@ (SELECT regexp_split_to_array(' ' || lower($1::text COLLATE "C"), '[^0-9a-z_]+')))
+  ORDER BY nspname <> 'public', nspname))"#;
 
-/// The `search_path`s that a session of the role may have, the likeliest first. A connection can set its own, which no
-/// catalog shows, so each schema leads one. A name that two schemas have then gets two readings.
+#[derive(Clone)]
+pub enum SearchPath {
+    Configured(String),
+    /// Whichever a connection sets for itself, which no catalog shows.
+    Any,
+}
+
+/// Each `search_path` that a session of the role may begin with, the likeliest first.
 pub async fn search_paths(database: &mut Describer, role: &str) -> Result<Vec<String>> {
-    let mut paths: Vec<String> =
-        database.json(SETTINGS, &[role, "search_path", r#""$user", public"#]).await?;
-    let schemas: Vec<String> = database.json(SCHEMAS, &[]).await?;
-    let rest = schemas.join(", ");
-    paths.extend(schemas.iter().map(|first| format!("{first}, {rest}")));
-    Ok(paths)
+    Ok(database.json(SETTINGS, &[role, "search_path", r#""$user", public"#]).await?)
 }
 
 /// A time zone other than UTC that a session of the role may begin with. Our own setting hides the server's, so that of
@@ -161,12 +169,11 @@ impl Function {
     }
 
     /// The search paths that it may run with, given those of its caller.
-    pub fn search_paths(&self, callers: &[String]) -> Result<Vec<String>> {
+    pub fn search_paths(&self, callers: &[SearchPath]) -> Result<Vec<SearchPath>> {
         let mut paths = callers.to_vec();
         for setting in self.settings.iter().filter(|it| *it != NO_POLICIES) {
-            paths = vec![
-                setting.strip_prefix("search_path=").with_context(|| format!("it sets {setting}"))?.into(),
-            ];
+            let path = setting.strip_prefix("search_path=").with_context(|| format!("it sets {setting}"))?;
+            paths = vec![SearchPath::Configured(path.into())];
         }
         Ok(paths)
     }
@@ -176,10 +183,14 @@ impl Function {
     }
 
     /// Its body as one `SELECT`. That must mean the same under each of the paths with which it can run at all.
-    pub async fn select(&self, database: &mut Describer, paths: &[String], role: &str) -> Result<Vec<Item>> {
+    pub async fn select(
+        &self,
+        database: &mut Describer,
+        paths: &[SearchPath],
+        role: &str,
+    ) -> Result<Vec<Item>> {
         let (mut tried, mut first, mut failure) = (HashSet::new(), None, None);
-        for path in paths {
-            let path = if self.is_parsed { "" } else { path };
+        for path in &self.paths_to_try(database, paths).await? {
             let schemas: String = database.json(SEARCHED_SCHEMAS, &[path, role]).await?;
             if !tried.insert(schemas.clone()) {
                 continue;
@@ -196,6 +207,25 @@ impl Function {
             }
         }
         first.map(|(_, reading)| reading).ok_or_else(|| failure.expect("there is a path"))
+    }
+
+    /// To stand for any path, each schema that has one of its names leads one. A name that two have then gets two readings.
+    async fn paths_to_try(&self, database: &mut Describer, paths: &[SearchPath]) -> Result<Vec<String>> {
+        if self.is_parsed {
+            return Ok(vec![String::new()]);
+        }
+        let mut written = Vec::new();
+        for path in paths {
+            match path {
+                SearchPath::Configured(path) => written.push(path.clone()),
+                SearchPath::Any => {
+                    let schemas: Vec<String> = database.json(SUPPLYING_SCHEMAS, &[&self.source]).await?;
+                    let rest = schemas.join(", ");
+                    written.extend(schemas.iter().map(|first| format!("{first}, {rest}")));
+                }
+            }
+        }
+        Ok(written)
     }
 
     /// Gives the temporary function's name to each `function.parameter`. It is `None` if a table may have the same name.

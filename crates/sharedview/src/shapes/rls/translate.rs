@@ -7,8 +7,8 @@ use sv_model::TableName;
 use sv_postgres::Describer;
 use sv_query::Lexeme;
 
-use super::super::sql::{Item, bare, is_select, parse, print, quoted};
-use super::catalog::{self, FUNCTION, Function, Rights};
+use super::super::sql::{Item, bare, is_select, parse, print};
+use super::catalog::{self, FUNCTION, Function, Rights, SearchPath};
 use super::session::{self, Session, SessionValue, claim_name, selected};
 
 /// The planner allows far fewer. This bound ends policies and functions that lead back to themselves.
@@ -20,7 +20,7 @@ struct Scope {
     /// Whose policies apply.
     role: String,
     /// Each `search_path` that may be in force.
-    paths: Vec<String>,
+    paths: Vec<SearchPath>,
     /// Whether Postgres looks up the names of tables as that role.
     resolves_names: bool,
     forbids_policies: bool,
@@ -88,8 +88,8 @@ impl<'a> Translator<'a> {
     /// It is `None` if the role may read every row.
     pub async fn filter(&mut self, table: &TableName, alias: Item, role: &str) -> Result<Option<Vec<Item>>> {
         // PostgREST puts the table's own schema first.
-        let paths =
-            [&self.session.search_paths[..], &[format!("{}, public", quoted(&table.schema))]].concat();
+        let configured = self.session.search_paths.iter().cloned().map(SearchPath::Configured);
+        let paths = configured.chain([SearchPath::Any]).collect();
         let rights = catalog::rights(self.database, table, role).await?;
         self.policies((table, &rights), alias, &Scope { role: role.into(), paths, ..Scope::default() }).await
     }
