@@ -90,7 +90,7 @@ One looser rule can still come back. If A is replaced by B and rolled back, a de
 A connection can set its own `search_path`, as applications with a schema for each tenant do. The import tried only the configured paths, and so read such a function's tables in `public`.
 It now also tries each schema that the role may use in first place, with all the others behind it, and stops at the first reading that differs. That is less strict than the rule which the second reading turned down: a reading that Postgres rejects, as for a column that `auth.users` lacks, does not count.
 
-Trying every schema made the import of 20 tables take 76 s in place of 0.8 s, in a database with 300 schemas. So it tries only those that have an operator, or a name that is a word of the function's body.
+Trying every schema made the import of 20 tables take 76 s in place of 0.8 s, in a database with 300 schemas. So it tries only those that have an operator, or a name that is a word of the function's body, which takes 1.0 s. Each is one run on a busy machine, and only the 0.8 s is of a release build.
 
 ## A late deploy after a rollback
 
