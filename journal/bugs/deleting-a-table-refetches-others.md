@@ -20,7 +20,9 @@ Folding the old event in the new way would have been shorter. But the slot can s
 
 ## What is left
 
-The list holds 1,024 shapes. A leader that finds it full deletes every shape on that table. Deletions that race past the bound still restart the table.
+The list holds 1,024 shapes. A leader that finds it full deletes every shape on that table. So [D23](../promises.md) is still broken at that bound. Forgetting the oldest deletion instead would change that shape's handle again, which is a needless refetch too.
+
+A second reading found two more cases, which are fixed. Deletions that raced for the last places restarted the table, so the leader now counts those under way. And deleting a shape that a full list already had deleted them all. A deletion that commits after its caller has timed out, or just as the leader changes, is not counted.
 
 ## Tests
 

@@ -74,7 +74,7 @@ pub struct Leadership {
     joins: SingleFlight<TableName, Result<Position, IngestError>>,
     joining: Semaphore,
     arrangings: SingleFlight<Vec<Arrangement>, Result<Position, IngestError>>,
-    deletions: SingleFlight<(TableId, u64), Result<Position, IngestError>>,
+    deletions: SingleFlight<(TableId, u64), Result<Option<Position>, IngestError>>,
     /// The lock is held while the source sorts the sample, so that clients can make it do only one at a time.
     collations: tokio::sync::Mutex<BTreeMap<CollationId, CollationReport>>,
     usage: Mutex<Usage>,
@@ -272,21 +272,46 @@ impl Leadership {
         id: TableId,
         query: Option<u64>,
     ) -> Result<Position, IngestError> {
+        if let Some(query) = query
+            && let Some(position) = self.clone().list_as_deleted(id, query).await?
+        {
+            return Ok(position);
+        }
+        Ok(self.list_as_deleted(id, Table::EVERY_SHAPE).await?.expect("it replaces the whole list"))
+    }
+
+    /// Whether the table's list of deleted shapes can take all the deletions that are under way.
+    fn has_room_for_deletions(&self, id: TableId) -> bool {
+        // They are read before the catalog, which has any that has finished since.
+        let under_way = self.deletions.keys().into_iter().filter(|(table, _)| *table == id);
+        self.catalog().tables.get(&id).is_none_or(|table| {
+            let unlisted = under_way.filter(|(_, query)| !table.deleted_shapes.contains_key(query));
+            table.deleted_shapes.len() + unlisted.count() <= MAX_DELETED_SHAPES
+        })
+    }
+
+    /// It is `None` if the table's list is full.
+    async fn list_as_deleted(
+        self: Arc<Self>,
+        id: TableId,
+        query: u64,
+    ) -> Result<Option<Position>, IngestError> {
         let before = self.published.borrow().last_transaction;
-        let listed = self.catalog().tables.get(&id).map_or(0, |table| table.deleted_shapes.len());
-        let query = query.filter(|_| listed < MAX_DELETED_SHAPES).unwrap_or(Table::EVERY_SHAPE);
         let deleted = move |published: &Published| {
             let table = published.catalog.tables.get(&id);
             table.is_none_or(|table| table.schema_version.max(table.deleted_at(query)) > before)
         };
         let leadership = self.clone();
         let delete = async move {
+            if query != Table::EVERY_SHAPE && !leadership.has_room_for_deletions(id) {
+                return Ok(None);
+            }
             if leadership.catalog().tables.contains_key(&id) {
                 leadership
                     .while_leading(leadership.session.emit(Some(CatalogEvent::ShapeDeleted(id, Some(query)))))
                     .await?;
             }
-            leadership.until(deleted).await
+            leadership.until(deleted).await.map(Some)
         };
         self.deletions.share((id, query), delete).await?
     }

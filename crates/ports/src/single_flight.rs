@@ -30,6 +30,11 @@ impl<K: Ord + Clone + Send + 'static, T: Clone + Send + Sync + 'static> SingleFl
         Ok(self.join(key, call)?.until(Option::clone).await)
     }
 
+    /// The keys of the calls that are under way.
+    pub fn keys(&self) -> Vec<K> {
+        self.0.lock().keys().cloned().collect()
+    }
+
     fn join(
         &self,
         key: K,

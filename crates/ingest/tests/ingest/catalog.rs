@@ -185,3 +185,29 @@ async fn a_deletion_that_finds_the_list_full_deletes_every_shape_and_keeps_the_t
         assert_eq!([0, 7, 5000].map(|query| table().deleted_at(query)), [position; 3]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn deletions_that_race_for_the_last_places_keep_the_table() {
+    let (world, leader, reader) = World::running(config()).await;
+    let table = || Arc::clone(&reader.seen().catalog.tables[&TASKS]);
+    let joined = table().schema_version;
+    let delete = |query| SourceEvent::CatalogEvent(CatalogEvent::ShapeDeleted(TASKS, Some(query)));
+    reader.reach(world.database.commit((1..=1020).map(delete))).await;
+    let racing = (2000..2020).map(|query| leader.delete_shape(TASKS, Some(query)));
+    futures::future::try_join_all(racing).await.unwrap();
+    reader.reach(world.database.commit([write("", "1 a")])).await;
+    assert_eq!(table().schema_version, joined);
+    assert!((2000..2020).all(|query| table().deleted_at(query) > joined));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shape_that_a_full_list_has_is_deleted_again_by_itself() {
+    let (world, leader, reader) = World::running(config()).await;
+    let delete = |query| SourceEvent::CatalogEvent(CatalogEvent::ShapeDeleted(TASKS, Some(query)));
+    let filled = world.database.commit((1..=1024).map(delete));
+    reader.reach(filled).await;
+    let position = leader.delete_shape(TASKS, Some(7)).await.unwrap();
+    reader.reach(position).await;
+    let deleted_at = [7, 8].map(|query| reader.seen().catalog.tables[&TASKS].deleted_at(query));
+    assert_eq!(deleted_at, [position, filled]);
+}
