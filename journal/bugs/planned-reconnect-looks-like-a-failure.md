@@ -35,4 +35,6 @@ We had found no small fix, because each idea tried to tell other nodes the diffe
 
 ## Tests
 
-Both former expected failures are in [`planned_reconnects.rs`](../../crates/sharedview/tests/end_to_end/planned_reconnects.rs). The one about health now also requires an alarm if the reconnect hangs. It runs once, where it needed five tries to meet the bug. The standby's case is in ingest's `election.rs`.
+Both former expected failures are in [`planned_reconnects.rs`](../../crates/sharedview/tests/end_to_end/planned_reconnects.rs). The one about health now also requires an alarm if the reconnect hangs. It runs five times, since an ingester that meets its own old walsender and stands by would hide the bug. Ingest's `election.rs` has the standby's case, and a reconnect in virtual time.
+
+A second reading found that `confirmed_head` was not asked again, although a request that waits for it is refused if it fails. It now is.

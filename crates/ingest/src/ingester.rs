@@ -208,8 +208,8 @@ impl Ingest for Ingester {
     }
 
     async fn confirmed_head(&self) -> Result<Position, IngestError> {
-        let leadership = self.leadership().await?;
-        let (own, head) = ((leadership.epoch, leadership.server), leadership.head().await?);
+        let (own, head) =
+            self.call(|it| async move { Ok(((it.epoch, it.server), it.head().await?)) }).await?;
         let current = self.log.current_writer().await.map_err(|error| Outage::Log(error.to_string()))?;
         if current == Some(own) { Ok(head) } else { Err(IngestError::NotLeader) }
     }

@@ -106,6 +106,8 @@ pub struct State {
     pub loses_replies: bool,
     /// The process that has the slot, and which of all the openings that was.
     pub holder: Option<(u64, usize)>,
+    /// The holder whose session was last ended on purpose.
+    pub reconnected: Option<(u64, usize)>,
     /// Processes whose calls hang.
     pub paused: BTreeSet<u64>,
     /// How long it takes to say that the slot is held.
@@ -123,6 +125,14 @@ pub struct State {
 }
 
 impl State {
+    fn check_reconnect(&self, holder: Option<(u64, usize)>) -> Result<(), IngestError> {
+        if self.reconnected == holder {
+            Err(Outage::Reconnecting("as planned".into()).into())
+        } else {
+            Ok(())
+        }
+    }
+
     fn time(&self) -> i64 {
         (self.clock + self.clock_runs_from.map(|from| from.elapsed()).unwrap_or_default()).as_micros() as i64
     }
@@ -276,6 +286,7 @@ impl Sender {
             false
         });
         let state = database.borrow();
+        state.check_reconnect(self.holder)?;
         if state.holder != self.holder {
             return Err(Outage::Source("the stream was ended".into()).into());
         }
@@ -340,6 +351,7 @@ impl SourceSession for Session {
     async fn head(&self) -> Result<Position, IngestError> {
         let head = self.connection.database.state().head;
         self.connection.call("head").await;
+        self.connection.database.state().check_reconnect(self.holder)?;
         Ok(head)
     }
 

@@ -240,3 +240,17 @@ async fn only_a_standby_that_takes_a_freed_slot_is_in_a_handover_and_not_for_lon
     sleep(seconds(3)).await;
     assert!(!standby.is_handing_over());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_planned_reconnect_is_no_failure_and_the_heads_that_it_cuts_short_are_read_again() {
+    let (world, leader, _reader) = World::running(config()).await;
+    let reconnect = async {
+        world.database.set(|state| state.reconnected = state.holder.take());
+        while world.database.calls("hold") < 2 || !leader.is_leader() {
+            assert!(leader.is_leader() || leader.status() == Status::Starting && leader.is_handing_over());
+            sleep(millis(1)).await;
+        }
+    };
+    let (head, confirmed, ()) = tokio::join!(biased; leader.head(), leader.confirmed_head(), reconnect);
+    assert_eq!((head.err(), confirmed.err()), (None, None));
+}

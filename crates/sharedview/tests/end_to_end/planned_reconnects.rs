@@ -30,6 +30,14 @@ async fn the_request_that_makes_the_schema_large_is_answered() {
 
 #[tokio::test]
 async fn a_planned_reconnect_fails_the_ingesters_health_check_only_if_it_hangs() -> Result<()> {
+    // If the redirect is late, an ingester can find its own old walsender, and stand by. That would hide a false alarm.
+    for _ in 0..5 {
+        check_health_during_a_reconnect_that_hangs().await?;
+    }
+    Ok(())
+}
+
+async fn check_health_during_a_reconnect_that_hangs() -> Result<()> {
     let postgres = Postgres::start().await?;
     postgres.execute(MANY).await?;
     let (proxy, slow_server) = (Proxy::start(postgres.port())?, TcpListener::bind("127.0.0.1:0").await?);
