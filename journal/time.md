@@ -72,6 +72,7 @@ A model that wrote none of this tried to break it. The decoder takes the clock f
 | The leader slept a whole second after each tick's commit, so ticks drifted through their second. In 20 simulated minutes one was lost, and one was 0.98 s late. | It waits for the tick, which says when the next is due. None is 0.05 s late. |
 | `import-rls` began to accept `ends > now()` on a `timestamp`, which for a role in Tokyo ends nine hours later in the engine. | Such a table is left out. The server's own zone is guessed from `log_timezone`. |
 | That check looked only at conditions with `now()`. `ends::date <= '2027-01-01'`, `extract(hour FROM ends)` and a `timestamptz` matched with a `timestamp` were still imported. | Binding now notes every operation in which an instant meets another type. A finished plan cannot tell, since its constants are folded. |
+| A function's body that is a string was parsed once, in the import's session. So `ends > 'now'` got the time of the import, and expired rows stayed visible. `'today'`, `'2027-01-01'` as a `timestamptz` and `'01/02/2027'` were fixed likewise. | The body is parsed again in a session that is 25 hours ahead and has other styles, and is refused if the two differ, or if it has the present instant. Searching for the words would refuse a text such as `status = 'now'`. |
 | In one simulated seed of 600, a query with related rows had not caught up a minute after the faults. With a small buffer its own pages had one event each, and never grew. | It takes about 11 s, and all 600 pass. Growing them as plain pages do took 56 s, since those count rows' bytes and these count events'. The default sizes are unchanged. |
 
 A shape that is written by hand still reads a `timestamp` as UTC. Refusing it would need the application's zone, which the engine cannot see.

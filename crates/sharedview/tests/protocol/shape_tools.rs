@@ -150,6 +150,40 @@ async fn imported_policies_give_each_user_the_same_rows_and_drift_is_noticed() {
     }
 }
 
+/// Postgres reads a body that is a string in each caller's session, but the import reads it only once.
+#[tokio::test]
+async fn a_constant_that_depends_on_the_session_or_the_clock_is_not_imported() {
+    let postgres = Postgres::start().await.unwrap();
+    let role = "CREATE ROLE authenticated; ALTER ROLE authenticated SET timezone = 'Asia/Tokyo'";
+    postgres.execute(role).await.unwrap();
+    let tables = [
+        ("by_now", "at > 'now'", false),
+        ("by_today", "day >= 'today'", false),
+        ("by_midnight", "at < '2027-01-01'", false),
+        ("by_style", "day < '01/02/2027'", false),
+        (
+            "unplanned",
+            "day < timestamptz '2027-01-01 00:00+00' AND id = split_part(current_setting('app.user'), '|', 2)::int",
+            false,
+        ),
+        ("by_offset", "at < '2027-01-01 00:00+09' AND day < '2027-02-01'", true),
+        ("by_word", "at > now() AND id::text <> 'now'", true),
+    ];
+    for (table, body, _) in tables {
+        let sql = format!(
+            "CREATE TABLE {table} (id int PRIMARY KEY, at timestamptz, day date);
+            CREATE FUNCTION may_{table}(id int, at timestamptz, day date) RETURNS bool LANGUAGE sql AS $$ SELECT {body} $$;
+            GRANT SELECT ON {table} TO authenticated; ALTER TABLE {table} ENABLE ROW LEVEL SECURITY;
+            CREATE POLICY own ON {table} USING (may_{table}(id, at, day)); ALTER TABLE {table} RENAME at TO ends"
+        );
+        postgres.execute(&sql).await.unwrap();
+    }
+    let said =
+        run(&["shapes", "import-rls", "--database-url", &postgres.url(), "--setting", "app.user=sub"]).1;
+    let imported = tables.map(|(table, ..)| (table, said.contains(&format!("[shapes.{table}]"))));
+    assert_eq!(imported, tables.map(|(table, _, is_exact)| (table, is_exact)), "{said}");
+}
+
 #[tokio::test]
 async fn an_expiry_in_local_time_is_imported_only_from_a_database_in_utc() {
     let postgres = Postgres::start_with(PostgresOptions::default().set("log_timezone", "UTC")).await.unwrap();

@@ -16,6 +16,9 @@ use super::super::sql::{Item, literal, parse, print};
 pub const FUNCTION: &str = "sharedview_inlined";
 /// With this setting Postgres fails where it would have applied a policy.
 const NO_POLICIES: &str = "row_security=off";
+/// A session that reads a constant differently from ours if any can. Its clock is over a day ahead, so even `'today'` differs.
+const OTHER_SESSION: [(&str, &str); 3] =
+    [("TimeZone", "25"), ("DateStyle", "ISO, YMD"), ("IntervalStyle", "sql_standard")];
 
 const TABLE: &str = "SELECT json_build_object(
     'is_restricted', relrowsecurity AND NOT rolsuper AND NOT rolbypassrls
@@ -264,6 +267,17 @@ impl Function {
         let parameters =
             Vec::from_iter(self.parameters.iter().map(|(_, declaration, _)| &**declaration)).join(", ");
         let printed = reprint(database, path, &parameters, &select).await?;
+        if !self.is_parsed {
+            let elsewhere = reprint_under(database, &OTHER_SESSION, path, &parameters, &select).await;
+            // Both readings are in one transaction, where `'now'` is one instant.
+            let (here, now): (_, String) =
+                (print(&printed), database.json("SELECT to_json(now()::text)", &[]).await?);
+            ensure!(
+                elsewhere.is_ok_and(|it| print(&it) == here) && !here.contains(&now),
+                "one of its constants depends on the caller's clock, time zone or date style: write now() for 'now', \
+                and a time as in '2027-01-31 09:00+00'"
+            );
+        }
         // Where a name is both a parameter's and a column's, SQL takes the column. PL/pgSQL fails, or goes by a setting.
         for (name, ..) in self.parameters.iter().filter(|_| self.language == "plpgsql") {
             ensure!(
@@ -297,13 +311,27 @@ fn uses_as_column(items: &[Item], name: &str) -> usize {
 }
 
 async fn reprint(database: &mut Describer, path: &str, parameters: &str, select: &str) -> Result<Vec<Item>> {
-    let commands = [
+    reprint_under(database, &[], path, parameters, select).await
+}
+
+/// The settings are in force while it is parsed, but not while it is printed.
+async fn reprint_under(
+    database: &mut Describer,
+    settings: &[(&str, &str)],
+    path: &str,
+    parameters: &str,
+    select: &str,
+) -> Result<Vec<Item>> {
+    let set = settings.iter().map(|(name, value)| format!("SET LOCAL {name} = {}", literal(value)));
+    let reset = settings.iter().map(|(name, _)| format!("SET LOCAL {name} = DEFAULT"));
+    let create = [
         format!("SELECT set_config('search_path', {}, true)", literal(path)),
         format!(
             "CREATE FUNCTION pg_temp.{FUNCTION}({parameters}) RETURNS pg_catalog.void BEGIN ATOMIC {select}; END"
         ),
         "SET LOCAL search_path = pg_catalog".into(),
     ];
+    let commands = Vec::from_iter(set.chain(create).chain(reset));
     let printed = "SELECT to_json(pg_get_function_sqlbody(oid)) FROM pg_proc WHERE pronamespace = pg_my_temp_schema() AND proname = $1::text";
     let body = parse(&database.json_after::<String>(&commands, printed, &[FUNCTION]).await?)?;
     Ok(body.into_iter().skip("BEGIN ATOMIC".split(' ').count()).take_while(|it| !it.is(";")).collect())

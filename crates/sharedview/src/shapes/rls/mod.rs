@@ -105,6 +105,7 @@ async fn shape_of(
             let mut columns =
                 tables.iter().filter_map(|it| schema.catalog.table_named(it)).flat_map(|it| &it.columns);
             tables.contains(&Clock::name())
+                || entry.contains("with time zone")
                 || columns.any(|it| *Ty::of(&it.ty).element() == Ty::Timestamptz && entry.contains(&*it.name))
         }
         Err(error) => return Err(error),
