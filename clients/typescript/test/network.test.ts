@@ -459,3 +459,55 @@ story(
   },
   { transport: "sse" },
 )
+
+/** Starts a client whose responses from the proxy pass through `alter`. */
+function startBehind(world: World, alter: (response: Response) => Response | Promise<Response>) {
+  const fetch: typeof world.engine.fetch = async (url, init) => {
+    const response = await world.engine.fetch(url, init)
+    return String(url).startsWith(PROXY) ? alter(response) : response
+  }
+  world.start({ fetch })
+}
+
+for (const header of ["electric-handle", "electric-offset", "electric-schema", "sharedview-ticket"]) {
+  story(`a query whose proxy drops ${header} says so, and holds up no other`, async (world) => {
+    startBehind(world, (response) => {
+      response.headers.delete(header)
+      return response
+    })
+    const query = world.client.query({ url: `${PROXY}/others` })
+    await follow(world, "mine")
+    assert.deepEqual([query.status, query.rows], ["error", []])
+    assert.match(query.error!.message, /A proxy must pass on the engine's headers/)
+    await world.agrees()
+  })
+}
+
+const DAMAGE = {
+  "that a proxy ends early": async (response: Response) => (await response.text()).slice(0, -1),
+  // It stands in for half a gigabyte.
+  "that no string can hold": async () =>
+    new ReadableStream({ start: (stream) => stream.error(new RangeError("Invalid string length")) }),
+}
+for (const [name, damage] of Object.entries(DAMAGE)) {
+  story(`a later page ${name} loses no row`, async (world) => {
+    world.database.commit(({ a }) => {
+      for (let id = 0; id < 8; id++) a.rows.set(`${id}`, { id: `${id}`, owner: "ada", n: "0", note: null })
+    })
+    let pages = 0
+    startBehind(world, async (response) => (++pages === 2 ? new Response(await damage(response), response) : response))
+    world.open("mine", { isProxied: true })
+    await world.agrees(3000)
+    assert.deepEqual([pages > 2, world.firstSyncs], [true, name.includes("string") ? 2 : 1])
+  })
+}
+
+story("a token of the same user with other claims costs no refetch", async (world) => {
+  const claims = { sub: "ada", exp: 4e9, theme: "light" }
+  const client = world.start({ token: () => `e30.${btoa(JSON.stringify(claims))}.` })
+  await follow(world, "mine")
+  claims.theme = "dark"
+  void client.refresh()
+  await world.agrees()
+  assert.equal(world.firstSyncs, 1)
+})
