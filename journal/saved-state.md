@@ -57,6 +57,8 @@ About 0.6 ms does not depend on the size, and has not been profiled. An insert o
 
 `8fa16be7` then copied each array once. [The next run](results/performance.md#speed) met the target at the median, with 0.5, 0.5 and 0.7 ms for an update, an insert and a deletion. Its node was built without LTO.
 The host was faster that time, as the update shows, whose code had not changed. So the change's own gain is that an insert fell from 1.7 times an update to 1.0, and a deletion from 1.6 to 1.4.
+Four more runs, of `9b766a89` on a busy machine, all met both targets at the median. A change took 0.4 to 0.7 ms, and 6.0 at worst. The slowest of 36 reloads of 10,000 rows took 168 ms. [The manual](../docs/performance.md#in-the-browser) has the three that took turns with Zero.
+
 Zero's client holds 100,000 rows in a sixth less memory. Ours keeps each row both as text and parsed, which is the likely reason.
 
 The first try ran on a test cluster, and never ended. Its debug nodes send pages of 2,000 bytes, which is the likely reason.

@@ -2,9 +2,9 @@
 
 ## The problem
 
-`--mix screens` in `machine` has 150,000 connections, 1.8 million queries and 7,500 openings a second, for 13 cores and 24 GiB. **It does not pass, and is not near.** No run was made at full size, since none could have passed.
+`--mix screens` in `machine` has 150,000 connections, 1.8 million queries and 7,500 openings a second, for 13 cores and 24 GiB. **It does not pass, and is not near.** [One machine carries a fifth of it](#where-it-collapses), and collapses at three tenths.
 
-All runs here used the log producer, seed 801, 30 measured seconds and a release build without LTO. Each had 9 to 20 cores of a 32-core VM whose other cores were compiling, and which shares 32 MiB of L3. Most ran under `perf`. Each figure is from one run.
+Except in that section, the runs used the log producer, seed 801, 30 measured seconds and a release build without LTO. Each had 9 to 20 cores of a 32-core VM whose other cores were compiling, and which shares 32 MiB of L3. Most ran under `perf`. Each figure is from one run.
 A *tenth* divides clients, rows, commits and views by ten, and has two edges and two serve nodes.
 
 At the start a tenth took 6.5 cores in one run and 7.4 in another, and 5.5 GiB. Its share of the budget is 1.3 cores and 2.4 GiB.
@@ -44,7 +44,7 @@ So only the first two are shown to save cores. We had guessed that lanes and cat
 It now accepts at least 3,000 a second. The backlog was then empty, and everybody was current after 29 s. A run that got only two or three cores still did not recover in a minute.
 
 **Questions.** At three tenths the serve nodes were 5 s late after 5 s, and never recovered. Their drivers' threads were full, and most of the profile was channels asking how far their shapes were. The later the node, the more channels asked, and each answer had them ask again.
-A channel now doubles its wait each time, and a node answers 64 in a slice. Three tenths has not been run since.
+A channel now doubles its wait each time, and a node answers 64 in a slice. Three tenths [still collapses](#where-it-collapses).
 
 That run had 45,000 connections and 515,000 queries, and came before both fixes. It is void, since the generator was late too.
 
@@ -106,7 +106,7 @@ The edge grew from 259 to 689 MB. All the resumes run at once, on the threads th
 | Admit a bounded number of resuming channels at once | Live changes would not queue behind all of them. Allocating and copying were over 12% of the edge. |
 | More threads on an edge with TLS | `--threads` allows it now. [Each batch wakes all of them](cpu.md). |
 
-**A small run's cores do not scale to a large one.** A twenty-fifth took 5.6 cores and a tenth 6.4, though on differently loaded hosts. Much of the cost therefore seems fixed, and a share of the budget is a poor yardstick. Only a run at full size can give the gap.
+**A small run's cores do not scale to a large one.** A twenty-fifth took 5.6 cores and a tenth 6.4, though on differently loaded hosts. Much of the cost therefore seems fixed, and a share of the budget is a poor yardstick.
 
 Before the kills, these were the shares of the samples. They overlap.
 
@@ -118,10 +118,36 @@ Before the kills, these were the shares of the samples. They overlap.
 | Decoding messages | 6% | 4% |
 | `Engine::held_back` and `Pipelines::bytes` | 5% | |
 
+## Where it collapses
+
+These are single runs of `9b766a89`, with the log producer, seed 851 and two serve nodes. Three had an idle machine of 32 cores and 30 s. The fifth had 15 s, no LTO, a busy machine and `perf`. None had a wrong state, a gap, a duplicate or a refetch.
+
+| size | connections | edges | p99 of each 5 s before the kills | a serve node is killed | an edge is killed | cores | GiB |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| a tenth | 15,000 | 3 | 31 to 104 ms | 0.3 s | 5.6 s | 10.1 | 6.5 |
+| a fifth | 30,000 | 3 | 95 to 215 ms | 60 s | 33 s | 13.1 | 9.0 |
+| three tenths | 45,000 | 5 | 7 s, rising to 32 s | never current | never current | 17.0 | 13.5 |
+| full | 150,000 | 12 | 85 s, over the whole run | never current | never current | 22.9 | 26.2 |
+
+The tenth is void, because the generator was late, and it also fails `load`. The two largest fail `exact`, since 51,645 and 861,949 queries still lacked deliveries at the end. Their generators were late too.
+Clients gathered at about 450 a second at full size, which took 375 s where 300 are allowed.
+
+**The limit is the driver's thread.** At a fifth it was 87% busy, while the three other workers were 17 to 23% busy. Both nodes have every query, since each is the other's spare, so the second adds no capacity. We had guessed that the loaded host caused the earlier collapse at three tenths, and that was wrong.
+
+| the driver's time at a fifth | |
+|---|--:|
+| Its own share of the workers' turns: live decisions, first syncs and catch-ups | 31% |
+| Routing and posting changes | 19% |
+| Applying the log to views and own rows, and sifting it | 10% |
+| Publishing frontiers and trimming tails | 6% |
+| Entering subscriptions | 6% |
+| Ticks | 6% |
+
+So more than half of it is serial, and would need about three cores at full size. No local change gives that, and we made none. The choices are to route within each worker, or to run about ten serve nodes. Each of those would apply the whole log, and have a fifth of the queries. We tried neither.
+
 ## What is left
 
 - **No function has more than 5%.** Most of the time is misses of the cache. A delivery visits twelve slots and twelve subscriptions on its edge, and a decision follows five pointers to a view.
-- **The driver's thread** was half busy at a tenth. Routing, posting and writing tails all run on it.
 - **Spares double** the openings, the decisions and the memory of serve nodes. In these runs under half had been made, so the figures are too low.
 - **Planning** is a fifth of a serve node while clients gather, and is done again for the spare. A plan cannot be kept by its text, since values are folded into it.
 - **Caches.** At a tenth, a node had 300 MB of hot groups, 200 MB of own rows and 380 MB of windows, which are often the same rows. Each worker and each order has its own copy of a window's row.
