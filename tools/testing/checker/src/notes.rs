@@ -104,7 +104,7 @@ impl Notes {
 }
 
 impl State {
-    /// `None` if Postgres refuses the query, or if the protocol does: each table that it reads needs a primary key,
+    /// `None` if Postgres refuses the query, or if the protocol does: each table that it reads needs a key,
     /// and a list of columns must include that key.
     fn result(&self, query: &Query, number: usize) -> Option<Rows> {
         let Table { name, key, columns, rows } =

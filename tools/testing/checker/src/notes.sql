@@ -9,6 +9,17 @@ CREATE VIEW checker.tables AS
   SELECT oid, 'app.' || relname AS name FROM pg_class
   WHERE relnamespace = 'app'::regnamespace AND relkind IN ('r', 'p') AND NOT relispartition;
 
+-- The primary key, or else what docs/postgres.md accepts in its place: a plain unique index on NOT NULL columns.
+CREATE FUNCTION checker.key_of(oid) RETURNS name[] LANGUAGE sql AS $$
+  SELECT array_agg(attname ORDER BY place)
+  FROM pg_index JOIN pg_class ON pg_class.oid = indrelid
+    CROSS JOIN unnest(indkey) WITH ORDINALITY part (number, place)
+    JOIN pg_attribute ON attrelid = indrelid AND attnum = number AND place <= indnkeyatts
+  WHERE indrelid = $1 AND (indisprimary
+    OR relkind = 'r' AND indisunique AND indisvalid AND indimmediate AND indpred IS NULL AND indexprs IS NULL)
+  GROUP BY indexrelid, indisprimary HAVING bool_and(attnotnull) ORDER BY indisprimary DESC, indexrelid LIMIT 1
+$$;
+
 -- Every row of `app` as the protocol prints it, and which of those rows each query returns, counted from 0.
 -- The answer to a query that Postgres refuses is null.
 CREATE FUNCTION checker.answers() RETURNS text LANGUAGE plpgsql
@@ -25,8 +36,7 @@ BEGIN
     SELECT name, array_agg(attname ORDER BY attnum) AS columns,
       string_agg(format('CASE num_nulls(%1$I) WHEN 0 THEN format(''%%s'', %1$I) END', attname), ', '
                  ORDER BY attnum) AS cells,
-      ARRAY(SELECT attname FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
-            WHERE conrelid = listed.oid AND contype = 'p' ORDER BY array_position(conkey, attnum)) AS key
+      coalesce(checker.key_of(listed.oid), '{}') AS key
     FROM checker.tables listed JOIN pg_attribute ON attrelid = listed.oid AND attnum > 0 AND NOT attisdropped
     GROUP BY listed.oid, name
   LOOP
