@@ -288,7 +288,7 @@ impl Engine {
         Statistics {
             subscriptions,
             views: views.count(),
-            view_bytes: views.bytes(),
+            view_bytes: views.bytes() + views.private.bytes(),
             view_history_bytes: views.history_bytes(),
             empty_group_bytes: empty.bytes(),
             own_row_bytes: own_rows.bytes(),

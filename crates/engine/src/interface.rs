@@ -207,7 +207,7 @@ pub enum Reason {
     NotHydrated,
     WindowTooLarge,
     TooManyRelatedRows,
-    /// The groups in which its related rows are looked up take too much memory.
+    /// The related rows that it may see, before any relation's limit, take too much memory.
     RelatedRowsTooLarge,
     /// A window's cached rows disagreed with the log or the store. That is a bug in the engine.
     InconsistentWindow,
@@ -226,10 +226,8 @@ impl Reason {
         match self {
             Reason::NotHydrated => "not_hydrated",
             Reason::InconsistentWindow => "inconsistent_window",
-            Reason::FilterFailed(_)
-            | Reason::WindowTooLarge
-            | Reason::TooManyRelatedRows
-            | Reason::RelatedRowsTooLarge => "filter_failed",
+            Reason::FilterFailed(_) | Reason::WindowTooLarge | Reason::TooManyRelatedRows => "filter_failed",
+            Reason::RelatedRowsTooLarge => "out_of_memory",
             _ => "read_failed",
         }
     }

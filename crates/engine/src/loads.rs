@@ -57,8 +57,8 @@ pub struct Load {
     /// History is added to the views only when all of it has been read.
     history: Map<ViewId, Vec<EarlierChange>>,
     history_bytes: usize,
-    /// What its rows have added to the views.
-    row_bytes: usize,
+    /// What its rows have added to a follower's groups.
+    related_bytes: usize,
 }
 
 impl Load {
@@ -82,7 +82,7 @@ impl Load {
             is_part: false,
             history,
             history_bytes,
-            row_bytes: 0,
+            related_bytes: 0,
         }
     }
 
@@ -132,11 +132,14 @@ impl Load {
         answer: Answer,
         tuning: &Tuning,
     ) -> Result<Option<Cursor>, Reason> {
-        let before = views.bytes();
+        let is_related = matches!(self.asker.task.job, Job::Related(..));
         for Item { position, group, xid, old, new } in answer.page.items {
             for &id in &self.views[group as usize] {
                 if self.is_of_rows() {
+                    let before = is_related.then(|| views.related_bytes(id));
                     views.load(id, new.as_ref().expect("a page of rows has only rows"));
+                    self.related_bytes +=
+                        before.map_or(0, |before| views.related_bytes(id).saturating_sub(before));
                     continue;
                 }
                 for (support, difference) in views.differences(id, old.as_ref(), new.as_ref()) {
@@ -150,8 +153,7 @@ impl Load {
                 }
             }
         }
-        self.row_bytes += views.bytes().saturating_sub(before);
-        if matches!(self.asker.task.job, Job::Related(..)) && self.row_bytes > tuning.limits.related_bytes() {
+        if self.related_bytes > tuning.limits.related_bytes() {
             return Err(Reason::RelatedRowsTooLarge);
         } else if self.is_of_rows() && views.bytes() > tuning.limits.view_bytes {
             return Err(Reason::NoRoomForViews);

@@ -168,7 +168,7 @@ impl Tasks {
     ) {
         match task.job {
             Job::Deliver { subscription, .. } => live.fall_behind(worker, subscription, "read_failed"),
-            Job::Related(id, _) => self.related.fail(worker, live, id, reason),
+            Job::Related(id, _) => self.related.retry_or_fail(worker, live, id, reason),
             Job::FormCohorts => {}
             Job::Page(_) => {
                 for waiter in worker.end_page(task, None) {

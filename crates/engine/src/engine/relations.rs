@@ -148,12 +148,14 @@ impl Engine {
         changed.dedup();
         let span = Span { after: batch.from.frontier(), through: batch.to.frontier() };
         let changed = if batch.to.is_whole() { std::mem::take(changed) } else { changed.clone() };
-        if self.relations.subscriptions.is_empty() || changed.is_empty() {
+        if self.relations.subscriptions.is_empty()
+            || changed.is_empty() && !self.tasks.iter().any(|it| it.related.has_private())
+        {
             return;
         }
         self.exchange();
         for ((worker, live), tasks) in self.workers.split().1.zip(&mut self.tasks) {
-            tasks.related.follow(self.writer.shared(), (worker, &live), span, &changed);
+            tasks.related.follow(self.writer.shared(), (worker, &live), (batch, span), &changed);
         }
     }
 

@@ -3,11 +3,13 @@
 //! A follower first *opens*: it asks the engine for the query's rows at a position, and counts their references. A first
 //! sync ends there. A catch-up or live delivery then takes one transaction at a time.
 
+mod private_steps;
+
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use sv_model::{Cursor, Key, Position, Priority, Row, Xid, planted};
+use sv_model::{Cursor, Group, Key, Position, Priority, Row, Xid, planted};
 
 use super::events::Candidates;
 use super::groups::SortedGroups;
@@ -15,12 +17,13 @@ use super::lookup::Trace;
 use super::needs::{MOST_ROWS, Read};
 use super::pages::{Page, cut};
 use super::parties::{Cause, Due, Lack, Notice, Parties, Worked, sides};
+use super::private::Private;
 use super::references::{Causes, Outcome};
 use super::watches::Watch;
 use crate::budget::{Budget, Turn};
 use crate::event::{Candidate, Event};
 use crate::ids::{FamilyId, RequestId, SubscriptionId, ViewId};
-use crate::interface::{Effect, Input, Reason};
+use crate::interface::{Effect, Input, ReadRequest, Reason};
 use crate::plan::SharedPlan;
 use crate::probe::Reader;
 use crate::progress::{Progress, Span};
@@ -79,7 +82,13 @@ struct Wanted {
 }
 
 /// Views to hydrate from a position.
-pub type Missing = (Vec<(FamilyId, Key)>, Position);
+type Missing = (Vec<(FamilyId, Key)>, Position);
+
+/// What a follower needs before it can go on.
+pub enum Wait {
+    Views(Missing),
+    Page(Box<ReadRequest>),
+}
 
 pub struct Follower {
     pub id: RequestId,
@@ -101,6 +110,11 @@ pub struct Follower {
     owes_delivery: bool,
     events: Vec<Event>,
     wanted: Option<Box<Wanted>>,
+    pub private: Option<Box<Private>>,
+    /// Whether it has failed with the shared views, and has yet to become private.
+    must_reopen: bool,
+    /// Where a private one must next look for changes to its groups.
+    next_read: Option<Position>,
 }
 
 /// Each page of a catch-up opens afresh, so they are larger than others.
@@ -128,6 +142,9 @@ impl Follower {
             owes_delivery: false,
             events,
             wanted,
+            private: None,
+            must_reopen: false,
+            next_read: None,
         }
     }
 
@@ -137,6 +154,28 @@ impl Follower {
 
     pub fn is_opening(&self) -> bool {
         self.opening.is_some()
+    }
+
+    /// Has it open again as a private follower, if it can. One that is already delivering must fall behind instead.
+    pub fn retry(&mut self) -> bool {
+        self.must_reopen = self.private.is_none() && (self.is_opening() || !self.is_live());
+        self.must_reopen
+    }
+
+    /// Opens where it is, with these groups in place of the shared views. It must not be asking for anything.
+    pub fn reopen(&mut self, private: Box<Private>, parties: &mut Parties) {
+        parties.make_private(self.id);
+        (self.private, self.opening) = (Some(private), Some(Box::default()));
+        (self.must_reopen, self.due, self.wanted) = Default::default();
+        if let Goal::Page(page) = &mut self.goal {
+            page.clear();
+        }
+    }
+
+    /// The private groups that the next page of its first sync can use, and their position.
+    pub fn into_leftover(self) -> Option<(Position, Box<Private>)> {
+        let Goal::Page(page) = self.goal else { return None };
+        page.end.map(|_| self.at).zip(self.private)
     }
 
     pub fn priority(&self) -> Priority {
@@ -160,7 +199,12 @@ impl Follower {
     fn next_after(&self, position: Position) -> Option<Position> {
         let outer = self.outer.get(self.outer.partition_point(|it| it.candidate.position <= position));
         let due = self.due.range(Position(position.0 + 1)..).next();
-        outer.map(|it| it.candidate.position).into_iter().chain(due.map(|(at, _)| *at)).min()
+        outer
+            .map(|it| it.candidate.position)
+            .into_iter()
+            .chain(due.map(|(at, _)| *at))
+            .chain(self.next_read)
+            .min()
     }
 
     pub fn take_rows(&mut self, at: Position, rows: Vec<Row>, more: Option<Cursor>) {
@@ -209,7 +253,7 @@ impl Follower {
     fn go_on(&mut self, span: Span, views: &Views, common: &Common) {
         let watches = Vec::from_iter(common.parties.needs(self.id).watches());
         let has_history = |id| views.get(id).is_some_and(|view| view.is_hydrated_at(span.after));
-        if common.parties.needs(self.id).references.views().all(has_history) {
+        if common.parties.needs(self.id).shared_groups().all(has_history) {
             changes_to(&watches, views, span).for_each(|notice| note(&mut self.due, notice));
             self.through = span.through;
         } else {
@@ -240,6 +284,13 @@ impl Follower {
         note(&mut self.due, ((position, xid), group));
     }
 
+    /// The same for a private follower's group.
+    pub fn note_private_change(&mut self, transaction: (Position, Xid), group: &Group) {
+        if self.private.as_mut().is_some_and(|private| private.expect(group, transaction.0)) {
+            due_at(&mut self.due, transaction);
+        }
+    }
+
     /// The views that must keep their history for it, though the index of watchers may not have them.
     pub fn pinned<'a>(&'a self, views: &'a Views, parties: &'a Parties) -> impl Iterator<Item = ViewId> {
         let wanted = self.wanted.iter().flat_map(|wanted| {
@@ -249,7 +300,7 @@ impl Follower {
         let watches = (!self.is_live()).then(|| parties.needs(self.id).watches()).into_iter().flatten();
         wanted.chain(watches.filter_map(|watch| match watch {
             Watch::Rows(view) | Watch::Values(view) | Watch::Use(view) => Some(view),
-            Watch::Value(..) => None,
+            Watch::Value(..) | Watch::Group(_) | Watch::Table(_) => None,
         }))
     }
 
@@ -259,7 +310,12 @@ impl Follower {
         reader: Reader<'_>,
         common: &mut Common,
         budget: &mut Budget,
-    ) -> Result<(Turn, Option<Missing>), Reason> {
+    ) -> Result<(Turn, Option<Wait>), Reason> {
+        if self.must_reopen && self.is_asking {
+            return Ok((Turn::Waiting, None));
+        } else if self.must_reopen {
+            self.reopen(Box::default(), &mut common.parties);
+        }
         let (request, subscription) = (self.id, self.subscription);
         let tuning = &reader.plan.tuning;
         let outcome = loop {
@@ -295,7 +351,7 @@ impl Follower {
                 break (Turn::Waiting, Some(missing));
             }
         };
-        if self.opening.is_none() {
+        if self.opening.is_none() && self.private.is_none() {
             common.parties.seek_equal(self.id, tuning);
         }
         self.report(outcome.0 == Turn::Finished, tuning, common);
@@ -320,7 +376,8 @@ impl Follower {
             Goal::Live => {
                 if is_finished {
                     (self.outer, self.wanted) = Default::default();
-                    if !self.due.is_empty() && !std::mem::replace(&mut self.is_asking, true) {
+                    let has_later_steps = !self.due.is_empty() || self.next_read.is_some();
+                    if has_later_steps && !std::mem::replace(&mut self.is_asking, true) {
                         common.inputs.push(Input::Await(subscription));
                     }
                 }
@@ -364,8 +421,13 @@ impl Follower {
         position: Position,
         common: &mut Common,
         budget: &mut Budget,
-    ) -> Result<Option<Missing>, Reason> {
+    ) -> Result<Option<Wait>, Reason> {
         self.outer.make_contiguous();
+        if let Some(mut private) = self.private.take() {
+            let outcome = self.step_privately(&mut private, (reader, position), common, budget);
+            self.private = Some(private);
+            return outcome;
+        }
         if let Some(Due { groups, .. }) = self.due.get_mut(&position) {
             groups.sort_unstable();
             groups.dedup();
@@ -390,7 +452,7 @@ impl Follower {
             budget.charge(4);
             self.wait_for((vec![view.clone()], *from), Vec::new())
         } else {
-            self.work_out(reader, position, common, budget)
+            self.work_out((reader, None), position, common, budget)
         }
     }
 
@@ -401,20 +463,20 @@ impl Follower {
     }
 
     /// `views` are those that it has read so far.
-    fn wait_for(&mut self, (missing, from): Missing, views: Vec<ViewId>) -> Result<Option<Missing>, Reason> {
+    fn wait_for(&mut self, (missing, from): Missing, views: Vec<ViewId>) -> Result<Option<Wait>, Reason> {
         let waits = self.wanted.as_ref().map_or(0, |wanted| wanted.waits) + usize::from(!self.is_live());
         self.wanted = Some(Wanted { missing: missing.clone(), views, waits }.into());
-        if waits > MOST_WAITS { Err(Reason::TooSlow) } else { Ok(Some((missing, from))) }
+        if waits > MOST_WAITS { Err(Reason::TooSlow) } else { Ok(Some(Wait::Views((missing, from)))) }
     }
 
     /// A step that no other member of its party has taken.
     fn work_out(
         &mut self,
-        reader @ Reader { views, plan, .. }: Reader<'_>,
+        (reader @ Reader { views, plan, .. }, private): (Reader<'_>, Option<&mut Private>),
         position: Position,
         common: &mut Common,
         budget: &mut Budget,
-    ) -> Result<Option<Missing>, Reason> {
+    ) -> Result<Option<Wait>, Reason> {
         let (needs, trace) = (common.parties.needs(self.id), RefCell::default());
         let to_skip = match (&self.goal, &self.opening) {
             (Goal::Page(page), Some(opening)) => page.rows_to_skip(opening.passed),
@@ -422,18 +484,28 @@ impl Follower {
         };
         let mut causes =
             self.causes(position, if to_skip > 0 { to_skip.min(OPENING_ROWS) } else { OPENING_ROWS });
-        // Looking everything up again is what finds out which watches are still needed.
-        causes.has_flips |=
-            self.opening.is_none() && plan.tuning.spare_watches.is_exceeded_by(needs.spare_watches());
+        let (visible, sorted, to_read) = match private {
+            Some(Private { visible, sorted, lacking, .. }) => (Some(&*visible), sorted, Some(lacking)),
+            None => (None, &mut common.sorted, None),
+        };
+        let changed = visible.map(|visible| Vec::from_iter(visible.changed.iter().copied()));
+        match &changed {
+            Some(changed) => (causes.groups, causes.has_flips) = (changed, false),
+            None => causes.has_flips |= self.has_spare_watches(plan, &common.parties),
+        }
         let (taken, has_flips) = (causes.outer.len(), causes.has_flips);
-        let outcome = needs.references.work_out(reader, &causes, &mut common.sorted, &trace);
-        if !trace.borrow().missing.is_empty() {
+        let outcome = needs.references.work_out((reader, visible), &causes, sorted, &trace);
+        if visible.is_none() && !trace.borrow().missing.is_empty() {
             self.look_ahead(reader, position, common, &trace);
         }
-        let Trace { missing, missing_from, views: read, watches, next_flip, work, .. } = trace.take();
+        let Trace { missing, missing_from, lacking, views: read, watches, next_flip, work, .. } =
+            trace.take();
         budget.charge(8 + 4 * taken + work);
         let cause = cause_at(position, &self.outer, &self.due);
-        if let Some(from) = missing_from {
+        if let Some(to_read) = to_read.filter(|_| !lacking.is_empty()) {
+            *to_read = lacking;
+            return Ok(None);
+        } else if let Some(from) = missing_from {
             common.parties.note_lack(self.id, || Lack {
                 cause: cause.kept(),
                 view: missing[0].clone(),
@@ -460,7 +532,7 @@ impl Follower {
         common.parties.step(self.id, taken + outcome.changes.len(), |needs, is_shared| {
             let difference = needs.apply(reader, &outcome, read);
             later.extend(changes_to(&difference.gained, views, span));
-            verdict = needs.check_limits(reader);
+            verdict = needs.check_limits(reader, (position, &cause.due.groups), &difference);
             let worked = || Worked {
                 cause: cause.kept(),
                 events: self.events[own_end..].to_vec(),
@@ -468,8 +540,11 @@ impl Follower {
             };
             (difference, (is_shared && verdict.is_ok()).then(worked))
         });
-        verdict?;
-        self.check_room(plan, &common.parties)?;
+        if let Err(reason) = verdict.and_then(|()| self.check_room(plan, &common.parties)) {
+            // It may take the transaction again as a private follower.
+            self.events.truncate(own_end - cause.outer.len());
+            return Err(reason);
+        }
         later.into_iter().for_each(|notice| note(&mut self.due, notice));
         self.wanted.iter_mut().for_each(|wanted| wanted.waits = 0);
         match self.opening {
@@ -479,12 +554,17 @@ impl Follower {
         Ok(None)
     }
 
+    /// Looking everything up again is what finds out which watches are still needed.
+    fn has_spare_watches(&self, SharedPlan { tuning, .. }: &SharedPlan, parties: &Parties) -> bool {
+        self.opening.is_none() && tuning.spare_watches.is_exceeded_by(parties.needs(self.id).spare_watches())
+    }
+
     fn check_room(&self, SharedPlan { tuning, .. }: &SharedPlan, parties: &Parties) -> Result<(), Reason> {
         // A live follower's are counted already. It must fit whenever a request does, or clients would catch up for ever.
         let watches = if self.is_live() { 0 } else { parties.needs(self.id).size() };
         let has_room = match self.opening {
             Some(_) => parties.index().has_room_for(watches, tuning),
-            None => !parties.index().is_overfull(tuning),
+            None => !parties.index().is_overfull(watches, tuning),
         };
         if has_room { Ok(()) } else { Err(Reason::NoRoomForViews) }
     }
@@ -507,7 +587,12 @@ impl Follower {
         most.count(positions.len() >= most.get());
         for position in positions {
             let causes = self.causes(position, OPENING_ROWS * most.get() / 8);
-            _ = common.parties.needs(self.id).references.work_out(reader, &causes, &mut common.sorted, trace);
+            _ = common.parties.needs(self.id).references.work_out(
+                (reader, None),
+                &causes,
+                &mut common.sorted,
+                trace,
+            );
         }
     }
 
@@ -550,8 +635,12 @@ fn changes_to<'a>(gained: &'a [Watch], views: &'a Views, span: Span) -> impl Ite
     })
 }
 
-fn note(due: &mut BTreeMap<Position, Due>, ((position, xid), group): Notice) {
-    let due = due.entry(position).or_insert_with(|| Due { xid, ..Due::default() });
+fn due_at(due: &mut BTreeMap<Position, Due>, (position, xid): (Position, Xid)) -> &mut Due {
+    due.entry(position).or_insert_with(|| Due { xid, ..Due::default() })
+}
+
+fn note(due: &mut BTreeMap<Position, Due>, (transaction, group): Notice) {
+    let due = due_at(due, transaction);
     match group {
         Some(view) if due.groups.last() != Some(&view) => due.groups.push(view),
         Some(_) => {}

@@ -9,7 +9,7 @@ use sv_query::{Digest, EvalError};
 use super::lookup::{Lookup, row_at};
 use crate::ids::{Map, ViewId};
 use crate::progress::Span;
-use crate::views::{View, Views};
+use crate::views::View;
 
 /// The planner has seen a unique index, but that may since have been dropped.
 const NOT_UNIQUE: EvalError = EvalError("a relation that is `one` has several rows");
@@ -48,12 +48,13 @@ impl Sorted {
 }
 
 impl SortedGroups {
-    pub fn forget_dropped(&mut self, views: &Views) {
-        self.0.retain(|(view, _), _| views.get(*view).is_some());
+    pub fn retain(&mut self, is_kept: impl Fn(ViewId) -> bool) {
+        self.0.retain(|(view, _), _| is_kept(*view));
     }
 
     fn current(&mut self, lookup: &Lookup<'_>, (id, view): (ViewId, &View), order: &Order) -> &mut Sorted {
-        let (name, through) = ((id, lookup.relation.plan.format), lookup.views.frontier());
+        let name = (id, lookup.relation.plan.format);
+        let through = if lookup.visible.is_some() { lookup.position } else { lookup.views.frontier() };
         let is_usable = |it: &Sorted| {
             (it.span.after <= lookup.position || planted!("related-order-too-new"))
                 && view.since <= it.span.through
@@ -79,30 +80,18 @@ impl SortedGroups {
         found: &mut Found<'a>,
     ) -> Result<(), EvalError> {
         let Some((id, view)) = lookup.group(key) else { return Ok(()) };
-        let window = limit_of(lookup).filter(|(_, limit)| *limit < view.values.len());
-        if let Some((order, limit)) = window
-            && lookup.views.tuning.sorted_group_rows.is_exceeded_by(view.values.len())
-        {
-            return first_rows(
-                self.current(lookup, (id, view), order),
-                (lookup, view),
-                (order, limit),
-                found,
-            );
-        }
         let start = found.len();
-        for (primary_key, supports) in view.values.iter() {
-            if let Some(row) = row_at(supports, lookup.position)
-                && lookup.includes(row)?
+        // A private follower decides whether a filter's failure counts, and one beyond the limit does not.
+        let window =
+            limit_of(lookup).filter(|(_, limit)| *limit < view.values.len() || lookup.visible.is_some());
+        match window {
+            Some((order, limit))
+                if lookup.visible.is_some()
+                    || lookup.views.tuning.sorted_group_rows.is_exceeded_by(view.values.len()) =>
             {
-                found.push((primary_key, row));
+                first_rows(self.current(lookup, (id, view), order), (lookup, view), (order, limit), found)?
             }
-        }
-        if let Some((order, limit)) = window {
-            let placed = found.drain(start..).map(|it| Ok((order.key(it.1)?, it)));
-            let mut placed = placed.collect::<Result<Vec<_>, EvalError>>()?;
-            placed.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-            found.extend(placed.into_iter().take(limit).map(|(_, it)| it));
+            _ => test_every_row((lookup, view), window, found)?,
         }
         if lookup.relation.link.is_one && found.len() > start + 1 { Err(NOT_UNIQUE) } else { Ok(()) }
     }
@@ -118,6 +107,28 @@ pub fn limit_of<'a>(lookup: &Lookup<'a>) -> Option<(&'a Order, usize)> {
 pub fn row_of<'a>(lookup: &Lookup<'a>, view: &'a View, primary_key: &Key) -> Option<(&'a Key, &'a Arc<Row>)> {
     let (primary_key, supports) = view.values.get_key_value(primary_key.encoded())?;
     Some((primary_key, row_at(supports, lookup.position)?))
+}
+
+fn test_every_row<'a>(
+    (lookup, view): (&Lookup<'a>, &'a View),
+    window: Option<(&Order, usize)>,
+    found: &mut Found<'a>,
+) -> Result<(), EvalError> {
+    let start = found.len();
+    for (primary_key, supports) in view.values.iter() {
+        if let Some(row) = row_at(supports, lookup.position)
+            && lookup.includes(row)?
+        {
+            found.push((primary_key, row));
+        }
+    }
+    if let Some((order, limit)) = window {
+        let placed = found.drain(start..).map(|it| Ok((order.key(it.1)?, it)));
+        let mut placed = placed.collect::<Result<Vec<_>, EvalError>>()?;
+        placed.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        found.extend(placed.into_iter().take(limit).map(|(_, it)| it));
+    }
+    Ok(())
 }
 
 fn first_rows<'a>(

@@ -9,20 +9,21 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use sv_model::value::TOO_MUCH_WORK;
-use sv_model::{Key, Position, Row, Xid, planted};
+use sv_model::{Group, Key, Position, Row, Xid, planted};
 use sv_query::{EvalError, Keys, Params, Plan, RelationPlan, SelectId, Subqueries};
 
 use super::alarms::Timed;
+use super::visible::Visible;
 use super::watches::Watch;
 use crate::budget::filter_units;
 use crate::ids::{FamilyId, Map, ViewId};
-use crate::probe::NOT_HYDRATED;
+use crate::probe::{NOT_HYDRATED, Reader};
 use crate::progress::Span;
 use crate::ticks::{Crossings, reading_at, ticks};
 use crate::views::{Supports, View, Views};
 
 /// One transaction's lookups cannot be interrupted. They give up once costly filters have taken this much work, which is
-/// about a quarter of a second. Ordinary filters do not count.
+/// about a quarter of a second. Ordinary filters do not count. A private follower, which can pause, then takes over.
 const MOST_FILTER_WORK: usize = 1 << 23;
 
 /// A lookup that is catching up looks at this many later ticks, and is repeated at the next.
@@ -38,6 +39,8 @@ pub struct Trace {
     pub missing: Vec<(FamilyId, Key)>,
     /// The earliest position at which one of those was needed.
     pub missing_from: Option<Position>,
+    /// The groups that a private follower has yet to read, each with its relation. They spoil the answers too.
+    pub lacking: Vec<(Group, u8)>,
     pub views: Vec<ViewId>,
     /// What the filters' subqueries have read.
     pub watches: Vec<Watch>,
@@ -47,8 +50,19 @@ pub struct Trace {
     filter_work: usize,
 }
 
+impl Trace {
+    /// Returns the work so far, for a caller that can pause here.
+    pub fn take_work(&mut self) -> usize {
+        self.filter_work = 0;
+        std::mem::take(&mut self.work)
+    }
+}
+
 pub struct Lookup<'a> {
     pub views: &'a Views,
+    /// Where it finds the relation's groups, unless they are among those views.
+    pub visible: Option<&'a Visible>,
+    index: u8,
     pub relation: &'a RelationPlan,
     /// By select, and by the place of its access path.
     families: &'a [Vec<FamilyId>],
@@ -73,17 +87,19 @@ pub fn row_at(supports: &Supports, position: Position) -> Option<&Arc<Row>> {
 
 impl<'a> Lookup<'a> {
     pub fn new(
-        (views, trace): (&'a Views, &'a RefCell<Trace>),
-        (relation, families, params): (&'a RelationPlan, &'a [Vec<FamilyId>], &'a Params),
+        (reader, visible, trace): (Reader<'a>, Option<&'a Visible>, &'a RefCell<Trace>),
+        index: u8,
         position: Position,
         is_watched: bool,
     ) -> Lookup<'a> {
         let (answers, reached, readings, crossings) = Default::default();
         Lookup {
-            views,
-            relation,
-            families,
-            params,
+            views: reader.views,
+            visible,
+            index,
+            relation: &reader.plan.plan.relations[usize::from(index)],
+            families: &reader.plan.related_families[usize::from(index)],
+            params: reader.params.of_relation(index.into()),
             position,
             trace,
             is_watched,
@@ -96,12 +112,29 @@ impl<'a> Lookup<'a> {
 
     /// The view that has the relation's rows for a key, whether or not it is hydrated.
     pub fn id_of(&self, key: &Key) -> Option<ViewId> {
-        self.views.id_of(self.families[Plan::OUTER][0], key)
+        match self.visible {
+            None => self.views.id_of(self.families[Plan::OUTER][0], key),
+            Some(visible) => visible.id_of(self.stored_as(key), self.index),
+        }
     }
 
     /// That view, unless it is missing.
     pub fn group(&self, key: &Key) -> Option<(ViewId, &'a View)> {
-        self.view(self.families[Plan::OUTER][0], key)
+        let Some(visible) = self.visible else { return self.view(self.families[Plan::OUTER][0], key) };
+        let id = self.id_of(key);
+        self.trace.borrow_mut().lacking.extend(id.is_none().then(|| (self.stored_as(key), self.index)));
+        id.map(|id| (id, visible.get(id)))
+    }
+
+    /// A view that is referred to.
+    pub fn group_by_id(&self, id: ViewId) -> &'a View {
+        let shared = || self.views.get(id).expect("a view is kept while it is used");
+        self.visible.map_or_else(shared, |visible| visible.get(id))
+    }
+
+    fn stored_as(&self, key: &Key) -> Group {
+        let arrangement = self.relation.plan.selects[Plan::OUTER].paths[0].index.arrangement;
+        Group { arrangement, key: key.clone() }
     }
 
     fn view(&self, family: FamilyId, key: &Key) -> Option<(ViewId, &'a View)> {
@@ -121,6 +154,10 @@ impl<'a> Lookup<'a> {
 
     /// Whether the relation's shape admits the row, and then its client's filter too.
     pub fn includes(&self, row: &Row) -> Result<bool, EvalError> {
+        if self.visible.is_some_and(|visible| !visible.may_fail_on(row)) {
+            self.spend(1);
+            return Ok(true);
+        }
         Ok(self.matches(Plan::OUTER, row)? || planted!("related-filter-ignored"))
     }
 

@@ -11,7 +11,7 @@
 //!
 //! The rows of a related group are kept in a [view](crate::views), once for the node and with their versions. A follower
 //! keeps only which views it refers to. That is a cache, which it can work out again at any position, and which
-//! [followers with equal rows](parties) share.
+//! [followers with equal rows](parties) share. One that cannot use the views [keeps the rows that it may see](private).
 
 mod alarms;
 mod events;
@@ -21,16 +21,20 @@ mod lookup;
 mod needs;
 mod pages;
 mod parties;
+mod private;
 mod references;
+mod visible;
 mod watches;
 
 use std::collections::BTreeMap;
 
-use sv_model::{Position, planted};
+use sv_model::{Batch, Group, Position, Priority, planted};
+use sv_query::Plan;
 
 pub use self::follower::Goal;
-use self::follower::{Common, Follower};
+use self::follower::{Common, Follower, Wait};
 pub use self::pages::Page;
+use self::private::Private;
 use self::watches::Watch;
 use crate::budget::{Budget, Turn};
 use crate::ids::{Map, PlanId, RequestId, Set, SubscriptionId, ViewId};
@@ -63,6 +67,10 @@ pub struct Followers {
     held: BTreeMap<(PlanId, Position), usize>,
     /// The views that the busy ones needed at the last tick.
     pinned: Set<ViewId>,
+    /// The live ones that are private, by their plans.
+    private: BTreeMap<PlanId, Set<RequestId>>,
+    /// The groups of private first syncs that have more pages, each with the tick of its last page.
+    leftovers: Map<(SubscriptionId, Position), (u64, Box<Private>)>,
     common: Common,
 }
 
@@ -75,9 +83,14 @@ impl Followers {
         at: Position,
     ) {
         let Some(subscription) = worker.subscriptions.get(of) else { return };
-        let follower = Follower::new(id, of, goal, at);
+        let mut follower = Follower::new(id, of, goal, at);
         let kind = follower.is_live().then(|| (subscription.plan, subscription.params.relations().to_vec()));
         self.common.parties.add(id, kind);
+        if follower.priority() == Priority::FirstSync
+            && let Some((_, private)) = self.leftovers.remove(&(of, at))
+        {
+            follower.reopen(private, &mut self.common.parties);
+        }
         let task = worker.task(subscription.plan, Job::Related(id, follower.priority()));
         if follower.is_live() {
             self.stop_delivering(worker, of);
@@ -93,8 +106,12 @@ impl Followers {
         let Entry { follower, task, .. } = *self.entries.remove(&id)?;
         self.busy.remove(&id);
         worker.leave_loads(task, Leaving::ForGood);
+        worker.cancel_read(task);
         if follower.is_live() {
             self.live.remove(&follower.subscription);
+        }
+        if self.private.get_mut(&task.plan).is_some_and(|ids| ids.remove(&id) && ids.is_empty()) {
+            self.private.remove(&task.plan);
         }
         self.common.parties.remove(id);
         Some(follower)
@@ -169,10 +186,10 @@ impl Followers {
         &mut self,
         shared: &Shared,
         (worker, live): (&mut Worker, &Live<'_>),
-        span: Span,
+        (batch, span): (&Batch, Span),
         changed: &[ViewId],
     ) {
-        let (watchers, mut concerned) = (&self.common.parties, Vec::new());
+        let (mut concerned, watchers) = (self.tell_private(shared, batch), &self.common.parties);
         if watchers.index().is_empty() {
             return;
         }
@@ -218,6 +235,43 @@ impl Followers {
         }
     }
 
+    pub fn has_private(&self) -> bool {
+        !self.private.is_empty()
+    }
+
+    /// No view follows the log for a private follower's groups. Returns the followers that the batch concerns.
+    fn tell_private(&mut self, shared: &Shared, batch: &Batch) -> Vec<RequestId> {
+        let plans = self.private.keys().filter_map(|id| shared.plans.find(*id));
+        let selects = plans.flat_map(|it| &it.plan.relations).map(|it| &it.plan.selects[Plan::OUTER]);
+        let indexes = selects.map(|it| (it.paths[0].index.arrangement, (it.table, &it.paths[0].index.by)));
+        let (indexes, mut concerned) = (BTreeMap::from_iter(indexes), Set::default());
+        for transaction in batch.transactions.iter().take_while(|_| !indexes.is_empty()) {
+            let (mut tables, mut groups) = (Set::default(), Set::default());
+            for change in &transaction.changes {
+                tables.insert(change.table);
+                for (&arrangement, (_, by)) in indexes.iter().filter(|(_, (table, _))| *table == change.table)
+                {
+                    groups.extend(change.keys(by).into_iter().map(|key| Group { arrangement, key }));
+                }
+            }
+            let (tables, at) = (
+                tables.into_iter().map(|it| (Watch::Table(it), None)),
+                (transaction.position, transaction.xid),
+            );
+            for (watch, group) in tables.chain(groups.iter().map(|it| (Watch::of_group(it), Some(it)))) {
+                for id in self.common.parties.of(watch) {
+                    let follower = &mut self.entries.get_mut(&id).expect("it is watching").follower;
+                    match group {
+                        Some(group) => follower.note_private_change(at, group),
+                        None => follower.note_change(at, None),
+                    }
+                    concerned.insert(id);
+                }
+            }
+        }
+        Vec::from_iter(concerned)
+    }
+
     pub fn run(
         &mut self,
         shared: &Shared,
@@ -228,30 +282,64 @@ impl Followers {
         let Some(Entry { follower, task, is_woken, .. }) = self.entries.get_mut(&id).map(Box::as_mut) else {
             return;
         };
+        *is_woken = false;
+        if let Some(private) = &mut follower.private {
+            // A watch that it began inside a transaction would miss the first parts.
+            if worker.reads.is_reading(*task) || worker.park_until_commit(shared, *task) {
+                return;
+            }
+            worker.reads.take(*task).into_iter().for_each(|answer| private.take_page(answer.page));
+        }
         let reader = worker.reader(shared, follower.subscription).ok_or(Reason::Ended);
-        let (turn, missing) = match reader.and_then(|reader| follower.run(reader, &mut self.common, budget)) {
+        let (turn, wait) = match reader.and_then(|reader| follower.run(reader, &mut self.common, budget)) {
             Ok(outcome) => outcome,
-            Err(reason) => return self.fail(worker, live, id, reason),
+            Err(reason) => return self.retry_or_fail(worker, live, id, reason),
         };
         *is_woken = turn == Turn::Paused;
-        if let Some((views, from)) = missing
-            && !worker.park_until_commit(shared, *task)
-        {
-            // Nobody is charged, since a group may have rows that the subscription must know nothing of.
-            let asker = Asker { task: *task, priority: follower.priority(), subscription: None };
-            worker.requests.push(Request::LoadRelated { asker, views, from });
+        match wait {
+            Some(Wait::Views((views, from))) if !worker.park_until_commit(shared, *task) => {
+                // Nobody is charged, since a group may have rows that the subscription must know nothing of.
+                let asker = Asker { task: *task, priority: follower.priority(), subscription: None };
+                worker.requests.push(Request::LoadRelated { asker, views, from });
+            }
+            Some(Wait::Page(request)) => worker.read(*task, *request),
+            _ => {}
         }
         let held_at = follower.held_at().filter(|_| follower.is_live());
         match turn {
             Turn::Paused => worker.scheduler.wake(*task),
             Turn::Waiting => {}
             Turn::Finished if follower.is_live() => _ = self.busy.remove(&id),
-            Turn::Finished => _ = self.remove(worker, id),
+            Turn::Finished => {
+                let subscription = follower.subscription;
+                let leftover = self.remove(worker, id).and_then(Follower::into_leftover);
+                self.leftovers
+                    .extend(leftover.map(|(at, groups)| ((subscription, at), (shared.tick, groups))));
+            }
         }
         self.hold(id, held_at);
     }
 
-    pub fn fail(&mut self, worker: &mut Worker, live: &mut Live<'_>, id: RequestId, reason: Reason) {
+    /// Takes a failure to find the related rows. If hidden rows may have caused it, a [private] follower tries again.
+    pub fn retry_or_fail(&mut self, worker: &mut Worker, live: &mut Live<'_>, id: RequestId, reason: Reason) {
+        let Some(Entry { follower, task, .. }) = self.entries.get_mut(&id).map(Box::as_mut) else { return };
+        let may_be_of_hidden_rows = matches!(
+            reason,
+            Reason::RelatedRowsTooLarge
+                | Reason::NoRoomForViews
+                | Reason::TooFarBehind
+                | Reason::FilterFailed(_)
+        );
+        if !may_be_of_hidden_rows || !follower.retry() {
+            return self.fail(worker, live, id, reason);
+        } else if follower.is_live() {
+            self.private.entry(task.plan).or_default().insert(id);
+        }
+        worker.leave_loads(*task, Leaving::ForGood);
+        self.wake(worker, id);
+    }
+
+    fn fail(&mut self, worker: &mut Worker, live: &mut Live<'_>, id: RequestId, reason: Reason) {
         match self.remove(worker, id) {
             Some(follower) if follower.is_live() => {
                 live.fall_behind(worker, follower.subscription, reason.cause())
@@ -265,7 +353,8 @@ impl Followers {
     pub fn tick(&mut self, shared: &Shared, worker: &mut Worker, live: &mut Live<'_>) {
         (self.pinned, self.common.candidates, self.common.last_events) = Default::default();
         self.common.parties.tick();
-        self.common.sorted.forget_dropped(&shared.views);
+        self.common.sorted.retain(|view| shared.views.get(view).is_some());
+        self.leftovers.retain(|_, (tick, _)| shared.tick < *tick + shared.tuning.sweep.ticks());
         for id in Vec::from_iter(self.busy.iter().copied()) {
             let follower = &self.entries[&id].follower;
             let position = follower.held_at().unwrap_or(shared.frontier());

@@ -1,20 +1,23 @@
 //! What related rows depend on at one point of a stream: the groups that are referred to, and what subqueries have read.
 
+use sv_model::Position;
+
 use super::references::{Counts, Outcome, References};
 use super::watches::Watch;
-use crate::ids::Set;
+use crate::ids::{Set, ViewId};
 use crate::interface::Reason;
 use crate::probe::Reader;
+use crate::progress::Span;
 
 /// A result may have this many rows in all its relations together, which bounds what is counted.
 pub const MOST_ROWS: usize = 100_000;
-/// The subqueries of its relations' filters may read this many views and values.
-const MOST_WATCHES: usize = 4 * MOST_ROWS;
 
 #[derive(Clone, Default)]
 pub struct Needs {
     pub references: References,
-    /// About the size of the views that are referred to. Each is counted as it was when it came or went.
+    /// Whether they refer to a follower's own views, and not to shared ones.
+    is_private: bool,
+    /// At least the size of the shared views that are referred to. It only grows, and is counted afresh at its limit.
     view_bytes: usize,
     /// What the relations' subqueries have read. Some may be needed no longer.
     of_subqueries: Set<Watch>,
@@ -46,13 +49,22 @@ pub enum Read {
 }
 
 impl Needs {
+    pub fn private() -> Needs {
+        Needs { is_private: true, ..Needs::default() }
+    }
+
+    /// The shared views that are referred to. One may come several times.
+    pub fn shared_groups(&self) -> impl ExactSizeIterator<Item = ViewId> {
+        self.references.views().take(if self.is_private { 0 } else { usize::MAX })
+    }
+
     /// At least the number of its [watches](Needs::watches).
     pub fn size(&self) -> usize {
-        self.references.views().len() + self.of_subqueries.len()
+        self.shared_groups().len() + self.of_subqueries.len()
     }
 
     pub fn watches(&self) -> impl Iterator<Item = Watch> {
-        let groups = Set::from_iter(self.references.views()).into_iter().map(Watch::Rows);
+        let groups = Set::from_iter(self.shared_groups()).into_iter().map(Watch::Rows);
         groups.chain(self.of_subqueries.iter().copied())
     }
 
@@ -67,16 +79,14 @@ impl Needs {
 
     pub fn apply(
         &mut self,
-        Reader { views, plan, .. }: Reader<'_>,
+        Reader { plan, .. }: Reader<'_>,
         outcome: &Outcome<'_>,
         read: Read,
     ) -> Difference {
         let (mut gained, mut lost) = (Vec::new(), Vec::new());
         let former = self.references.apply(&outcome.counts, plan.plan.relations.len(), |id, is_new| {
-            let bytes = views.get(id).map_or(0, |view| view.bytes);
-            self.view_bytes =
-                if is_new { self.view_bytes + bytes } else { self.view_bytes.saturating_sub(bytes) };
-            if is_new { &mut gained } else { &mut lost }.push(Watch::Rows(id));
+            if is_new { &mut gained } else { &mut lost }
+                .extend((!self.is_private).then_some(Watch::Rows(id)));
         });
         if !gained.is_empty() && !lost.is_empty() {
             // A group that has passed from one relation to another is watched throughout.
@@ -84,6 +94,15 @@ impl Needs {
             gained.retain(|watch| !left.remove(watch));
             lost = Vec::from_iter(left);
         }
+        self.note(read, Difference { former, gained, lost })
+    }
+
+    /// Takes on what the subqueries have read, and adds that to the difference.
+    pub fn note(
+        &mut self,
+        read: Read,
+        Difference { former, mut gained, mut lost }: Difference,
+    ) -> Difference {
         let (Read::SoFar(watches) | Read::More(watches) | Read::All(watches)) = &read;
         let mut unread =
             if let Read::All(_) = read { std::mem::take(&mut self.of_subqueries) } else { Set::default() };
@@ -106,17 +125,32 @@ impl Needs {
         other.of_subqueries.into_iter().filter(|watch| self.of_subqueries.insert(*watch)).collect()
     }
 
-    pub fn check_limits(&mut self, Reader { views, plan, .. }: Reader<'_>) -> Result<(), Reason> {
-        let most_bytes = plan.tuning.limits.related_bytes();
-        if self.view_bytes > most_bytes {
-            let distinct = Set::from_iter(self.references.views());
-            self.view_bytes =
-                distinct.into_iter().filter_map(|id| views.get(id)).map(|view| view.bytes).sum();
+    /// Checks the step that has just been applied. It never counts fewer bytes than a private follower would, or a query
+    /// could pass only for want of hidden rows.
+    pub fn check_limits(
+        &mut self,
+        Reader { views, plan, .. }: Reader<'_>,
+        (position, changed): (Position, &[ViewId]),
+        difference: &Difference,
+    ) -> Result<(), Reason> {
+        let bytes = |watch: Watch| match watch {
+            Watch::Rows(id) => views.get(id).map_or(0, |view| view.bytes),
+            _ => 0,
+        };
+        let is_too_much = |bytes: usize| {
+            bytes > plan.tuning.limits.related_bytes()
+                || plan.tuning.shared_group_kib.is_exceeded_by(bytes >> 10)
+        };
+        let changed = changed.iter().filter_map(|id| views.get(*id));
+        let growth = changed.flat_map(|view| view.deltas_in(Span::of(position))).map(|it| it.bytes());
+        self.view_bytes += growth.chain(difference.gained.iter().copied().map(bytes)).sum::<usize>();
+        if is_too_much(self.view_bytes) {
+            self.view_bytes = self.watches().chain(difference.lost.iter().copied()).map(bytes).sum();
         }
-        if self.references.rows > MOST_ROWS || self.needed > MOST_WATCHES {
-            Err(Reason::TooManyRelatedRows)
-        } else if self.view_bytes > most_bytes {
+        if is_too_much(self.view_bytes) {
             Err(Reason::RelatedRowsTooLarge)
+        } else if self.references.rows > MOST_ROWS {
+            Err(Reason::TooManyRelatedRows)
         } else {
             Ok(())
         }

@@ -21,6 +21,10 @@ impl Page {
         Page { start: cursor.map(RowsPassed::of).unwrap_or_default(), rows: Vec::new(), bytes: 0, end: None }
     }
 
+    pub fn clear(&mut self) {
+        *self = Page { start: self.start, ..Page::after(None) };
+    }
+
     /// How many more of the query's own rows come before the page, after so many.
     pub fn rows_to_skip(&self, own: usize) -> usize {
         self.start.own.saturating_sub(own)

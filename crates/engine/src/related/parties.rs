@@ -150,6 +150,13 @@ impl Parties {
         self.found(Party { kind, members: Map::from_iter([(member, 0)]), ..Party::default() });
     }
 
+    /// Leaves the member alone, with the needs of a private follower that has yet to open.
+    pub fn make_private(&mut self, member: RequestId) {
+        let (kind, members) = (self.all[self.of_member[&member]].kind.clone(), Map::from_iter([(member, 0)]));
+        self.remove(member);
+        self.found(Party { kind, members, needs: Needs::private(), ..Party::default() });
+    }
+
     fn found(&mut self, party: Party) {
         let id = self.all.insert(party.into());
         let Party { kind, needs, members, .. } = &*self.all[id];

@@ -13,6 +13,7 @@ use sv_query::EvalError;
 
 use super::groups::{Found, SortedGroups, limit_of, row_of};
 use super::lookup::{Lookup, Trace};
+use super::visible::Visible;
 use crate::ids::{Map, ViewId};
 use crate::probe::Reader;
 use crate::progress::Span;
@@ -65,6 +66,10 @@ impl References {
         self.parents.keys().map(|(_, view)| *view)
     }
 
+    pub fn has(&self, index: u8, view: ViewId) -> bool {
+        self.parents.contains_key(&(index, view))
+    }
+
     /// Equal references have the same.
     pub fn checksum(&self) -> (u64, usize) {
         (self.checksum, self.rows)
@@ -100,13 +105,13 @@ impl References {
     /// Works out a transaction, and changes nothing. The outcome is good only if the trace has no missing view.
     pub fn work_out<'a>(
         &self,
-        Reader { views, plan, params }: Reader<'a>,
+        (reader, visible): (Reader<'a>, Option<&'a Visible>),
         causes: &Causes<'_>,
         sorted: &mut SortedGroups,
         trace: &'a RefCell<Trace>,
     ) -> Result<Outcome<'a>, EvalError> {
         let mut outcome = Outcome::default();
-        for (index, relation) in (0u8..).zip(&plan.plan.relations) {
+        for (index, relation) in (0u8..).zip(&reader.plan.plan.relations) {
             let own = outcome.changes.iter().filter(|it| usize::from(it.index) + 1 == relation.link.parent);
             let outer = causes.outer.iter().copied().filter(|_| relation.link.parent == 0);
             let mut keys = Vec::new();
@@ -119,10 +124,10 @@ impl References {
             if keys.is_empty() && !causes.has_flips && !causes.groups.iter().any(has_changed) {
                 continue;
             }
-            let of =
-                (relation, &plan.related_families[usize::from(index)][..], params.of_relation(index.into()));
-            let lookups = [(causes.position.before(), false), (causes.position, true)]
-                .map(|(position, is_watched)| Lookup::new((views, trace), of, position, is_watched));
+            let lookups =
+                [(causes.position.before(), false), (causes.position, true)].map(|(position, is_watched)| {
+                    Lookup::new((reader, visible, trace), index, position, is_watched)
+                });
             let found =
                 self.look_up((index, &lookups), (causes, keys), sorted, &mut outcome.counts.parents)?;
             if let Some(order) = &relation.plan.window {
@@ -172,7 +177,7 @@ impl References {
         stayed.retain(|id| self.parents.contains_key(&(index, *id)) && left.binary_search(id).is_err());
         stayed.sort_unstable();
         stayed.dedup();
-        for view in stayed.into_iter().map(|id| now.views.get(id).expect("a view is kept while it is used")) {
+        for view in stayed.into_iter().map(|id| now.group_by_id(id)) {
             for (lookup, found) in lookups.iter().zip(&mut found) {
                 if has_flips || limit_of(now).is_some() || now.relation.link.is_one {
                     sorted.find(lookup, &view.key, found)?;

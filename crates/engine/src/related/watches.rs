@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, Hash};
 
 use slotmap::Key as _;
-use sv_model::Key;
+use sv_model::{Group, Key, TableId};
 
 use super::parties::PartyId;
 use crate::ids::{FamilyId, ViewId};
@@ -23,6 +23,10 @@ pub enum Watch {
     Value(FamilyId, u32),
     /// The view is one of those, and so must be kept.
     Use(ViewId),
+    /// A [private](super::private) follower has a group with this hash.
+    Group(u64),
+    /// For such a follower, a subquery's answer may depend on any row of the table.
+    Table(TableId),
 }
 
 impl Watch {
@@ -30,14 +34,20 @@ impl Watch {
         Watch::Value(family, foldhash::fast::FixedState::default().hash_one(value) as u32)
     }
 
+    pub fn of_group(group: &Group) -> Watch {
+        Watch::Group(foldhash::fast::FixedState::default().hash_one(group))
+    }
+
     fn encoded(self) -> [u8; 16] {
         let (kind, id, hash) = match self {
-            Watch::Rows(view) => (0, view.data(), 0),
-            Watch::Values(view) => (1, view.data(), 0),
-            Watch::Value(family, hash) => (2, family.data(), hash),
-            Watch::Use(view) => (3, view.data(), 0),
+            Watch::Rows(view) => (0, view.data().as_ffi(), 0),
+            Watch::Values(view) => (1, view.data().as_ffi(), 0),
+            Watch::Value(family, hash) => (2, family.data().as_ffi(), hash),
+            Watch::Use(view) => (3, view.data().as_ffi(), 0),
+            Watch::Group(hash) => (4, hash, 0),
+            Watch::Table(table) => (5, table.0.into(), 0),
         };
-        (u128::from(id.as_ffi()) | u128::from(hash) << 64 | kind << 96).to_le_bytes()
+        (u128::from(id) | u128::from(hash) << 64 | kind << 96).to_le_bytes()
     }
 }
 
@@ -74,8 +84,8 @@ impl Watchers {
     }
 
     /// Results that grow, and parties that split, can take it far past what new followers are allowed.
-    pub fn is_overfull(&self, tuning: &Tuning) -> bool {
-        self.count * WATCH_BYTES / 2 > tuning.limits.view_bytes / tuning.workers
+    pub fn is_overfull(&self, more: usize, tuning: &Tuning) -> bool {
+        (self.count + more) * WATCH_BYTES / 2 > tuning.limits.view_bytes / tuning.workers
     }
 
     pub fn uses(&self, view: ViewId) -> bool {

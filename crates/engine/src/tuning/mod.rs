@@ -45,6 +45,11 @@ impl Limits {
         self.view_bytes / 8
     }
 
+    /// The groups that subscriptions keep for themselves, since they have too many hidden rows to share.
+    pub(crate) fn private_bytes(&self) -> usize {
+        self.view_bytes / 2
+    }
+
     pub(crate) fn constant_bytes(&self) -> usize {
         self.view_bytes / 2
     }
@@ -359,6 +364,8 @@ tuning! {
         spare_watches: fixed(64) >= 0,
         /// A party that has split may merge again once it has made up for all but this much of that work.
         party_debt: fixed(8) >= 0,
+        /// A subscription shares its groups until they take this many KiB, or reach their share of [`Limits::view_bytes`].
+        shared_group_kib: fixed(16 << 20) >= 0,
     }
     milliseconds {
         /// A tally answers for positions at least this old.

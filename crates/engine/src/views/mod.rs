@@ -13,6 +13,7 @@
 mod family;
 mod holders;
 mod long_rows;
+mod private;
 mod supports;
 mod versions;
 mod view;
@@ -26,6 +27,7 @@ use sv_query::{Plan, SelectId, TimeRange};
 
 use self::family::{Family, FamilyName};
 pub use self::long_rows::LongRows;
+pub use self::private::PrivateView;
 pub use self::supports::Supports;
 use self::view::DELTA_BYTES;
 pub use self::view::{Delta, Hold, Support, View};
@@ -33,6 +35,7 @@ use crate::budget::Budget;
 use crate::ids::{FamilyId, Map, ViewId};
 use crate::index::Index;
 use crate::key_map::Entries;
+use crate::meter::Meter;
 use crate::plan::SharedPlan;
 use crate::progress::Span;
 use crate::tuning::Tuning;
@@ -69,6 +72,8 @@ pub struct Views {
     dropped: Vec<(FamilyId, ViewId, Entries<Supports>)>,
     value_bytes: usize,
     deltas: usize,
+    /// Counts the [`PrivateView`]s of all workers.
+    pub private: Meter,
     pub long_rows: LongRows,
     pub tuning: Arc<Tuning>,
 }
@@ -126,6 +131,12 @@ impl Views {
 
     pub fn is_clock(&self, view: &View) -> bool {
         self.families[view.family].select().is_clock()
+    }
+
+    /// The size of a view if it has a group of related rows, and zero if it is a subquery's.
+    pub fn related_bytes(&self, id: ViewId) -> usize {
+        let view = self.get(id).filter(|view| self.families[view.family].select().term.is_none());
+        view.map_or(0, |view| view.bytes)
     }
 
     pub fn group_of(&self, view: &View) -> Group {
@@ -293,7 +304,16 @@ impl Views {
         new: Option<&Row>,
     ) -> impl Iterator<Item = (Support, i32)> {
         let view = self.views.get(id).into_iter();
-        view.flat_map(move |view| self.families[view.family].differences(&view.key, old, new))
+        view.flat_map(move |view| self.differences_to(view, (old, new)))
+    }
+
+    /// The same for a view that may be private.
+    pub fn differences_to(
+        &self,
+        view: &View,
+        (old, new): (Option<&Row>, Option<&Row>),
+    ) -> impl Iterator<Item = (Support, i32)> + use<> {
+        self.families[view.family].differences(&view.key, old, new)
     }
 
     /// Extends a view's history backwards, given all its changes in the span, oldest first. It does nothing if

@@ -43,6 +43,13 @@ pub struct Delta {
     pub rest: Rest,
 }
 
+impl Delta {
+    /// The most that it has added to [`View::bytes`], in a view of related rows.
+    pub fn bytes(&self) -> usize {
+        value_bytes(&self.value, self.rest.as_deref())
+    }
+}
+
 /// A reader's claim on the versions after a position. It is never released: it expires a lease after the
 /// tick in which it was last taken.
 #[derive(Clone, Copy)]

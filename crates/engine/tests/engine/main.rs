@@ -5,6 +5,7 @@ mod cost;
 mod costly_texts;
 mod database;
 mod failures;
+mod hidden_rows;
 mod large_transactions;
 mod large_views;
 mod long_absences;

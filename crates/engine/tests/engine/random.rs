@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use rand::prelude::*;
 use sv_engine::{
-    Effect, Event, Fetch, FetchId, Fetched, Input, LATEST, Limits, Operation, Pace, Progress, ReadFailure,
-    Reason, RequestId, SubscriptionId, TICK, Threshold, Tuning,
+    Effect, Engine, Event, Fetch, FetchId, Fetched, Input, LATEST, Limits, Operation, Pace, Progress,
+    ReadFailure, Reason, RequestId, SubscriptionId, TICK, Threshold, Tuning,
 };
 use sv_model::{Clock, Cursor, Position, Row, Want};
 use sv_query::{Plan, Shape};
@@ -835,6 +835,21 @@ const OF_OWN_ROWS: [&str; 6] = [
 ];
 
 #[test]
+fn every_state_is_right_if_followers_keep_only_the_related_rows_that_they_see() {
+    run_seeds(|seed| {
+        let mut run = match seed % 3 {
+            0 => Run::of_relations(seed / 3),
+            1 => Run::of_parties(seed / 3),
+            _ => Run::of_times(seed / 3 * 9),
+        };
+        run.tuning.shared_group_kib = Threshold::new([0, 0, 2, 8, 16][seed as usize % 5]);
+        run.node.engine = Engine::new(run.tuning.clone());
+        run.node.step(Input::Start(run.node.database.checkpoint()));
+        run
+    });
+}
+
+#[test]
 fn every_state_of_a_query_with_related_rows_is_right() {
     let reached =
         run_seeds(|seed| if seed % 16 < 8 { Run::of_relations(seed) } else { Run::of_parties(seed) });
@@ -843,7 +858,8 @@ fn every_state_of_a_query_with_related_rows_is_right() {
 }
 
 /// The thresholds that only the test above must reach.
-const OF_RELATIONS: [&str; 4] = ["party_debt", "sorted_group_rows", "related_lookahead", "spare_watches"];
+const OF_RELATIONS: [&str; 5] =
+    ["shared_group_kib", "party_debt", "sorted_group_rows", "related_lookahead", "spare_watches"];
 
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "a release does not count")]

@@ -9,14 +9,14 @@ use crate::node::{LIMITS, Node};
 use crate::stories::{TABLES, VISIBLE};
 
 const PROJECTS: i64 = 5000;
-const COMMENTS: u32 = 3;
+pub const COMMENTS: u32 = 3;
 
 /// Users 0 to 199 are in team 0. Each project has one task, and each of the first hundred tasks has a comment.
 fn team() -> Node {
     team_within(LIMITS)
 }
 
-fn team_within(limits: Limits) -> Node {
+pub fn team_within(limits: Limits) -> Node {
     let tables = [&TABLES[..], &[("comments", &["id", "task", "likes"])]].concat();
     let mut node = Node::new(Database::new(&tables), limits);
     let projects = (0..PROJECTS).flat_map(|id| [row(0, id, [id, id]), row(1, id, [0, id])]);
@@ -26,7 +26,7 @@ fn team_within(limits: Limits) -> Node {
 }
 
 /// Returns how much work the transaction took.
-fn commit(node: &mut Node, writes: impl IntoIterator<Item = Write>) -> u64 {
+pub fn commit(node: &mut Node, writes: impl IntoIterator<Item = Write>) -> u64 {
     let before = node.engine.work_done();
     node.effects.clear();
     node.log.extend(node.database.commit(writes, usize::MAX));
@@ -43,11 +43,11 @@ fn open(node: &mut Node, user: i64) -> SubscriptionId {
 }
 
 /// Some tasks, each with all its comments that somebody likes.
-fn open_liked(node: &mut Node, tasks: &str) -> SubscriptionId {
+pub fn open_liked(node: &mut Node, tasks: &str) -> SubscriptionId {
     open_with(node, shape("tasks", tasks), "likes > 0")
 }
 
-fn open_with(node: &mut Node, tasks: Shape, comments: &str) -> SubscriptionId {
+pub fn open_with(node: &mut Node, tasks: Shape, comments: &str) -> SubscriptionId {
     let on = vec![("id".into(), "task".into())];
     let link = Link { name: "comments".into(), shape: "comments".into(), parent: 0, on, is_one: false };
     let relations = vec![Related { link, shape: shape("comments", comments) }];
@@ -56,7 +56,7 @@ fn open_with(node: &mut Node, tasks: Shape, comments: &str) -> SubscriptionId {
     subscription
 }
 
-fn refusal(node: &Node) -> Option<Reason> {
+pub fn refusal(node: &Node) -> Option<Reason> {
     node.effects
         .iter()
         .find_map(|it| if let Effect::Refused { reason, .. } = it { Some(*reason) } else { None })
@@ -70,7 +70,7 @@ fn first_sync(node: &mut Node, subscription: SubscriptionId) {
 }
 
 /// How many groups have been read, and how many rows or events given.
-fn read_and_given(node: &Node) -> (usize, usize) {
+pub fn read_and_given(node: &Node) -> (usize, usize) {
     let counts = node.effects.iter().map(|effect| match effect {
         Effect::Read { request, .. } => (request.groups.len(), 0),
         Effect::Deliver { events, .. } => (0, events.len()),
@@ -185,7 +185,7 @@ fn a_result_that_outgrows_the_limit_is_refused_until_it_fits_again() {
 #[test]
 fn no_query_takes_the_memory_that_small_ones_need() {
     let node = &mut team_within(Limits { view_bytes: 2 << 20, ..LIMITS });
-    commit(node, (1000..21_000).map(|id| row(COMMENTS, id, [4000, 0])));
+    commit(node, (1000..21_000).map(|id| row(COMMENTS, id, [4000, 1])));
     open_liked(node, "id = 4000");
     assert_eq!(refusal(node), Some(Reason::RelatedRowsTooLarge), "one group is too large");
     open_liked(node, "id < 2000");
