@@ -166,6 +166,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [A user's share of memory for filters](filter-memory.md): why it is estimated from the text.
 - [Four slow seeds and a wrong one](failed-seeds.md): a related query opened afresh for every page of catch-up, and a store kept rows that a restore had undone.
 - [Related rows](related-rows.md): why they are a stage after the engine's effects, and what they cost.
+- [Errors that told of hidden related rows](hidden-related-rows.md): each limit that counted them, and the followers that keep only what they may see.
 - [Parties](parties.md): what a second reading of related rows found, and how equal lists share their counts and work.
 - [The file of shapes](shapes-file.md): what may stop a start, and why the log says which file replaced which.
 - [A unique index as a key](unique-keys.md): no trigger announces its loss in time, so the table is put in doubt.
