@@ -35,6 +35,9 @@ With 3,000 rows and 1% changed it took 8.7%, since the requests and a new channe
 
 Thirty further refetches did not repeat the failed table, so its cause is not known. With three parts, two of 2,000 hashes share all their cells once in 1,300 tables. With four, which it now has, that is once in 500,000.
 
+**A slow read costs more bytes,** because a response ends after 3 s or 512 pages, and each has a whole table. With 1% changed, one release node of `9b766a89` took 2.6% at 100,000 rows (twice), 2.5% at 400,000, and 3.9% at a million, where it sent two tables.
+The test's own cluster, with debug nodes and pages of 2,000 bytes, sent nine at 100,000 rows. It missed the target in three runs of three, with 5.0 to 5.1%.
+
 **What it costs.** The store is read twice, or three times if the first table is too small, and a fleet that refetches at once does that together. It is still cheaper than encoding and compressing the rows. With 100,000 rows and 1% changed, one release node took 150 to 180 ms of processor time in four comparisons, and 220 to 240 ms in three downloads. A fleet has not been measured. The client's part is 1.4 KB with gzip, which took the core to 20.3 KB, so the stores bring it, and a client without one must ask for it.
 
 A table that can be extended would save the first one's bytes when it is too small. Over about 3 million rows the largest table holds under 1.5%.
