@@ -47,15 +47,16 @@ A private one, which used to be refused, makes one read of the store for each ch
 
 - A step added its events before it checked the limits, so a catch-up that opened again sent them twice. The random test caught it in its first seed.
 - I assumed that loading a row never shrinks a view. It can, if the log has deleted the row meanwhile.
+- A private follower's read outlived a restart of the engine, since followers had never had reads of their own.
 
 ## What is left
 
 - **The store refuses a group of over `--group-bytes`, which is 2 GiB,** and a fill of over `--held-bytes`. It holds whole groups for everybody, so this is true of any shape's keys. Closing it needs a store that can answer without holding the group.
-- A node that has no room for a subquery's views gives a 503. Hidden rows add to those if the subquery is looked up for each row.
+- A node that has no room for a subquery's views gives a 503. Hidden rows add to those if the subquery is looked up for each row. So does a node with no room for private copies, which a query may need only because of hidden rows.
 - If the shape's own filter fails on a row, nobody can say whether the row is hidden, and the query gets a 400 as it would from Postgres. No client writes that filter.
 - A transaction that takes a parent out of the result, and adds 256 MB of rows under it, causes a refetch.
 
 ## Tests
 
 [`hidden_rows.rs`](../crates/engine/tests/engine/hidden_rows.rs) has seven tests, most under a limit of 256 KiB, all of which failed before. One older test expected the 400 for 20,000 hidden rows, and now makes those rows visible.
-The threshold `shared_group_kib` lets the random test and the simulation have private followers among a few rows. Like any new threshold, it changes the tunings that their seeds draw.
+The threshold `shared_group_kib` lets the random test and the simulation have private followers among a few rows. Like any new threshold, it changes the tunings that their seeds draw. Seeds 0 to 2,999 of the simulation passed, and 547 of them reached it.

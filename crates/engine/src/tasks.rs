@@ -82,6 +82,7 @@ impl Tasks {
     /// Ends all the work for a plan whose last subscription has ended.
     pub fn close(&mut self, worker: &mut Worker, live: &mut Live<'_>, plan: PlanId) {
         self.catch_ups.close(worker, plan);
+        self.related.close(worker, live, plan);
         worker.windows.close(plan);
         for task in worker.windows.pages.reads_of(worker.id, plan) {
             worker.end_page(task, None);

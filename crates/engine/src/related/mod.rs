@@ -339,6 +339,16 @@ impl Followers {
         self.wake(worker, id);
     }
 
+    /// Ends the reads of a plan whose last subscription has ended. Its other followers find that out in their next turn.
+    pub fn close(&mut self, worker: &mut Worker, live: &mut Live<'_>, plan: PlanId) {
+        let tasks = worker.reads.iter().map(|read| read.task).filter(|task| task.plan == plan);
+        for task in Vec::from_iter(tasks) {
+            if let Job::Related(id, _) = task.job {
+                self.fail(worker, live, id, Reason::Ended);
+            }
+        }
+    }
+
     fn fail(&mut self, worker: &mut Worker, live: &mut Live<'_>, id: RequestId, reason: Reason) {
         match self.remove(worker, id) {
             Some(follower) if follower.is_live() => {

@@ -151,3 +151,21 @@ fn all_the_copies_of_visible_rows_have_one_bound() {
     opened.into_iter().for_each(|id| node.step(Input::Unsubscribe(id)));
     assert!(open(node, 50).is_ok());
 }
+
+/// Its answer would be about a log that the engine no longer follows.
+#[test]
+fn a_restart_ends_a_read_of_hidden_rows() {
+    let node = &mut team_within(SMALL);
+    let subscription = open_liked(node, "id = 200");
+    commit(node, comments(MANY, 200, |_| 0));
+    let (request, at) = (node.new_request(), node.database.position);
+    node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+    node.work_until_idle();
+    while node.reads[0].1.after.is_none() {
+        node.answer(0);
+        node.work_until_idle();
+    }
+    node.step(Input::Start(node.database.checkpoint()));
+    node.work_until_idle();
+    assert_eq!((node.reads.len(), refusal(node)), (0, Some(Reason::Ended)));
+}
