@@ -13,3 +13,15 @@
 | 4, with those settings and the fix below | No violation or refetch in 18,392 transactions and 147,842 states. |
 
 The three `Invented` that were printed came 0.3 s after the history had been saved. `faults write` woke its writers as it ended, so clients got commits that the history lacked. It now keeps them paused. We did not trace the other 195 one by one. The campaign does not use that command.
+
+The scripts were then lost and written again. A fifth rehearsal, like the fourth, had no violation or refetch in 25,584 transactions and 202,401 states.
+
+## The runs, planned beforehand
+
+The machines with stores have 2 cores, those with edges 3, and the seventh 8. The load is the campaign's own, with no load balancer. Each run has a fresh database and cluster. Programs start again 3 s after a cut.
+
+1. The test above: the leading ingester's machine, another zone, and all six.
+2. The same with other victims, and then all six twice more.
+3. Beyond the test: slow disks, so that a cut is more likely to fall inside an `fsync`, and second cuts during the recovery.
+
+To show that writes are really lost, each machine appends to a file without `fsync`, and notes the size of every file ten times a second.
