@@ -43,7 +43,9 @@ The 24 s are the price of going gradually: the node took about 10 s to be 5 s la
 | was on time, and crawls | in time | 945 of 5,000 are late |
 | was overloaded like the other, which recovers, and its log stops | in time | 3,686 of 12,000 are late |
 
-Only the last row depends on that commit. In both of the last two, an edge waits for 3 s and then moves 1,280 queries a second. That is left as it is, because moving them all at once is what brought the next node down, and a faster pace needs runs under load.
+Only the last row depends on that commit. In both of the last two, an edge waited for 3 s and then moved 1,280 queries a second, because moving them all at once had brought the next node down.
+
+A spare already evaluates its query, so promoting one should cost its node little. If the spare's node is on time, an edge now waits 1.5 s, and moves a 15th of its queries in each tick. In the second row, none of the 5,000 is late any more. **That is on a paused clock. The new pace has not been run under load,** and the third row was not repeated.
 
 **What it cannot see.**
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use sv_engine::SubscriptionId;
+use sv_engine::{SubscriptionId, TICK};
 use sv_model::Position;
 use sv_ports::{NodeId, Priority};
 use sv_query::{Digest, Shape};
@@ -33,6 +33,9 @@ const LAG: Duration = Duration::from_millis(1200);
 /// only so many in a tick.
 const CALM: Duration = Duration::from_secs(3);
 const CALM_MOVES: usize = 128;
+/// Those of a node that is behind wait only this long for a spare that is on time, and all move within as long again.
+/// With [`LAG`], that must stay under the 5 s that a slow node may cost.
+const RESCUE: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub(super) struct Placement {
@@ -129,16 +132,28 @@ impl State {
     /// either is left until it gets one, or ends.
     pub(super) fn move_misplaced(&mut self, is_tick: bool) -> Vec<SubscriptionId> {
         let placement = &mut self.placement;
-        let is_calm =
-            is_tick && placement.is_uneven && placement.changed.is_some_and(|at| at.elapsed() >= CALM);
-        if !(std::mem::take(&mut placement.is_urgent) || is_tick && placement.has_orphans || is_calm) {
+        let has_waited =
+            |time| is_tick && placement.is_uneven && placement.changed.is_some_and(|at| at.elapsed() >= time);
+        let (is_calm, is_rescue) =
+            (has_waited(CALM), has_waited(RESCUE) && placement.usable != placement.best);
+        let share = self.subscriptions.len() as f32 * TICK.div_duration_f32(RESCUE);
+        let mut rescues = if is_rescue { CALM_MOVES.max(share.ceil() as usize) } else { 0 };
+        if !(std::mem::take(&mut placement.is_urgent)
+            || is_tick && placement.has_orphans
+            || is_calm
+            || is_rescue)
+        {
             return Vec::new();
         }
         let (mut cold, mut warm, mut has_orphans, mut uneven) = (Vec::new(), Vec::new(), false, 0);
         let is_usable = |node: Option<NodeId>| node.is_some_and(|node| placement.usable.contains(&node));
+        let is_best = |node: Option<NodeId>| node.is_some_and(|node| placement.best.contains(&node));
         for (id, entry) in &mut self.subscriptions {
             let (node, spare) = (entry.source.as_ref().map(|it| it.link.node), entry.spare_node());
-            if is_usable(node) {
+            if rescues > 0 && is_usable(node) && !is_best(node) && is_best(spare) {
+                rescues -= 1;
+                warm.push(id);
+            } else if is_usable(node) {
                 let is_misplaced = is_calm && spare == placement.next_for(entry.hash, None);
                 uneven += usize::from(is_misplaced);
                 warm.extend((is_misplaced && uneven <= CALM_MOVES).then_some(id));

@@ -577,9 +577,7 @@ async fn a_node_whose_log_stops_or_crawls_is_left_within_five_seconds() {
     }
 }
 
-/// An edge takes only 1,280 subscriptions a second from a node that still advances, or that says that it is busy.
 #[tokio::test(start_paused = true)]
-#[should_panic = "feeds are over 5 s late"]
-async fn known_issue_thousands_of_queries_leave_a_slow_node_too_slowly() {
+async fn thousands_of_queries_leave_a_slow_node_within_five_seconds() {
     leave_slow_node(5000, 0, 10).await;
 }
