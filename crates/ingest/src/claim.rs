@@ -6,7 +6,8 @@
 //! ingester needs some sign that the operator means the two to be one.
 
 use std::cmp::Ordering;
-use std::fs;
+use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use sv_ports::{Kinship, LogEnd, LogWriter, OpenedSource, Outage, Source, SourceServer, database_of};
@@ -38,6 +39,18 @@ pub fn old_primary(found: SourceServer, successor: SourceServer) -> StepDown {
         database URL, and every client then refetches",
         found.timeline, successor.timeline
     )))
+}
+
+/// A power cut leaves the old text or the new, and only the new once this has returned.
+fn replace_durably(path: &Path, text: &str) -> io::Result<()> {
+    let (draft, sync) = (path.with_extension("new"), |path: &Path| File::open(path)?.sync_all());
+    fs::write(&draft, text)?;
+    sync(&draft)?;
+    fs::rename(&draft, path)?;
+    // The data directory may be new too. Those above it that this process could not have made may be unreadable.
+    let path = path.canonicalize()?;
+    path.ancestors().skip(2).for_each(|ancestor| _ = sync(ancestor));
+    path.parent().map_or(Ok(()), sync)
 }
 
 impl Claim {
@@ -79,7 +92,7 @@ impl Claim {
     fn write(&self, name: &str, text: &str) {
         if let Some(directory) = &self.directory
             && self.read(name) != text
-            && let Err(error) = fs::write(directory.join(name), text)
+            && let Err(error) = replace_durably(&directory.join(name), text)
         {
             tracing::warn!(%error, file = name, "cannot write to the data directory");
         }

@@ -86,7 +86,8 @@ impl DirectoryDisk {
             Some(Ok(FORMAT)) if is_copy_intact => Ok(()),
             Some(Ok(FORMAT)) => {
                 // A disk that is full must still open, so that room can be made.
-                if let Err(error) = fs::write(&copy, own) {
+                if let Err(error) = fs::write(&copy, own).map_err(DiskError::from).and_then(|()| sync(&copy))
+                {
                     tracing::debug!(%error, "the format marker could not be copied");
                 }
                 Ok(())

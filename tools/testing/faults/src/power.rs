@@ -53,3 +53,26 @@ impl World {
         Ok(())
     }
 }
+
+/// Clients do not notice the loss of these files, which matter only at a later mistake or failure.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_nodes_small_files_outlast_a_power_cut() -> Result<()> {
+    use sv_testbed::{Cluster, ClusterOptions, EngineOptions, Postgres};
+
+    let postgres = Postgres::start().await?;
+    let cluster = Cluster::start(&postgres.url(), ClusterOptions::default()).await?;
+    let mut lost = Vec::new();
+    for (role, name) in [("ingest", "addresses"), ("store", "store/format-copy")] {
+        let mut options = EngineOptions::default();
+        let disk = crate::disk::Disk::attach(&mut options)?;
+        let mut node = cluster.spawn_with(role, options)?;
+        node.wait_until_healthy().await?;
+        node.kill();
+        let path = node.data_dir().join(name);
+        let written = std::fs::read(&path)?;
+        disk.cut_power()?;
+        lost.extend((std::fs::read(&path).ok() != Some(written)).then_some(name));
+    }
+    assert!(lost.is_empty(), "{lost:?}");
+    Ok(())
+}
