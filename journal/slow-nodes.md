@@ -45,7 +45,20 @@ The 24 s are the price of going gradually: the node took about 10 s to be 5 s la
 
 Only the last row depends on that commit. In both of the last two, an edge waited for 3 s and then moved 1,280 queries a second, because moving them all at once had brought the next node down.
 
-A spare already evaluates its query, so promoting one should cost its node little. If the spare's node is on time, an edge now waits 1.5 s, and moves a 15th of its queries in each tick. In the second row, none of the 5,000 is late any more. **That is on a paused clock. The new pace has not been run under load,** and the third row was not repeated.
+A spare already evaluates its query, so promoting one should cost its node little. If the spare's node is on time, an edge now waits 1.5 s, and moves a 15th of its queries in each tick. In the second row, none of the 5,000 is late any more. That is on a paused clock, and the third row was not repeated.
+
+**The new pace under load.** Neither the simulation's overloads nor the two reproductions of overload have an edge, so they cannot show whether it does harm. We put one edge with 4,000 queries before two serve nodes, each with a core of a busy machine, and let them run for only a share of the time. The old pace is `71b785f3`, and the new one is that with this change alone. Each figure is one run.
+
+| the nodes' shares | load | slowest delivery, old | new | recovery, old | new |
+|---|--:|--:|--:|--:|--:|
+| 6% and all, for 25 s | 2 | 8.0 and 7.3 s | 6.2 and 4.0 s | at once | at once |
+| 12% and 35%, for 40 s | 2 | 24 and 20 s | 17 and 20 s | 26 and 17 s | 12 and 19 s |
+| 20% and 22%, for 40 s | 2 | 41 and 40 s | 41 and 43 s | 71 and 40 s | 40 and 50 s |
+| 20% and 30%, for 25 s | 5 | 39 s | 35 s | 65 s | 50 s |
+| 1% and all, for 20 s | 1 | 2.4 s | 1.4 s | at once | at once |
+| 2% and 20%, for 25 s | 1 | 15 s | 16 s | 2.3 s | 3.0 s |
+
+A load of 1 is 1,800 changed rows and 120 moves a second. So the new pace gains 2 to 3 s in the first row, **though one of its two runs still missed the 5 s.** In the rest, it differs from the old by no more than the runs differ from each other. With it no more than one node's share of the queries moved, and no run had a wrong state or a refetch.
 
 **What it cannot see.**
 
