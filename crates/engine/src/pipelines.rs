@@ -15,6 +15,7 @@ use crate::patience::{is_hopeless, is_live_patient};
 use crate::reads::Read;
 use crate::scheduler::{Job, Task};
 use crate::shared::Shared;
+use crate::threads::run_each;
 use crate::writer::Changed;
 
 #[derive(Default)]
@@ -60,14 +61,39 @@ impl Pipelines {
         for (plan, _) in self.by_plan.iter().filter(|(_, pipeline)| pipeline.is_waiting()) {
             changed.entry(*plan).or_default();
         }
-        for (plan, Changed { rows, views }) in changed {
-            self.of(plan).follow(shared, workers, batch, rows, views);
+        if shared.tuning.is_worth_threads(changed.values().map(|it| it.rows.len()).sum()) {
+            self.follow_together(shared, workers, batch, changed);
+        } else {
+            for (plan, Changed { rows, views }) in changed {
+                let pipeline = self.of(plan);
+                let arrival = pipeline.route(shared, batch, rows, views);
+                pipeline.follow(shared, workers, batch, arrival);
+            }
         }
         self.fit_in_memory(shared, workers);
         if shared.mark.is_whole() {
             for worker in workers.iter_mut() {
                 worker.parked.drain(..).for_each(|task| worker.scheduler.wake(task));
             }
+        }
+    }
+
+    /// Routes the plans' rows side by side. Routing reads only what is shared, so each finds what it would alone.
+    fn follow_together(
+        &mut self,
+        shared: &Shared,
+        workers: &mut Workers,
+        batch: &Arc<Batch>,
+        mut changed: BTreeMap<PlanId, Changed>,
+    ) {
+        changed.keys().for_each(|plan| _ = self.of(*plan));
+        let mut arrivals = Vec::from_iter(changed.keys().map(|_| None));
+        let each = self.by_plan.iter_mut().filter_map(|(plan, it)| Some((*plan, it, changed.remove(plan)?)));
+        run_each(&*workers.threads, each.zip(&mut arrivals), |((plan, pipeline, changed), arrival)| {
+            *arrival = Some((plan, pipeline.route(shared, batch, changed.rows, changed.views)))
+        });
+        for (plan, arrival) in arrivals.into_iter().flatten() {
+            self.of(plan).follow(shared, workers, batch, arrival);
         }
     }
 

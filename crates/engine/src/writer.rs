@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use sv_model::{Batch, Catalog, Checkpoint, Group, Key, Mark, Position, Priority, Want};
+use sv_model::{Batch, Catalog, Change, Checkpoint, Group, Key, Mark, Position, Priority, Transaction, Want};
 use sv_query::{Params, Plan};
 
 use crate::budget::Budget;
@@ -22,6 +22,7 @@ use crate::requests::{Leaving, Request};
 use crate::routing::Made;
 use crate::scheduler::{Job, Task};
 use crate::shared::Shared;
+use crate::threads::{Threads, run_each};
 use crate::views::Horizon;
 use crate::worker::Worker;
 
@@ -80,7 +81,11 @@ impl Writer {
 
     /// Applies a batch to the views first, so that a row is routed through a value that enters with it. It also
     /// returns all the views that it changed.
-    pub fn apply(&mut self, batch: &Batch) -> (BTreeMap<PlanId, Changed>, Vec<ViewId>) {
+    pub fn apply(
+        &mut self,
+        batch: &Batch,
+        threads: &dyn Threads,
+    ) -> (BTreeMap<PlanId, Changed>, Vec<ViewId>) {
         let (shared, mut changed) = (&mut self.shared, BTreeMap::<PlanId, Changed>::new());
         shared.tallies.drop_unreached(&shared.plans, &shared.views);
         let changed_views = shared.views.apply(batch);
@@ -96,12 +101,16 @@ impl Writer {
         let changes =
             batch.transactions.iter().flat_map(|it| it.changes.iter().map(move |change| (it, change)));
         let (of, changes): (Vec<_>, Vec<_>) = changes.unzip();
-        for of_one_change in shared.plans.sift(&shared.views, &changes).chunk_by(|a, b| a.0 == b.0) {
-            let mut made = Made::default();
-            for &(at, plan) in of_one_change {
-                let candidates = shared.router(plan).candidates(of[at], changes[at], &mut made);
-                changed.entry(plan).or_default().rows.extend(candidates);
-            }
+        let mut keep = |plan, candidate| changed.entry(plan).or_default().rows.push(candidate);
+        if shared.tuning.is_worth_threads(changes.len()) {
+            let size = changes.len().div_ceil(shared.tuning.workers).max(1);
+            let mut found = vec![Vec::new(); shared.tuning.workers];
+            run_each(threads, of.chunks(size).zip(changes.chunks(size)).zip(&mut found), |(part, found)| {
+                each_candidate(shared, part, |plan, candidate| found.push((plan, candidate)))
+            });
+            found.into_iter().flatten().for_each(|(plan, candidate)| keep(plan, candidate));
+        } else {
+            each_candidate(shared, (&of, &changes), keep);
         }
         let Shared { summaries, tallies, plans, views, empty, .. } = shared;
         for (&plan, it) in &changed {
@@ -334,6 +343,21 @@ impl Writer {
         let Shared { loads, views, .. } = &mut self.shared;
         worker.cancel_read(loads.get(id).expect("the load is under way").task(id));
         loads.end(views, id, is_complete).into_iter().for_each(|waiter| worker.scheduler.wake(waiter));
+    }
+}
+
+/// Visits the candidates of some changes, each of which comes with its transaction, in the order of the changes.
+fn each_candidate(
+    shared: &Shared,
+    (of, changes): (&[&Transaction], &[&Change]),
+    mut visit: impl FnMut(PlanId, Arc<Candidate>),
+) {
+    for of_one_change in shared.plans.sift(&shared.views, changes).chunk_by(|a, b| a.0 == b.0) {
+        let mut made = Made::default();
+        for &(at, plan) in of_one_change {
+            let candidates = shared.router(plan).candidates(of[at], changes[at], &mut made);
+            candidates.into_iter().for_each(|candidate| visit(plan, candidate));
+        }
     }
 }
 

@@ -43,7 +43,7 @@ use crate::operator::Operator;
 use crate::progress::{Progress, Span};
 use crate::reach::{Reach, ViewKey};
 use crate::reads::Answer;
-use crate::routing::Made;
+use crate::routing::{Made, Routed};
 use crate::scheduler::{Job, Task};
 use crate::shared::Shared;
 use crate::summarised_span::route_joins;
@@ -89,6 +89,14 @@ struct Uncommitted {
     views: BTreeSet<ViewKey>,
     /// Whether every subscription has fallen behind. None can be live again before the commit, so no more rows are kept.
     is_unwanted: bool,
+}
+
+/// The transactions that a batch has completed, as far as they concern one plan.
+pub struct Arrival {
+    span: Span,
+    changes: Vec<Arc<Candidate>>,
+    views: Vec<ViewKey>,
+    routed: Routed,
 }
 
 /// It exists only while the plan has work in hand.
@@ -156,17 +164,22 @@ impl Pipeline {
         Asker { task, priority: Priority::Move, subscription: None }
     }
 
-    /// Takes in a batch that the views have already applied, with the rows and the views that it changed.
-    pub fn follow(
+    /// Takes in a batch that the views have already applied, with the rows and the views that it changed. Several plans
+    /// can do this at once. Each must then [follow](Pipeline::follow) the batch.
+    pub fn route(
         &mut self,
         shared: &Shared,
-        workers: &mut Workers,
-        batch: &Arc<Batch>,
+        batch: &Batch,
         changes: Vec<Arc<Candidate>>,
         views: Vec<ViewKey>,
-    ) {
+    ) -> Arrival {
         let span = Span { after: batch.from.frontier(), through: batch.to.frontier() };
-        let (changes, mut views) = self.commit(shared, span, changes, views);
+        let (changes, views) = self.commit(shared, span, changes, views);
+        Arrival { span, routed: self.route_changed(shared, &changes), changes, views }
+    }
+
+    pub fn follow(&mut self, shared: &Shared, workers: &mut Workers, batch: &Arc<Batch>, arrival: Arrival) {
+        let Arrival { span, changes, mut views, routed } = arrival;
         workers.follow_views(shared, (self.plan, span), &views);
         let (router, is_awaiting) =
             (shared.router(self.plan), |id| workers.awaiting(id, span.through).is_some());
@@ -175,7 +188,7 @@ impl Pipeline {
                 && router.any_reader((*path, key), is_awaiting)
         });
         if self.unlocated.is_empty() && views.is_empty() {
-            return self.route_changed(shared, workers, span, &changes);
+            return workers.post_changed(shared, (self.plan, span), routed, &self.meter);
         }
         let is_first = self.unlocated.is_empty();
         if self.unlocated.len() < 2 {
@@ -184,7 +197,7 @@ impl Pipeline {
         let last = self.unlocated.back_mut().expect("there is one");
         last.span.through = span.through;
         last.hold_back((workers, self.plan), views);
-        self.route_changed(shared, workers, span, &changes);
+        workers.post_changed(shared, (self.plan, span), routed, &self.meter);
         self.unlocated.back_mut().expect("there is one").changes.extend(changes);
         if is_first {
             self.locate(shared, workers, &mut Budget::unlimited());
@@ -222,20 +235,13 @@ impl Pipeline {
         (whole, changed_views.into_iter().collect())
     }
 
-    fn route_changed(
-        &mut self,
-        shared: &Shared,
-        workers: &mut Workers,
-        span: Span,
-        changes: &[Arc<Candidate>],
-    ) {
+    fn route_changed(&self, shared: &Shared, changes: &[Arc<Candidate>]) -> Routed {
         let many = match Operator::of(shared.plans.get(self.plan)).order() {
             // Each worker makes an index of its own.
             Some(_) => Some(shared.tuning.indexed_windows.get().saturating_mul(shared.tuning.workers)),
             None => (shared.tuning.workers > 1).then_some(shared.tuning.parallel_posts.get().max(1)),
         };
-        let routed = shared.router(self.plan).route_to_shared_keys(changes, many, &self.meter);
-        workers.post_changed(shared, (self.plan, span), routed, &self.meter);
+        shared.router(self.plan).route_to_shared_keys(changes, many, &self.meter)
     }
 
     /// Has views hydrated in log order, and holds back their readers until they are. A subscription can thus go
@@ -349,7 +355,8 @@ impl Pipeline {
         if !planted!("new-view-not-sifted-again") {
             first.changes.extend(sifted);
         }
-        self.route_changed(shared, workers, first.span, &first.changes);
+        let routed = self.route_changed(shared, &first.changes);
+        workers.post_changed(shared, (self.plan, first.span), routed, &self.meter);
     }
 
     fn start_moves(

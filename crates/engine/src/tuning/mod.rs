@@ -446,6 +446,11 @@ impl Tuning {
         Tuning { limits, ..self }
     }
 
+    /// Whether so many changes are worth sifting or routing on several threads. Each costs about as much as four posts.
+    pub(crate) fn is_worth_threads(&self, changes: usize) -> bool {
+        self.workers > 1 && self.parallel_posts.is_reached_by(4 * changes)
+    }
+
     /// The same, with one worker's share of the memory for windows.
     pub(crate) fn of_one_worker(&self) -> Tuning {
         self.clone()
