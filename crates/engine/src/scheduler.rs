@@ -65,8 +65,9 @@ pub enum Job {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Scale {
     Small,
-    /// One of many small ones that came together, as after a bulk update or a change that a whole team sees.
-    Many,
+    /// One of many small ones that came together, as after a bulk update or a change that a whole team sees. It has the
+    /// logarithm of their number.
+    Many(u8),
     /// The logarithm of the rows that it and others have been given together.
     Bulk(u8),
     /// A window that is going live. Those arrive in waves.
@@ -74,6 +75,10 @@ pub enum Scale {
 }
 
 impl Scale {
+    pub fn of_many(deliveries: usize) -> Scale {
+        Scale::Many(deliveries.max(1).ilog(4) as u8)
+    }
+
     pub fn of_rows(rows: usize) -> Scale {
         Scale::Bulk(rows.max(1).ilog(16) as u8)
     }
@@ -238,7 +243,7 @@ impl Scheduler {
             (work as u64, subscriptions_of(lane.1).isqrt().clamp(1, LARGEST_PLAN_SHARE) as u64);
         let cost = if self.is_late { COST_WHILE_LATE } else { 1 };
         let time = match lane.0 {
-            Class::Deliveries(Scale::Small | Scale::Many) => work / (SMALL_DELIVERY_SHARE * of_plan),
+            Class::Deliveries(Scale::Small | Scale::Many(_)) => work / (SMALL_DELIVERY_SHARE * of_plan),
             // Small deliveries would otherwise take all of a busy node, since each costs more the sooner it is made.
             Class::Deliveries(Scale::Bulk(_)) | Class::Moves if self.is_late => {
                 work / (SMALL_DELIVERY_SHARE * of_plan)

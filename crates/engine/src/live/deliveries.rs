@@ -43,6 +43,8 @@ struct Pending {
     search: Option<Box<Search>>,
     /// Whether a client is waiting to hear that the subscription has advanced.
     is_awaited: bool,
+    /// The smallest scale at which it has been queued, until it has had its first turn.
+    queued_at: Option<Scale>,
 }
 
 impl Pending {
@@ -141,8 +143,11 @@ impl Deliveries {
             );
             self.drop_unwatched(shared, worker, barriers, span, &mut posts);
         }
-        let small =
-            if shared.tuning.many_posts.is_reached_by(posts.len()) { Scale::Many } else { Scale::Small };
+        let small = if shared.tuning.many_posts.is_reached_by(posts.len()) {
+            Scale::of_many(posts.len())
+        } else {
+            Scale::Small
+        };
         for (id, bundle) in posts {
             let scale = if is_bulk { Scale::of_rows(bundle.rows_for_all()) } else { small };
             self.pending_of(worker, id, scale).routed.push((span.after, bundle));
@@ -298,12 +303,18 @@ impl Deliveries {
         }
     }
 
+    /// One that waits among many is queued again if it is given a row that fewer have. Whichever turn comes first delivers both.
     fn pending_of(&mut self, worker: &mut Worker, id: SubscriptionId, scale: Scale) -> &mut Pending {
         let task = self.task(worker, id, scale);
-        self.pending.entry(id).or_insert_with(|| {
+        let pending = self.pending.entry(id).or_insert_with(|| {
             worker.scheduler.wake(task);
-            Pending::default()
-        })
+            Pending { queued_at: Some(scale), ..Pending::default() }
+        });
+        if matches!(pending.queued_at, Some(former @ Scale::Many(_)) if scale < former) {
+            pending.queued_at = Some(scale);
+            worker.scheduler.wake(task);
+        }
+        pending
     }
 
     fn operator<'s>(&self, shared: &'s Shared) -> Operator<'s> {
@@ -329,6 +340,7 @@ impl Deliveries {
         let (Some(pending), Some(reader)) = (self.pending.get_mut(&id), worker.reader(shared, id)) else {
             return;
         };
+        pending.queued_at = None;
         let (span, mut advance) = match pending.running.take() {
             // One that is going live may reach views that live delivery is still hydrating.
             Some(running)

@@ -436,3 +436,22 @@ fn whoever_comes_during_a_transaction_that_is_not_kept_has_all_of_it_and_of_the_
         }
     }
 }
+
+#[test]
+fn a_later_change_does_not_wait_for_its_subscription_s_turn_in_a_bulk_update() {
+    for later in [1, 200] {
+        let mut node = node_with(std::iter::once(row(0, 5000, [0, 5000])));
+        let users = Vec::from_iter((0..3000).map(|user| follow(&mut node, &format!("assignee = {user}"))));
+        let tasks = |users: std::ops::Range<i64>, project| users.map(move |id| row(0, id, [project, id]));
+        commit(&mut node, tasks(0..3000, 1));
+        commit(&mut node, tasks(1000 - later..1000, 2));
+        while events_of(&node, users[999]) < 2 {
+            assert!(node.engine.has_work());
+            node.step(Input::Work);
+        }
+        let served = users.iter().filter(|user| events_of(&node, **user) > 0).count();
+        assert!(served < 900, "{served} were served first");
+        node.settle();
+        assert_eq!(users.iter().map(|user| events_of(&node, *user)).sum::<usize>(), 3000 + later as usize);
+    }
+}
