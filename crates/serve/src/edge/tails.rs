@@ -8,7 +8,7 @@ use sv_model::{Position, planted};
 use sv_ports::NodeId;
 use tokio::time::Instant;
 
-use super::crowds::have_a_crowd;
+use super::crowds::Recipients;
 use super::link::Link;
 use super::{Source, State};
 use crate::outbox::Key;
@@ -45,7 +45,7 @@ impl State {
             }
         }
         let upstream = self.upstreams.get_mut(&node).expect("its log was just followed");
-        let mut is_in_crowd = false;
+        let (mut recipients, mut crowd) = (Recipients::default(), None);
         for (key, change) in update.tails {
             let Some(&id) = upstream.subscriptions.get(&key) else { continue };
             self.subscriptions[id].source.as_mut().expect("it has a key").is_followed = true;
@@ -55,7 +55,7 @@ impl State {
                 TailChange::Live(since) => self.tails.go_live(id, self.no_lane.clone(), since),
                 TailChange::Events(through, list) => {
                     let events = events.list(list).map_err(|error| error.to_string())?;
-                    is_in_crowd = have_a_crowd(&events);
+                    crowd = recipients.count(&events);
                     self.tails.deliver(id, through, events)
                 }
                 TailChange::Reached(position, number) => {
@@ -64,8 +64,8 @@ impl State {
                         self.front.new_held_lane(&upstream.frontier)
                     });
                     self.tails.reach(id, position, lane);
-                    if std::mem::take(&mut is_in_crowd) {
-                        self.crowds.add(self.tails.take_last_changed(), now);
+                    if let Some(transaction) = crowd.take() {
+                        self.crowds.add(self.tails.take_last_changed(), transaction, now);
                     }
                 }
             }
