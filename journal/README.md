@@ -100,6 +100,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Fan-out](fan-out.md): a live response is written on the bare socket, so that an idle client keeps none of hyper's buffers.
 - [Relays](relays.md): a change is framed once for a query's event streams, and written to them in a loop.
 - [Crowds](crowds.md): small changes overtake a broadcast on an edge, which helps quiet seconds but not the worst.
+- [Bulk updates](bulk-updates.md): a large transaction is routed on several threads, and later changes overtake it, for a modest gain.
 - [CPU for a write and a node](cpu.md): a batch is routed an index at a time, and wakes one thread unless it has deliveries.
 - [Storms on the wire](storms.md): a large transaction is gzipped once for all its clients, with no compressor for each connection.
 - [Channels](channels.md): many shapes are merged from their ordinary feeds, for about the CPU of one. What a heartbeat costs.
