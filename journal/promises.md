@@ -23,6 +23,8 @@ or if a checker gains an excuse for it. Only the verdicts may change. An excepti
 The check was made by a model that wrote none of the change. [Its runs](#the-runs-at-339bcf29) found no new lost change, wrong answer, leak or crash. [The shorter manual promises less](#what-the-shorter-manual-dropped) in a few places.
 B10 and D98 were carried over without a run. So was each part of a verdict that says so, and each known issue but K67.
 
+[A shorter check of `9b766a89`](#the-runs-at-9b766a89) changed no verdict. D23 and D63, which we had hoped to gain, are still broken.
+
 Some promises have been changed on purpose. D21 no longer covers `pglite-sync`. Its on-demand and progressive modes, and D32 to D34, need `--electric-subsets`. D37 is about the new client, and D50 has higher minimum releases and Postgres 19.
 D96 covers what `2b732361` stored, and nodes of one release together. Clients with a token refetch once at that upgrade. The promises of [the new client](#what-is-new) and of [later features](#what-the-later-features-promise) are counted apart.
 
@@ -77,7 +79,7 @@ D96 covers what `2b732361` stored, and nodes of one release together. Clients wi
 | D20 | A transaction of any size passes in bounded memory: a million rows in under **400 MiB**. | guarantees | the test `large` | **BROKEN**: `source/wide-transaction-is-merged-in-memory`, `store/row-in-many-groups-exhausts-memory` | held: its 2 scripts pass, and nothing else tried it |
 | D21 | Electric's client, `useShape`, TanStack DB and `pglite-sync` work unmodified, given the listed options. | compatibility | `cluster/ecosystem`; `check` with `CLIENT` | **BROKEN**: `operations/pglite-keeps-rows-that-a-restore-removed`, `operations/tanstack-progressive-fails-with-a-duplicate-key` (held for Electric's client) | **BROKEN**: K4, K8 and K61, under `--electric-subsets`; by design, `forceDisconnectAndRefresh()` can return before the changes that are due |
 | D22 | `awaitTxId` resolves only once the write is in the client's rows. | guarantees | `cluster/ecosystem` | **BROKEN**: `engine/await-txid-succeeds-before-the-commit`, `engine/await-txid-times-out-after-a-restart` | held: its 2 scripts pass, and nothing else tried it |
-| D23 | `DELETE /v1/shape` makes that shape's clients refetch, and no others. | protocol | `documents` | held in one process | **BROKEN**: K56 (held for one shape, in `documents` and in a cluster) |
+| D23 | `DELETE /v1/shape` makes that shape's clients refetch, and no others. | protocol | `documents` | held in one process | **BROKEN**: K56 (held for one shape, in `documents` and in a cluster; at `9b766a89`, for a table too) |
 
 ### Filters, windows and subsets
 
@@ -586,11 +588,11 @@ K47 (duplicates of a deferrable key), K48 (a hidden migration that overtook a de
 | K20 | The default `onCheckpoint` falls silent | D37 |
 | K51 | While two builds run, one costly text holds up the windows of its group | B4, D29, D96 |
 | K55 | A few cases of `VACUUM FULL` or `CLUSTER` cause a refetch | D9, D51, D83 |
-| K56 | Deleting a table's shapes also ends those whose subqueries read it | D9, D23 |
+| K56 | Deleting over 1,024 of a table's shapes ends them all. Until `d9dbda2c`, deleting a table's shapes also ended those whose subqueries read it | D9, D23 |
 | K52 | Two `SERIALIZABLE` migrations just before a promotion make every client refetch | D9, D62 |
 | K59 | One of a few commands commits during a slow join, and makes every client refetch | D9, D52 |
 | K65 | Two checks find one command at once, and its clients refetch twice | D9 |
-| K66 | A reconnect that the ingester plans refuses requests, and fails its health check | D42, D90 |
+| K66 | A reconnect that the ingester plans refuses requests, and fails its health check. It was fixed after `339bcf29` | D42, D90 |
 | K40 | A transaction of a PGlite that waits for a refetch never ends | B4, D37, D39 |
 | K41 | A NATS server keeps records that the other two have lost | B7, D48, D89 |
 | K57 | An old leader's append matches a refilled log, and costs a refetch | D9 |
@@ -754,6 +756,34 @@ Such a refetch is now excused only if all of these hold: its reason is `restored
 
 A developer wrote it, and two readers each added a condition. We wrote none of it, and read it again. **It is sound.** A client with such an offset has seen what the restore undid, so D60 requires that 409. It never excuses a wrong state or a gap.
 In a scripted run, before the last condition was added, it excused the real case and none of four forged ones. It still reports an undone offset from inside a first sync, or from before a lossy promotion.
+
+## The runs at `9b766a89`
+
+Four runs at a time and a compiler shared six cores, so they were starved. The build had no LTO, every seed was fresh, and the campaign had a tenth of its load unless a row says otherwise. The checker wrote none of that build.
+
+| run | result |
+|---|---|
+| `check mixed+edges+narrow`, `nodes+network`, `history+edges` and `single+nodes+narrow`; `screen` 12002 and 12005 | ok |
+| `check nodes+tight 12006` | **failed:** 9 `NeedlessRefetch`. With the rule mended as below, ok. |
+| the campaign with edges, 12011 | **failed:** 7 `Late` in a promotion, of up to 2.2 s |
+| machines and zones, 12012 | **failed:** 1 `Late`, by 0.1 s, after a node was starved |
+| handovers, 12013 | ok |
+| the campaign as an owner, 12014 | **failed:** 53 `WrongState`, and 5 `Late`. With the checker mended as below, and on quieter cores, ok. |
+| 8 promotions at the full load, 12115, alone on the six cores | **failed:** 41 `Late` among 4,312 clients, in three of the promotions. Nothing else in 2.6 million states. |
+| 139 scripts | 136 pass. As before, **that for `pglite-sync` fails,** and 1 has no verdict. Nor has `outages/overload-outlasts-its-cause`, whose clients did not start in time. |
+| `documents`, `features`, `rest`, two store nodes lost, four scenarios of the old package | ok |
+| the simulation: 600 seeds of faults, 200 of times, 6 of bursts, and the 1,000 recorded streams | ok |
+
+**D23 is still broken.** In a cluster with an edge, deleting by handle or by table ended only the right shapes, also after every node was killed. But passing 1,024 deletions ended the table's other shapes, and the manual's sentence about that is a new exception.
+
+**D63 is not gained.** It asks for CPU to spare, which six cores may not give. [Two earlier seeds](what-is-still-late.md) were in time, but they were not fresh, and this one was late.
+
+**Two checkers were wrong.** Whoever ran them also mended them, so both changes still need a second reader.
+
+- The campaign expected a refusal once a table had lost its primary key, although [a unique index now serves](unique-keys.md). It now takes such an index for the key, and judges those clients' rows.
+- `check` excused a refetch from 100 ms before the reply to a `TRUNCATE`'s `COMMIT`. In a run with more pauses and truncations, seed 12908, that reply came up to 227 ms after the 409, whose handle named that very commit. The excuse now begins when the `COMMIT` is sent. Seed 12006 recorded too little to prove that its cause was the same.
+
+**Not run:** power cuts, Kestrel, clocks, and the four scripts in `late/` that are known issues.
 
 ## The runs at `339bcf29`
 
