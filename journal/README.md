@@ -119,7 +119,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Membership](membership.md): nodes announce themselves and agree on nothing, and "too old" is believed only from every copy.
 - [Zones, and a far region](zones.md): copies go to different zones, and a far store at first slowed the region at home.
 - [Slow nodes](slow-nodes.md): a standby replaces a slow leader, and a late node gives its clients only to one that is on time.
-- [Power cuts of the rewritten store](power-cuts.md). The test is rehearsed, and has not been run.
+- [Power cuts of the rewritten store](power-cuts.md): 13 real cuts gave no wrong answer or refetch, but all three runs had late changes.
 - [The census](census.md): the store nodes are listed beside the log, so a new node knows whom to wait for.
 - [Salvage](salvage.md): history that no copy has is read back from the saved log, which ended the simulation's needless refetches.
 - [Claims](claims.md): two copies read a group from the source once between them. Most second reads had needed no fault.

@@ -74,3 +74,5 @@ The count now starts again whenever the slot has another walsender. The tests co
 | That, with silence counted for each walsender | 0 |
 
 Standbys that stay deaf to each other for longer than 2.5 s still take turns, with a wait that doubles each time.
+
+With the fix, we paused the leader of three real ingesters 20 times, at 640 commits a second. Exactly 20 walsenders were ended, two of them by both standbys at once. No change took over 5 s, and 802,866 states had no violation.
