@@ -47,7 +47,7 @@ Only the last row depends on that commit. In both of the last two, an edge waite
 
 A spare already evaluates its query, so promoting one should cost its node little. If the spare's node is on time, an edge now waits 1.5 s, and moves a 15th of its queries in each tick. In the second row, none of the 5,000 is late any more. That is on a paused clock, and the third row was not repeated.
 
-**The new pace under load.** Neither the simulation's overloads nor the two reproductions of overload have an edge, so they cannot show whether it does harm. We put one edge with 4,000 queries before two serve nodes, each with a core of a busy machine, and let them run for only a share of the time. The old pace is `71b785f3`, and the new one is that with this change alone. Each figure is one run.
+**The new pace under load.** Neither the simulation's overloads nor the two reproductions of overload have an edge, so they pass, but cannot show whether it does harm. We put one edge with 4,000 queries before two serve nodes, each with a core of a busy machine, and let them run for only a share of the time. The old pace is `71b785f3`, and the new one is that with this change alone. Each figure is one run.
 
 | the nodes' shares | load | slowest delivery, old | new | recovery, old | new |
 |---|--:|--:|--:|--:|--:|
