@@ -36,6 +36,8 @@ The rough mix on `machine` from Postgres, [as before](crowds.md), on an idle VM,
 
 Together they lowered the worst p99 in all three pairs, so we kept both. **The evidence is weak.** The ranges overlap, neither gained alone, the third row shows no gain, and the first run is void, since its writers fell 1.35 s behind. The gates of 100 ms and 5 cores are still missed, and an edge's death still makes the worst second, at 234 to 376 ms.
 
+An edge now inserts into the middle of its queue, under a lock. That is quadratic if two large crowds interleave, and we have not measured it.
+
 **A wrong guess.** We expected the giant team's windows to be most of the work. All windows' stages took 18 ms.
 
 ## A group is still sometimes read three times
