@@ -40,7 +40,7 @@ A private follower may keep 256 MB, and add as much in one transaction. All of a
 
 ## Cost
 
-A query that fits in the shared views does what it did, and adds up the size of each change once for its party.
+A query that fits in the shared views does what it did, and adds up the size of each change once for its party. Its live changes take 1 to 9% more instructions, by Callgrind on a test build with 200 users. We have not found why. Queries without relations are unchanged.
 A private one, which used to be refused, makes one read of the store for each change to its groups. It reads them whole again when one of its subqueries may have flipped, and for each page of a catch-up. With hundreds of megabytes that is slow, and it has not been timed at that size.
 
 ## What went wrong
