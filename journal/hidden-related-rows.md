@@ -48,6 +48,8 @@ A private one, which used to be refused, makes one read of the store for each ch
 - A step added its events before it checked the limits, so a catch-up that opened again sent them twice. The random test caught it in its first seed.
 - I assumed that loading a row never shrinks a view. It can, if the log has deleted the row meanwhile.
 - A private follower's read outlived a restart of the engine, since followers had never had reads of their own.
+- A row on which the filter fails is kept, with a mark. The mark went with the row's first copy, so if the parent left and came back, the row counted as visible and could be sent.
+- A flip that made the filter fail on a visible row changed no private group, so the client kept the row and got no error. The random test found neither of these, since its filters never fail.
 
 ## What is left
 
@@ -58,7 +60,7 @@ A private one, which used to be refused, makes one read of the store for each ch
 
 ## Tests
 
-[`hidden_rows.rs`](../crates/engine/tests/engine/hidden_rows.rs) has seven tests, most under a limit of 256 KiB, all of which failed before. One older test expected the 400 for 20,000 hidden rows, and now makes those rows visible.
+[`hidden_rows.rs`](../crates/engine/tests/engine/hidden_rows.rs) has tests of these cases, most under a limit of 256 KiB, all of which failed before. One older test expected the 400 for 20,000 hidden rows, and now makes those rows visible.
 The threshold `shared_group_kib` lets the random test and the simulation have private followers among a few rows. Like any new threshold, it changes the tunings that their seeds draw. Seeds 0 to 2,999 of the simulation passed, and 547 of them reached it.
 
 **One run is unexplained.** In a fault run of 70 s with hidden related rows, seed 12202, one node wrote over 512 MB of log messages. It was a debug build from before `5ac50f90`. The messages were lost, and the run was not judged. Ten more runs had no such flood and no wrong state, though two were late.

@@ -489,11 +489,15 @@ impl Follower {
             None => (None, &mut common.sorted, None),
         };
         let changed = visible.map(|visible| Vec::from_iter(visible.changed.iter().copied()));
-        match &changed {
-            Some(changed) => (causes.groups, causes.has_flips) = (changed, false),
+        match visible.zip(changed.as_ref()) {
+            Some((visible, changed)) => {
+                // A flip shows as a change to a private group, unless the filter fails on the row, which then stays.
+                causes.has_flips &= visible.has_failing_rows();
+                causes.groups = changed;
+            }
             None => causes.has_flips |= self.has_spare_watches(plan, &common.parties),
         }
-        let (taken, has_flips) = (causes.outer.len(), causes.has_flips);
+        let (taken, tests_all) = (causes.outer.len(), causes.has_flips && visible.is_none());
         let outcome = needs.references.work_out((reader, visible), &causes, sorted, &trace);
         if visible.is_none() && !trace.borrow().missing.is_empty() {
             self.look_ahead(reader, position, common, &trace);
@@ -514,7 +518,7 @@ impl Follower {
             return self.wait_for((missing, from), read);
         }
         let outcome = outcome.map_err(Reason::FilterFailed)?;
-        let read = match (&self.opening, has_flips) {
+        let read = match (&self.opening, tests_all) {
             (Some(_), _) => Read::SoFar(watches),
             (None, false) => Read::More(watches),
             (None, true) => Read::All(watches),

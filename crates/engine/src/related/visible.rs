@@ -1,12 +1,12 @@
 //! The groups of a [private](super::private) follower. They have only the rows that pass their relation's filter.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use slotmap::SlotMap;
 use sv_model::{Group, Position, Row};
 
-use crate::ids::{FamilyId, Set, ViewId};
+use crate::ids::{FamilyId, Map, Set, ViewId};
 use crate::views::{PrivateView, Support, View};
 
 /// Its ids mean nothing to the shared views. Each relation, known by its index, has views of its own.
@@ -15,7 +15,8 @@ pub struct Visible {
     views: SlotMap<ViewId, PrivateView>,
     ids: BTreeMap<(Group, u8), ViewId>,
     /// The rows that were kept because a filter fails on them. That is an error only if a lookup gets as far.
-    failing: Set<Arc<Row>>,
+    /// Each has its copies in the views, and stays for as long as any of those does.
+    failing: Map<Row, Vec<Weak<Row>>>,
     /// The views that have changed since the last trim.
     pub changed: Set<ViewId>,
     pub bytes: usize,
@@ -43,8 +44,12 @@ impl Visible {
         self.ids.range((group.clone(), 0)..=(group.clone(), u8::MAX)).map(|((_, index), id)| (*index, *id))
     }
 
+    pub fn has_failing_rows(&self) -> bool {
+        !self.failing.is_empty()
+    }
+
     pub fn may_fail_on(&self, row: &Row) -> bool {
-        !self.failing.is_empty() && self.failing.contains(row)
+        self.has_failing_rows() && self.failing.contains_key(row)
     }
 
     pub fn begin(&mut self, name: (Group, u8), family: FamilyId, at: Position) {
@@ -61,7 +66,11 @@ impl Visible {
         self.bytes -= own.view.bytes;
         let row = own.set(support, position, passes != Some(false));
         self.bytes += own.view.bytes;
-        self.failing.extend(row.filter(|_| passes.is_none()));
+        if let Some(row) = row.filter(|_| passes.is_none()) {
+            let (copies, copy) = (self.failing.entry(Row::clone(&row)).or_default(), Arc::downgrade(&row));
+            copies.retain(|other| other.strong_count() > 0 && !other.ptr_eq(&copy));
+            copies.push(copy);
+        }
         self.changed.extend((!own.view.deltas.is_empty()).then_some(id));
     }
 
@@ -72,7 +81,7 @@ impl Visible {
             self.views[id].trim(position);
             self.bytes += self.get(id).bytes;
         }
-        self.failing.retain(|row| Arc::strong_count(row) > 1);
+        self.failing.retain(|_, copies| copies.iter().any(|copy| copy.strong_count() > 0));
     }
 
     pub fn retain(&mut self, is_used: impl Fn(u8, ViewId) -> bool) {

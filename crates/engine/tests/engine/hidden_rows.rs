@@ -169,3 +169,33 @@ fn a_restart_ends_a_read_of_hidden_rows() {
     node.work_until_idle();
     assert_eq!((node.reads.len(), refusal(node)), (0, Some(Reason::Ended)));
 }
+
+#[test]
+fn a_row_on_which_the_filter_fails_is_not_sent_after_its_parent_has_left_and_come_back() {
+    let node = &mut team_within(LIMITS);
+    commit(node, comments(1000..1002, 200, |id| 1001 - id));
+    let subscription = open_with(node, shape("tasks", "assignee = 200"), "1 / likes > 0 ORDER BY id LIMIT 1");
+    for assignee in [201, 200] {
+        commit(node, [row(0, 200, [200, assignee])]);
+        assert_eq!(answer(node), Ok(2));
+    }
+    let before = node.database.position;
+    commit(node, [(COMMENTS, 1000, None)]);
+    assert_eq!((answer(node), node.engine.position_of(subscription)), (Ok(0), None));
+    assert!(matches!(catch_up(node, subscription, before), Err(Reason::FilterFailed(_))));
+}
+
+#[test]
+fn a_row_is_not_kept_once_a_lost_team_makes_the_filter_fail_on_it() {
+    for (hidden, window) in [(0..0, ""), (MANY, ""), (MANY, " ORDER BY id LIMIT 1")] {
+        let node = &mut team_within(SMALL);
+        commit(node, comments(1000..1001, 200, |_| 0).chain(comments(hidden, 200, |_| 2)));
+        let filter = format!("({OF_TEAMS} OR 1 / likes > 0){window}");
+        let subscription = open_with(node, shape("tasks", "id = 200"), &filter);
+        assert_eq!(answer(node), Ok(2));
+        let before = node.database.position;
+        commit(node, [(2, 7, None)]);
+        assert_eq!(node.engine.position_of(subscription), None);
+        assert!(matches!(catch_up(node, subscription, before), Err(Reason::FilterFailed(_))));
+    }
+}
