@@ -757,6 +757,42 @@ Such a refetch is now excused only if all of these hold: its reason is `restored
 A developer wrote it, and two readers each added a condition. We wrote none of it, and read it again. **It is sound.** A client with such an offset has seen what the restore undid, so D60 requires that 409. It never excuses a wrong state or a gap.
 In a scripted run, before the last condition was added, it excused the real case and none of four forged ones. It still reports an undone offset from inside a first sync, or from before a lossy promotion.
 
+## The runs at `1b899c60`
+
+**76 of the 114 promises hold. D99 is lost,** to a log without a bound. Of those that are counted apart, N17 and N35 are lost. No run found a lost change, a wrong state or a crash.
+The checker was a model that wrote none of this build. Four runs at a time shared 14 cores, on a machine with a load of 12 to 137. The build had no LTO, the campaign had a tenth of its load, and every seed was fresh and ran once. [The raw summaries](results/promises/1b899c60.txt) have the two new scripts too.
+
+| run | result |
+|---|---|
+| `check mixed+edges+narrow`, `nodes+network`, `history+edges` and `single+nodes+narrow` | ok |
+| `check nodes+tight 13006` | **failed:** 2 `NeedlessRefetch` |
+| `screen 13002` | **failed:** an ingest node logged 2.7 GB, and no state was judged |
+| `screen` with overlapping faults, 13005, and with hidden related rows, 13008 | ok |
+| the campaign with edges, 13011; handovers, 13013; as an owner, 13014 | ok |
+| machines and zones, 13012 | **failed:** 739 `Late` behind a slow leader, and 8 with a starved serve node |
+| 139 scripts | 137 pass. As before, **that for `pglite-sync` fails,** and 1 has no verdict. |
+| `documents`, `features`, `rest`, two store nodes lost, four scenarios of the old package, and 1,806 seeds of the simulation | ok. Deletions still break D23. |
+
+- **A leader that steps down can leave a task spinning (D99).** Under a query with `now()`, `keep_time` ignored that its channel had closed. Our `watch::wait_for` never yielded then, so the task could not be aborted. It took a core, and logged 30 MB a second until the process ended. A script that pauses one process and ends its walsender met that within seven tries, three times out of three.
+- **A leader with a slow link cost 37 s, where 12 s is promised (N35).** The standby had just started, so it had no reason to spare the leader, and yet it took 32 s to evict it. The logs suggest that large transactions held the log still for over 3 s, which clears a leader's strikes. That is not proved.
+- **The leak through `--group-bytes` also reaches narrowing (N17).** With that flag at 1 MiB, a filter by the id of a hidden row of 3 MB got a 400, and an absent id got a 200. Subsets gave both the same status, so D34 holds.
+- **The two refetches were for `retention`,** by clients that go back to old offsets, 16 s after two store nodes had lost their disks. That profile saves 15 s of the log, so the history was probably gone, which X25 allows. The record does not prove it, so the failure stands, under D9.
+
+`723f0eba` has since fixed two cases in which a related row was kept or sent although its filter failed on it. No run of ours has such a filter, and none found them.
+
+**We read four changes to the checkers.** None hides a wrong state or a gap.
+
+| change | as strict? |
+|---|---|
+| A unique index serves as a key, `9ffd6c21` | Yes. It follows the manual, judges those rows in full, and still wants a refusal for a table without a key. Only `restore_clean` now makes such a table, and briefly. |
+| The writers stay paused at the end, `931e014c` | Yes. No rule changes, and the history can no longer lack a commit. |
+| A `TRUNCATE` excuses a refetch from when its `COMMIT` is sent | Nearly. It is stricter for a commit of under 100 ms, and otherwise adds only the time in which that commit may have happened. But it copies the commit's last position, which a crash of Postgres just afterwards would have lowered. It should keep the reference. |
+| The simulation's `Late` takes the last commit that a client has reached | Stricter, since any later commit used to do. |
+
+The passes of 12006 and 12014 below were new runs of those seeds, and not the failed records judged again.
+
+**Not run:** power cuts, Kestrel, the full load, D63's promotions, and the four scripts in `late/` that are known issues. B10 and D98 are carried over.
+
 ## The runs at `9b766a89`
 
 Four runs at a time and a compiler shared six cores, so they were starved. The build had no LTO, every seed was fresh, and the campaign had a tenth of its load unless a row says otherwise. The checker wrote none of that build.
