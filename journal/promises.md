@@ -25,6 +25,8 @@ B10 and D98 were carried over without a run. So was each part of a verdict that 
 
 [A shorter check of `9b766a89`](#the-runs-at-9b766a89) changed no verdict. D23 and D63, which we had hoped to gain, are still broken.
 
+The tables give the verdicts at `339bcf29`. [A later check](#the-runs-at-1b899c60) lost three promises.
+
 Some promises have been changed on purpose. D21 no longer covers `pglite-sync`. Its on-demand and progressive modes, and D32 to D34, need `--electric-subsets`. D37 is about the new client, and D50 has higher minimum releases and Postgres 19.
 D96 covers what `2b732361` stored, and nodes of one release together. Clients with a token refetch once at that upgrade. The promises of [the new client](#what-is-new) and of [later features](#what-the-later-features-promise) are counted apart.
 
@@ -776,7 +778,7 @@ The checker was a model that wrote none of this build. Four runs at a time share
 - **A leader that steps down can leave a task spinning (D99).** Under a query with `now()`, `keep_time` ignored that its channel had closed. Our `watch::wait_for` never yielded then, so the task could not be aborted. It took a core, and logged 30 MB a second until the process ended. A script that pauses one process and ends its walsender met that within seven tries, three times out of three.
 - **A leader with a slow link cost 37 s, where 12 s is promised (N35).** The standby had just started, so it had no reason to spare the leader, and yet it took 32 s to evict it. The logs suggest that large transactions held the log still for over 3 s, which clears a leader's strikes. That is not proved.
 - **The leak through `--group-bytes` also reaches narrowing (N17).** With that flag at 1 MiB, a filter by the id of a hidden row of 3 MB got a 400, and an absent id got a 200. Subsets gave both the same status, so D34 holds.
-- **The two refetches were for `retention`,** by clients that go back to old offsets, 16 s after two store nodes had lost their disks. That profile saves 15 s of the log, so the history was probably gone, which X25 allows. The record does not prove it, so the failure stands, under D9.
+- **The two refetches were for `retention`,** by clients that go back to old offsets, 16 s after two store nodes had lost their disks. That profile saves 15 s of the log, and both offsets lie before what a store could take back from it, which X25 allows. So the checker's excuse is probably too narrow. We left it alone, and the failure stands.
 
 `723f0eba` has since fixed two cases in which a related row was kept or sent although its filter failed on it. No run of ours has such a filter, and none found them.
 
