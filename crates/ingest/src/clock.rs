@@ -47,7 +47,10 @@ impl Leadership {
                 }
             }
             // The tick says when the next is due. A whole step from now would be later in its second each time.
-            _ = timeout(STEP, self.published.clone().wait_for(|published| published.clock != clock)).await;
+            let mut published = self.published.clone();
+            if let Ok(Err(_)) = timeout(STEP, published.wait_for(|it| it.clock != clock)).await {
+                return;
+            }
         }
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use tokio::sync::Notify;
 use tokio::sync::watch::{self, Ref, error::RecvError};
+use tokio::task::coop::consume_budget;
 
 /// Wakes the waiters when a sender goes, since it may have been the last.
 #[derive(Clone, Default)]
@@ -107,7 +108,11 @@ impl<T> Receiver<T> {
             if let Some(value) = Some(self.value.borrow()).filter(|value| test(value)) {
                 return Ok(value);
             }
-            open?;
+            if let Err(closed) = open {
+                // Otherwise a caller's loop might never yield, and its task could not be aborted.
+                consume_budget().await;
+                return Err(closed);
+            }
             woken.await;
         }
     }
@@ -122,5 +127,21 @@ impl<T> Clone for Sender<T> {
 impl<T> Clone for Receiver<T> {
     fn clone(&self) -> Receiver<T> {
         Receiver { value: self.value.clone(), waiters: self.waiters.clone() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    #[tokio::test]
+    async fn a_loop_that_waits_on_a_closed_channel_yields() {
+        let (_, mut receiver) = super::channel(());
+        let waits = async {
+            for _ in 0..10_000 {
+                assert!(receiver.wait_for(|()| false).await.is_err());
+            }
+        };
+        assert_eq!(waits.now_or_never(), None);
     }
 }
