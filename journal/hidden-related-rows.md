@@ -62,5 +62,3 @@ A private one, which used to be refused, makes one read of the store for each ch
 
 [`hidden_rows.rs`](../crates/engine/tests/engine/hidden_rows.rs) has tests of these cases, most under a limit of 256 KiB, all of which failed before. One older test expected the 400 for 20,000 hidden rows, and now makes those rows visible.
 The threshold `shared_group_kib` lets the random test and the simulation have private followers among a few rows. Like any new threshold, it changes the tunings that their seeds draw. Seeds 0 to 2,999 of the simulation passed, and 547 of them reached it.
-
-**One run is unexplained.** In a fault run of 70 s with hidden related rows, seed 12202, one node wrote over 512 MB of log messages. It was a debug build from before `5ac50f90`. The messages were lost, and the run was not judged. Ten more runs had no such flood and no wrong state, though two were late.

@@ -64,3 +64,7 @@ A load of 1 is 1,800 changed rows and 120 moves a second. So the new pace gains 
 
 - A node does not know the load balancer. If the only node that is on time gets no traffic from it, the late ones still fail their checks and close their connections, until they have caught up. We thought of letting only nodes with clients consent, but the last node of a rolling deployment has none.
 - Lag is measured up to the socket. An edge whose own network is full seems to be on time.
+
+## A slow leader that stayed
+
+In seed 13012 of the campaign with zones, at `1b899c60`, the standby evicted a leader with a slow link only after 32 s, and changes were 37 s late. The logs suggest that large transactions held the frontier still for over 3 s, which resets the strikes. That is not proved, and not fixed.

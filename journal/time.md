@@ -97,3 +97,8 @@ The second reading left `ends > now()` on a `timestamp` in UTC, so a pass that a
 The same goes for `current_date`, `localtimestamp`, a cast of `now()`, and `date_trunc` of it to an hour or more.
 The import had taken `now() AT TIME ZONE 'UTC'` for `localtimestamp`, which the parser wrote in that way, and so left it out of a database in another zone. It now takes it anywhere.
 Two things still give the answer of a session in UTC. A conversion of a column or a constant did so in the last release. And `now() + interval '7 days'` is an hour off across a change to summer time, but refusing it would refuse the commonest use.
+
+## An evicted leader's clock spun for ever
+
+In a fault run, a leader that woke from a pause wrote 2.7 GB of "cannot commit a tick" in 92 s. Its task for the clock ignored that its channel had closed, and every other step failed at once. Aborting the task did nothing, because it never yielded: our `watch` spent none of tokio's budget, which tokio's own does.
+The task now ends with the channel, and any loop on a closed channel yields. An earlier run, seed 12202, had lost a log of over 512 MB, probably for the same reason. We first suspected related rows, which was wrong. Neither run could be judged.
