@@ -124,9 +124,12 @@ async fn a_read_keeps_its_users_turn_after_its_client_has_hung_up() {
     source.batch_execute("BEGIN; LOCK tasks").await.unwrap();
     let request = http1_get(&format!("{MINE}&offset=-1"), &signed(KEY.as_bytes(), json!({ "sub": "2" })));
     let socket = send(world.engine.port(), &request).await;
+    let observer = world.postgres.connect().await.unwrap();
     let is_waiting = async || {
-        let waiting = "SELECT FROM pg_locks WHERE relation = 'tasks'::regclass AND NOT granted";
-        ensure!(!source.query(waiting, &[]).await?.is_empty());
+        // The check of the catalog waits for the lock too.
+        let waiting = "SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
+            WHERE relation = 'tasks'::regclass AND NOT granted AND query LIKE '%begin_read%'";
+        ensure!(!observer.query(waiting, &[]).await?.is_empty());
         Ok(())
     };
     eventually("the read", PATIENCE, is_waiting).await.unwrap();
