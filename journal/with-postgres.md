@@ -49,7 +49,7 @@ Commits now reach an edge as differences, a relay that is about to look is not w
 
 ## Beside the release
 
-[Performance](../docs/performance.md) has the ranges of `b4bc2644` and `2b732361`, under the same Kestrel. The rough mix had seed 821 in all six runs.
+We first compared `b4bc2644` with `2b732361`, under the same Kestrel with 250 writers. On the standard mix its worst p99 was 80 to 181 ms, against 66 to 75. The rough mix had seed 821 in all six runs.
 
 | rough mix, in order | seconds waited for the host | worst p99 | p99 of each fifth before the kills | cores | |
 |---|--:|--:|--:|--:|---|
@@ -61,6 +61,19 @@ Commits now reach an edge as differences, a relay that is about to look is not w
 | new | 26 | 381 | 122–216 | 7.71 | void, and 0.4% of clients waited 1 s |
 
 The release used 11 of its 12 cores, so that limit may have cost it more than it did the new build. In the short runs the new build's worst 10 s are about twice its worst fifth, so they are probably those of a kill. Edges take 4.2 to 4.6 of its cores.
+
+[Performance](../docs/performance.md) has the ranges of a later comparison, of `1b899c60`, with 64 writers for both engines. Its figures are better partly for that reason, and partly because the host was quieter.
+
+| rough mix, seed 841, in order | seconds waited for the host | worst p99, ms | broadcasts | first syncs | cores | first gates | raised gates that failed |
+|---|--:|--:|--:|--:|--:|---|---|
+| release | 9 | 3,621 | 1,794 | 3,228 | 11.10 | failed | seven, and it is void |
+| new | 13 | 226 | 324 | 473 | 7.77 | all passed | `latency`, `cores`, `first_sync`, `broadcast` |
+| release | 5 | 3,391 | 1,450 | 1,229 | 10.95 | failed | seven |
+| new | 15 | 176 | 226 | 338 | 8.00 | all passed | `latency`, `cores`, `first_sync` |
+| release | 14 | 4,424 | 1,851 | 4,014 | 10.98 | failed | seven, and it is void |
+| new | 3 | 141 | 218 | 242 | 7.62 | `load` failed | `latency`, `cores`, `load` |
+
+The best run failed `load`, with 0.92 of what was asked, so it may flatter the engine.
 
 ## Wrong guesses
 
