@@ -73,7 +73,8 @@ The release used 11 of its 12 cores, so that limit may have cost it more than it
 | release | 14 | 4,424 | 1,851 | 4,014 | 10.98 | failed | seven, and it is void |
 | new | 3 | 141 | 218 | 242 | 7.62 | `load` failed | `latency`, `cores`, `load` |
 
-The best run failed `load`, with 0.92 of what was asked, so it may flatter the engine.
+In the best run, one part of the load was only 0.92 of what was asked. We did not keep which, so it may flatter the engine.
+The standard mix had seed 843. With seed 842, `9b766a89` had a worst p99 of 41, 82 and 109 ms, against the release's 89, 67 and 86, and five of those runs were void.
 
 ## Wrong guesses
 
