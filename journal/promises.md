@@ -25,7 +25,7 @@ B10 and D98 were carried over without a run. So was each part of a verdict that 
 
 [A shorter check of `9b766a89`](#the-runs-at-9b766a89) changed no verdict. D23 and D63, which we had hoped to gain, are still broken.
 
-The tables give the verdicts at `339bcf29`. [A later check](#the-runs-at-1b899c60) lost three promises.
+The tables give the verdicts at `339bcf29`. At [`202b8b06`](#the-runs-at-202b8b06) the same 77 hold, but N17 and N35 are broken.
 
 Some promises have been changed on purpose. D21 no longer covers `pglite-sync`. Its on-demand and progressive modes, and D32 to D34, need `--electric-subsets`. D37 is about the new client, and D50 has higher minimum releases and Postgres 19.
 D96 covers what `2b732361` stored, and nodes of one release together. Clients with a token refetch once at that upgrade. The promises of [the new client](#what-is-new) and of [later features](#what-the-later-features-promise) are counted apart.
@@ -758,6 +758,30 @@ Such a refetch is now excused only if all of these hold: its reason is `restored
 
 A developer wrote it, and two readers each added a condition. We wrote none of it, and read it again. **It is sound.** A client with such an offset has seen what the restore undid, so D60 requires that 409. It never excuses a wrong state or a gap.
 In a scripted run, before the last condition was added, it excused the real case and none of four forged ones. It still reports an undone offset from inside a first sync, or from before a lossy promotion.
+
+## The runs at `202b8b06`
+
+**77 of the 114 promises hold, since D99 holds again.** N17 and N35 are still broken. We found no lost change, wrong answer or crash, though the campaign reported two wrong states, which are traced below.
+These are the runs of `1b899c60` with fresh seeds, on the same busy cores. [The raw summaries](results/promises/202b8b06.txt) have them all.
+
+| run | result |
+|---|---|
+| four profiles of `check`, and three runs of `screen` | ok |
+| `check nodes+tight 14006` | **failed:** 1 `NeedlessRefetch`. Every store had lost its disk, and the offset was older than the saved log, as in 13006. |
+| the campaign with edges, 14011 | **failed:** 2 `WrongState` |
+| machines and zones, 14012 | **failed:** 784 `Late` behind a slow leader, and 23 with a starved serve node |
+| handovers, 14013, and the campaign as an owner, 14014 | ok |
+| 139 scripts | 136 pass. **`late/wide-values-delay-everybody` fails** with 2.5 s (K38), **as does that for `pglite-sync`.** 1 has no verdict. |
+| `documents`, `features`, `rest`, two store nodes lost, four scenarios of the old package, and 1,806 seeds of the simulation | ok. Deletions still break D23. |
+| the spinning clock's script | ok in 60 tries |
+| a hidden row over `--group-bytes` | **failed** as before. The manual now has that exception, which weakens N17. |
+
+**A leader with a slow link cost 74 s,** and was evicted only after 69 s. So both fresh seeds missed the 12 s. Its log shows a large transaction that held it up every 10 s, which fits the suspected cause.
+
+**The two wrong states are the judge's mistake.** Both first syncs equal Postgres's own rows at their position, in the history that served them. The clients then slept through a failover, and woke while one of their columns had another name. They rightly got 400s, and then a 409.
+`was_invalid` tests a 400 against the session's own history, which never had that migration. So no history fitted, and the judge reported how the rows differ from a later one's. Without those 400s, the same two records have no violation. The judge is not mended, and the seed still counts as failed. It should test a 400 against the history of that moment.
+
+**Not run:** the same as at `1b899c60`.
 
 ## The runs at `1b899c60`
 
