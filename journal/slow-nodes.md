@@ -67,4 +67,4 @@ A load of 1 is 1,800 changed rows and 120 moves a second. So the new pace gains 
 
 ## A slow leader that stayed
 
-In seed 13012 of the campaign with zones, at `1b899c60`, the standby evicted a leader with a slow link only after 32 s, and changes were 37 s late. The logs suggest that large transactions held the frontier still for over 3 s, which resets the strikes. That is not proved, and not fixed.
+In seed 13012 of the campaign with zones, at `1b899c60`, the standby evicted a leader with a slow link only after 32 s, and changes were 37 s late. Seed 14012, at `202b8b06`, had 74 s. The logs suggest that large transactions held the frontier still for over 3 s, which resets the strikes. That is not proved, and not fixed.
