@@ -1,6 +1,7 @@
 // The user's token: who it names, and when to ask for the next.
 
 import type { ClientOptions } from "./api.js"
+import { claimsOf, rightsOf, userOf } from "./identity.js"
 import type { Timer } from "./timing.js"
 
 /** In milliseconds. The interval for a token that is missing, or that this machine's clock takes for expired. */
@@ -154,27 +155,9 @@ export class Token {
   }
 }
 
-function claimsOf(token: string | null | undefined): { sub?: unknown; iss?: unknown; exp?: number } | undefined {
-  try {
-    const payload = atob(token!.split(".")[1]!.replace(/-/g, "+").replace(/_/g, "/"))
-    // Parsing rounds a long number, and could make two users' the same.
-    return JSON.parse(payload.replace(/("\s*:\s*)(\d{16,})(?=\s*[,}])/g, '$1"$2"'))
-  } catch {
-    return undefined
-  }
-}
-
 const expiryOf = (token: string | undefined) => (claimsOf(token)?.exp ?? 0) * 1000
 
-/** All tokens that are not JWTs name one user. The engine tells those apart, as it does tokens with other claims. */
-function userOf(token: string | null | undefined): string {
-  const claims = claimsOf(token)
-  return token ? JSON.stringify([claims?.iss, claims?.sub]) : ""
-}
-
-/** It is the same for a token that has only been renewed. */
-export const rightsOf = (token: string | null | undefined) =>
-  JSON.stringify({ ...claimsOf(token), exp: 0, iat: 0, nbf: 0, jti: 0 })
+export { rightsOf }
 
 /** The names under which sign-in services and applications put the organization that a user is acting in. */
 const TENANT = /(^|[/_:-])(tid|o\/id|(active|current)?(org|organi[sz]ation|tenant|workspace|team|account)([/_-]?id)?)$/i
