@@ -599,8 +599,9 @@ function applyMessages(life: Life, messages: Message[]) {
 }
 
 const columnsIn = (schema: Schema): Column[] =>
-  Object.entries(schema).map(([name, { type, dims, pk_index, aggregate }]) => {
-    return { name, type, isArray: Boolean(dims), keyIndex: pk_index, ...(aggregate && { aggregate }) }
+  Object.entries(schema).map(([name, { type, dims, pk_index, ...others }]) => {
+    const kept = Object.entries(others).filter(([name]) => /^(aggregate|scale|length|enum|collation)$/.test(name))
+    return { name, type, isArray: Boolean(dims), keyIndex: pk_index, ...Object.fromEntries(kept) }
   })
 
 function tableOf([schema, name]: [string, string], columns: readonly Column[]): Table {

@@ -27,6 +27,12 @@ export interface Column {
   readonly keyIndex?: number
   /** What it is in an aggregate. Such a query's table has an empty name, and so has a column that only the client reads. */
   readonly aggregate?: "group" | "count" | "sum" | "avg" | "min" | "max"
+  /** A `numeric`'s digits after the point, and a `char(n)`'s length. */
+  readonly scale?: number
+  readonly length?: number
+  readonly enum?: boolean
+  /** It is `C` for text in byte order, or else names a locale. Text that has none is in English or in byte order. */
+  readonly collation?: string
 }
 
 /**

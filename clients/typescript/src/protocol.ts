@@ -37,7 +37,10 @@ export interface Extremes {
 }
 
 /** The `electric-schema` header. */
-export type Schema = Record<string, { type: string; dims?: number; pk_index?: number; aggregate?: Column["aggregate"] }>
+export type Schema = Record<
+  string,
+  { dims?: number; pk_index?: number } & Omit<Column, "name" | "isArray" | "keyIndex">
+>
 
 export interface ShapeEntry {
   id: number

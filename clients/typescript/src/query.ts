@@ -2,7 +2,7 @@
 
 import type { Query, Row, Snapshot } from "./api.js"
 import type { Core } from "./core.js"
-import type { QueryKey } from "./delta.js"
+import type { Column, QueryKey } from "./delta.js"
 import { limitOf, withLimit } from "./keys.js"
 import { Nest, resultKeys } from "./related.js"
 import type { Results, Rows } from "./results.js"
@@ -86,6 +86,11 @@ export class LiveQuery implements Query {
   /** How many rows the engine has sent. Guesses may have changed that of `rows`. */
   get confirmedCount(): number {
     return (!this.#closed && this.#host.core.state.results.get(this.key)?.members.size) || 0
+  }
+
+  /** What one of its rows would have for this text of Postgres's. */
+  parse(column: Column, text: string): unknown {
+    return this.#host.results.readerOf([column], this.#isRaw)({ [column.name]: text })[column.name]
   }
 
   async grow(limit: number): Promise<void> {
