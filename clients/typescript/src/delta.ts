@@ -2,6 +2,7 @@
 // `structuredClone` can copy.
 
 import type { Comparer } from "./comparison.js"
+import type { Records } from "./device/records.js"
 
 /** Names a row among those of all tables. It is opaque. */
 export type RowKey = string
@@ -102,8 +103,8 @@ export interface Delta {
 export interface Store {
   /** The default of the client's `patience`. It is `Infinity` if the store's readers cannot see that a query is loading. */
   readonly patience?: number
-  /** Only a device's store keeps pending writes. */
-  readonly device?: undefined
+  /** Where pending writes are kept. Without it, a reload loses them. */
+  readonly records?: Records
   /** The default of the client's `compare`. */
   readonly compare?: Comparer
   /** Returns the sum of all that was written, as a delta whose `after` is 0, or nothing if the store is empty. */

@@ -3,7 +3,8 @@
 type Text = string | null | undefined
 
 /** Sign-in services change these when they renew a token, or when the same user signs in again. */
-const VOLATILE = /^(exp|iat|nbf|auth_time|(origin_)?jti|nonce|sid|session_(id|state)|(at|c|s)_hash|aio|rh|uti|fva)$/
+export const VOLATILE =
+  /^(exp|iat|nbf|auth_time|(origin_)?jti|nonce|sid|session_(id|state)|(at|c|s)_hash|aio|rh|uti|fva)$/
 
 export function claimsOf(token: Text): { sub?: unknown; iss?: unknown; exp?: number } | undefined {
   try {

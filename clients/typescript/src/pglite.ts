@@ -7,6 +7,7 @@ import type { PGliteInterface, Transaction } from "@electric-sql/pglite"
 import { compareRows } from "./comparison.js"
 import type { Delta, RowChange, Store, Table } from "./delta.js"
 import { Mirror, quote } from "./pglite/mirror.js"
+import { pgliteRecords } from "./pglite/records.js"
 import { SavedState } from "./pglite/saved-state.js"
 
 export interface PGliteStoreOptions {
@@ -41,6 +42,7 @@ export function pgliteStore(
     // SQL cannot tell a table that is loading from one that is empty.
     patience: Number.POSITIVE_INFINITY,
     compare: compareRows,
+    records: pgliteRecords(database, schema),
 
     load: () =>
       database.transaction(async (transaction) => {

@@ -1,6 +1,7 @@
 // The API's side of optimistic writes, for node-postgres. docs/client.md gives the same steps for other languages.
 
 import { Refusal, type SentWrite } from "./writes/api.js"
+import { isRejection, runHandler } from "./writes/handling.js"
 
 export { Refusal, type SentWrite }
 
@@ -15,12 +16,12 @@ export interface Pool {
   >
 }
 
-/** Does one write, in a transaction that it must not end. `args` is whatever the client has sent. */
+/** Does one write, in a transaction that it must not end. The connection works until it returns. `args` is whatever the client has sent. */
 // biome-ignore lint/suspicious/noExplicitAny: each handler declares the type of its own arguments.
 export type Handler = (database: Connection, args: any, user: string) => unknown
 
-/** SQLSTATEs that the same write would get again: a bad value, a broken constraint, a policy, a limit or a `RAISE`. */
-const FINAL = /^(22...|23...|44000|42501|54000|P0001)$/
+/** How long a repeat waits for the first request. If that one's server has frozen, repeats would otherwise fill the pool. */
+const LOCK_TIME = "5s"
 const MAX_REASON = 300
 
 /**
@@ -55,6 +56,10 @@ export async function applyWrite(
 
   async function transact(reason: string | undefined) {
     await database.query("BEGIN")
+    const settings = await database.query(
+      "SELECT current_setting('lock_timeout') AS former, set_config('lock_timeout', $1, true)",
+      [LOCK_TIME],
+    )
     // The update locks the row, so a repeat of the write waits here for the first to end.
     const { rows } = await database.query(
       `INSERT INTO ${table} (user_id, writer) VALUES ($1, $2)
@@ -62,24 +67,28 @@ export async function applyWrite(
       [user, writer],
     )
     const last = Number(rows[0]!.number)
-    if (last >= number) return void (await database.query("ROLLBACK"))
+    // The client forgets a write that is acknowledged, so a repeat too must wait for any synchronous standby.
+    if (last >= number) return void (await database.query("COMMIT"))
     if (last < after) throw new Error(`write ${number} has come before write ${after}`)
+    // This comes before the handler, which may take a role or a search path under which it would change nothing.
+    const text = reason?.slice(0, MAX_REASON).replace(/[\0\p{Surrogate}]/gu, "\ufffd")
+    const { rowCount } = await database.query(
+      `UPDATE ${table} SET number = $3, refusals = refusals || $4::jsonb WHERE user_id = $1 AND writer = $2
+       RETURNING set_config('lock_timeout', $5, true)`,
+      [user, writer, number, JSON.stringify({ [number]: text }), settings.rows[0]!.former],
+    )
+    if (rowCount !== 1) throw new Error(`the write's number could not be recorded: let the API update ${table}`)
     if (reason === undefined) {
       // While a new version is being deployed, another server may know it.
       if (!Object.hasOwn(handlers, name)) throw new Error(`there is no handler for the write ${name}`)
-      await handlers[name]!(database, args, user)
+      await runHandler(database, (lent) => handlers[name]!(lent, args, user))
     }
-    const text = reason?.slice(0, MAX_REASON).replace(/[\0\p{Surrogate}]/gu, "\ufffd")
-    await database.query(
-      `UPDATE ${table} SET number = $3, refusals = refusals || $4::jsonb WHERE user_id = $1 AND writer = $2`,
-      [user, writer, number, JSON.stringify({ [number]: text })],
-    )
     await database.query("COMMIT")
   }
 
   try {
     await transact(refusal == null ? undefined : `${refusal}`).catch(async (error) => {
-      if (!(error instanceof Refusal) && !FINAL.test(error?.code)) throw error
+      if (!(error instanceof Refusal) && !isRejection(error)) throw error
       await database.query("ROLLBACK")
       await transact(error.message)
     })

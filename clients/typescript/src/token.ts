@@ -158,16 +158,3 @@ export class Token {
 const expiryOf = (token: string | undefined) => (claimsOf(token)?.exp ?? 0) * 1000
 
 export { rightsOf }
-
-/** The names under which sign-in services and applications put the organization that a user is acting in. */
-const TENANT = /(^|[/_:-])(tid|o\/id|(active|current)?(org|organi[sz]ation|tenant|workspace|team|account)([/_-]?id)?)$/i
-
-/** The token's claims of that kind, at any depth. A list says where its user may act, and so is not one. */
-export function tenantOf(token: string | undefined): string | undefined {
-  const find = (value: unknown, path: string): string[] => {
-    if (value === null || Array.isArray(value)) return []
-    if (typeof value !== "object") return TENANT.test(path) ? [`${path}=${value}`] : []
-    return Object.entries(value).flatMap(([name, inner]) => find(inner, `${path}/${name}`))
-  }
-  return find(claimsOf(token), "").sort().join(" ") || undefined
-}

@@ -1,7 +1,10 @@
 // Optimistic writes. docs/client.md is the manual.
 //
-//   writes/pending.ts                        which writes are pending, and whose they are
-//   writes/outbox.ts, sender.ts              keeping them, and getting them to the API
+//   writes/pending.ts                        which writes are pending
+//   writes/author.ts, present.ts             whose they are
+//   writes/outbox.ts, stored.ts, saved.ts    keeping them
+//   writes/sender.ts                         getting them to the API
+//   writes/writers.ts, floor.ts              which of them the rows include
 //   writes/draft.ts, placing.ts, totals.ts   what they would do to each query
 //   server.ts                                the API's side
 
@@ -17,11 +20,12 @@ export function createWrites<Guesses extends Record<string, Guess>>(
   client: Client,
   options: WritesOptions<Guesses>,
 ): Writes<Guesses> {
-  const { url, send, guesses, writers } = options
+  const { url, send, guesses, writers, organizationClaims = [] } = options
   if (!url === !send) throw new TypeError("createWrites needs either a `url` or a `send` function")
   if (!guesses || Object.values(guesses).some((guess) => typeof guess !== "function")) {
     throw new TypeError("`guesses` must have a function for each write, which may do nothing")
   }
+  if (!Array.isArray(organizationClaims)) throw new TypeError("`organizationClaims` must be an array of claims' names")
   return (client as LiveClient).lay((parts) => {
     const { fetch = globalThis.fetch, user } = parts.options
     if (typeof writers === "object" && "url" in writers && !user) {

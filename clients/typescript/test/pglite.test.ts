@@ -10,8 +10,10 @@ import { after, test } from "node:test"
 import { setTimeout as sleep } from "node:timers/promises"
 import { PGlite } from "@electric-sql/pglite"
 import { live } from "@electric-sql/pglite/live"
-import { DeltaSum, type TextRow } from "../src/index.js"
+import { createClient, DeltaSum, type TextRow } from "../src/index.js"
 import { type PGliteStoreOptions, pgliteStore } from "../src/pglite.js"
+import { createWrites } from "../src/writes.js"
+import { sign } from "./helpers.js"
 import { History, intercepted, PAIR, pairAt } from "./pglite-support.js"
 
 const db = await PGlite.create({ extensions: { live } })
@@ -221,4 +223,20 @@ test("a new primary key leaves no row that the old one named", async () => {
   const change = { table, before: { id: "1", code: "2" }, after: { id: "3", code: "1" } }
   await store.write({ ...history.to({ a: [change.after] }), rows: new Map([["a/1", change]]) })
   assert.equal(await rows("a"), "(3,1)")
+})
+
+test("it keeps pending writes for the next client", async () => {
+  await open("")
+  const offline = () => Promise.reject(new TypeError("fetch failed"))
+  const start = () => {
+    const options = { url: "http://engine.test", token: sign("key", { sub: "ada" }), fetch: offline }
+    const client = createClient({ ...options, transport: "sse", store: pgliteStore(db) })
+    return { client, writes: createWrites(client, { send: offline, guesses: { it(_, _text: string) {} } }) }
+  }
+  const first = start()
+  await first.writes.run("it", "\0?").saved.finally(() => first.client.close())
+  const second = start()
+  await new Promise<void>((resolve) => second.writes.subscribe(({ pending }) => pending.length > 0 && resolve()))
+  await second.client.close()
+  assert.deepEqual(second.writes.pending, first.writes.pending)
 })

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict"
 import { readFileSync } from "node:fs"
 import { test } from "node:test"
+import type { Tables } from "../src/writes.js"
 import { Browser, scriptWith } from "./model/browser.js"
 import type { Patch } from "./model/bundle.js"
 import { tokenOf, World } from "./model/world.js"
@@ -88,13 +89,13 @@ test("every state is the database's plus the pending writes, and each write is a
 
 const MUTANTS: Record<string, Patch> = {
   "a guess outlasts its write": ["pending.ts", "number <= Number(", "number < Number("],
-  "guesses are not made again when rows change": ["pending.ts", "(haveRowsChanged || !this.#knewWriters)", "false"],
-  "rows are shown before the saved writes are read": ["pending.ts", "if (outbox?.isLoading) return true", ""],
-  "a refusal passes for a confirmation": ["pending.ts", "reason == null ?", "true ?"],
-  "all users share their writes": ["pending.ts", "this.#outboxes.get(identity) ??", "this.#outbox ??"],
-  "any answer lets the next write be applied": ["sender.ts", "? number - 1 : 0", "? 0 : 0"],
+  "guesses are not made again when rows change": ["pending.ts", "haveRowsChanged && this.#guessed.length > 0", "false"],
+  "rows are shown before the saved writes are read": ["floor.ts", "this.isLoading = true", ""],
+  "a refusal passes for a confirmation": ["pending.ts", "given == null ?", "true ?"],
+  "all users share their writes": ["present.ts", "isSameUser(author, this.author, this.#verdicts)", "true"],
+  "any answer lets the next write be applied": ["sender.ts", "it.number < number", "false"],
   "a write that was answered is never sent again": ["sender.ts", "&& this.host.isLive()", "&& false"],
-  "the writes of two tabs are not put in order": ["outbox.ts", "a.time - b.time ||", ""],
+  "the writes of two tabs are not put in order": ["outbox.ts", "a.time !== b.time ?", "false ?"],
 }
 
 for (const [name, patch] of Object.entries(MUTANTS)) {
@@ -208,6 +209,53 @@ story(
       `${world.database.result({ name: "mine", user: "ada" }).find((row) => row.id === id)!.note}`,
       /\D 1 2 3$/,
     )
+  },
+)
+
+story("a guess is not shown on top of its result when another tab has sent the write", async (app, _, id, world) => {
+  const isWriters = ({ pathname }: URL) => pathname.endsWith("writers")
+  const second = app.open("ada", { token: () => tokenOf("ada", { role: "admin" }) })
+  await world.run(1000, isWriters)
+  second.write(id)
+  assert.match(`${second.queries.mine!.rows[0]!.note}`, / 1$/)
+  await world.run(4000, isWriters)
+  assert.deepEqual([second.queries.mine!.status, app.decided.length], ["loading", 1])
+  await world.run()
+  assert.match(`${second.queries.mine!.rows[0]!.note}`, /\D 1$/)
+})
+
+story("a guess that throws half way shows nothing of its write", async (app, first, id, world) => {
+  first.tab.crash()
+  const { script, client } = app.browser.open("ada", [], { onError: () => {} })
+  const set = (tables: Tables, note: string) => {
+    tables.update("mine", { id, note })
+    if (note === "whole") return
+    tables.insert("mine", { id: "new", note })
+    throw new Error("half")
+  }
+  const [writes, mine] = [script.createWrites(client, { send: offline, guesses: { set } }), client.query("mine")]
+  await world.run()
+  writes.run("set", "whole")
+  const { rows } = mine
+  writes.run("set", "half")
+  assert.deepEqual([mine.rows, rows[0]!.note], [rows, "whole"])
+})
+
+story(
+  "rows that were saved after a restore are shown at the next start, also offline",
+  async (app, first, id, world) => {
+    const { head } = world.database
+    for (const query of Object.values(first.queries)) query.close()
+    first.tab.client.query("mine")
+    await Promise.all([first.write(id).confirmed, world.run()])
+    world.database.restore(head)
+    for (const link of world.engine.links) link.cut()
+    await world.run(3000)
+    first.tab.crash()
+    app.made.clear()
+    const { queries } = app.open()
+    await world.clock.pass(500)
+    assert.equal(queries.mine!.status, "behind")
   },
 )
 
@@ -358,8 +406,10 @@ story("a write that is made while another kind of store loads is sent", async (a
   const saved = first.tab.client.state()
   first.tab.crash()
   const load = () => new Promise<typeof saved>((resolve) => setTimeout(() => resolve(saved), 500))
-  app.open("ada", { store: { load, write: async () => {} } }).write(id)
+  const reported: unknown[] = []
+  app.open("ada", { store: { load, write: async () => {} }, onError: (error) => reported.push(error) }).write(id)
   await world.run(5000)
+  assert.match(reported.join("\n"), /^TypeError: .* a reload loses pending writes$/)
   assert.equal(app.decided.length, 1)
 })
 

@@ -209,7 +209,7 @@ function extended({ count, sum, size }: Extent, text: string): Extent {
   return { count: count + 1, sum: checksum(text, sum), size: size + text.length }
 }
 
-const sealed = (json: string) => `${checksum(json, 0)} ${json}`
+export const sealed = (json: string): string => `${checksum(json, 0)} ${json}`
 
 /** Web Crypto is asynchronous, and React Native lacks it. Each step is reversible, so one wrong unit always shows. */
 function checksum(text: string, former: number): number {

@@ -32,6 +32,9 @@ export function indexedDbRecords(name: string): Records {
   }
 
   return {
+    // A server's clients are not one person's tabs.
+    channel: "indexedDB" in globalThis ? name : undefined,
+
     read: (owner) =>
       transact("readonly", async (table) => {
         const range = rangeOf(owner)
@@ -58,9 +61,12 @@ export function indexedDbRecords(name: string): Records {
       transact("readonly", async (table) => {
         const keys = (await resultOf(table.getAllKeys())) as Key[]
         return [...new Set(keys.map(([owner]) => owner))]
-      }),
+      }).catch((error) => (isForbidden(error) ? [] : Promise.reject(error))),
   }
 }
+
+/** Writes wait while the store may have earlier ones. It has none where there is no IndexedDB, or the user has blocked it. */
+const isForbidden = (error: unknown) => /^(ReferenceError|SecurityError)|denied permission/.test(`${error}`)
 
 type Key = [owner: string, name: string]
 

@@ -15,6 +15,8 @@ export interface Records {
   write(owner: string, records: ReadonlyMap<string, string | null>, head?: string): Promise<boolean>
   /** Returns everybody who has a record. */
   owners(): Promise<string[]>
+  /** If several tabs use these records, this names the `BroadcastChannel` on which they tell each other of writes. */
+  readonly channel?: string
 }
 
 /** In milliseconds. Nothing is fetched while a read lasts, whereas a write holds up only `saved` and `close`. */
@@ -24,7 +26,8 @@ const [READ_TIME, WRITE_TIME] = [3000, 15_000]
 export function withTimeLimits(records: Records): Records {
   function within<Result>(time: number, call: () => Promise<Result>): Promise<Result> {
     return new Promise((resolve, reject) => {
-      const timer = setTimeout(() => reject(new Error(`the store has not answered for ${time / 1000} s`)), time)
+      const message = `the store has not answered for ${time / 1000} s`
+      const timer = setTimeout(() => reject(Object.assign(new Error(message), { name: "TimeoutError" })), time)
       Promise.resolve()
         .then(call)
         .then(resolve, reject)
@@ -32,6 +35,7 @@ export function withTimeLimits(records: Records): Records {
     })
   }
   return {
+    channel: records.channel,
     read: (owner) => within(READ_TIME, () => records.read(owner)),
     write: (...given) => within(WRITE_TIME, () => records.write(...given)),
     owners: () => within(READ_TIME, () => records.owners()),

@@ -43,6 +43,11 @@ export interface WritesOptions<Guesses> {
   writers?: string | ProxiedQuery | TableQuery
   /** The user's id as the API knows it, if that is neither the token's `sub` nor, without one, the client's `user`. */
   author?: () => string | number | null | undefined
+  /**
+   * The claims that say in which organization a user acts, such as `["org_id"]` or `["app/tenant"]`. A write waits while
+   * one differs from when it was made. By default that is any claim which might, and not a role or a profile.
+   */
+  organizationClaims?: readonly string[]
   guesses: Guesses
 }
 
@@ -54,7 +59,7 @@ export interface PendingWrite {
 }
 
 export interface Write {
-  /** Resolves when the write would survive a reload. It rejects if it would not, and the write is still sent. */
+  /** Resolves when the write would survive a reload. If it rejects, the write is still sent unless `confirmed` rejects too. */
   readonly saved: Promise<void>
   /** Resolves when the queries have its real result. It rejects with a `Refusal`, or if the client is closed first. */
   readonly confirmed: Promise<void>
@@ -72,8 +77,8 @@ export interface Writes<Guesses extends Record<string, Guess> = Record<string, G
   readonly snapshot: WritesSnapshot
   /** Shows the write's guess in every query, saves it and sends it. `args` is JSON, with `bigint`s and `Date`s. */
   run<Name extends keyof Guesses & string>(name: Name, ...args: ArgsOf<Guesses[Name]>): Write
-  /** Has a pending write refused, unless it gets applied first. */
-  cancel(id: string): void
+  /** Has a pending write refused, unless it gets applied first. It resolves when that would survive a reload. */
+  cancel(id: string): Promise<void>
   subscribe(listener: (snapshot: WritesSnapshot) => void): () => void
   /** It hears of all refusals, also of writes that were made in another tab or before a reload. */
   onRefusal(listener: (refusal: Refusal) => void): () => void

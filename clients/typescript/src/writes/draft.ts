@@ -26,6 +26,8 @@ export class Draft {
   /** They name the rows that are inserted without a primary key. */
   #write = ""
   #inserts = 0
+  /** The rows that the present guess has touched, as they were before it. */
+  readonly #former = new Map<RowKey, GuessedRow | undefined>()
 
   constructor(
     private readonly state: State,
@@ -38,6 +40,15 @@ export class Draft {
   /** The calls that follow are the guess of the write with this id. */
   begin(write: string) {
     ;[this.#write, this.#inserts] = [write, 0]
+    this.#former.clear()
+  }
+
+  /** Takes back all that has been done since `begin`. */
+  undo() {
+    for (const [key, row] of this.#former) {
+      if (row) this.rows.set(key, row)
+      else this.rows.delete(key)
+    }
   }
 
   get(name: string, row: Row): Row | undefined {
@@ -83,7 +94,9 @@ export class Draft {
   }
 
   #guessed(name: string, key: RowKey): GuessedRow {
-    if (!this.rows.has(key)) {
+    const former = this.rows.get(key)
+    if (!this.#former.has(key)) this.#former.set(key, former && { ...former, scopes: new Set(former.scopes) })
+    if (!former) {
       const { text, holders = [] } = this.state.rows.get(key) ?? {}
       const scopes = new Set(holders.map((holder) => this.#scopes.get(holder)!))
       this.rows.set(key, { ...this.#tableOf(name), before: text, after: text, scopes })

@@ -1,90 +1,66 @@
-// One user's pending writes, on the device and in the user's other tabs. ../device/README.md specifies the records.
+// The writes that have yet to be acknowledged, of all the device's users and tabs. The store is the truth about them: it is
+// read again before each write is saved or sent. A message between tabs only makes that sooner, or brings what it refused.
 //
 // Each client numbers its own writes under a random name, its *writer*, which is never used again. So no number is given
 // twice, whatever becomes of the store: it may be full, lose its last writes in a power cut, or be copied to another phone.
-// Only that client adds to its writer's record. Any client may send the writes, and remove those that are settled.
+// Any client of the same user may send the writes, and remove those that are done.
 
-import { HEAD } from "../device/records.js"
-import type { Device } from "../device/session.js"
-import { lenientJson } from "../pages.js"
+import type { Records } from "../device/records.js"
 import type { Timer } from "../timing.js"
+import { type Content, type Entry, idOf, ownerOf, type Saved } from "./saved.js"
+import { Stored, type StoredEvents } from "./stored.js"
 
-const FORMAT = 1
-const FLOOR = "floor"
 /** A writer's row in Postgres lists its refusals, so this bounds the row. */
 const MAX_NUMBER = 1000
 /** In milliseconds. */
-const [PAUSE, MAX_PAUSE] = [200, 60_000]
+const [PAUSE, MAX_PAUSE] = [200, 2000]
 
-export interface Content {
-  readonly name: string
-  /** JSON. */
-  readonly args: string
-  /** A letter for each string in `args`: `n` if it was a `bigint`, `d` if it was a `Date`, and otherwise `s`. */
-  readonly kinds: string
-  /** Whom the token named, if that was known. */
-  readonly user?: string
-  /** The organization that the token named, if the app has no `user` to say so. */
-  readonly tenant?: string
-}
-
-export interface Entry extends Content {
-  readonly writer: string
-  readonly number: number
-  /** It orders the writes of all writers, and is later than that of any write which its client knew of. */
-  readonly time: number
-}
-
-export interface OutboxEvents {
-  /** Writes have come from the store or from another tab. `take` adds them to `entries`. */
+export interface OutboxEvents extends StoredEvents {
+  /** The store or another tab has news. `take` brings `entries` up to date. */
   arrive(take: () => void): void
+  isPresentUsers(entry: Entry): boolean
   /** Resolves when the saved rows are as new as those on the screen. */
   rowsSaved(): Promise<unknown>
-  report(error: unknown): void
 }
 
+type Message = (Saved & { isSaved?: boolean })[]
+
 export class Outbox {
-  /** In the order in which they must be applied. The array is replaced when it changes. */
+  /** In the order in which they must be applied. The array is replaced whenever anything about them may have changed. */
   entries: readonly Entry[] = []
-  /** Whether the first attempt to read the store is under way. */
-  isLoading: boolean
-  /**
-   * Earlier rows may lack writes that this client has never known, since they had been settled and removed from the store.
-   * A tab that was frozen can hand out such rows, or save them.
-   */
-  floor = 0n
-  #settledAt = 0n
-  #writer = randomName()
-  readonly #own = new Set([this.#writer])
-  /** The highest number that each writer has been seen to give, and the highest that is settled. */
-  readonly #seen = new Map<string, number>()
-  readonly #settled = new Map<string, number>()
-  /** This client's writes. A settled one stays until the saved rows have its result, or a reload would show neither. */
-  #kept: Entry[] = []
-  readonly #unsaved = new Set<string>()
+  /** Why the store may have writes that `entries` lacks. */
+  error?: Error
+  readonly #stored?: Stored
+  readonly #channel?: BroadcastChannel
+  #last?: Entry
+  readonly #own = new Set<string>()
+  readonly #cancelled = new Set<string>()
+  /** Whether the store still has each write that it once had. */
+  readonly #isStored = new WeakMap<Entry, boolean>()
+  /** For each writer, the highest number that the API has acknowledged and the rows have shown. */
+  readonly #done = new Map<string, number>()
+  /** What the store has yet to take, by owner. */
+  readonly #unsaved = new Map<string, Saved>()
+  readonly #notes = new Map<string, { revise?: (former: Saved) => Saved }>()
+  readonly #heard: Message = []
   #time = 0
-  #isRead = false
   #failures = 0
-  #syncing: Promise<unknown> = Promise.resolve()
+  #recalling?: Promise<unknown>
+  #working: Promise<unknown> = Promise.resolve()
   #nextSync?: Promise<void>
   #timer?: Timer
-  readonly #channel?: BroadcastChannel
   #isClosed = false
 
   constructor(
-    /** What the owners of this user's records begin with. */
-    private readonly prefix: string,
-    private readonly device: Device | undefined,
+    records: Records | undefined,
     private readonly events: OutboxEvents,
   ) {
-    this.isLoading = device !== undefined
-    if (device) void this.#sync()
-    if (!device?.tabs) return
-    this.#channel = new BroadcastChannel(`sharedview ${JSON.stringify(device.tabs.name)} ${prefix}`)
-    this.#channel.onmessage = async ({ data }) => {
-      // The store's record of that writer may begin earlier.
-      if (this.isLoading) await this.#syncing
-      events.arrive(() => this.#take(data))
+    this.#stored = records && new Stored(records, events)
+    if (!records?.channel) return
+    this.#channel = new BroadcastChannel(`${records.channel} writes 2`)
+    this.#channel.onmessage = ({ data }: { data: Message }) => {
+      this.#heard.push(...data)
+      if (!this.#isClosed) void this.#sync()
     }
   }
 
@@ -92,160 +68,222 @@ export class Outbox {
     return this.#own.has(writer)
   }
 
+  isCancelled(entry: Entry): boolean {
+    return this.#cancelled.has(idOf(entry))
+  }
+
+  /** Whether it has left the store, which a client sees to once the API has acknowledged it. */
+  isRemoved(entry: Entry): boolean {
+    return this.#isStored.get(entry) === false
+  }
+
   add(content: Content): { entry: Entry; saved: Promise<void> } {
-    if (this.#seen.get(this.#writer) === MAX_NUMBER) this.#writer = randomName()
-    const writer = this.#writer
-    this.#time = Math.max(this.#time + 1, Date.now())
-    const entry = { writer, number: (this.#seen.get(writer) ?? 0) + 1, time: this.#time, ...content }
+    const last = this.#last
+    const goesOn = last && last.number < MAX_NUMBER && whose(last) === whose(content)
+    const [writer, number] = goesOn ? [last.writer, last.number + 1] : [randomName(), 1]
+    const entry = { writer, number, time: Infinity, ...content }
+    this.#last = entry
     this.#own.add(writer)
-    this.#seen.set(writer, entry.number)
     this.entries = [...this.entries, entry]
-    if (!this.device) return { entry, saved: Promise.reject(new Error("the client has no store that keeps writes")) }
-    this.#kept.push(entry)
-    this.#unsaved.add(writer)
-    return { entry, saved: this.#sync() }
+    const saved = this.#stored ? this.#sync() : Promise.reject(new Error("the client has no store that keeps writes"))
+    return { entry, saved }
   }
 
-  remove(settled: ReadonlySet<Entry>, position: bigint) {
-    this.#settledAt = position
-    this.entries = this.entries.filter((entry) => !settled.has(entry))
-    if (!this.device) return
-    for (const { writer, number } of settled) this.#settled.set(writer, number)
-    this.#syncSoon()
+  cancel(entry: Entry): Promise<void> {
+    this.#cancelled.add(idOf(entry))
+    this.entries = [...this.entries]
+    if (entry.time < Infinity) this.#queue({ writes: [entry], areCancelled: true })
+    return this.#sync()
   }
 
-  /** The client has dropped this user's rows, and may be given older ones if they come back. */
-  leave() {
-    if (this.#settledAt > this.floor) this.floor = this.#settledAt
+  /** Resolves when `entries` has all that was saved before the call, or else `error` says why not. */
+  read(): Promise<void> {
+    return this.#sync().catch(() => {})
   }
 
-  /** A restore of Postgres has undone that position. */
-  dropFloor() {
-    this.floor = this.#settledAt = 0n
-    void this.#inTurn(async () => void (await this.device!.records.write(this.prefix + FLOOR, new Map())))
+  /** Reads a floor or an author. No write is saved meanwhile. */
+  recall(owner: string, take: (saved: Saved) => void): Promise<void> {
+    const recalled = Promise.resolve(this.#stored?.recall(owner).then(take, (error) => this.#fail(error)))
+    this.#recalling = Promise.all([this.#recalling, recalled]).then(() => {})
+    return recalled
   }
 
-  async close(erase: boolean) {
-    if (this.device && !erase && !this.#isClosed) void this.#sync()
+  /** Has a floor or an author replaced or removed, before any more writes are removed. */
+  note(owner: string, revise?: (former: Saved) => Saved) {
+    if (!this.#stored) return
+    this.#notes.set(owner, { revise })
+    this.#tidySoon()
+  }
+
+  /** These are done. They stay in the store until the saved rows have their results, or a reload would show neither. */
+  remove(done: readonly Entry[]) {
+    for (const entry of done) if (!isAmong(this.#done, entry)) this.#done.set(entry.writer, entry.number)
+    this.entries = this.entries.filter((entry) => !isAmong(this.#done, entry))
+    if (this.#stored) this.#tidySoon()
+  }
+
+  /** Erases the given writes, if any are given, and saves the rest. */
+  async close(erased?: readonly Entry[]) {
+    const wasClosed = this.#isClosed
     this.#isClosed = true
     clearTimeout(this.#timer)
-    await this.#syncing
+    if (!this.#stored || (wasClosed && !erased)) return void (await this.#working)
+    const ids = new Set(erased?.map(idOf))
+    const isErased = (entry: Entry) => ids.has(idOf(entry)) || isAmong(this.#done, entry)
+    this.entries = this.entries.filter((entry) => !isErased(entry))
+    if (!wasClosed && ids.size > 0)
+      this.#channel?.postMessage([
+        { writes: erased!.filter(({ time }) => time < Infinity), areCancelled: true, isSaved: true },
+      ])
+    if (!wasClosed && this.#hasUnsaved) void this.#sync()
+    await this.#inTurn(() => this.#prune(erased ? isErased : () => false)).catch(() => {})
     this.#channel?.close()
-    if (!this.device || !erase) return
-    for (const owner of await this.#owners()) await this.device.records.write(owner, new Map())
   }
 
-  /** A record has all of its writer's writes that may be pending, so no tab knows one without those before it. */
-  #take(record: unknown) {
-    const { writes, position } = contentOf(record)
-    if (/^\d+$/.test(position ?? "")) this.floor = BigInt(position!)
-    const fresh = writes.filter(({ writer, number }) => number > (this.#seen.get(writer) ?? 0))
-    for (const { writer, number, time } of fresh) {
-      this.#seen.set(writer, number)
-      this.#time = Math.max(this.#time, time)
+  get #hasUnsaved(): boolean {
+    return this.#unsaved.size > 0 || this.entries.at(-1)?.time === Infinity
+  }
+
+  /** Reads the store, and saves what is new. Writes that are made while the store is busy share one record. */
+  #sync(): Promise<void> {
+    const stored = this.#stored
+    if (!stored) return Promise.resolve()
+    this.#nextSync ??= this.#inTurn(async () => {
+      this.#nextSync = undefined
+      const [heard, made] = [this.#heard.splice(0), this.entries.filter(({ time }) => time === Infinity)]
+      let failure: { cause: unknown } | undefined
+      let owners: string[] | undefined
+      try {
+        owners = await stored.list()
+        await stored.read(owners)
+      } catch (cause) {
+        failure = { cause }
+        this.#fail(cause)
+      }
+      for (const { writes = [] } of [...stored.known.values(), ...heard])
+        this.#time = Math.max(this.#time, writes.at(-1)?.time ?? 0)
+      this.events.arrive(() => this.#take(heard, failure))
+      await this.#recalling
+      if (owners) this.#place(made)
+      await this.#save()
+      if (!owners && made.length > 0) throw failure!.cause
+    })
+    return this.#nextSync
+  }
+
+  #take(heard: Message, failure: { cause: unknown } | undefined) {
+    const message = `writes wait until the store can be read, since it may have earlier ones: ${failure?.cause}`
+    if (message !== this.error?.message) this.error = failure && new Error(message, failure)
+    const byId = new Map(this.entries.map((entry) => [idOf(entry), entry]))
+    const inStore = new Set<Entry>()
+    const take = ({ writes = [], areCancelled }: Saved): Entry[] => {
+      if (areCancelled) for (const entry of writes) this.#cancelled.add(idOf(entry))
+      const kept = writes.filter((entry) => !isAmong(this.#done, entry))
+      for (const entry of kept) if (!byId.has(idOf(entry))) byId.set(idOf(entry), entry)
+      return kept.map((entry) => byId.get(idOf(entry))!)
     }
-    if (fresh.length === 0) return
-    this.entries = [...this.entries, ...fresh].sort((a, b) => a.time - b.time || (a.writer < b.writer ? -1 : 1))
+    for (const saved of this.#stored!.known.values()) for (const entry of take(saved)) inStore.add(entry)
+    for (const saved of heard) for (const entry of take(saved)) if (saved.isSaved) this.#isStored.set(entry, true)
+    for (const entry of byId.values()) {
+      if (inStore.has(entry) || (!failure && this.#isStored.has(entry))) this.#isStored.set(entry, inStore.has(entry))
+    }
+    // The guess of a write that has been removed is needed until this client's rows have its result.
+    this.entries = [...byId.values()]
+      .filter((entry) => !this.isRemoved(entry) || this.isOwn(entry) || this.events.isPresentUsers(entry))
+      .sort(inOrder)
   }
 
-  #syncSoon() {
+  /** Puts new writes after all that the store has, whatever the clock says. */
+  #place(made: Entry[]) {
+    this.#time = Math.max(this.#time, this.#stored!.time)
+    for (const entry of made) entry.time = this.#time = Math.max(this.#time + 1, entry.madeAt)
+    let writes: Entry[] = []
+    for (const [at, entry] of made.entries()) {
+      const [next, areCancelled] = [made[at + 1], this.isCancelled(entry)]
+      writes.push(entry)
+      if (next?.writer === entry.writer && this.isCancelled(next) === areCancelled) continue
+      this.#queue({ writes, areCancelled })
+      writes = []
+    }
+  }
+
+  #queue(saved: Saved) {
+    this.#unsaved.set(ownerOf(saved), saved)
+  }
+
+  /** It stops at a failure, and tells other tabs of all the rest, so nobody knows a write without those before it. */
+  async #save() {
+    const unsaved = [...this.#unsaved]
+    if (unsaved.length === 0) return
+    try {
+      for (const [owner, saved] of unsaved) {
+        await this.#stored!.add(owner, saved)
+        this.#unsaved.delete(owner)
+        for (const entry of saved.writes ?? []) this.#isStored.set(entry, true)
+      }
+    } finally {
+      this.#channel?.postMessage(unsaved.map(([owner, saved]) => ({ ...saved, isSaved: !this.#unsaved.has(owner) })))
+    }
+  }
+
+  #tidySoon() {
     if (!this.#isClosed)
       this.#timer ??= setTimeout(() => this.#tidy(), Math.min(PAUSE * 2 ** this.#failures, MAX_PAUSE))
   }
 
   async #tidy() {
-    const [settled, position] = [new Map(this.#settled), this.#settledAt]
-    await this.events.rowsSaved().catch(() => {})
+    const [done, failures] = [new Map(this.#done), this.#failures]
+    const isDone = (entry: Entry) => isAmong(done, entry)
+    for (const [owner, { writes }] of this.#unsaved) if (writes?.every(isDone)) this.#unsaved.delete(owner)
+    if (this.error || this.#hasUnsaved) await this.read()
+    if (this.#spent(isDone).length > 0) await this.events.rowsSaved().catch(() => {})
     if (this.#isClosed) return
-    const done = [this.#sync(), this.#inTurn(() => this.#prune(settled, position))]
-    const hasFailed = await Promise.all(done).then(
-      () => false,
-      () => true,
-    )
+    await this.#inTurn(() => this.#prune(isDone)).catch(() => {})
     this.#timer = undefined
-    if (!hasFailed) this.#failures = 0
-    if (hasFailed || this.#settled.size > 0) this.#syncSoon()
+    if (this.#failures === failures) this.#failures = 0
+    const left = this.#notes.size + this.#spent((entry) => isAmong(this.#done, entry)).length
+    if (this.#failures + left > 0) this.#tidySoon()
   }
 
-  /** Writes that are made while the store is busy share its next transaction. */
-  #sync(): Promise<void> {
-    this.#nextSync ??= this.#inTurn(async () => {
-      this.#nextSync = undefined
-      if (this.isLoading) await this.#read().catch((error) => this.#fail(error))
-      for (const writer of [...this.#unsaved]) await this.#save(writer)
-    })
-    return this.#nextSync
+  #spent(isSpent: (entry: Entry) => boolean): string[] {
+    return [...this.#stored!.known].flatMap(([owner, { writes }]) => (writes?.every(isSpent) ? owner : []))
+  }
+
+  async #prune(isSpent: (entry: Entry) => boolean) {
+    const stored = this.#stored!
+    for (const [owner, note] of [...this.#notes]) {
+      // If the store is full, only removing writes may make room.
+      await stored.note(owner, note.revise).then(
+        () => this.#notes.get(owner) === note && this.#notes.delete(owner),
+        (error) => this.#fail(error),
+      )
+    }
+    await stored.remove(this.#spent(isSpent))
   }
 
   #inTurn(work: () => Promise<void>): Promise<void> {
-    const done = this.#syncing.then(work)
-    this.#syncing = done.catch((error) => this.#fail(error))
+    const done = this.#working.then(work)
+    this.#working = done.catch((error) => this.#fail(error))
     return done
   }
 
   #fail(error: unknown) {
     if (this.#failures++ === 0) this.events.report(error)
-    this.#syncSoon()
-  }
-
-  async #owners(): Promise<string[]> {
-    return (await this.device!.records.owners()).filter((owner) => owner.startsWith(this.prefix))
-  }
-
-  async #read() {
-    let records: Map<string, string>[] = []
-    try {
-      records = await Promise.all((await this.#owners()).map((owner) => this.device!.records.read(owner)))
-      this.#isRead = true
-    } finally {
-      this.events.arrive(() => {
-        this.isLoading = false
-        for (const record of records) this.#take(record.get(HEAD))
-      })
-    }
-  }
-
-  async #save(writer: string) {
-    const record = recordOf(this.#kept.filter((entry) => entry.writer === writer))
-    this.#unsaved.delete(writer)
-    try {
-      await this.device!.records.write(this.prefix + writer, new Map([[HEAD, record]]))
-    } catch (error) {
-      this.#unsaved.add(writer)
-      throw error
-    } finally {
-      // A tab that opens too late to hear this finds the record in the store. One that crashed may have told nobody.
-      this.#channel?.postMessage(recordOf([...this.entries.filter((entry) => !this.isOwn(entry)), ...this.#kept]))
-    }
-  }
-
-  async #prune(settled: ReadonlyMap<string, number>, position: bigint) {
-    const { records } = this.device!
-    if (!this.#isRead) await this.#read()
-    const isPending = ({ writer, number }: Entry) => number > (settled.get(writer) ?? 0)
-    this.#kept = this.#kept.filter(isPending)
-    for (const [writer, number] of settled) {
-      const record = (await records.read(this.prefix + writer)).get(HEAD)
-      const entries = contentOf(record).writes
-      const floor = JSON.stringify({ format: FORMAT, writes: [], position: `${position}` })
-      if (!entries.every(isPending)) await records.write(this.prefix + FLOOR, new Map([[HEAD, floor]]))
-      const left = new Map([[HEAD, recordOf(entries.filter(isPending))]])
-      // The writer may have added to the record since it was read, and then nothing is written.
-      const isDone = entries.every(isPending) || (await records.write(this.prefix + writer, left, record))
-      if (isDone && this.#settled.get(writer) === number) this.#settled.delete(writer)
-    }
+    this.#tidySoon()
   }
 }
 
-const recordOf = (writes: Entry[]) => (writes.length > 0 ? JSON.stringify({ format: FORMAT, writes }) : null)
+const whose = ({ author, authorId }: Content) =>
+  JSON.stringify([author.user, author.subject ?? author.claims, authorId])
 
-/** A record that this build cannot read is left for one that can. */
-function contentOf(record: unknown): { writes: Entry[]; position?: string } {
-  const content = lenientJson(`${record}`) as { format?: number; writes: Entry[] } | null
-  return content?.format === FORMAT && Array.isArray(content.writes) ? content : { writes: [] }
-}
+const isAmong = (highest: ReadonlyMap<string, number>, { writer, number }: Entry) =>
+  number <= (highest.get(writer) ?? 0)
 
-/** React Native has no `crypto`. The name must differ only from those of the same user's other writers. */
+/** Writes that have no time yet stay last, as they were made. */
+const inOrder = (a: Entry, b: Entry) =>
+  a.time !== b.time ? a.time - b.time : a.time === Infinity ? 0 : a.writer < b.writer ? -1 : 1
+
+/** React Native has no `crypto`. The name must differ only from those of the device's and the user's other writers. */
 function randomName(): string {
   const parts = [Date.now(), ...[0, 1].map(() => Math.floor(Math.random() * 2 ** 52))]
   return parts.map((part) => part.toString(36)).join("-")

@@ -6,25 +6,23 @@
 import type { Client } from "../api.js"
 import type { QueryKey } from "../delta.js"
 import type { ClientParts } from "../device/attachment.js"
-import { WRITES } from "../device/records.js"
-import { lenientJson } from "../pages.js"
+import type { Records } from "../device/records.js"
 import { listen, type Overlay } from "../query.js"
 import type { Rows } from "../results.js"
-import type { Timer } from "../timing.js"
-import { rightsOf, tenantOf } from "../token.js"
 import type { Guess, PendingWrite, Tables, Write, Writes, WritesOptions, WritesSnapshot } from "./api.js"
 import { Refusal } from "./api.js"
+import { pack, unpack } from "./args.js"
+import type { Author } from "./author.js"
 import { Draft } from "./draft.js"
-import { type Content, type Entry, Outbox } from "./outbox.js"
+import { Floor } from "./floor.js"
+import { Outbox } from "./outbox.js"
 import { Placing } from "./placing.js"
+import { Present } from "./present.js"
+import { type Content, type Entry, idOf, mayBelongTo, ownerOfFloor } from "./saved.js"
 import { Sender, type SenderHost } from "./sender.js"
+import { isOld, refusalsIn, TOO_OLD, Writers } from "./writers.js"
 
-const COLUMNS = ["writer", "number", "refusals"]
-/** In milliseconds. A client that stays live for this long has heard from the engine, so an earlier position means a restore. */
-const FLOOR_TIME = 8000
-/** The identities with no token, and with no `user`. */
-const NOBODY = ["", "user null"]
-const NONE: readonly Entry[] = []
+const DOUBTFUL = "the user or the organization may have changed as it was made: await refresh() first"
 
 interface Promised {
   readonly promise: Promise<void>
@@ -33,24 +31,37 @@ interface Promised {
 
 /** A write that waits for a token to say whose it is. */
 interface Early {
-  readonly content: Content
+  readonly content: Omit<Content, "author">
   readonly saved: Promised
   readonly confirmed: Promised
   /** Whose rows were shown when it was made, if that was known. */
-  owner?: string
+  shown?: Author | "nobody"
+  isDuringRefresh?: boolean
 }
 
 export class PendingWrites implements Writes, Overlay {
   revision = 0
   readonly #placing: Placing
+  readonly #records?: Records
+  readonly #outbox: Outbox
+  readonly #present: Present
   readonly #sender: Sender
-  /** The key of the query of the writers' rows. */
-  readonly #writers: QueryKey
-  /** By user. A user who signs out may come back, and their writes then go on. */
-  readonly #outboxes = new Map<string, Outbox>()
-  #outbox?: Outbox
-  /** Whose the outbox is. */
-  #owner?: string
+  readonly #writers: Writers
+  /** By identity. */
+  readonly #floors = new Map<string, Floor>()
+  #floor?: Floor
+  /** What the lists below were made from. */
+  #basis: unknown[] = []
+  /** The present user's writes that the rows lack, those of them that are guessed, and those that are to be sent. */
+  #entries: readonly Entry[] = []
+  #guessed: readonly Entry[] = []
+  #queue: readonly Entry[] = []
+  /** What `pending` listed when the app last looked. */
+  #listed?: readonly Entry[]
+  /** The writes that were made here since the rows last changed, which those cannot include. */
+  #recent = new WeakSet<Entry>()
+  /** The writes that the rows have shown, with the reason for each that was refused. */
+  readonly #outcomes = new WeakMap<Entry, string | undefined>()
   #early: Early[] = []
   /** While a `refresh` waits for its token: how many answers came before it. */
   #refresh?: { answers: number }
@@ -62,15 +73,9 @@ export class PendingWrites implements Writes, Overlay {
   readonly #closed = new AbortController()
   #refusals: Refusal[] = []
   #draft?: Draft
-  /** The token's answers up to this one came before the app's `user` last changed. */
-  #formerAnswers = -1
-  #knewWriters = false
   #failure?: Error
-  #floorTimer?: Timer
-  #described = { entries: NONE, snapshot: { pending: [] } as WritesSnapshot }
+  #described = { entries: this.#entries, snapshot: { pending: [] } as WritesSnapshot }
   #told = this.#described.snapshot
-  readonly #foreign = new Error("the token names another user than the one who made the pending writes")
-  readonly #malformed = new TypeError(`the query of the writers must have the columns ${COLUMNS.join(", ")}`)
 
   constructor(
     private readonly client: Client,
@@ -78,27 +83,37 @@ export class PendingWrites implements Writes, Overlay {
     private readonly options: WritesOptions<Record<string, Guess>>,
     send: SenderHost["send"],
   ) {
-    const { core, token, results } = parts
+    const { core, token, results, report } = parts
+    const { store } = parts.options
     this.#placing = new Placing(core.state, results)
+    this.#records = store && ("load" in store ? store.records : store.device.records)
+    this.#writers = new Writers(client, parts, options.writers)
+    this.#outbox = new Outbox(this.#records, {
+      arrive: (take) => this.#change(take),
+      isOfConcern: (owner) => !this.#present.isNobody && mayBelongTo(owner, this.#present.author),
+      isPresentUsers: ({ author }) => this.#present.owns(author),
+      rowsSaved: () => client.saved(),
+      report,
+    })
+    this.#present = new Present(parts, this.#outbox, options.organizationClaims, () => this.#change())
     const host: SenderHost = {
-      // A write is not sent before its writer's row can be seen, or rows might have to be hidden until it can.
-      outbox: () => (this.#knowsWriters && !this.#outbox?.isLoading ? this.#outbox : undefined),
-      credentials: async () => {
+      queue: () => this.#queue,
+      renew: async (entry) => {
         await token.update()
-        parts.change(() => this.#identify())
-        const user = options.author ? options.author() : (utf8(token.subject) ?? parts.options.user?.())
-        return { token: token.text, user: user?.toString() }
+        this.#change()
+        await this.#present.findRestlessClaims(entry)
+        this.#change()
       },
-      isLive: () => core.status(this.#writers) === "live",
+      terms: (entry) => this.#terms(entry),
+      isLive: () => this.#writers.areLive,
       send,
       attempted: (error) =>
-        parts.change(() => {
+        this.#change(() => {
           if (error?.message !== this.#failure?.message) this.#failure = error
+          if (!error) this.#basis = []
         }),
     }
-    this.#sender = new Sender(host, this.#closed.signal)
-    const { writers = "writers" } = options
-    this.#writers = (client.query as (definition: typeof writers) => { key: QueryKey })(writers).key
+    this.#sender = new Sender(this.#outbox, host, this.#closed.signal)
   }
 
   get pending() {
@@ -106,37 +121,45 @@ export class PendingWrites implements Writes, Overlay {
   }
 
   get error() {
-    return this.snapshot.error
+    return this.#describe().error
   }
 
   get snapshot(): WritesSnapshot {
-    const [entries, { entries: former, snapshot }] = [this.#entries, this.#described]
-    const error = this.#obstacle ?? (entries.length > 0 ? this.#failure : undefined)
-    if (entries === former && error === snapshot.error) return snapshot
-    this.#described = { entries, snapshot: { pending: entries.map((entry) => this.#unpack(entry)), error } }
-    return this.#described.snapshot
+    this.#listed = this.#entries
+    return this.#describe()
   }
 
   run(name: string, args?: unknown): Write {
     if (this.#closed.signal.aborted) throw new Error("the client has been closed")
     if (!Object.hasOwn(this.options.guesses, name)) throw new TypeError(`\`guesses\` has no write called ${name}`)
-    const write: Early = { content: { name, ...pack(args) }, saved: promised(), confirmed: promised() }
+    const { options, token } = this.parts
+    const content = { name, ...pack(args), authorId: this.options.author?.()?.toString(), madeAt: Date.now() }
+    const write: Early = { content, saved: promised(), confirmed: promised() }
+    if (options.store && !this.#records)
+      this.#reportOnce(options.store, new TypeError("this store has no `records`, so a reload loses pending writes"))
     this.parts.change(() => {
-      write.owner = this.#owner
+      const { identity, isNobody, author } = this.#present
+      if (identity !== undefined) write.shown = isNobody ? "nobody" : author
+      write.isDuringRefresh = this.#isRefreshing
     })
     // A token that is given at once says at once whose write this is.
-    if (this.#identity() === undefined) this.parts.token.update().catch(() => {})
-    this.parts.token.checkUser()
-    this.parts.change(() => {
-      this.#early.push(write)
-      this.#identify()
-    })
+    if (this.#present.identity === undefined)
+      token.update().then(
+        () => this.#change(),
+        () => {},
+      )
+    token.checkUser()
+    this.#change(() => this.#early.push(write))
     return { saved: write.saved.promise, confirmed: write.confirmed.promise }
   }
 
-  cancel(id: string) {
-    const entry = this.#entries.find((entry) => this.#unpack(entry).id === id)
-    if (entry) this.#sender.cancel(entry)
+  cancel(id: string): Promise<void> {
+    const entry = this.#entries.find((entry) => idOf(entry) === id)
+    const saved = promised()
+    if (this.#closed.signal.aborted) saved.settle(Promise.reject(new Error("the client has been closed")))
+    else saved.settle(entry && this.#outbox.cancel(entry))
+    this.#change()
+    return saved.promise
   }
 
   subscribe(listener: (snapshot: WritesSnapshot) => void): () => void {
@@ -149,206 +172,217 @@ export class PendingWrites implements Writes, Overlay {
 
   /** Rows cannot be shown while it is not known which writes are pending, or which of those they include. */
   get isLoading(): boolean {
-    const outbox = this.#outbox
-    if (outbox?.isLoading) return true
-    if (this.#isBelowFloor) return true
-    if (this.parts.core.status(this.#writers) !== "loading") return false
-    return this.#entries.some((entry) => !outbox!.isOwn(entry) || this.#sender.tried.has(entry))
+    if (this.#floor?.hidesRows) return true
+    if (this.#writers.areKnown || this.#writers.error) return false
+    return this.#guessed.some((entry) => !this.#recent.has(entry))
   }
 
   rowsOf(key: QueryKey, isRaw: boolean, confirmed: Rows): Rows {
-    if (this.#entries.length === 0 || this.#obstacle) return confirmed
+    if (this.#guessed.length === 0) return confirmed
     this.#draft ??= this.#replay()
     return this.#placing.rowsOf(key, isRaw, confirmed, this.#draft)
   }
 
   published(haveRowsChanged: boolean) {
-    this.#identify()
-    this.#watchFloor()
-    if (this.#entries.length > 0 && (haveRowsChanged || !this.#knewWriters)) this.#revise()
+    if (haveRowsChanged) [this.#recent, this.#basis] = [new WeakSet(), []]
+    if (haveRowsChanged && this.#guessed.length > 0) this.#guessAgain()
+    this.#writers.published()
+    this.#update()
+    this.#floor?.published(this.client.status === "live")
   }
 
   refreshing(answered: Promise<void>) {
-    const { options, token, change } = this.parts
+    const { options, token } = this.parts
     const refresh = { answers: token.answers }
-    this.#doubt(({ owner }) => owner === undefined)
+    this.#drop(DOUBTFUL, ({ shown }) => shown === undefined)
     if (!options.user) this.#refresh = refresh
     token.checkUser()
-    change(() => this.#identify())
+    this.#change()
     const finish = () => {
       if (this.#refresh === refresh) this.#refresh = undefined
-      change(() => this.#identify())
+      this.#change()
     }
     answered.then(finish, finish)
   }
 
-  /** Fails the early writes that either of two users may have made. */
-  #doubt(isDoubtful: (write: Early) => boolean) {
-    if (!this.#early.some(isDoubtful)) return
-    const error = new Error(
-      "a write was dropped, since the user may have changed as it was made: await refresh() first",
-    )
-    this.#dropEarly(error, isDoubtful)
-    this.parts.report(error)
-  }
-
-  #dropEarly(error: Error, isChosen = (_: Early) => true) {
-    for (const { saved, confirmed } of this.#early.filter(isChosen))
-      for (const it of [saved, confirmed]) it.settle(Promise.reject(error))
-    this.#early = this.#early.filter((write) => !isChosen(write))
-  }
-
   notify() {
-    const { snapshot } = this
-    const error = this.#obstacle
+    const [snapshot, { error }] = [this.#describe(), this.#writers]
     // Nothing else would tell a developer why no write goes. A denial only means that nobody is signed in.
     if (error && !("status" in error && error.status === 401)) this.#reportOnce(error, error)
     if (snapshot !== this.#told) {
       this.#told = snapshot
-      this.parts.call(this.#listeners, snapshot)
+      if (this.#listeners.size > 0) this.parts.call(this.#listeners, this.snapshot)
     }
     for (const refusal of this.#refusals.splice(0)) this.parts.call(this.#refusalListeners, refusal)
   }
 
   async close(erase: boolean) {
     this.#closed.abort()
-    clearTimeout(this.#floorTimer)
+    this.#floor?.leave()
+    this.#writers.reset()
     const error = new Error("the client was closed while the write was pending")
-    this.#dropEarly(error)
+    this.#fail(error, () => true)
     for (const { settle } of this.#promised.values()) settle(Promise.reject(error))
     this.#promised.clear()
-    await Promise.all(Array.from(this.#outboxes.values(), (outbox) => outbox.close(erase).catch(this.parts.report)))
+    if (!erase) return this.#outbox.close()
+    for (const floor of this.#floors.values()) floor.drop()
+    this.#present.forget()
+    // A write that has come from the store since the app looked is not one that the user has agreed to lose.
+    const listed = new Set(this.#listed ?? this.#entries)
+    await this.#outbox.close(this.#entries.filter((entry) => listed.has(entry) || this.#outbox.isOwn(entry)))
   }
 
-  get #entries(): readonly Entry[] {
-    return this.#outbox?.entries.length ? this.#outbox.entries : NONE
+  get #isRefreshing(): boolean {
+    return this.#refresh?.answers === this.parts.token.answers
   }
 
-  get #isBelowFloor(): boolean {
-    return (
-      Boolean(this.#outbox?.floor && this.parts.core.state.results.size) && this.client.position! < this.#outbox!.floor
-    )
+  #describe(): WritesSnapshot {
+    const [entries, { entries: former, snapshot }] = [this.#entries, this.#described]
+    const error = this.#writers.error ?? this.#outbox.error ?? (entries.length > 0 ? this.#failure : undefined)
+    if (entries === former && error === snapshot.error) return snapshot
+    this.#described = { entries, snapshot: { pending: entries.map((entry) => this.#unpack(entry)), error } }
+    return this.#described.snapshot
   }
 
-  #watchFloor() {
-    const outbox = this.#outbox
-    if (this.#isBelowFloor && this.client.status === "live") {
-      this.#floorTimer ??= setTimeout(() => this.parts.change(() => outbox!.dropFloor()), FLOOR_TIME)
-    } else {
-      clearTimeout(this.#floorTimer)
-      this.#floorTimer = undefined
-    }
+  #change(action?: () => unknown) {
+    this.parts.change(() => {
+      action?.()
+      this.#update()
+    })
   }
 
-  /** Why no write can be shown, sent or settled. */
-  get #obstacle(): Error | undefined {
-    const { core, options, token } = this.parts
-    // The app's `user` can lag behind its token, as when another tab has signed in with a cookie that they share.
-    if (options.user && token.user && this.#entries.some(({ user }) => user && user !== token.user))
-      return this.#foreign
-    const columns = core.state.results.get(this.#writers)?.saved.columns
-    if (columns) return COLUMNS.every((name) => columns.some((it) => it.name === name)) ? undefined : this.#malformed
-    return core.status(this.#writers) === "error" ? core.error(this.#writers) : undefined
-  }
-
-  get #knowsWriters(): boolean {
-    return this.parts.core.state.results.has(this.#writers) && !this.#obstacle
-  }
-
-  /** Unlike saved rows, writes outlast a change of the token's other claims, since they cannot be downloaded again. */
-  #identity(): string | undefined {
-    const { options, token } = this.parts
-    try {
-      if (options.user) return `user ${JSON.stringify(options.user() ?? null)}`
-    } catch {
-      return "user null"
-    }
-    return !token.user || token.subject !== undefined ? token.user : rightsOf(token.text)
-  }
-
-  #identify() {
-    const { core, options, token, change, report } = this.parts
-    const identity = this.#identity()
-    if (identity === undefined || this.#refresh?.answers === token.answers) return
-    this.#doubt(({ owner = identity }) => owner !== identity && !NOBODY.includes(owner))
-    this.#owner = identity
-    const outbox =
-      this.#outboxes.get(identity) ??
-      new Outbox(`${WRITES}${options.url} ${identity} `, options.store?.device, {
-        arrive: (take) =>
-          change(() => {
-            take()
-            this.#revise()
-          }),
-        rowsSaved: () => this.client.saved(),
-        report,
-      })
-    if (outbox === this.#outbox && this.#early.length === 0) return
-    // A token that is on its way may be the former user's.
-    if (options.user && this.#outbox && outbox !== this.#outbox) {
-      this.#formerAnswers = token.answers
-      token.refresh().catch(() => {})
-    }
-    const user = (token.answers > this.#formerAnswers && (token.user || core.state.resume.user)) || undefined
-    for (const nobody of NOBODY) if (nobody !== identity) this.#abandon(nobody)
-    if (outbox !== this.#outbox) this.#outbox?.leave()
-    this.#outboxes.set(identity, outbox)
-    this.#outbox = outbox
-    for (const { content, saved, confirmed } of this.#early.splice(0)) {
-      const added = outbox.add({ ...content, user, tenant: options.user ? undefined : tenantOf(token.text) })
-      saved.settle(added.saved)
-      this.#promised.set(added.entry, confirmed)
-    }
+  #update() {
+    const [present, outbox] = [this.#present, this.#outbox]
+    present.update()
+    if (present.identity === undefined) return
+    if (!this.#floor || this.#floor !== this.#floors.get(present.identity)) this.#changeUser(present.identity)
+    if (!this.#isRefreshing) this.#admitEarly()
+    const basis = [outbox.entries, present.revision, this.#writers.areKnown, this.#writers.error]
+    if (isSame(basis, this.#basis)) return
+    this.#basis = basis
     this.#revise()
   }
 
-  /** Writes that were made while nobody was signed in cannot be the next user's, and nobody will come back for them. */
-  #abandon(identity: string) {
-    const outbox = this.#outboxes.get(identity)
-    if (!outbox?.entries.length) return
-    const error = new Error("a write was dropped, since nobody was signed in when it was made")
-    for (const entry of outbox.entries) this.#settle(entry, error)
-    this.#outboxes.delete(identity)
-    outbox.close(true).catch(this.parts.report)
+  #changeUser(identity: string) {
+    const owner = ownerOfFloor(this.parts.options.url, identity)
+    if (this.#floor) this.#writers.reset()
+    this.#floor?.leave()
+    this.#floor = this.#floors.get(identity) ?? new Floor(owner, this.#outbox, this.parts)
+    this.#floors.set(identity, this.#floor)
+    this.#failure = undefined
+    if (this.#records) void this.#floor.load()
+  }
+
+  /** Gives the new writes their author, or fails them if that is in doubt. */
+  #admitEarly() {
+    const present = this.#present
+    this.#drop(DOUBTFUL, ({ shown, isDuringRefresh }) => {
+      if (typeof shown !== "object") return false
+      return !present.owns(shown) || (isDuringRefresh === true && present.differences(shown).length > 0)
+    })
+    this.#drop("nobody was signed in when it was made", () => present.isNobody)
+    this.#drop("the token names another user than `user` does", () => present.isTorn)
+    for (const { content, saved, confirmed } of this.#early.splice(0)) {
+      const added = this.#outbox.add({ ...content, author: present.author })
+      saved.settle(added.saved)
+      this.#promised.set(added.entry, confirmed)
+      this.#recent.add(added.entry)
+    }
+  }
+
+  #drop(reason: string, isChosen: (write: Early) => boolean) {
+    if (!this.#early.some(isChosen)) return
+    const error = new Error(`a write was dropped, since ${reason}`)
+    this.#fail(error, isChosen)
     this.parts.report(error)
   }
 
-  #settle(entry: Entry, error: Error | undefined) {
-    this.#promised.get(entry)?.settle(error && Promise.reject(error))
-    this.#promised.delete(entry)
+  #fail(error: Error, isChosen: (write: Early) => boolean) {
+    for (const { saved, confirmed } of this.#early.filter(isChosen))
+      for (const it of [saved, confirmed]) it.settle(Promise.reject(error))
+    this.#early = this.#early.filter((write) => !isChosen(write))
   }
 
-  /** Drops the writes that the published state includes, and has the others guessed again. */
+  /** Finds which of the outbox's writes are pending, shown and sent, and removes those that are done. */
   #revise() {
-    const { state } = this.parts.core
-    this.#draft = undefined
-    this.revision++
-    this.#knewWriters = this.#knowsWriters
-    if (!this.#knewWriters || this.#entries.length === 0) return
-    const rows = Array.from(state.results.get(this.#writers)!.members.keys(), (key) => state.rows.get(key)!.text)
-    const writers = new Map(rows.map((row) => [row.writer, row]))
-    const settled = this.#entries.filter(({ writer, number }) => number <= Number(writers.get(writer)?.number))
-    if (settled.length > 0) this.#outbox!.remove(new Set(settled), this.client.position!)
-    for (const entry of settled) {
-      const refusals = lenientJson(writers.get(entry.writer)!.refusals ?? "{}") as Record<number, unknown> | null
-      const reason = refusals?.[entry.number]
-      const refusal = reason == null ? undefined : new Refusal(`${reason}`, this.#unpack(entry))
-      if (refusal) this.#refusals.push(refusal)
-      this.#settle(entry, refusal)
+    const [present, outbox, writers] = [this.#present, this.#outbox, this.#writers]
+    const own = () => outbox.entries.filter(({ author }) => present.owns(author))
+    const included = this.#settle(own())
+    const done = [...included].filter((entry) => this.#sender.isAcknowledged(entry))
+    if (done.length > 0) {
+      this.#floor!.raise()
+      outbox.remove(done)
+    }
+    const kept = own()
+    const isIncluded = (entry: Entry) => (writers.areKnown ? included : this.#outcomes).has(entry)
+    const entries = kept.filter((entry) => !isIncluded(entry))
+    const guessed = writers.error ? [] : kept.filter((entry) => !included.has(entry) && !present.isElsewhere(entry))
+    if (!isSame(entries, this.#entries)) this.#entries = entries
+    if (!isSame(guessed, this.#guessed)) this.#guessAgain()
+    this.#guessed = guessed
+    // A write that cannot be sent holds up the later ones, unless it has been applied or never will be.
+    const mayBePassed = (entry: Entry) =>
+      outbox.isCancelled(entry) ? present.hold(entry)?.isAuthors === false : included.has(entry) && present.hold(entry)
+    // A write is not sent before its writer's row can be seen, or rows might have to be hidden until it can.
+    this.#queue = writers.areKnown ? kept.filter((entry) => !mayBePassed(entry)) : []
+    if (outbox.entries.some(({ author }) => present.resembles(author))) {
+      const message =
+        "the device has pending writes that may be this user's, but were made under another `user` or `iss`"
+      this.#reportOnce(this.#floor!, new Error(message))
     }
     this.#sender.wake()
+  }
+
+  /** Returns those that the published state includes, and tells the app of each outcome once. */
+  #settle(entries: Entry[]): Set<Entry> {
+    if (entries.length === 0 || !this.#writers.areKnown) return new Set()
+    const rows = this.#writers.rows()
+    const included = entries.filter(({ writer, number }) => number <= Number(rows.get(writer)?.number))
+    for (const entry of included) {
+      const given = refusalsIn(rows.get(entry.writer)!)[entry.number]
+      const reason = given == null ? undefined : `${given}`
+      if (this.#outcomes.has(entry) && this.#outcomes.get(entry) === reason) continue
+      this.#outcomes.set(entry, reason)
+      const refusal = reason === undefined ? undefined : new Refusal(reason, this.#unpack(entry))
+      if (refusal) this.#refusals.push(refusal)
+      this.#promised.get(entry)?.settle(refusal && Promise.reject(refusal))
+      this.#promised.delete(entry)
+    }
+    return new Set(included)
+  }
+
+  #terms(entry: Entry): ReturnType<SenderHost["terms"]> {
+    const { options, token } = this.parts
+    // This page would have seen the row of a write of its own, so that one is old only by a clock that has been put right.
+    const mayBeForgotten = isOld(entry) && (!this.#outbox.isOwn(entry) || this.#outcomes.has(entry))
+    if (mayBeForgotten && !this.#writers.areLive) throw new Error("an old write waits until the client is live")
+    const isForgotten = mayBeForgotten && this.#writers.mayHaveForgotten(entry)
+    const refusal = isForgotten ? TOO_OLD : this.#outbox.isCancelled(entry) ? "cancelled" : this.#outcomes.get(entry)
+    const hold = this.#present.hold(entry)
+    if (hold && !(hold.isAuthors && this.#outbox.isCancelled(entry))) {
+      if (hold.message !== this.#failure?.message && token.text) this.parts.report(hold)
+      throw hold
+    }
+    const user = entry.authorId ?? (this.options.author ?? (() => this.#present.author.subject ?? options.user?.()))()
+    return { token: token.text, user: user?.toString(), refusal }
+  }
+
+  #guessAgain() {
+    this.#draft = undefined
+    this.revision++
   }
 
   #replay(): Draft {
     const { core, options } = this.parts
     const draft = new Draft(core.state, options.raw ? undefined : (options.parsers ?? {}))
-    for (const entry of this.#entries) {
+    for (const entry of this.#guessed) {
       const { id, name, args } = this.#unpack(entry)
       try {
         draft.begin(id)
         // A write that an earlier version of the app has saved is still sent, though this one may have no guess for it.
         this.options.guesses[name]?.(draft as Tables, args)
       } catch (error) {
+        draft.undo()
         this.#reportOnce(entry, error)
       }
     }
@@ -356,26 +390,20 @@ export class PendingWrites implements Writes, Overlay {
   }
 
   #reportOnce(subject: object, error: unknown) {
-    if (!this.#reported.has(subject)) this.parts.report(error)
+    if (this.#reported.has(subject)) return
     this.#reported.add(subject)
+    this.parts.report(error)
   }
 
   #unpack(entry: Entry): PendingWrite {
-    const { writer, number, name } = entry
-    const write = this.#unpacked.get(entry) ?? { id: `${writer}.${number}`, name, args: unpack(entry) }
+    const write = this.#unpacked.get(entry) ?? { id: idOf(entry), name: entry.name, args: unpack(entry) }
     this.#unpacked.set(entry, write)
     return write
   }
 }
 
-/** The core reads a token's claims as bytes, since it only compares them. Those that JSON had escaped are text already. */
-function utf8(bytes: string | undefined): string | undefined {
-  try {
-    return bytes && decodeURIComponent(bytes.replace(/[%\x80-\xff]/g, (it) => `%${it.charCodeAt(0).toString(16)}`))
-  } catch {
-    return bytes
-  }
-}
+const isSame = (a: readonly unknown[], b: readonly unknown[]) =>
+  a.length === b.length && a.every((it, at) => it === b[at])
 
 /** An app that does not wait for the promise must not crash. */
 function promised(): Promised {
@@ -385,28 +413,4 @@ function promised(): Promised {
   })
   promise.catch(() => {})
   return { promise, settle }
-}
-
-/** A guess is given its arguments as they come back from the store, so it does the same before and after a reload. */
-function pack(given: unknown): Omit<Content, "name"> {
-  let kinds = ""
-  const args = JSON.stringify(given ?? null, function (name, value) {
-    const isPlain = typeof value !== "object" || / (Object|Array|Null)]/.test({}.toString.call(value))
-    if (!isPlain || typeof value === "function" || (typeof value === "number" && !Number.isFinite(value))) {
-      throw new TypeError(`a write's arguments must be JSON, bigints or Dates, and ${name || "this"} is not`)
-    }
-    if (typeof value === "string") kinds += this[name] instanceof Date ? "d" : "s"
-    if (typeof value !== "bigint") return value
-    kinds += "n"
-    return `${value}`
-  })
-  return { args, kinds }
-}
-
-function unpack({ args, kinds }: Content): unknown {
-  let at = 0
-  return JSON.parse(args, (_, value) => {
-    const kind = typeof value === "string" && kinds[at++]
-    return kind === "n" ? BigInt(value) : kind === "d" ? new Date(value) : value
-  })
 }

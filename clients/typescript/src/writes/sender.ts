@@ -1,13 +1,14 @@
-// Sends pending writes to the app's API, one at a time and in order. An answer only says whether the next may go: a write is
-// settled by the row that the API keeps for its writer, so a request can be lost, repeated or made by two tabs at no cost.
+// Sends pending writes to the app's API, one at a time and in order. A write is done when the API has acknowledged it and its
+// writer's row shows it. Neither is enough: an answer may come from something else, and a row from a commit that a failover
+// will undo. The API applies a write once, so a request can be lost, repeated or made by two tabs at no cost.
 
 import { QueryError } from "../api.js"
 import { lenientJson } from "../pages.js"
 import { describe, isTransient } from "../protocol.js"
 import { backOff, sleep } from "../timing.js"
-import { tenantOf } from "../token.js"
 import type { SentWrite } from "./api.js"
-import type { Entry, Outbox } from "./outbox.js"
+import type { Outbox } from "./outbox.js"
+import type { Entry } from "./saved.js"
 
 /** In milliseconds. How long a request may take. It doubles each time that it runs out. */
 const REQUEST_TIME = 15_000
@@ -18,12 +19,16 @@ const COURTESY_TIME = 2000
 const TICK = 500
 /** They say nothing about the write itself: the token has expired, the API is being deployed, or an earlier write is missing. */
 const PASSING = [401, 404, 405, 409]
+/** Any other 4xx may be a gateway's too. Unless it has a `refusal`, it counts only after so many in a row, which take 9 s. */
+const MAX_DENIALS = 12
 
 export interface SenderHost {
-  /** The present user's outbox, unless nothing may be sent now. */
-  outbox(): Outbox | undefined
+  /** The present user's writes that are not done. There are none while nothing may be sent. */
+  queue(): readonly Entry[]
   /** Asks the app for its token, which may turn out to be another user's. */
-  credentials(): Promise<{ token?: string; user?: string }>
+  renew(entry: Entry): Promise<void>
+  /** How the write is to be sent now. It throws if the write must wait. */
+  terms(entry: Entry): { token?: string } & Pick<SentWrite, "user" | "refusal">
   isLive(): boolean
   send(write: SentWrite, token: string | undefined, signal: AbortSignal): Promise<Response>
   /** Is told why each attempt failed, or that it did not. */
@@ -31,15 +36,14 @@ export interface SenderHost {
 }
 
 export class Sender {
-  /** The writes for which this client has made a request. */
-  readonly tried = new WeakSet<Entry>()
   readonly #answeredAt = new WeakMap<Entry, number>()
+  readonly #denials = new WeakMap<Entry, number>()
   #waking = new AbortController()
   #isRunning = false
   #patience = REQUEST_TIME
-  readonly #cancelled = new WeakSet<Entry>()
 
   constructor(
+    private readonly outbox: Outbox,
     private readonly host: SenderHost,
     private readonly closed: AbortSignal,
   ) {
@@ -52,20 +56,22 @@ export class Sender {
     if (!this.#isRunning) void this.#run()
   }
 
-  cancel(entry: Entry) {
-    this.#cancelled.add(entry)
+  isAcknowledged(entry: Entry): boolean {
+    return this.#answeredAt.has(entry) || this.outbox.isRemoved(entry)
   }
 
   async #run() {
     this.#isRunning = true
-    for (let failures = 0; !this.closed.aborted && this.host.outbox()?.entries.length;) {
-      const entry = this.#next(this.host.outbox()!)
+    for (let failures = 0; !this.closed.aborted && this.host.queue().length > 0;) {
+      const entry = this.#next()
       if (!entry) {
         this.#waking = new AbortController()
         await sleep(TICK, this.#waking.signal)
         continue
       }
-      const error = await this.#attempt(entry).catch((it) => (it instanceof Error ? it : new Error(`${it}`)))
+      await this.outbox.read()
+      const error =
+        this.outbox.error ?? (await this.#attempt(entry).catch((it) => (it instanceof Error ? it : new Error(`${it}`))))
       this.host.attempted(error)
       failures = error ? failures + 1 : 0
       if (error) await sleep(backOff(failures), this.closed)
@@ -73,19 +79,20 @@ export class Sender {
     this.#isRunning = false
   }
 
-  #next(outbox: Outbox): Entry | undefined {
-    const since = (time: number) => Math.abs(Date.now() - time)
-    const due = outbox.entries.filter((entry) => {
-      const answeredAt = this.#answeredAt.get(entry)
-      return answeredAt === undefined || (since(answeredAt) > SETTLING_TIME && this.host.isLive())
+  #next(): Entry | undefined {
+    const [queue, since] = [this.host.queue(), (time: number) => Math.abs(Date.now() - time)]
+    const due = queue.filter((entry) => {
+      if (!this.isAcknowledged(entry)) return true
+      if (!this.#answeredAt.has(entry)) this.#answeredAt.set(entry, Date.now())
+      return since(this.#answeredAt.get(entry)!) > SETTLING_TIME && this.host.isLive()
     })
     // The API keeps only one writer's writes in order, and an answer may have come from something that is not the API.
-    const earlier = outbox.entries.slice(0, outbox.entries.indexOf(due[0]!))
-    if (earlier.some(({ writer }) => writer !== due[0]?.writer)) return
-    return due.some((entry) => outbox.isOwn(entry) || since(entry.time) > COURTESY_TIME) ? due[0] : undefined
+    if (queue.slice(0, queue.indexOf(due[0]!)).some(({ writer }) => writer !== due[0]?.writer)) return
+    return due.some((entry) => this.outbox.isOwn(entry) || since(entry.madeAt) > COURTESY_TIME) ? due[0] : undefined
   }
 
   async #attempt(entry: Entry): Promise<undefined> {
+    if (this.closed.aborted) return
     const request = new AbortController()
     this.closed.addEventListener("abort", () => request.abort(), { signal: request.signal })
     const tooSlow = sleep(this.#patience, request.signal).then(() => {
@@ -98,23 +105,25 @@ export class Sender {
   }
 
   async #deliver(entry: Entry, signal: AbortSignal) {
-    const { token, user } = await this.host.credentials()
-    const entries = this.host.outbox()?.entries
-    if (!entries?.includes(entry) || signal.aborted) return
-    const { writer, number, name, tenant } = entry
-    if (tenant && tenant !== tenantOf(token) && !this.#cancelled.has(entry))
-      throw new Error(`a write waits for a token of the organization in which it was made: ${tenant}`)
-    const after = entries.some((it) => it.writer === writer && it.number < number) ? number - 1 : 0
+    await this.host.renew(entry)
+    if (entry !== this.#next() || signal.aborted) return
+    const { token, user, refusal } = this.host.terms(entry)
+    const { writer, number, name } = entry
+    const after = this.outbox.entries.filter((it) => it.writer === writer && it.number < number).at(-1)?.number ?? 0
     const post = async (more: Partial<SentWrite>) => {
       const response = await this.host.send({ writer, number, after, user, name, ...more }, token, signal)
       return { isOk: response.ok, status: response.status, body: lenientJson(await response.text()) }
     }
-    this.tried.add(entry)
-    let answer = await post(this.#cancelled.has(entry) ? { refusal: "cancelled" } : { args: JSON.parse(entry.args) })
+    const denials = (this.#denials.get(entry) ?? 0) + 1
+    let answer = await post(refusal === undefined ? { args: JSON.parse(entry.args) } : { refusal })
     const { status, body } = answer
-    // An earlier request may have been applied, or be on its way, so only the writer's row can make this a refusal.
-    if (status >= 400 && !isTransient(status) && !PASSING.includes(status)) {
-      if (this.host.outbox()?.entries.includes(entry)) answer = await post({ refusal: describe(status, body) })
+    this.#denials.delete(entry)
+    if (refusal === undefined && status >= 400 && !isTransient(status) && !PASSING.includes(status)) {
+      const given = (body as Partial<SentWrite> | null)?.refusal
+      const reason = typeof given === "string" ? given : denials < MAX_DENIALS ? undefined : describe(status, body)
+      if (reason === undefined) this.#denials.set(entry, denials)
+      // An earlier request may have been applied, or be on its way, so only the writer's row can make this a refusal.
+      else if (this.host.queue().includes(entry)) answer = await post({ refusal: reason })
     }
     if (!answer.isOk) throw new QueryError(describe(status, body), status)
     this.#answeredAt.set(entry, Date.now())

@@ -201,6 +201,79 @@ test("the API applies a write once, in order, and records a refusal in its place
   assert.match(rows[0].refusals, /^{"2": ".*foreign key.*", "3": "no ��"}$/)
 })
 
+/** Applies a new writer's first write, and returns its refusal, if any, and what it has left in the table `effects`. */
+async function outcomeOf(handler: Handler): Promise<[string | null, number[]]> {
+  const writer = crypto.randomUUID()
+  await source.query("CREATE TABLE IF NOT EXISTS effects (id int PRIMARY KEY); DELETE FROM effects")
+  await applyWrite(source, "dev", { writer, number: 1, after: 0, name: "it" }, { it: handler })
+  const [row] = (await source.query("SELECT number, refusals->>'1' AS reason FROM writers WHERE writer = $1", [writer]))
+    .rows
+  assert.equal(row.number, "1")
+  return [row.reason, (await source.query("TABLE effects ORDER BY id")).rows.map(({ id }) => Number(id))]
+}
+
+async function checkAndInsert(database: Connection, id: number) {
+  await database.query("SELECT")
+  if (id === 0) throw new Refusal("no")
+  await database.query("INSERT INTO effects VALUES ($1)", [id])
+}
+
+test("all of a handler's statements are in its transaction, or else none is", async () => {
+  let branches: Promise<void>[] = []
+  const start = (database: Connection, ids: number[]) => {
+    branches = ids.map((id) => checkAndInsert(database, id))
+    return Promise.all(branches)
+  }
+  assert.deepEqual(await outcomeOf((database) => start(database, [0, 1])), ["no", []])
+  await assert.rejects(branches[1]!, /transaction has ended/)
+  assert.deepEqual(await outcomeOf((database) => void start(database, [1, 2])), [null, [1, 2]])
+  assert.match(`${await outcomeOf((database) => start(database, [1, 1]).catch(() => {}))}`, /^duplicate key.*",$/)
+})
+
+test("a write's number is recorded although its handler takes a role that could not do that", async () => {
+  await source.query(
+    `CREATE ROLE signed_in; GRANT ALL ON writers TO signed_in; ALTER TABLE writers ENABLE ROW LEVEL SECURITY`,
+  )
+  assert.deepEqual(await outcomeOf((database) => database.query("SET LOCAL ROLE signed_in")), [null, []])
+  await source.query("ALTER TABLE writers DISABLE ROW LEVEL SECURITY")
+})
+
+test("a write is refused if Postgres would always reject it, and not for a fault that may pass", async () => {
+  const run = (sql: string) => outcomeOf((database) => database.query(sql))
+  const block = (text: string) => `DO $$ DECLARE n int; BEGIN ${text}; END $$`
+  const asGuest = (setUp: string) => `CREATE ROLE guest; ${setUp}; SET LOCAL ROLE guest; INSERT INTO effects VALUES (1)`
+  for (const [sql, reason] of [
+    ["INSERT INTO effects VALUES (1), (1) ON CONFLICT (id) DO UPDATE SET id = 1", /a second time/],
+    [block("SELECT id INTO STRICT n FROM effects"), /no rows/],
+    [block("ASSERT false"), /assertion/],
+    [block("RAISE 'closed' USING ERRCODE = 'AP001'"), /closed/],
+    [block("RAISE insufficient_privilege"), /insufficient_privilege/],
+    ["SELECT to_tsquery('a b')", /tsquery/],
+    [asGuest("GRANT ALL ON effects TO guest; ALTER TABLE effects ENABLE ROW LEVEL SECURITY"), /policy/],
+  ] as const)
+    assert.match(`${await run(sql)}`, reason)
+  await assert.rejects(run(asGuest("")), /permission denied/)
+  await assert.rejects(run(block("RAISE serialization_failure")), /serialization/)
+  await assert.rejects(run("TABLE missing"), /does not exist/)
+  await assert.rejects(
+    outcomeOf(() => Promise.reject(Object.assign(new Error("pipe"), { code: "EPIPE" }))),
+    /pipe/,
+  )
+})
+
+test("a repeat does not wait for ever behind a frozen request, and commits so that it waits for a standby", async () => {
+  const write = { writer: "frozen", number: 1, after: 0, name: "it" }
+  const repeat = () => applyWrite(source, "dev", write, { it: () => assert.fail("it was applied twice") })
+  await applyWrite(source, "dev", write, {
+    async it(database) {
+      assert.equal((await database.query("SHOW lock_timeout")).rows[0]!.lock_timeout, "0")
+      await assert.rejects(repeat(), /lock timeout/)
+    },
+  })
+  const version = async () => (await source.query("SELECT xmin FROM writers WHERE writer = 'frozen'")).rows[0].xmin
+  assert.notEqual(await version(), await repeat().then(version))
+})
+
 test("a write names its user as the API reads the token, or else as `author` does", async (t) => {
   for (const author of [undefined, () => 7]) {
     const other = createClient({ url, token: token("zoë 100%") })

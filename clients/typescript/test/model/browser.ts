@@ -36,6 +36,8 @@ export class Browser {
   readonly records = new MemoryRecords()
   readonly channels = new Set<Channel>()
   locks: LockRequest[] = []
+  /** Tabs then learn of each other's writes only from the store, as two processes do. */
+  losesNewsOfWrites = false
 
   constructor(
     readonly world: World,
@@ -274,6 +276,7 @@ export class Tab {
         }
         postMessage(message: unknown) {
           assert(browser.channels.has(this), "a closed channel throws")
+          if (browser.losesNewsOfWrites && this.name.includes(WRITES)) return
           for (const other of browser.channels) {
             if (other === this || other.name !== this.name) continue
             const data = structuredClone(message)

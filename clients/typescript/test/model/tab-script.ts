@@ -8,4 +8,4 @@ import { type ClientOptions, createClient } from "../../src/index.js"
 export { createWrites } from "../../src/writes.js"
 
 export const start = (options: ClientOptions, records: Records) =>
-  createClient({ store: keep(records, {}, tabsOf("app")), ...options })
+  createClient({ store: keep({ ...records, channel: "app" }, {}, tabsOf("app")), ...options })

@@ -46,7 +46,7 @@ export class App {
     if (Number(row?.number ?? 0) >= number) return new Response()
     if (Number(row?.number ?? 0) < after) return new Response("", { status: 409 })
     const { id, mark, isBad } = (args ?? { mark: Number(refusal!.split(" ").at(-1)) }) as Mark
-    if (isBad) return new Response(`not ${mark}`, { status: 403 })
+    if (isBad) return Response.json({ refusal: `403 not ${mark}` }, { status: 403 })
     database.commit(({ a, writers }) => {
       const refusals = JSON.stringify({ ...JSON.parse(row?.refusals ?? "{}"), [number]: refusal })
       writers.rows.set(writer, {

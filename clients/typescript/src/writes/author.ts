@@ -1,0 +1,82 @@
+// Who made a write, and in which organization. That is fixed when the write is made, and compared with each later token.
+
+import { claimsOf, VOLATILE } from "../identity.js"
+
+/** By path, such as `/app_metadata/org_id`. */
+export type Claims = Readonly<Record<string, string | readonly string[]>>
+
+export interface Author {
+  /** The app's `user`, as JSON. */
+  user?: string
+  /** The token's `sub`. */
+  subject?: string
+  /** The token's claims that may name an organization. There are none if no token was known. */
+  claims?: Claims
+  /** Format 1 recorded only the claims whose paths match this pattern, and no lists. */
+  recorded?: string
+}
+
+/** Says whether a write must wait while the claim at this path differs, or leaves that to the claim's name. */
+export type Verdicts = (path: string) => boolean | undefined
+
+const endsIn = (words: string) => new RegExp(`[/_:.-](${words})$`)
+/** What a user may do, and how and when they signed in. */
+const SESSION = endsIn(
+  "roles?|rol|permissions?|perms?|per|scopes?|scp|admin|entitlements|features|fea|fpm|flags|plan|pla|tier|" +
+    "amr|acr|aal|mfa|verified|at|time|timestamp|expires|nonce|ver|version|ip|ipaddr|(session|token|request|trace|event)_id",
+)
+const PROFILE =
+  /^(\/user_metadata)?\/((given_|family_|middle_|first_|last_|full_|display_|nick|(preferred_)?user)?name|email|phone(_number)?|picture|avatar(_url)?|locale|zoneinfo)$/
+const PLACE =
+  /org|tenant|space|team|account|company|project|customer|realm|[/_:.-](iss|aud|t?id|uuid|slug|code|site|shop|store|group)$/
+
+const inWords = (path: string) => path.replace(/([a-z])([A-Z])/g, "$1_$2").toLowerCase()
+
+export const authorOf = (token: string | undefined): Author => (token ? authorWith(claimsOf(token) ?? {}) : {})
+
+export function authorWith({ sub, ...others }: { sub?: unknown }): Author {
+  const subject = utf8(sub?.toString())
+  const find = (value: unknown, path: string): [string, Claims[string]][] => {
+    if (value === null || VOLATILE.test(path.slice(1)) || SESSION.test(inWords(path))) return []
+    // Without a `sub`, an address may be all that tells two users apart.
+    if (subject !== undefined && PROFILE.test(inWords(path))) return []
+    if (Array.isArray(value)) return [[path, value.map((item) => JSON.stringify(item))]]
+    if (typeof value !== "object") return [[path, `${value}`]]
+    return Object.entries(value).flatMap(([name, inner]) => find(inner, `${path}/${name}`))
+  }
+  return { subject, claims: Object.fromEntries(find(others, "")) }
+}
+
+/**
+ * The claims by which the present token may be for another organization than the author's. That can be in a claim of any
+ * name. But an app's `user` includes it, and is meant for tokens whose claims keep changing, so there only likely names count.
+ */
+export function differences(author: Author, present: Author, verdicts: Verdicts): string[] {
+  if (!author.claims || !present.claims) return []
+  return Object.keys({ ...author.claims, ...present.claims }).filter((path) => {
+    const [was, is] = [author.claims![path], present.claims![path]]
+    if (JSON.stringify(was) === JSON.stringify(is)) return false
+    if (author.recorded && (Array.isArray(is) || !new RegExp(author.recorded, "i").test(path))) return false
+    // A list that has only gained or lost some items says where its user may act, and not where they are acting.
+    const overlaps = Array.isArray(was) && Array.isArray(is) && was.some((item) => is.includes(item))
+    return verdicts(path) ?? (!overlaps && (!author.user || !present.user || PLACE.test(inWords(path))))
+  })
+}
+
+/** Whether the author's writes are the present user's to see, to cancel and to erase. */
+export function isSameUser(author: Author, present: Author, verdicts: Verdicts): boolean {
+  if (author.user && present.user) return author.user === present.user
+  if (author.subject !== present.subject) return false
+  if (author.subject !== undefined) return !differences(author, present, verdicts).includes("/iss")
+  if (author.claims && present.claims) return differences(author, present, verdicts).length === 0
+  return !author.claims && !present.claims && author.user === present.user
+}
+
+/** The core reads a token's claims as bytes, since it only compares them. Those that JSON had escaped are text already. */
+function utf8(bytes: string | undefined): string | undefined {
+  try {
+    return bytes && decodeURIComponent(bytes.replace(/[%\x80-\xff]/g, (it) => `%${it.charCodeAt(0).toString(16)}`))
+  } catch {
+    return bytes
+  }
+}

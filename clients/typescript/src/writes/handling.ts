@@ -1,0 +1,64 @@
+// On the API's side: keeps a handler's statements inside its transaction, and tells a rejected write from a passing fault.
+
+import type { Connection } from "../server.js"
+
+/** What node-postgres says of an error. */
+interface Failure {
+  code?: string
+  severity?: string
+  routine?: string
+  cause?: Failure
+}
+
+const IN_FAILED_TRANSACTION = "25P02"
+/** The classes of SQLSTATE that the same write would get again, such as a bad value, a broken constraint or a limit. */
+const FINAL = /^(2[0-37F]|3[89]|44|54|P0)...$/
+/** The connection, a conflict with another transaction, or the server's state. A `RAISE` of these asks for another try. */
+const PASSING = /^(08|25|40|5[3578]|XX)...$/
+/** Postgres's other classes are about the schema, the privileges or the handler's SQL, which a deploy may be about to mend. */
+const DEFINED = /^(0[1-39ABFLPZ]|10|2[468BD]|3[4BDF]|42|72|F0|HV)...$/
+/** Within those, these routines judge the write: a policy, a `RAISE`, and the parsers of searches and paths. */
+const JUDGES = /^(ExecWithCheckOptions|exec_stmt_raise|makepol|prssyntaxerror)$|tsquery|tsvector|jsonpath/
+
+/** Whether Postgres has rejected the write itself. A query builder may have wrapped its error. */
+export function isRejection(error: Failure | undefined): boolean {
+  const { code = "", severity, routine = "" } = (error?.cause?.severity ? error.cause : error) ?? {}
+  if (FINAL.test(code)) return true
+  // Node's own codes, such as EPIPE, come with no severity.
+  if (!severity || !/^[0-9A-Z]{5}$/.test(code) || PASSING.test(code)) return false
+  return !DEFINED.test(code) || JUDGES.test(routine)
+}
+
+/**
+ * Lends a handler the connection until it has ended. A branch of it may run on, as under `Promise.all` when another has
+ * thrown. That branch's statements would come after the `ROLLBACK`, and commit by themselves or join another request's.
+ */
+export async function runHandler(database: Connection, handle: (lent: Connection) => unknown): Promise<void> {
+  const running = new Set<Promise<unknown>>()
+  let failure: Failure | undefined
+  let isOver = false
+
+  const query: Connection["query"] = (...given) => {
+    const result = isOver ? Promise.reject(new Error("the write's transaction has ended")) : database.query(...given)
+    const ended: Promise<unknown> = Promise.resolve(result)
+      .catch((error: Failure) => {
+        if (error?.code !== IN_FAILED_TRANSACTION) failure = error
+      })
+      .finally(() => running.delete(ended))
+    running.add(ended)
+    return result
+  }
+
+  try {
+    await handle(new Proxy(database, { get: (target, name) => (name === "query" ? query : Reflect.get(target, name)) }))
+    // Statements that the handler has not awaited are part of the write, and so are those that they lead to.
+    while (running.size > 0) await Promise.all(running).then(() => new Promise((resolve) => setTimeout(resolve)))
+    isOver = true
+    // If a failure that the handler caught has aborted the transaction, this says so. `COMMIT` would roll back in silence.
+    if (failure) await database.query("SELECT")
+  } catch (error) {
+    throw (error as Failure | undefined)?.code === IN_FAILED_TRANSACTION ? (failure ?? error) : error
+  } finally {
+    isOver = true
+  }
+}

@@ -1,0 +1,191 @@
+// Who is writing now, and whose writes the present token may carry.
+//
+// Without the option `user`, the token says both. With it there may be no token, as after a start offline, and the next may
+// be that of somebody who has signed in in another tab. So the store remembers whom each `user`'s last token named.
+
+import type { ClientParts } from "../device/attachment.js"
+import { rightsOf } from "../identity.js"
+import { lenientJson } from "../pages.js"
+import { type Author, authorOf, authorWith, differences, isSameUser, type Verdicts } from "./author.js"
+import type { Outbox } from "./outbox.js"
+import { type Entry, ownerOfAuthor } from "./saved.js"
+
+/** In milliseconds. A token that comes this soon after the app has named its `user`, at the first call, is that user's. */
+const PROMPT_TIME = 15_000
+
+/** Why a write cannot be sent with the present token. */
+export class Hold extends Error {
+  constructor(
+    message: string,
+    /** The token is the author's, so it can at least have the write refused. */
+    readonly isAuthors = false,
+  ) {
+    super(message)
+  }
+}
+
+export class Present {
+  /** It changes with the user, once that is known. */
+  identity?: string
+  /** Whose a write would be. It is replaced when the user or the token changes, and filled in if it lacked a token. */
+  author: Author = {}
+  /** It changes whenever the answer of a method might. */
+  revision = 0
+  /** Whom the token names, unless it may be the former user's. */
+  #bearer?: Author
+  #text?: string
+  /** The token's answers up to this one came before the app's `user` last changed. */
+  #formerAnswers = -1
+  #askedAt?: number
+  /** Whether `author` is known to be the app's `user`. */
+  #isProven = false
+  /** The claims that differ from one call of `token` to the next, and those that have been seen not to. */
+  readonly #isRestless = new Map<string, boolean>()
+
+  constructor(
+    private readonly parts: ClientParts,
+    private readonly outbox: Outbox,
+    private readonly organizationClaims: readonly string[] | undefined,
+    private readonly changed: () => void,
+  ) {}
+
+  get isNobody(): boolean {
+    const { token, user } = this.parts.options
+    return !this.author.user && !this.author.claims && (token !== undefined || user !== undefined)
+  }
+
+  /** The app's `user` lags behind its token, as when another tab has signed in with a cookie that they share. */
+  get isTorn(): boolean {
+    return this.#bearer !== undefined && this.#bearer.subject !== this.author.subject
+  }
+
+  update() {
+    const { core, options, token } = this.parts
+    if (options.user) this.#askForUser()
+    else this.identity = !token.user || token.subject !== undefined ? token.user : rightsOf(token.text)
+    const text = token.answers > this.#formerAnswers ? token.text : undefined
+    if (text !== this.#text) this.#takeToken(text)
+    // Saved rows say whose they are.
+    if (token.answers === 0 && this.#formerAnswers < 0 && this.author.user && !this.#isProven) {
+      const named = lenientJson(core.state.resume.user ?? "")
+      if (Array.isArray(named)) this.#fillIn({ subject: authorWith({ sub: named[1] }).subject })
+    }
+  }
+
+  owns(author: Author): boolean {
+    return this.identity !== undefined && !this.isNobody && isSameUser(author, this.author, this.#verdicts)
+  }
+
+  /** Whether writes that are not the present user's may yet be this person's, from before a change of the app. */
+  resembles(author: Author): boolean {
+    if (!this.#bearer || this.owns(author)) return false
+    if (author.subject !== undefined) return author.subject === this.author.subject
+    return !author.claims && !(author.user && this.author.user)
+  }
+
+  differences(author: Author): string[] {
+    return differences(author, this.author, this.#verdicts)
+  }
+
+  /** Whether the rows are another user's or another organization's than the write is. */
+  isElsewhere({ author }: Entry): boolean {
+    return this.#isForeign(author) || this.differences(author).length > 0
+  }
+
+  hold({ author, authorId }: Entry): Hold | undefined {
+    if (!this.#bearer) return author.claims && new Hold("a write waits for its user to sign in again")
+    if (this.#isForeign(author)) return new Hold("the token names another user than the one who made a pending write")
+    // Unless the request's `user` is taken from the token, the API compares the two.
+    if (!this.#isProven && (author.subject ?? authorId) === undefined && this.#bearer.subject !== undefined)
+      return new Hold("a write that was made with no token waits for a reload, since this one may be another user's")
+    const claims = this.differences(author).map((path) => path.slice(1))
+    if (claims.length > 0)
+      return new Hold(
+        `a write waits for a token of its own organization, and this one has another ${claims.join(", ")}`,
+        true,
+      )
+  }
+
+  /** A function that signs a token for each call may put other claims in each. Those name no organization. */
+  async findRestlessClaims({ author }: Entry) {
+    const paths = this.differences(author).filter((path) => !this.#isRestless.has(path))
+    if (paths.length === 0) return
+    const { token } = this.parts
+    const samples = [author, authorOf(token.text)]
+    while (samples.length < 4) samples.push(await token.update().then(() => authorOf(token.text)))
+    for (const path of paths)
+      this.#isRestless.set(path, new Set(samples.map(({ claims }) => `${claims?.[path]}`)).size === samples.length)
+    this.revision++
+  }
+
+  /** The user has signed out. */
+  forget() {
+    if (this.author.user) this.outbox.note(ownerOfAuthor(this.author.user))
+  }
+
+  readonly #verdicts: Verdicts = (path) =>
+    this.organizationClaims?.some((name) => `${path}/`.startsWith(`/${name}/`)) ??
+    (this.#isRestless.get(path) ? false : undefined)
+
+  #isForeign({ subject = this.author.subject }: Author): boolean {
+    return this.#bearer !== undefined && subject !== this.#bearer.subject
+  }
+
+  #askForUser() {
+    const { options, token } = this.parts
+    let user = "null"
+    try {
+      user = JSON.stringify(options.user!() ?? null)
+    } catch {
+      // If the app cannot say, nobody is signed in.
+    }
+    const [identity, isFirst] = [`user ${user}`, this.identity === undefined]
+    if (identity === this.identity) return
+    this.forget()
+    const author: Author = user === "null" ? {} : { user }
+    ;[this.identity, this.author, this.#isProven, this.#askedAt] = [identity, author, false, Date.now()]
+    this.#text = this.#bearer = undefined
+    this.revision++
+    // A token that is on its way may be the former user's.
+    if (!isFirst) this.#formerAnswers = token.answers
+    const answered = () => {
+      this.changed()
+      if (this.identity === identity) this.#askedAt = undefined
+    }
+    ;(isFirst ? token.update() : token.refresh()).then(answered, answered)
+    if (!author.user) return
+    void this.outbox.recall(ownerOfAuthor(user), (saved) => {
+      if (saved.author && this.author === author && !author.claims) this.#fillIn(saved.author)
+      this.changed()
+    })
+  }
+
+  /** The writes that have been made with no token share the object, and those not yet saved are saved with this. */
+  #fillIn(known: Author) {
+    Object.assign(this.author, known)
+    this.#isProven = true
+    this.revision++
+  }
+
+  #takeToken(text: string | undefined) {
+    const { user, subject, claims } = this.author
+    const bearer = { user, ...authorOf(text) }
+    ;[this.#text, this.#bearer] = [text, text ? bearer : undefined]
+    this.revision++
+    if (!user) this.author = bearer
+    if (!user || !text) return
+    const isPrompt = this.#askedAt !== undefined && Math.abs(Date.now() - this.#askedAt) < PROMPT_TIME
+    const isProven = isPrompt || names(user, bearer.subject) || (this.#isProven && subject === bearer.subject)
+    if (isProven && !claims) this.#fillIn(subject === undefined || subject === bearer.subject ? bearer : {})
+    if (isProven && JSON.stringify([subject, claims]) !== JSON.stringify([bearer.subject, bearer.claims]))
+      this.outbox.note(ownerOfAuthor(user), () => ({ author: bearer }))
+    if (isProven || subject === undefined || subject === bearer.subject)
+      [this.author, this.#isProven] = [bearer, isProven]
+  }
+}
+
+/** Whether a `user` is the subject, or has it as a part, as `"ada/acme"` has. A number in it may be an organization's. */
+function names(user: string, subject = ""): boolean {
+  const text = `${JSON.parse(user)}`
+  return text === subject || (/\D/.test(subject) && text.split(/[\s/:,]/).includes(subject))
+}

@@ -1,0 +1,103 @@
+// The records that hold pending writes. ../device/README.md specifies them.
+
+import { sealed } from "../device/format.js"
+import { WRITES } from "../device/records.js"
+import { lenientJson } from "../pages.js"
+import { type Packed, unpack } from "./args.js"
+import { type Author, authorWith } from "./author.js"
+
+const FORMAT = 2
+
+export interface Content extends Packed {
+  readonly name: string
+  readonly author: Author
+  /** What the option `author` returned. */
+  readonly authorId?: string
+  /** By the device's clock, which may be wrong. */
+  readonly madeAt: number
+}
+
+export interface Entry extends Content {
+  readonly writer: string
+  readonly number: number
+  /** It orders the writes of all writers. It is infinite until the store has been listed, and then later than all in it. */
+  time: number
+}
+
+export interface Saved {
+  readonly writes?: readonly Entry[]
+  /** The writes must be refused. They are copies, so the two records may be saved and removed in any order. */
+  readonly areCancelled?: boolean
+  /** A floor, and when it was raised. */
+  readonly position?: string
+  readonly raisedAt?: number
+  /** Whom the last token of one `user` named. */
+  readonly author?: Author
+}
+
+export const idOf = ({ writer, number }: Entry): string => `${writer}.${number}`
+
+/** The name says whose the writes are, and how late, in case the record cannot be read. */
+export function ownerOf({ writes, areCancelled }: Saved): string {
+  const last = writes!.at(-1)!
+  const { user = null, subject = null } = last.author
+  return `${WRITES}at ${last.time} ${areCancelled ? "cancel" : "run"} ${idOf(last)} [${user},${JSON.stringify(subject)}]`
+}
+
+export const timeIn = (owner: string): number => Number(/^writes at (\d{1,15}) /.exec(owner)?.[1] ?? 0)
+
+export function mayBelongTo(owner: string, { user, subject }: Author): boolean {
+  if (!timeIn(owner) || (!user && subject === undefined)) return true
+  return owner.includes(` [${user},`) || owner.endsWith(`,${JSON.stringify(subject)}]`)
+}
+
+export const ownerOfFloor = (url: string, identity: string): string => `${WRITES}${url} ${identity} floor`
+export const ownerOfAuthor = (user: string): string => `${WRITES}user ${user} author`
+
+/** Whether the owner has writes or cancellations. */
+export const isQueued = (owner: string): boolean => owner.startsWith(WRITES) && !/ (floor|author)$/.test(owner)
+
+export const encode = (saved: Saved): string => sealed(JSON.stringify({ ...saved, format: FORMAT }))
+
+/** Returns nothing for a record of a later build, and throws if the record is damaged. */
+export function decode(owner: string, text: string): Saved | undefined {
+  const json = text.slice(text.indexOf(" ") + 1)
+  const isSealed = text === sealed(json)
+  const content = JSON.parse(isSealed ? json : text)
+  if (content.format > FORMAT) return
+  return isSealed ? content : fromFormat1(owner, content)
+}
+
+interface Format1 {
+  writes: (Omit<Entry, "author" | "madeAt"> & { user?: string; tenant?: string })[]
+  position?: string
+}
+
+const ISSUER = /^\/iss$/
+const ISSUER_OR_TENANT =
+  /^\/iss$|[/_:-](tid|o\/id|(active|current)?(org|organi[sz]ation|tenant|workspace|team|account)([/_-]?id)?)$/i
+
+/** It has no checksum, so all that can be checked is that each write is well formed. */
+function fromFormat1(owner: string, { writes, position }: Format1): Saved {
+  const identity = owner.split(" ").slice(2, -1).join(" ")
+  const user = /^user (?!null$)(.*)/s.exec(identity)?.[1]
+  const entries = writes.map(({ writer, number, time, name, args, kinds, tenant, user: named }): Entry => {
+    unpack({ args, kinds })
+    const isWhole = owner.endsWith(` ${writer}`) && [name, kinds].every((it) => typeof it === "string")
+    if (!isWhole || ![number, time].every(Number.isSafeInteger)) throw new TypeError("a write lacks a field")
+    const author = { user, ...authorInFormat1(identity, named, tenant) }
+    return { writer, number, time, name, args, kinds, author, madeAt: time }
+  })
+  return { writes: entries, position: position && `${BigInt(position)}` }
+}
+
+function authorInFormat1(identity: string, named = identity, tenant = ""): Author {
+  if (identity.startsWith("{")) return authorWith(JSON.parse(identity))
+  const pair = lenientJson(named)
+  if (!Array.isArray(pair)) return {}
+  const token = { iss: pair[0], sub: pair[1] }
+  const { subject, claims } = authorWith(token)
+  const tenants = Array.from(tenant.matchAll(/(\/.*?)=(.*?)(?: (?=\/)|$)/gs), ([, path, value]) => [path, value])
+  const recorded = identity.startsWith("user ") ? ISSUER.source : ISSUER_OR_TENANT.source
+  return { subject, claims: { ...claims, ...Object.fromEntries(tenants) }, recorded }
+}

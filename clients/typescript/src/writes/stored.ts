@@ -1,0 +1,129 @@
+// What the store has of pending writes. A record is written once and later removed, so a list of the owners shows all that
+// any tab has done since the last list. Each record is read by itself, so one that is lost takes no other with it.
+
+import { HEAD, type Records, WRITES } from "../device/records.js"
+import { decode, encode, isQueued, type Saved, timeIn } from "./saved.js"
+
+/** Each call has a time limit, which includes its wait behind the others. */
+const CALLS_AT_ONCE = 16
+/** A record is lost if it alone has failed to be read so often in a row, and for so many milliseconds. */
+const [MAX_FAILURES, FAILING_TIME] = [10, 15_000]
+
+export interface StoredEvents {
+  /** Whether a record may be the present user's. Trouble with any other is left for its user to hear of. */
+  isOfConcern(owner: string): boolean
+  report(error: unknown): void
+}
+
+export class Stored {
+  /** By owner. */
+  readonly known = new Map<string, Saved & { text: string }>()
+  /** The latest time of a write that has been listed, whether or not it could be read. */
+  time = 0
+  readonly #failing = new Map<string, { count: number; since: number }>()
+
+  constructor(
+    private readonly records: Records,
+    private readonly events: StoredEvents,
+  ) {}
+
+  /** Forgets the records that have gone, and returns the owners that must be read. */
+  async list(): Promise<string[]> {
+    const owners = new Set((await this.records.owners()).filter(isQueued))
+    for (const owner of this.known.keys()) if (!owners.has(owner)) this.known.delete(owner)
+    for (const owner of owners) this.time = Math.max(this.time, timeIn(owner))
+    // A tab that still runs an earlier build adds to its record of format 1.
+    return [...owners].filter((owner) => this.known.get(owner)?.text.startsWith("{") ?? true)
+  }
+
+  /** Reads all that it can, and then rejects if any of the present user's writes may be unread. */
+  read(owners: string[]): Promise<void> {
+    return forEach(owners, (owner) => this.#read(owner))
+  }
+
+  async add(owner: string, saved: Saved): Promise<void> {
+    const text = encode(saved)
+    await this.records.write(owner, new Map([[HEAD, text]]))
+    this.known.set(owner, { ...saved, text })
+  }
+
+  /** A record that has changed since it was read stays. */
+  remove(owners: string[]): Promise<void> {
+    return forEach(owners, async (owner) => {
+      await this.records.write(owner, new Map([[HEAD, null]]), this.known.get(owner)!.text)
+      this.known.delete(owner)
+    })
+  }
+
+  /** Reads a floor or an author. The client can do without those, so one that is damaged counts as missing. */
+  async recall(owner: string): Promise<Saved & { text?: string }> {
+    const text = (await this.records.read(owner)).get(HEAD)
+    try {
+      return { ...decode(owner, text!), text }
+    } catch {
+      return { text }
+    }
+  }
+
+  /** Replaces a floor or an author, or without a `revise` removes it. */
+  async note(owner: string, revise?: (former: Saved) => Saved): Promise<void> {
+    if (!revise) return void (await this.records.write(owner, new Map()))
+    const { text, ...former } = await this.recall(owner)
+    const record = new Map([[HEAD, encode(revise(former))]])
+    // A damaged text may not come back as the store has it, and would then never match.
+    const head = Object.keys(former).length > 0 ? text : undefined
+    if (!(await this.records.write(owner, record, head))) await this.note(owner, revise)
+  }
+
+  async #read(owner: string) {
+    let record: Map<string, string>
+    try {
+      record = await this.records.read(owner)
+    } catch (error) {
+      if (!this.events.isOfConcern(owner)) return
+      if (await this.#isLost(owner, error as Error)) return this.#giveUp(owner, error)
+      throw error
+    }
+    this.#failing.delete(owner)
+    if (record.size === 0) return void this.known.delete(owner)
+    try {
+      const text = record.get(HEAD)!
+      const saved = decode(owner, text)
+      if (!saved && !this.known.has(owner))
+        this.events.report(new Error("some saved writes wait for a later version of @sharedview/client"))
+      this.known.set(owner, { ...saved, text })
+    } catch (error) {
+      if (this.events.isOfConcern(owner)) await this.#giveUp(owner, error)
+    }
+  }
+
+  async #isLost(owner: string, error: Error | undefined): Promise<boolean> {
+    // IndexedDB gives this name only to a loss that is for good.
+    if (error?.name === "NotReadableError") return true
+    if (error?.name === "TimeoutError") return false
+    const { count, since } = this.#failing.get(owner) ?? { count: 0, since: Date.now() }
+    this.#failing.delete(owner)
+    // This fails too unless the trouble is with that record alone.
+    await this.records.read(WRITES)
+    this.#failing.set(owner, { count: count + 1, since })
+    return count >= MAX_FAILURES && Date.now() - since >= FAILING_TIME
+  }
+
+  /** The record is removed before later writes go, or it might be read some day and be applied over them. */
+  async #giveUp(owner: string, cause: unknown) {
+    const message = "a saved write is damaged, so it is given up unless it has been applied already"
+    this.events.report(new Error(message, { cause }))
+    await this.records.write(owner, new Map())
+    this.known.delete(owner)
+  }
+}
+
+/** Tries every owner, and then rejects if any has failed. */
+async function forEach(owners: string[], work: (owner: string) => Promise<void>): Promise<void> {
+  const errors: unknown[] = []
+  for (let at = 0; at < owners.length; at += CALLS_AT_ONCE) {
+    const some = owners.slice(at, at + CALLS_AT_ONCE)
+    await Promise.all(some.map((owner) => work(owner).catch((error) => errors.push(error))))
+  }
+  if (errors.length > 0) throw errors[0]
+}

@@ -1,0 +1,102 @@
+// The user's rows of the API's table of writers, which say how many of each writer's writes the other rows include.
+
+import type { Client, Query } from "../api.js"
+import type { TextRow } from "../delta.js"
+import type { ClientParts } from "../device/attachment.js"
+import { lenientJson } from "../pages.js"
+import type { Timer } from "../timing.js"
+import type { WritesOptions } from "./api.js"
+import type { Entry } from "./saved.js"
+
+const COLUMNS = ["writer", "number", "refusals"]
+/** In milliseconds. */
+const [PAUSE, MAX_PAUSE] = [1000, 10_000]
+const DAY = 86_400_000
+/** A row may be deleted after 90 days. A day is allowed for the difference between two clocks. */
+const KEEPING_TIME = 89 * DAY
+
+export const TOO_OLD = "this write is about 90 days old or more, and there is no record of whether it has been applied"
+
+export const isOld = ({ madeAt }: Entry): boolean => Date.now() - madeAt > KEEPING_TIME
+
+export const refusalsIn = (row: TextRow): Record<number, unknown> =>
+  (lenientJson(row.refusals ?? "{}") as Record<number, unknown> | null) ?? {}
+
+export class Writers {
+  #query: Query
+  /** It lasts while the query is tried again. */
+  #refusal?: Error
+  #failures = 0
+  #timer?: Timer
+  readonly #malformed = new TypeError(`the query of the writers must have the columns ${COLUMNS.join(", ")}`)
+
+  constructor(
+    private readonly client: Client,
+    private readonly parts: Pick<ClientParts, "core" | "token">,
+    private readonly definition: WritesOptions<unknown>["writers"] = "writers",
+  ) {
+    this.#query = this.#open()
+  }
+
+  /** Why no write can be shown, sent or settled. */
+  get error(): Error | undefined {
+    const columns = this.#result?.saved.columns
+    if (!columns) return this.#refusal
+    return COLUMNS.every((name) => columns.some((it) => it.name === name)) ? undefined : this.#malformed
+  }
+
+  get areKnown(): boolean {
+    return this.#result !== undefined && !this.error
+  }
+
+  get areLive(): boolean {
+    return this.parts.core.status(this.#query.key) === "live"
+  }
+
+  /** By writer. */
+  rows(): Map<unknown, TextRow> {
+    const rows = Array.from(this.#result!.members.keys(), (key) => this.parts.core.state.rows.get(key)!.text)
+    return new Map(rows.map((row) => [row.writer, row]))
+  }
+
+  /** Whether an old write may have been applied, and its writer's row deleted since. Rows are deleted oldest first. */
+  mayHaveForgotten({ writer, madeAt }: Entry): boolean {
+    const rows = this.rows()
+    if (rows.has(writer)) return Object.values(refusalsIn(rows.get(writer)!)).includes(TOO_OLD)
+    return ![...rows.values()].some((row) => Date.parse(row.written_at ?? "") < madeAt - DAY)
+  }
+
+  /** The app did not open this query, so it could not open it again after a refusal. */
+  published() {
+    const { core, token } = this.parts
+    if (this.#result) this.reset()
+    if (core.status(this.#query.key) !== "error") return
+    const error = core.error(this.#query.key)!
+    if (error.message !== this.#refusal?.message) this.#refusal = error
+    // The client asks again when somebody signs in.
+    if (error.status === 401 && !token.text && typeof this.definition === "string") return
+    this.#timer ??= setTimeout(() => this.#reopen(), Math.min(PAUSE * 2 ** this.#failures++, MAX_PAUSE))
+  }
+
+  /** Forgets a refusal, and does not try again. */
+  reset() {
+    clearTimeout(this.#timer)
+    this.#timer = this.#refusal = undefined
+    this.#failures = 0
+  }
+
+  get #result() {
+    return this.parts.core.state.results.get(this.#query.key)
+  }
+
+  #open(): Query {
+    return (this.client.query as (definition: unknown) => Query)(this.definition)
+  }
+
+  #reopen() {
+    const former = this.#query
+    this.#timer = undefined
+    this.#query = this.#open()
+    former.close()
+  }
+}

@@ -1,0 +1,155 @@
+// Several tabs and users write at random, while tabs, the store, the API and Postgres fail. SEED and SEEDS choose other runs.
+
+import assert from "node:assert/strict"
+import { test } from "node:test"
+import { scriptWith } from "./model/browser.js"
+import type { Patch } from "./model/bundle.js"
+import {
+  type Delivery,
+  deliver,
+  direct,
+  offline,
+  type Page,
+  type Route,
+  type Session,
+  tokenFor,
+} from "./model/delivery.js"
+import type { World } from "./model/world.js"
+
+const [FIRST, COUNT] = [Number(process.env.SEED ?? 0), Number(process.env.SEEDS ?? 24)]
+const seeds = Array.from({ length: COUNT }, (_, index) => FIRST + index)
+const SESSIONS: Session[] = [{ sub: "ada" }, { sub: "ada", company: "acme" }, { sub: "ben" }]
+
+/** Returns a function that says which calls of the store fail from then on. A write may fail after it has been done. */
+function breakable({ browser: { records } }: Delivery, { random }: World): (calls: string[]) => void {
+  let failing: string[] = []
+  const risk = async (call: string) => {
+    if (failing.includes(call) && random(4)) throw new Error("the disk has failed")
+  }
+  const [read, owners, write] = [records.read.bind(records), records.owners.bind(records), records.write.bind(records)]
+  records.read = (owner) => risk("read").then(() => read(owner))
+  records.owners = () => risk("owners").then(owners)
+  records.write = (...given) =>
+    risk("write")
+      .then(() => write(...given))
+      .finally(() => risk("commit"))
+  return (calls) => {
+    failing = calls
+  }
+}
+
+/** Returns how many saved writes were applied. */
+async function writeAtRandom(delivery: Delivery, world: World): Promise<number> {
+  const [{ random, clock }, { pages, browser }] = [world, delivery]
+  const any = <Item>(items: Iterable<Item>): Item | undefined => [...items][random([...items].length || 1)]
+  const breakStore = breakable(delivery, world)
+  // Either each tab has its own token, or it knows only its `user`, and fetches a token with the cookie that all share.
+  const hasCookie = random(2) === 0
+  browser.losesNewsOfWrites = random(2) === 0
+  let [cookie, hasNetwork] = [SESSIONS[0]!, true]
+  function open() {
+    const [{ sub }, token] = [cookie, async () => (hasNetwork ? tokenFor(cookie) : offline())]
+    return delivery.open(cookie, hasCookie ? { user: () => sub, token } : {})
+  }
+  const sessions = SESSIONS.filter(({ company }) => !hasCookie || !company)
+  const inPage = (action: (page: Page) => unknown) => () => {
+    const page = any([...pages].filter(({ tab }) => !tab.isFrozen))
+    return page && void action(page)
+  }
+  const routes: Route[] = [
+    ...[direct, direct, direct, offline],
+    (apply) => apply().then(offline),
+    (apply) => offline().finally(() => setTimeout(apply, random(3000))),
+    async () => new Response("Forbidden", { status: [403, 404, 502][random(3)] }),
+  ]
+  const flaky: Route = (...given) => any(routes)!(...given)
+  const write = inPage((page) => page.write(random(8) === 0))
+  const actions = [
+    ...[write, write, write, write, write],
+    ...[40, 100, 200, 400, 1500].map((time) => () => world.run(time)),
+    () => clock.pass(random(500)),
+    ...[0, 1].map(() => () => pages.size < 3 && open()),
+    () => random(2) && any(pages)?.crash(),
+    inPage(({ tab }) => Object.assign(tab, { isFrozen: random(3) === 0 })),
+    () => any(pages)?.tab.wake(),
+    inPage((page) => page.pending.length > 0 && random(2) && page.cancel(any(page.pending)!)),
+    inPage((page) => random(5) || page.erase()),
+    inPage((page) => {
+      if (random(2)) cookie = any(sessions)!
+      if (!hasCookie) page.become(random(6) ? { ...cookie, role: random(2) } : {})
+    }),
+    () => {
+      delivery.route = any([direct, flaky, flaky, offline])!
+      hasNetwork = delivery.route !== offline
+    },
+    () => breakStore(random(2) ? [] : ["read", "owners", "write", "commit"].filter(() => random(2))),
+    () => (random(3) ? delivery.promoteStandby() : delivery.cutOffStandby()),
+  ]
+  open()
+  for (let steps = 0; steps < 200; steps++) await any(actions)!()
+
+  ;[delivery.route, hasNetwork] = [direct, true]
+  delivery.promoteStandby()
+  breakStore([])
+  for (const { tab } of pages) tab.wake()
+  await world.run(5000)
+  // A write holds up the later ones until its organization returns, so each may have to return several times.
+  for (let visits = 0; delivery.stored.length > 0 && visits < 60; visits++) {
+    for (const page of pages) page.crash()
+    cookie = sessions[visits % sessions.length]!
+    open()
+    await world.run(5000)
+  }
+  delivery.judge()
+  assert.deepEqual(delivery.stored, [], "some writes are stuck")
+  return delivery.marks.filter((mark) => delivery.made.get(mark)!.isSaved).length
+}
+
+test("each saved write is applied once, in order and as its author, unless it is refused, cancelled or erased", async (t) => {
+  const script = await scriptWith()
+  let applied = 0
+  for (const seed of seeds) {
+    const failed = (cause: unknown) => Promise.reject(new Error(`seed ${seed} failed`, { cause }))
+    applied += await deliver(seed, script, writeAtRandom).catch(failed)
+  }
+  t.diagnostic(`${applied} saved writes were applied`)
+  assert(applied > 8 * COUNT)
+})
+
+/** Each fault, and what the judge must say of it. */
+const MUTANTS: Record<string, [RegExp, Patch]> = {
+  "a write is saved as nothing": [/was lost/, ["stored.ts", "new Map([[HEAD, text]])", "new Map()"]],
+  "a row alone ends a write": [/was lost/, ["pending.ts", "this.#sender.isAcknowledged(entry)", "true"]],
+  "signing out erases unlisted writes": [/was lost/, ["outbox.ts", "ids.has(idOf(entry)) ||", "erased ||"]],
+  "a gateway's 403 refuses a write": [/was lost/, ["sender.ts", "MAX_DENIALS = 12", "MAX_DENIALS = 1"]],
+  "nobody's write is saved": [/was lost/, ["pending.ts", "() => present.isNobody", "() => false"]],
+  "a repeat has a new number": [
+    /twice/,
+    [
+      "sender.ts",
+      "{ writer, number, after, user,",
+      "{ writer, number: number + (entry.sent = (entry.sent ?? -1) + 1), after, user,",
+    ],
+  ],
+  "writes go while the store is unread": [/overtook/, ["sender.ts", "this.outbox.error ??", ""]],
+  "the store is read only once": [
+    /overtook/,
+    ["outbox.ts", "await stored.read(owners)", "await (this.once ??= stored.read(owners).catch(() => {}))"],
+  ],
+  "any token carries a write": [/another user/, ["pending.ts", "const hold = this.#present.hold(entry)", "let hold"]],
+  "claims are not compared": [/another organization/, ["present.ts", "claims.length > 0", "false"]],
+  "a cancellation is not saved": [/was cancelled/, ["outbox.ts", "if (entry.time < Infinity)", "if (false)"]],
+}
+
+for (const [name, [verdict, patch]] of Object.entries(MUTANTS)) {
+  test(`the judge notices if ${name}`, async (t) => {
+    const script = await scriptWith([patch])
+    for (let seed = 0; seed < 200; seed++) {
+      const failure = await deliver(seed, script, writeAtRandom).catch((error: Error) => error)
+      if (typeof failure === "number") continue
+      assert(failure instanceof assert.AssertionError, failure)
+      if (verdict.test(failure.message)) return t.diagnostic(`seed ${seed}: ${failure.message.split("\n")[0]}`)
+    }
+    assert.fail("no seed has noticed")
+  })
+}

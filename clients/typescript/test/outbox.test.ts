@@ -1,0 +1,341 @@
+// Each way in which a saved write could be lost, repeated, overtaken or misfiled. delivery.test.ts mixes them at random.
+
+import assert from "node:assert/strict"
+import { readFileSync } from "node:fs"
+import { test } from "node:test"
+import { scriptWith } from "./model/browser.js"
+import { type Delivery, deliver, direct, offline, type Page, type Session, tokenFor } from "./model/delivery.js"
+import type { World } from "./model/world.js"
+
+const SCRIPT = await scriptWith()
+const [ADA, BEN] = [{ sub: "ada" }, { sub: "ben" }]
+const DAY = 86_400_000
+
+const story = (name: string, tell: (api: Delivery, world: World) => Promise<void>) =>
+  test(name, () => deliver(3, SCRIPT, tell))
+
+/** Makes a write that is saved and does not reach the API, which is left offline. */
+async function writeOffline(api: Delivery, page: Page): Promise<Page> {
+  const { world } = api.browser
+  await world.run()
+  api.route = offline
+  await Promise.all([page.write().saved, world.run()])
+  return page
+}
+
+async function goOnline(api: Delivery, expected: number[], time = 15_000) {
+  api.route = direct
+  await api.browser.world.run(time)
+  assert.deepEqual(api.marks, expected)
+}
+
+// Whose a write is
+
+for (const [from, to, hasUser] of [
+  [{}, { org_id: "acme" }],
+  [{ org_id: "acme" }, {}],
+  [{ clinic: 1 }, { clinic: 2 }],
+  [{ app: { companyId: 1, role: "a" } }, { app: { companyId: 2, role: "a" } }],
+  [{ organization: ["acme"] }, { organization: ["rival"] }],
+  [{ company_id: 1 }, { company_id: 2 }, true],
+] as [Session, Session, boolean?][]) {
+  story(`a write under ${JSON.stringify(from)} waits under ${JSON.stringify(to)}`, async (api) => {
+    const page = await writeOffline(api, api.open({ ...ADA, ...from }, hasUser ? { user: () => "ada" } : {}))
+    page.become({ ...ADA, ...to })
+    await goOnline(api, [])
+    assert.match(`${page.writes.error}`, /organization/)
+    page.become({ ...ADA, ...from, role: "admin", email: "new", sid: "new", updatedAt: 5 })
+    await goOnline(api, [1])
+  })
+}
+
+story("a claim that differs in every token holds no write, nor does one that the app leaves out", async (api) => {
+  let count = 0
+  const page = await writeOffline(api, api.open(ADA, { token: () => tokenFor({ ...ADA, count: count++ }) }))
+  await goOnline(api, [1])
+  page.crash()
+  ;(await writeOffline(api, api.open({ ...ADA, theme: "dark", iss: "old" }))).crash()
+  api.open({ ...ADA, theme: "light", iss: "new" }, {}, { organizationClaims: ["company"] })
+  await goOnline(api, [1, 2])
+})
+
+story("a write that is made while the organization changes is not filed in the new one", async (api, world) => {
+  let session = { ...ADA, company: "acme" }
+  const page = api.open(session, {
+    token: () => new Promise((resolve) => setTimeout(() => resolve(tokenFor(session)), 300)),
+  })
+  await world.run(3000)
+  session = { ...ADA, company: "rival" }
+  page.become(session)
+  await Promise.all([assert.rejects(page.write().saved, /await refresh/), goOnline(api, [])])
+})
+
+for (const how of ["lapsed", "offline", "offline on a later visit"]) {
+  story(`a write that was made ${how} is not given to the user who signs in in another tab`, async (api, world) => {
+    let cookie: Session | undefined = how === "offline" ? undefined : ADA
+    const options = { user: () => "first@example.com", token: async () => (cookie ? tokenFor(cookie) : offline()) }
+    let page = api.open(ADA, options)
+    await world.run()
+    cookie = how === "lapsed" ? {} : undefined
+    if (how === "lapsed") page.become(ADA)
+    else {
+      page.crash()
+      page = api.open(ADA, options)
+    }
+    await writeOffline(api, page)
+    cookie = BEN
+    await goOnline(api, [], 30_000)
+    assert.match(`${page.writes.error}`, /another user/)
+    cookie = ADA
+    if (how === "offline") api.open(ADA, options)
+    else page.become(ADA)
+    await goOnline(api, [1], 30_000)
+    api.judge()
+  })
+}
+
+story("after a start offline, a write is for the organization of the last visit", async (api, world) => {
+  let cookie: Session | undefined = { ...ADA, company: "acme" }
+  const options = { user: () => "ada/acme", token: async () => (cookie ? tokenFor(cookie) : offline()) }
+  const first = api.open(ADA, options)
+  await world.run()
+  first.crash()
+  cookie = undefined
+  await writeOffline(api, api.open(ADA, options))
+  cookie = { ...ADA, company: "rival" }
+  await goOnline(api, [])
+  cookie = { ...ADA, company: "acme" }
+  await goOnline(api, [1], 30_000)
+})
+
+story("a write that nobody is signed in for does not say that it is saved", async (api, world) => {
+  const page = api.open(ADA)
+  await world.run()
+  page.become({})
+  await world.run()
+  await Promise.all([assert.rejects(page.write().saved, /nobody was signed in/), world.run()])
+})
+
+story("writes go on when the app gains a `user`, and are reported under another issuer", async (api, world) => {
+  ;(await writeOffline(api, api.open(ADA))).crash()
+  const other = api.open({ ...ADA, iss: "new" })
+  await goOnline(api, [])
+  assert.match(`${other.pending}${other.told}`, /^Error: the device has pending writes/)
+  other.erase()
+  await world.run()
+  api.open(ADA, { user: () => 7 })
+  await goOnline(api, [1])
+})
+
+story("a write that waits for another issuer can be cancelled, and then holds up no other", async (api, world) => {
+  ;(await writeOffline(api, api.open({ ...ADA, iss: "old" }, { user: () => 7 }))).crash()
+  const page = api.open({ ...ADA, iss: "new" }, { user: () => 7 })
+  await world.run()
+  page.cancel(1)
+  page.write()
+  await goOnline(api, [2])
+  assert.deepEqual(api.stored, [])
+})
+
+// Cancelling and erasing
+
+story("a cancellation holds in another tab, and after a reload", async (api, world) => {
+  const [first, second] = [await writeOffline(api, api.open(ADA)), api.open(ADA)]
+  await world.run()
+  first.cancel(1)
+  await world.run()
+  first.crash()
+  const third = api.open(ADA)
+  await world.run()
+  await goOnline(api, [])
+  assert.deepEqual([second.told, third.told, api.stored], [["Refusal: cancelled"], ["Refusal: cancelled"], []])
+})
+
+story("signing out erases no write that `pending` has not listed", async (api, world) => {
+  const options = { user: () => "ada" }
+  const page = await writeOffline(api, api.open(ADA))
+  page.become(BEN)
+  await world.run()
+  page.erase()
+  await world.run()
+  api.open(ADA, options).erase()
+  const slow = api.open(ADA, options)
+  assert.deepEqual(slow.pending, [])
+  await world.run()
+  await Promise.all([slow.tab.client.close({ erase: true }), world.run()])
+  api.open(ADA)
+  await goOnline(api, [1])
+})
+
+story("a write that one tab has erased is not applied by another", async (api, world) => {
+  api.open(ADA)
+  ;(await writeOffline(api, api.open(ADA))).erase()
+  await world.run()
+  await goOnline(api, [], 30_000)
+})
+
+story("an open tab delivers its writes although the browser has emptied the store", async (api) => {
+  await writeOffline(api, api.open(ADA))
+  api.browser.records.byOwner.clear()
+  await goOnline(api, [1], 30_000)
+})
+
+// Order
+
+for (const call of ["owners", "read"] as const) {
+  story(
+    `no write is sent while the store's \`${call}\` fails, and none goes first if the clock was set back`,
+    async (api, world) => {
+      const { records } = api.browser
+      ;(await writeOffline(api, api.open(ADA))).crash()
+      world.clock.now -= DAY
+      Object.assign(records, { [call]: () => Promise.reject(new Error("locked")) })
+      const page = api.open(ADA)
+      page.write()
+      await goOnline(api, [], 60_000)
+      assert.match(`${page.writes.error}`, /until the store can be read.*locked/)
+      Reflect.deleteProperty(records, call)
+      await goOnline(api, [1, 2])
+      assert.equal(page.writes.error, undefined)
+    },
+  )
+}
+
+story("a write follows that of a tab which has told nobody of it", async (api) => {
+  api.browser.losesNewsOfWrites = true
+  const second = api.open(ADA)
+  ;(await writeOffline(api, api.open(ADA))).crash()
+  second.write()
+  await goOnline(api, [1, 2])
+})
+
+// Damage
+
+story("a record with any one wrong character is reported to its user, and costs no other write", async (api, world) => {
+  const { byOwner } = api.browser.records
+  const first = await writeOffline(api, api.open(ADA))
+  const [owner] = api.stored
+  const text = byOwner.get(owner!)!.get("head")!
+  ;(await writeOffline(api, first)).crash()
+  for (let at = 0; at < text.length; at++) {
+    const damaged = text.slice(0, at) + String.fromCharCode(text.charCodeAt(at) ^ (1 << (at % 7))) + text.slice(at + 1)
+    byOwner.set(owner!, new Map([["head", damaged]]))
+    for (const session of at === 0 ? [BEN, ADA] : [ADA]) {
+      const page = api.open(session)
+      await world.clock.pass(300)
+      assert.match(`${page.pending} ${page.told}`, session === ADA ? /^2 Error: a saved write is damaged/ : /^ $/)
+      page.crash()
+    }
+  }
+  api.open(ADA)
+  await goOnline(api, [2])
+})
+
+for (const name of ["NotReadableError", "UnknownError"]) {
+  story(`a record that always gives ${name} is reported, and later writes go on`, async (api) => {
+    const { records } = api.browser
+    ;(await writeOffline(api, api.open(ADA))).crash()
+    const [[lost], read] = [api.stored, records.read.bind(records)]
+    records.read = (owner) => (owner === lost ? Promise.reject(new DOMException("no file", name)) : read(owner))
+    const second = await writeOffline(api, api.open(ADA))
+    second.crash()
+    const third = api.open(ADA)
+    await goOnline(api, [2], 30_000)
+    assert.match(`${second.told} ${third.told}`, /damaged/)
+  })
+}
+
+// The API and Postgres
+
+for (const isReloaded of [false, true]) {
+  story(
+    `a write whose commit a failover undoes is sent again${isReloaded ? " after a reload" : ""}`,
+    async (api, world) => {
+      const page = api.open(ADA)
+      await world.run()
+      api.cutOffStandby()
+      await Promise.all([page.write().confirmed, world.run(3000)])
+      if (isReloaded) page.crash()
+      api.promoteStandby()
+      if (isReloaded) api.open(ADA)
+      await goOnline(api, [1])
+    },
+  )
+}
+
+story("a 403 with no `refusal` refuses a write only if it lasts", async (api, world) => {
+  const page = api.open(ADA)
+  for (const time of [5000, 15_000]) {
+    api.route = async (apply, { args }) => (args ? new Response("not yours", { status: 403 }) : apply())
+    page.write()
+    await world.run(time)
+    await goOnline(api, [1])
+  }
+  assert.deepEqual(page.told, ["Refusal: 403 not yours"])
+})
+
+story(
+  "writes that are older than their writer's deleted row are refused, and not applied again",
+  async (api, world) => {
+    const first = api.open(ADA)
+    await world.run()
+    api.browser.records.before = (records) => records.get("head") === null && offline()
+    await Promise.all([first.write().confirmed, first.write().confirmed, world.run()])
+    first.crash()
+    api.browser.records.before = () => {}
+    for (const owner of api.browser.records.byOwner.keys())
+      if (/^rows/.test(owner)) api.browser.records.byOwner.delete(owner)
+    world.clock.now += 91 * DAY
+    world.database.commit(({ writers }) => writers.rows.clear())
+    const second = api.open(ADA)
+    await goOnline(api, [1, 2])
+    assert.deepEqual([second.told.filter((it) => /^Refusal: .* 90 days/.test(it)).length, api.stored], [2, []])
+  },
+)
+
+story("a write is still delivered after 80 days offline", async (api, world) => {
+  ;(await writeOffline(api, api.open(ADA))).crash()
+  world.clock.now += 80 * DAY
+  api.open(ADA)
+  await goOnline(api, [1])
+})
+
+story("writes go on in every tab when the engine no longer refuses the query of the writers", async (api, world) => {
+  let isMissing = true
+  const fetch: typeof world.engine.fetch = async (...given) =>
+    isMissing ? Response.json({ message: "no such table" }, { status: 400 }) : world.engine.fetch(...given)
+  const [first, second] = [0, 1].map(() => api.open(ADA, { fetch, transport: "sse" }))
+  second!.write()
+  await goOnline(api, [])
+  assert.deepEqual([`${second!.writes.error}`, first!.told.length], ["QueryError: 400 no such table", 1])
+  isMissing = false
+  await goOnline(api, [1])
+})
+
+// What earlier builds have saved
+
+for (const format of [1, 2]) {
+  story(
+    `a recorded outbox of format ${format} is delivered, each write as its author, also to another engine`,
+    async (api) => {
+      const recorded = JSON.parse(readFileSync(new URL(`recorded/outbox-${format}.json`, import.meta.url), "utf8"))
+      for (const [owner, head] of Object.entries<string>(recorded))
+        api.browser.records.byOwner.set(
+          owner.replace('engine.test user "ben"', 'former.test user "ben"'),
+          new Map([["head", head]]),
+        )
+      // Format 2 has a cancellation of the second write.
+      const personal = format === 1 ? [1, 2] : [1]
+      const page = api.open(ADA)
+      await goOnline(api, personal)
+      page.become({ ...ADA, org_id: "acme", role: "admin" })
+      await goOnline(api, [...personal, 3, 4])
+      api.open({ ...BEN, org_id: "acme" }, { user: () => "ben" })
+      await goOnline(api, [...personal, 3, 4, 5, 6, 7, 8])
+      assert.deepEqual(
+        [api.applied.map(({ sub }) => sub), api.stored],
+        [api.marks.map((it) => (it < 5 ? "ada" : "ben")), []],
+      )
+    },
+  )
+}
