@@ -19,6 +19,7 @@ export const writes = session && createWrites(client, {
 writes?.onRefusal((refusal) => alert(refusal.message))
 
 export async function setSession(session) {
+  if (writes?.pending.length && !confirm("Some of your changes have not reached the server. Discard them?")) return
   await client.close({ erase: true })
   sessionStorage.setItem("session", JSON.stringify(session))
   location.reload()
