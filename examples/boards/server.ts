@@ -9,7 +9,7 @@ import pg from "pg"
 import { actAsColleagues, warmUp } from "./colleagues"
 
 const { DATABASE_URL, SYNC_URL, JWT_SECRET, PORT } = process.env
-const pool = new pg.Pool({ connectionString: DATABASE_URL })
+const pool = new pg.Pool({ connectionString: DATABASE_URL }).on("error", (error) => console.error(error.message))
 const key = new TextEncoder().encode(JWT_SECRET)
 
 /** A write that runs one statement. $1 is the user, and the named fields of its arguments follow. */

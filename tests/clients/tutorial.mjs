@@ -146,6 +146,14 @@ await ben.tab.evaluate(`import("/sync.js").then(({ writes }) => void writes.run(
 await until("Ben is told", () => problems.length > 0)
 assert.deepEqual(problems, ["That is not on one of your lists."])
 
+// Signing out asks about a pending write, and Ben dismisses the question.
+await ben.tab.route("**/api/write", (route) => route.abort())
+await ben.enter("Add a list", "Unsent")
+await see([ben], "Unsent")
+await ben.press("Sign out")
+await until("Ben is asked", () => /Discard them/.test(problems[1]))
+await see([ben], "Unsent")
+
 await browser.close()
 await Promise.all([stopServer(), stopEngine()])
 await stopDatabase()

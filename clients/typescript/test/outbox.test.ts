@@ -3,6 +3,7 @@
 import assert from "node:assert/strict"
 import { readFileSync } from "node:fs"
 import { test } from "node:test"
+import { sign } from "./helpers.js"
 import { scriptWith } from "./model/browser.js"
 import { type Delivery, deliver, direct, offline, type Page, type Session, tokenFor } from "./model/delivery.js"
 import type { World } from "./model/world.js"
@@ -57,6 +58,23 @@ story("a claim that differs in every token holds no write, nor does one that the
   ;(await writeOffline(api, api.open({ ...ADA, theme: "dark", iss: "old" }))).crash()
   api.open({ ...ADA, theme: "light", iss: "new" }, {}, { organizationClaims: ["company"] })
   await goOnline(api, [1, 2])
+})
+
+story("the app can name a claim that would not count, at any depth", async (api) => {
+  const page = api.open({ ...ADA, app: { scope: "acme" } }, {}, { organizationClaims: ["app.scope"] })
+  ;(await writeOffline(api, page)).become({ ...ADA, app: { scope: "rival" } })
+  await goOnline(api, [])
+})
+
+story("tokens with no `sub` name two users if any claim differs", async (api, world) => {
+  const open = (role: string) => api.open(ADA, { token: sign("key", { role }) })
+  ;(await writeOffline(api, open("ada"))).crash()
+  const pages = ["ada", "ben"].map(open)
+  await world.run()
+  assert.deepEqual(
+    pages.map(({ pending }) => pending),
+    [[1], []],
+  )
 })
 
 story("a write that is made while the organization changes is not filed in the new one", async (api, world) => {
@@ -174,6 +192,18 @@ story("a write that one tab has erased is not applied by another", async (api, w
   await goOnline(api, [], 30_000)
 })
 
+story("an erased write is not applied although it shares a record with one that must stay", async (api, world) => {
+  const page = api.open(ADA)
+  await world.run()
+  api.cutOffStandby()
+  await Promise.all([page.write().confirmed, page.write().saved, world.run()])
+  page.erase()
+  await world.run()
+  api.promoteStandby()
+  api.open(ADA)
+  await goOnline(api, [1])
+})
+
 story("an open tab delivers its writes although the browser has emptied the store", async (api) => {
   await writeOffline(api, api.open(ADA))
   api.browser.records.byOwner.clear()
@@ -229,6 +259,17 @@ story("a record with any one wrong character is reported to its user, and costs 
   }
   api.open(ADA)
   await goOnline(api, [2])
+})
+
+story("a damaged cancellation still holds", async (api, world) => {
+  const page = await writeOffline(api, api.open(ADA))
+  page.cancel(1)
+  await world.run()
+  page.crash()
+  api.browser.records.byOwner.set(api.stored[1]!, new Map([["head", "damaged"]]))
+  const next = api.open(ADA)
+  await goOnline(api, [])
+  assert.deepEqual([next.told, api.stored], [["Refusal: cancelled"], []])
 })
 
 for (const name of ["NotReadableError", "UnknownError"]) {

@@ -224,6 +224,22 @@ story("a guess is not shown on top of its result when another tab has sent the w
   assert.match(`${second.queries.mine!.rows[0]!.note}`, /\D 1$/)
 })
 
+story("a write that waits for its organization is not guessed in another's rows", async (app, first, id, world) => {
+  first.tab.crash()
+  let token = tokenOf("ada", { org_id: 1 })
+  const { tab, writes, queries } = app.open("ada", { token: () => token, onError: () => {} })
+  for (const query of Object.values(queries)) query.close()
+  const mine = tab.client.query("mine")
+  await world.run()
+  const { rows } = mine
+  app.route = offline
+  writes.run("mark", { id, mark: 1 })
+  assert.notDeepEqual(mine.rows, rows)
+  token = tokenOf("ada", { org_id: 2 })
+  await Promise.all([tab.client.refresh(), world.run(20_000)])
+  assert.deepEqual([mine.rows, writes.pending.length], [rows, 1])
+})
+
 story("a guess that throws half way shows nothing of its write", async (app, first, id, world) => {
   first.tab.crash()
   const { script, client } = app.browser.open("ada", [], { onError: () => {} })

@@ -40,7 +40,7 @@ function App() {
 }
 
 function Header() {
-  const [status, { pending }] = [useStatus(), useWrites(writes)]
+  const [status, { pending, error }] = [useStatus(), useWrites(writes)]
   const users = useQuery("users")
   const [refusal, setRefusal] = useState("")
   useEffect(() => writes.onRefusal(({ message }) => setRefusal(message)), [])
@@ -49,7 +49,7 @@ function Header() {
       <h1>Kestrel Boards</h1>
       <p>Drag a card, or open it. Join or leave a team. Go offline, keep working, and reload.</p>
       {refusal && <button role="alert" onClick={() => setRefusal("")}>Undone: {refusal}</button>}
-      <output className={status}>{status}{pending.length > 0 && `, ${pending.length} to send`}</output>
+      <output className={status} title={error?.message}>{status}{pending.length > 0 && `, ${pending.length} to send`}</output>
       <label><input type="checkbox" defaultChecked={isOffline()} onChange={({ target }) => setOffline(target.checked)} /> Go offline</label>
       <a href={`${url}/status`} target="_blank" rel="noopener">Engine</a>
       {users.rows.map((user) => <a key={user.id} href={`?user=${user.id}`} target="_blank" rel="noopener" aria-current={user.id === me}><Avatar user={user} /></a>)}

@@ -44,7 +44,7 @@ export interface WritesOptions<Guesses> {
   /** The user's id as the API knows it, if that is neither the token's `sub` nor, without one, the client's `user`. */
   author?: () => string | number | null | undefined
   /**
-   * The claims that say in which organization a user acts, such as `["org_id"]` or `["app/tenant"]`. A write waits while
+   * The claims that say in which organization a user acts, such as `["org_id"]` or `["iss", "app.tenant"]`. A write waits while
    * one differs from when it was made. By default that is any claim which might, and not a role or a profile.
    */
   organizationClaims?: readonly string[]

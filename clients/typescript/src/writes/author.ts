@@ -25,6 +25,7 @@ const SESSION = endsIn(
   "roles?|rol|permissions?|perms?|per|scopes?|scp|admin|entitlements|features|fea|fpm|flags|plan|pla|tier|" +
     "amr|acr|aal|mfa|verified|at|time|timestamp|expires|nonce|ver|version|ip|ipaddr|(session|token|request|trace|event)_id",
 )
+const RENEWED = /^\/(exp|iat|nbf|jti)$/
 const PROFILE =
   /^(\/user_metadata)?\/((given_|family_|middle_|first_|last_|full_|display_|nick|(preferred_)?user)?name|email|phone(_number)?|picture|avatar(_url)?|locale|zoneinfo)$/
 const PLACE =
@@ -32,14 +33,18 @@ const PLACE =
 
 const inWords = (path: string) => path.replace(/([a-z])([A-Z])/g, "$1_$2").toLowerCase()
 
-export const authorOf = (token: string | undefined): Author => (token ? authorWith(claimsOf(token) ?? {}) : {})
+const isIncidental = (path: string) =>
+  VOLATILE.test(path.slice(1)) || [SESSION, PROFILE].some((it) => it.test(inWords(path)))
 
-export function authorWith({ sub, ...others }: { sub?: unknown }): Author {
+export const authorOf = (token: string | undefined, verdicts?: Verdicts): Author =>
+  token ? authorWith(claimsOf(token) ?? {}, verdicts) : {}
+
+export function authorWith({ sub, ...others }: { sub?: unknown }, verdicts?: Verdicts): Author {
   const subject = utf8(sub?.toString())
   const find = (value: unknown, path: string): [string, Claims[string]][] => {
-    if (value === null || VOLATILE.test(path.slice(1)) || SESSION.test(inWords(path))) return []
-    // Without a `sub`, an address may be all that tells two users apart.
-    if (subject !== undefined && PROFILE.test(inWords(path))) return []
+    // Without a `sub`, an address or a role may be all that tells two users apart.
+    const isLeftOut = subject === undefined ? RENEWED.test(path) : isIncidental(path) && !verdicts?.(path)
+    if (value === null || isLeftOut) return []
     if (Array.isArray(value)) return [[path, value.map((item) => JSON.stringify(item))]]
     if (typeof value !== "object") return [[path, `${value}`]]
     return Object.entries(value).flatMap(([name, inner]) => find(inner, `${path}/${name}`))
@@ -52,23 +57,26 @@ export function authorWith({ sub, ...others }: { sub?: unknown }): Author {
  * name. But an app's `user` includes it, and is meant for tokens whose claims keep changing, so there only likely names count.
  */
 export function differences(author: Author, present: Author, verdicts: Verdicts): string[] {
-  if (!author.claims || !present.claims) return []
+  if (!author.claims || !present.claims || author.claims === present.claims) return []
   return Object.keys({ ...author.claims, ...present.claims }).filter((path) => {
     const [was, is] = [author.claims![path], present.claims![path]]
     if (JSON.stringify(was) === JSON.stringify(is)) return false
     if (author.recorded && (Array.isArray(is) || !new RegExp(author.recorded, "i").test(path))) return false
-    // A list that has only gained or lost some items says where its user may act, and not where they are acting.
-    const overlaps = Array.isArray(was) && Array.isArray(is) && was.some((item) => is.includes(item))
-    return verdicts(path) ?? (!overlaps && (!author.user || !present.user || PLACE.test(inWords(path))))
+    const isLikely = !isIncidental(path) && (!author.user || !present.user || PLACE.test(inWords(path)))
+    return verdicts(path) ?? (isLikely && !isPartOf(was, is) && !isPartOf(is, was))
   })
 }
+
+/** A list that has only gained or only lost some items says where its user may act, and not where they are acting. */
+const isPartOf = (part: unknown, whole: unknown) =>
+  Array.isArray(part) && Array.isArray(whole) && part.length > 0 && part.every((item) => whole.includes(item))
 
 /** Whether the author's writes are the present user's to see, to cancel and to erase. */
 export function isSameUser(author: Author, present: Author, verdicts: Verdicts): boolean {
   if (author.user && present.user) return author.user === present.user
   if (author.subject !== present.subject) return false
   if (author.subject !== undefined) return !differences(author, present, verdicts).includes("/iss")
-  if (author.claims && present.claims) return differences(author, present, verdicts).length === 0
+  if (author.claims && present.claims) return differences(author, present, () => true).length === 0
   return !author.claims && !present.claims && author.user === present.user
 }
 

@@ -124,19 +124,24 @@ export class Outbox {
 
   /** Erases the given writes, if any are given, and saves the rest. */
   async close(erased?: readonly Entry[]) {
-    const wasClosed = this.#isClosed
+    const [wasClosed, stored] = [this.#isClosed, this.#stored]
     this.#isClosed = true
     clearTimeout(this.#timer)
-    if (!this.#stored || (wasClosed && !erased)) return void (await this.#working)
+    if (!stored || (wasClosed && !erased)) return void (await this.#working)
     const ids = new Set(erased?.map(idOf))
     const isErased = (entry: Entry) => ids.has(idOf(entry)) || isAmong(this.#done, entry)
     this.entries = this.entries.filter((entry) => !isErased(entry))
-    if (!wasClosed && ids.size > 0)
-      this.#channel?.postMessage([
-        { writes: erased!.filter(({ time }) => time < Infinity), areCancelled: true, isSaved: true },
-      ])
+    for (const id of ids) this.#cancelled.add(id)
+    const writes = erased?.filter(({ time }) => time < Infinity) ?? []
+    if (!wasClosed && writes.length > 0) this.#channel?.postMessage([{ writes, areCancelled: true, isSaved: true }])
     if (!wasClosed && this.#hasUnsaved) void this.#sync()
-    await this.#inTurn(() => this.#prune(erased ? isErased : () => false)).catch(() => {})
+    await this.#inTurn(async () => {
+      await this.#prune(erased ? isErased : () => false)
+      // A write that shares its record with one that must stay is cancelled instead.
+      const left = [...stored.known.values()].flatMap((it) => it.writes?.filter((entry) => ids.has(idOf(entry))) ?? [])
+      const cancellation = { writes: left, areCancelled: true }
+      if (left.length > 0) await stored.add(ownerOf(cancellation), cancellation)
+    }).catch(() => {})
     this.#channel?.close()
   }
 

@@ -219,7 +219,7 @@ export class PendingWrites implements Writes, Overlay {
   async close(erase: boolean) {
     this.#closed.abort()
     this.#floor?.leave()
-    this.#writers.reset()
+    this.#writers.close()
     const error = new Error("the client was closed while the write was pending")
     this.#fail(error, () => true)
     for (const { settle } of this.#promised.values()) settle(Promise.reject(error))
@@ -327,7 +327,7 @@ export class PendingWrites implements Writes, Overlay {
     this.#queue = writers.areKnown ? kept.filter((entry) => !mayBePassed(entry)) : []
     if (outbox.entries.some(({ author }) => present.resembles(author))) {
       const message =
-        "the device has pending writes that may be this user's, but were made under another `user` or `iss`"
+        "the device has pending writes that may be this user's, but were made under another `user`, `iss` or token"
       this.#reportOnce(this.#floor!, new Error(message))
     }
     this.#sender.wake()

@@ -80,7 +80,7 @@ export class Present {
   resembles(author: Author): boolean {
     if (!this.#bearer || this.owns(author)) return false
     if (author.subject !== undefined) return author.subject === this.author.subject
-    return !author.claims && !(author.user && this.author.user)
+    return !(author.user && this.author.user)
   }
 
   differences(author: Author): string[] {
@@ -124,8 +124,9 @@ export class Present {
   }
 
   readonly #verdicts: Verdicts = (path) =>
-    this.organizationClaims?.some((name) => `${path}/`.startsWith(`/${name}/`)) ??
-    (this.#isRestless.get(path) ? false : undefined)
+    this.organizationClaims?.some((name) =>
+      `${path}/`.replaceAll(".", "/").startsWith(`/${name}/`.replaceAll(".", "/")),
+    ) ?? (this.#isRestless.get(path) ? false : undefined)
 
   #isForeign({ subject = this.author.subject }: Author): boolean {
     return this.#bearer !== undefined && subject !== this.#bearer.subject
@@ -169,7 +170,7 @@ export class Present {
 
   #takeToken(text: string | undefined) {
     const { user, subject, claims } = this.author
-    const bearer = { user, ...authorOf(text) }
+    const bearer = { user, ...authorOf(text, this.#verdicts) }
     ;[this.#text, this.#bearer] = [text, text ? bearer : undefined]
     this.revision++
     if (!user) this.author = bearer

@@ -2,7 +2,7 @@
 // any tab has done since the last list. Each record is read by itself, so one that is lost takes no other with it.
 
 import { HEAD, type Records, WRITES } from "../device/records.js"
-import { decode, encode, isQueued, type Saved, timeIn } from "./saved.js"
+import { decode, encode, isQueued, ownerOf, type Saved, timeIn } from "./saved.js"
 
 /** Each call has a time limit, which includes its wait behind the others. */
 const CALLS_AT_ONCE = 16
@@ -37,8 +37,10 @@ export class Stored {
   }
 
   /** Reads all that it can, and then rejects if any of the present user's writes may be unread. */
-  read(owners: string[]): Promise<void> {
-    return forEach(owners, (owner) => this.#read(owner))
+  async read(owners: string[]): Promise<void> {
+    const damaged = new Map<string, unknown>()
+    await forEach(owners, (owner) => this.#read(owner, damaged))
+    for (const [owner, cause] of damaged) await this.#mend(owner, cause)
   }
 
   async add(owner: string, saved: Saved): Promise<void> {
@@ -75,13 +77,13 @@ export class Stored {
     if (!(await this.records.write(owner, record, head))) await this.note(owner, revise)
   }
 
-  async #read(owner: string) {
+  async #read(owner: string, damaged: Map<string, unknown>) {
     let record: Map<string, string>
     try {
       record = await this.records.read(owner)
     } catch (error) {
       if (!this.events.isOfConcern(owner)) return
-      if (await this.#isLost(owner, error as Error)) return this.#giveUp(owner, error)
+      if (await this.#isLost(owner, error as Error)) return void damaged.set(owner, error)
       throw error
     }
     this.#failing.delete(owner)
@@ -93,7 +95,7 @@ export class Stored {
         this.events.report(new Error("some saved writes wait for a later version of @sharedview/client"))
       this.known.set(owner, { ...saved, text })
     } catch (error) {
-      if (this.events.isOfConcern(owner)) await this.#giveUp(owner, error)
+      if (this.events.isOfConcern(owner)) damaged.set(owner, error)
     }
   }
 
@@ -109,8 +111,12 @@ export class Stored {
     return count >= MAX_FAILURES && Date.now() - since >= FAILING_TIME
   }
 
-  /** The record is removed before later writes go, or it might be read some day and be applied over them. */
-  async #giveUp(owner: string, cause: unknown) {
+  async #mend(owner: string, cause: unknown) {
+    // A cancellation can be made again from its name.
+    const writes = [...this.known.values()].flatMap((saved) => saved.writes ?? [])
+    const copy = writes.map((entry) => ({ writes: [entry], areCancelled: true })).find((it) => ownerOf(it) === owner)
+    if (copy) return this.add(owner, copy)
+    // The record is removed before later writes go, or it might be read some day and be applied over them.
     const message = "a saved write is damaged, so it is given up unless it has been applied already"
     this.events.report(new Error(message, { cause }))
     await this.records.write(owner, new Map())

@@ -78,7 +78,11 @@ export class Writers {
     this.#timer ??= setTimeout(() => this.#reopen(), Math.min(PAUSE * 2 ** this.#failures++, MAX_PAUSE))
   }
 
-  /** Forgets a refusal, and does not try again. */
+  close() {
+    clearTimeout(this.#timer)
+  }
+
+  /** Forgets a refusal. */
   reset() {
     clearTimeout(this.#timer)
     this.#timer = this.#refusal = undefined
