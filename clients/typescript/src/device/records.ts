@@ -22,12 +22,13 @@ export interface Records {
 /** In milliseconds. Nothing is fetched while a read lasts, whereas a write holds up only `saved` and `close`. */
 const [READ_TIME, WRITE_TIME] = [3000, 15_000]
 
+export class Timeout extends Error {}
+
 /** Makes a call fail if it does not end, as when another program has locked the database. */
 export function withTimeLimits(records: Records): Records {
   function within<Result>(time: number, call: () => Promise<Result>): Promise<Result> {
     return new Promise((resolve, reject) => {
-      const message = `the store has not answered for ${time / 1000} s`
-      const timer = setTimeout(() => reject(Object.assign(new Error(message), { name: "TimeoutError" })), time)
+      const timer = setTimeout(() => reject(new Timeout(`the store has not answered for ${time / 1000} s`)), time)
       Promise.resolve()
         .then(call)
         .then(resolve, reject)

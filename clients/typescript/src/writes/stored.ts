@@ -1,7 +1,7 @@
 // What the store has of pending writes. A record is written once and later removed, so a list of the owners shows all that
 // any tab has done since the last list. Each record is read by itself, so one that is lost takes no other with it.
 
-import { HEAD, type Records, WRITES } from "../device/records.js"
+import { HEAD, type Records, Timeout, WRITES } from "../device/records.js"
 import { decode, encode, isQueued, ownerOf, type Saved, timeIn } from "./saved.js"
 
 /** Each call has a time limit, which includes its wait behind the others. */
@@ -102,7 +102,7 @@ export class Stored {
   async #isLost(owner: string, error: Error | undefined): Promise<boolean> {
     // IndexedDB gives this name only to a loss that is for good.
     if (error?.name === "NotReadableError") return true
-    if (error?.name === "TimeoutError") return false
+    if (error instanceof Timeout) return false
     const { count, since } = this.#failing.get(owner) ?? { count: 0, since: Date.now() }
     this.#failing.delete(owner)
     // This fails too unless the trouble is with that record alone.
