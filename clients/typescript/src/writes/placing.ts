@@ -6,6 +6,7 @@ import type { Results, Rows } from "../results.js"
 import { isSame, type Result, type SharedRow, type State } from "../state.js"
 import { type Definition, definitionOf } from "./definition.js"
 import type { Differences, Draft } from "./draft.js"
+import { matches } from "./matching.js"
 import { totalsOf } from "./totals.js"
 
 type Sources = ReadonlyMap<RowKey, SharedRow | undefined>
@@ -39,7 +40,7 @@ export class Placing {
     const fresh = new Map<RowKey, SharedRow | undefined>()
     const differences = definition.grouping
       ? totalsOf(query, result, definition, draft, this.state)
-      : [...differencesOf(result, definition, draft), ...this.#borrowed(result, definition, draft)]
+      : [...differencesOf(result, definition, draft, this.state), ...this.#borrowed(result, definition, draft)]
     for (const [key, row] of differences) {
       const known = former?.sources.get(key)
       fresh.set(key, row && (known && isSame(known.text, row.text) ? known : { ...row, holders: [] }))
@@ -96,11 +97,14 @@ export class Placing {
       while (low < high) {
         const middle = (low + high) >> 1
         const sign = order(sources[middle]!.text, text, columns)
-        if (sign === undefined) return
+        if (sign === undefined) break
         if (sign < 0) low = middle + 1
         else high = middle
       }
-      return low
+      // It is enough to know the order of the row's two neighbours.
+      const signs = [-1, ...sources.slice(low, high).map((source) => order(source.text, text, columns)), 1]
+      const at = signs.findIndex((sign, at) => sign === -1 && signs[at + 1] === 1)
+      return at < 0 ? undefined : low + at
     }
     for (const [key, source] of guessed) {
       const held = members.has(key) ? this.state.rows.get(key) : undefined
@@ -126,7 +130,12 @@ export class Placing {
   }
 }
 
-function differencesOf({ members, saved }: Result, { scope, filter }: Definition, draft: Draft): Differences {
+function differencesOf(
+  { members, saved }: Result,
+  { scope, filter }: Definition,
+  draft: Draft,
+  state: State,
+): Differences {
   const differences: Differences = new Map()
   for (const [key, { table, columns, before, after, scopes }] of draft.rows) {
     const isMember = members.has(key)
@@ -134,7 +143,7 @@ function differencesOf({ members, saved }: Result, { scope, filter }: Definition
     // If the filter seems to reject a row that the engine has sent, the client has misread it.
     const isUnderstood = !isMember || filter(before!, columns) !== false
     const isWhole = !before || saved.columns.every(({ name }) => after?.[name] !== undefined)
-    if (!after || !isWhole || (isUnderstood && !(filter(after, columns) ?? isMember))) {
+    if (!after || !isWhole || (isUnderstood && !(matches(filter, key, after, columns, state) ?? isMember))) {
       if (isMember) differences.set(key, undefined)
     } else if (!isMember || saved.columns.some(({ name }) => before![name] !== after[name])) {
       const text = Object.fromEntries(saved.columns.map(({ name }) => [name, after[name] ?? null]))

@@ -2,7 +2,9 @@
 // row then stays where the engine put it. No confirmed row depends on this file.
 
 import type { Column, TextRow } from "../delta.js"
+import { isText } from "../spellings.js"
 import { reader } from "../values.js"
+import { areEqual, compare, truthOf } from "./comparing.js"
 
 /** The columns that the client knows a table to have, by name. */
 export type Columns = ReadonlyMap<string, Column>
@@ -12,7 +14,19 @@ type Truth = boolean | null | undefined
 type Test = (row: TextRow, columns: Columns) => Truth
 type Operand = (row: TextRow) => string | null | undefined
 
-export type Filter = (row: TextRow, columns: Columns) => boolean | undefined
+/** One of the terms that a filter joins by AND. Terms with the same `text` mean the same, in any query of one table. */
+export interface Condition {
+  readonly text: string
+  /** It reads no other columns than these. */
+  readonly names: readonly string[]
+}
+
+export interface Filter {
+  /** `isMet` is asked about each condition that only Postgres can test. */
+  (row: TextRow, columns: Columns, isMet?: (condition: Condition) => boolean): boolean | undefined
+  readonly conditions: readonly Condition[]
+}
+
 export type Order = (a: TextRow, b: TextRow, columns: Columns) => number | undefined
 
 const TOKEN = /"(?:[^"]|"")*"|'(?:[^']|'')*'|-?\d+(?:\.\d+)?|[\w$\P{ASCII}]+|[<>!=]+|::|\S/gu
@@ -32,25 +46,50 @@ export function nameIn(token = ""): string | undefined {
   return /^[a-z_\P{ASCII}]/u.test(token) && !KEYWORDS.has(token) ? token : undefined
 }
 
-/** Splits at each separator that is outside all brackets. */
+/** Splits at each separator that is outside all brackets, and does not belong to a BETWEEN. */
 export function split(tokens: string[], separator: string): string[][] {
   const parts: string[][] = [[]]
-  let depth = 0
+  let [depth, isBetween] = [0, false]
   for (const token of tokens) {
     depth += Number(["(", "[", "case"].includes(token)) - Number([")", "]", "end"].includes(token))
-    if (token === separator && depth === 0) parts.push([])
+    if (token === separator && depth === 0 && !isBetween) parts.push([])
     else parts.at(-1)!.push(token)
+    if (depth === 0 && (token === "between" || token === "and")) isBetween = token === "between"
   }
   return parts
 }
 
 export function filterOf(where: string | undefined, values: readonly string[]): Filter {
-  if (!where) return () => true
-  const test = testOf(tokensOf(where), values)
-  return (row, columns) => {
-    const truth = test(row, columns)
-    return truth === null ? false : truth
+  const conditions = (where ? termsOf(tokensOf(where)) : []).map((tokens) => ({
+    text: JSON.stringify(tokens.map((token) => (/^\$\d+$/.test(token) ? [values[Number(token.slice(1)) - 1]] : token))),
+    names: tokens.flatMap((token) => nameIn(token) ?? []),
+    test: testOf(tokens, values),
+  }))
+  const filter = (row: TextRow, columns: Columns, isMet?: (condition: Condition) => boolean) => {
+    const truths = conditions.map(({ test }) => test(row, columns))
+    if (truths.includes(false) || truths.includes(null)) return false
+    return conditions.every((condition, at) => truths[at] ?? isMet?.(condition)) || undefined
   }
+  return Object.assign(filter, { conditions })
+}
+
+function termsOf(tokens: string[]): string[][] {
+  const [inner, terms] = [bracketed(tokens), split(tokens, "and")]
+  if (inner) return termsOf(inner)
+  return terms.length === 1 || split(tokens, "or").length > 1 || tokens[0] === "select"
+    ? [tokens]
+    : terms.flatMap(termsOf)
+}
+
+/** What one pair of brackets around all the tokens holds. In `(a) = (b)`, the first is closed before the end. */
+function bracketed(tokens: string[]): string[] | undefined {
+  const inner = tokens.slice(1, -1)
+  let depth = 0
+  const isBalanced = inner.every((token) => {
+    depth += Number(token === "(") - Number(token === ")")
+    return depth >= 0
+  })
+  return tokens[0] === "(" && tokens.at(-1) === ")" && isBalanced ? inner : undefined
 }
 
 /** Ties are broken by the primary key, as in the engine. */
@@ -66,11 +105,22 @@ export function orderOf(orderBy: string, primaryKey: readonly string[], isByByte
         const areNullsFirst = rest.includes("nulls") ? rest.includes("first") : sign < 0
         return (a === null) === areNullsFirst ? -1 : 1
       }
-      const order = compare(a, b, columns.get(name), isByBytes || rest.includes('"C"'))
+      const column = columns.get(name)
+      const order = compare(
+        a,
+        b,
+        column && { ...column, collation: isByBytes ? "C" : (collationIn(rest) ?? column.collation) },
+      )
       if (order !== 0) return order && sign * order
     }
     return 0
   }
+}
+
+function collationIn(tokens: string[]): string | undefined {
+  if (tokens[0] !== "collate") return
+  const name = nameIn(tokens[tokens[2] === "." ? 3 : 1])
+  return name === "POSIX" ? "C" : name === "unicode" ? "en" : name
 }
 
 export function testOf(tokens: string[], values: readonly string[]): Test {
@@ -84,24 +134,27 @@ export function testOf(tokens: string[], values: readonly string[]): Test {
     }
   }
   if (tokens[0] === "not") return negated(testOf(tokens.slice(1), values))
-  const inner = tokens.slice(1, -1)
-  // In `(a) = (b)`, the first bracket is closed before the end.
-  let depth = 0
-  const isBalanced = inner.every((token) => {
-    depth += Number(token === "(") - Number(token === ")")
-    return depth >= 0
-  })
-  if (tokens[0] === "(" && tokens.at(-1) === ")" && isBalanced) return testOf(inner, values)
-  // A cast of a constant only repeats the type of the column that it is compared with.
+  const inner = bracketed(tokens)
+  if (inner) return inner[0] === "select" ? () => undefined : testOf(inner, values)
   const isCast = (at: number) => tokens[at] === "::" && /^['$]/.test(tokens[at - 1] ?? "")
+  const casts = tokens.filter((_, at) => isCast(at - 1)).map((token) => nameIn(token) ?? "")
   const plain = tokens.filter((_, at) => !isCast(at) && !isCast(at - 1))
-  return comparisonOf(plain, values) ?? (() => undefined)
+  const [test, names] = [comparisonOf(plain, values), plain.flatMap((token) => nameIn(token) ?? [])]
+  // A cast to another type, or a column of one, changes how Postgres compares.
+  return (row, columns) => {
+    const types = [...casts, ...names.flatMap((name) => columns.get(name)?.type ?? [])]
+    return new Set(types.map(kindOf)).size > 1 ? undefined : test?.(row, columns)
+  }
 }
+
+const EXACT_NUMBER = /^(int[248]?|integer|(small|big)int|numeric|decimal)$/
+const kindOf = (type: string) =>
+  isText(type) ? "text" : EXACT_NUMBER.test(type) ? "numeric" : type.replace("boolean", "bool")
 
 function comparisonOf([first = "", operator, ...rest]: string[], values: readonly string[]): Test | undefined {
   const [left, name] = [operandOf([first], values), nameIn(first)]
   const listed = rest.slice(rest.indexOf("(") + 1, -1)
-  if (!operator) return (row, columns) => (columns.get(name!)?.type === "bool" ? truthOf(left(row)) : undefined)
+  if (!operator) return (row, columns) => (columns.get(name!)?.type === "bool" ? truthIn(left(row)) : undefined)
   if (operator === "not") return negated(testOf([first, ...rest], values))
   if (operator === "<>" || operator === "!=") {
     return rest.length === 1 ? negated(testOf([first, "=", ...rest], values)) : undefined
@@ -140,7 +193,7 @@ function operandOf([token = "", ...more]: string[], values: readonly string[]): 
 const readList = reader([{ name: "list", type: "text", isArray: true }], {})
 const itemsOf = (list: string) => (list.startsWith("{") ? (readList({ list }).list as (string | null)[]) : [undefined])
 
-const truthOf = (text: string | null | undefined): Truth => (text == null ? text : /^(t|y|on|1)/i.test(text))
+const truthIn = (text: string | null | undefined): Truth => (text == null ? text : truthOf(text))
 const not = (truth: Truth): Truth => (truth == null ? truth : !truth)
 const some = (truths: Truth[]): Truth =>
   [true, undefined, null, false].find((it) => it === false || truths.includes(it))
@@ -149,36 +202,7 @@ function negated(test: Test): Test {
   return (row, columns) => not(test(row, columns))
 }
 
-/** Values of a type that cannot be ordered here, such as an enum, are taken to differ if their texts do. */
 function equals(a: string | null | undefined, b: string | null | undefined, column: Column | undefined): Truth {
   if (a === undefined || b === undefined) return
-  if (a === null || b === null) return null
-  return a === b || (column && compare(a, b, column, true) === 0)
-}
-
-const time = (text: string) =>
-  Date.parse(
-    text
-      .replace(" ", "T")
-      .replace(/T[\d:.]+$/, "$&Z")
-      .replace(/T[\d:.]+[+-]\d\d$/, "$&:00"),
-  )
-const whole = (text: string) => (/^-?\d+$/.test(text) ? BigInt(text) : Number(text))
-
-const RANKS = new Map<string, (text: string) => number | bigint | string>([
-  ...["int2", "int4", "int8", "oid", "numeric", "float4", "float8"].map((type) => [type, whole] as const),
-  ...["date", "timestamp", "timestamptz"].map((type) => [type, time] as const),
-  ...["text", "varchar", "time"].map((type) => [type, String] as const),
-  ["uuid", (text) => text.toLowerCase()],
-  ["bool", (text) => Number(truthOf(text))],
-])
-
-/** Returns -1, 0 or 1. The runtime's collation stands in for the column's. */
-function compare(a: string, b: string, column: Column | undefined, isByBytes = false): number | undefined {
-  if (a === b) return 0
-  const rank = column && !column.isArray && RANKS.get(column.type)
-  if (!rank) return
-  if (rank === String && !isByBytes) return Math.sign(a.localeCompare(b))
-  const [x, y] = [rank(a), rank(b)]
-  return x < y ? -1 : x > y ? 1 : x >= y ? 0 : undefined
+  return a === null || b === null ? null : areEqual(a, b, column)
 }

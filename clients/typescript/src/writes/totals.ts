@@ -3,9 +3,11 @@
 import { NO_NAME } from "../aggregates.js"
 import type { QueryKey, TextRow } from "../delta.js"
 import type { Sum } from "../protocol.js"
+import { isOnlySpelling } from "../spellings.js"
 import type { Result, State } from "../state.js"
 import type { Definition } from "./definition.js"
 import type { Differences, Draft } from "./draft.js"
+import { matches } from "./matching.js"
 import { type Columns, nameIn, split, testOf, tokensOf } from "./sql.js"
 
 /** A row that is added to a group, or taken from it. */
@@ -23,7 +25,7 @@ export function totalsOf(
   const differences: Differences = new Map()
   // A group that is an expression may have been given the name of a column.
   if (tokensOf(grouping!.groupBy ?? "").includes("as")) return differences
-  for (const [group, terms] of termsOf(definition, draft)) {
+  for (const [group, terms] of termsOf(key, result, definition, draft, state)) {
     const own = `${key} ${group}`
     const known = result.members.has(own) ? state.rows.get(own)!.text : undefined
     const [count = 0, ...totals] = JSON.parse(known?.[NO_NAME] ?? "[]")
@@ -46,18 +48,31 @@ export function totalsOf(
 }
 
 /** By group. A row counts only if the client can tell where it counted before, and where it does now. */
-function termsOf({ scope, filter, primaryKey }: Definition, draft: Draft): Map<string, Term[]> {
+function termsOf(
+  query: QueryKey,
+  { members, saved }: Result,
+  { scope, filter, primaryKey }: Definition,
+  draft: Draft,
+  state: State,
+): Map<string, Term[]> {
   const groups = new Map<string, Term[]>()
-  for (const { before, after, columns, scopes } of draft.rows.values()) {
+  const groupOf = (row: TextRow) => JSON.stringify(primaryKey.map((name) => row[name]))
+  const grouped = saved.columns.filter(({ aggregate }) => aggregate === "group")
+  // A value that has several spellings may belong to a group that has another.
+  const hasGroup = (row: TextRow) =>
+    primaryKey.every((name) => name in row) &&
+    (members.has(`${query} ${groupOf(row)}`) ||
+      grouped.every((column) => row[column.name] === null || isOnlySpelling(row[column.name]!, column)))
+  for (const [key, { before, after, columns, scopes }] of draft.rows) {
     const terms = [
       [before, -1, columns],
       [after, 1, columns],
     ].filter(([row]) => row) as Term[]
-    const isKnown = ([row]: Term) => filter(row, columns) !== undefined && primaryKey.every((name) => name in row)
-    if (!scopes.has(scope) || !terms.every(isKnown)) continue
-    for (const term of terms.filter(([row]) => filter(row, columns))) {
-      const group = JSON.stringify(primaryKey.map((name) => term[0][name]))
-      if (!groups.get(group)?.push(term)) groups.set(group, [term])
+    const passes = ([row]: Term) => matches(filter, key, row, columns, state)
+    if (!scopes.has(scope) || terms.some((term) => passes(term) === undefined)) continue
+    const counted = terms.filter(passes)
+    for (const term of counted.every(([row]) => hasGroup(row)) ? counted : []) {
+      if (!groups.get(groupOf(term[0]))?.push(term)) groups.set(groupOf(term[0]), [term])
     }
   }
   return groups

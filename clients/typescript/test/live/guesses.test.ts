@@ -151,6 +151,69 @@ test("a row enters only the queries that the client knows it to belong in", asyn
   assert.deepEqual(titles(), ["Old", "Old", "", "", "Old"])
 })
 
+/** Gives the rows of some queries before an update, while it is pending, and once it is confirmed. */
+async function aroundUpdate(table: string, narrowings: Omit<TableQuery, "table">[], row: Row): Promise<string[]> {
+  const [all, ...queries] = [{}, ...narrowings].map((narrowing) => client.query({ table, ...narrowing }))
+  await Promise.all([all!, ...queries].map(({ ready }) => ready))
+  const look = () => queries.map(({ rows }) => rows.map(({ id, n }) => id ?? `n=${n}`).join()).join(" | ")
+  const [before, { confirmed }, guessed] = [look(), writes.run("update", { table, row }), look()]
+  await confirmed
+  const states = [before, guessed, look()]
+  for (const query of [all!, ...queries]) query.close()
+  return states
+}
+
+test("text is put in order where its collation is known, and stays in its place elsewhere", async () => {
+  await source.query(`
+    CREATE TABLE words (id int PRIMARY KEY, bytes text COLLATE "C", english text, czech text COLLATE "cs-x-icu");
+    INSERT INTO words VALUES (1, 'a1', 'b', 'b'), (2, 'a2', 'd', 'd'), (3, '\uff21', 'ee', 'f')`)
+  const move = (orderBy: string, id: number, text: string) =>
+    aroundUpdate("words", [{ orderBy, limit: 4 }], { id, [orderBy]: text })
+  assert.deepEqual(await move("bytes", 2, "Zz"), ["1,2,3", "2,1,3", "2,1,3"])
+  assert.deepEqual(await move("bytes", 2, "😀"), ["2,1,3", "1,3,2", "1,3,2"])
+  assert.deepEqual(await move("english", 1, "Éz"), ["1,2,3", "2,3,1", "2,3,1"])
+  assert.deepEqual((await move("english", 2, "e-z")).slice(0, 2), ["2,3,1", "2,3,1"])
+  assert.deepEqual(await move("czech", 3, "ch"), ["1,2,3", "1,2,3", "1,2,3"])
+})
+
+test("a value is never taken for another because of how it is spelt", async () => {
+  const cases: [type: string, former: string, guess: string, where?: string][] = [
+    ["citext", "kim", "Kim"],
+    ["char(4)", "ab", "ab "],
+    ["interval", "P1D", "24 hours"],
+    ["uuid", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11", "A0EEBC999C0B4EF8BB6D6BB9BD380A11"],
+    ["time", "09:00:00", "9:00"],
+    ["date", "2027-01-06", "2027-01-06T10:00:00Z"],
+    ["timestamp", "2027-01-06 10:00:00", "2027-01-06T10:00:00+02:00"],
+    ["timestamp", "2027-01-06 10:00:00", "2027-01-06 09:00:00", "v >= $1::date"],
+    ["timestamptz", "2027-01-06 10:00:00.000001+00", "2027-01-06 10:00:00.000002+00"],
+    ["numeric", "0.10000000000000000001", "0.10000000000000000002"],
+  ]
+  const tables = cases.map(
+    ([type, former], at) =>
+      `CREATE TABLE spelt${at} (id int PRIMARY KEY, v ${type}); INSERT INTO spelt${at} VALUES (1, '${former}'), (2, '${former}')`,
+  )
+  await source.query(`CREATE EXTENSION citext; ${tables.join(";")}`)
+  for (const [at, [type, former, v, where = "v = $1"]] of cases.entries()) {
+    const lists = [where, `NOT ${where}`].map((where) => ({ where, values: [former], orderBy: "id", limit: 3 }))
+    const [, guessed, real] = await aroundUpdate(`spelt${at}`, lists, { id: 1, v })
+    assert.deepEqual([type, guessed], [type, real])
+  }
+  const counts = { groupBy: ["v"], select: { n: "count(*)" } }
+  assert.deepEqual(await aroundUpdate("spelt3", [counts], { id: 1, v: cases[3]![2] }), ["n=2", "n=2", "n=2"])
+})
+
+test("a row that is moved during a search stays found, unless the searched text changes", async () => {
+  await source.query(`CREATE TABLE notes (id int PRIMARY KEY, title text, stage int);
+    INSERT INTO notes VALUES (1, 'The logo', 0), (2, 'Another', 0)`)
+  const lists = [0, 1].map((stage) => ({ where: "title ILIKE $1 AND stage = $2", values: ["%LOGO%", stage] }))
+  const update = (row: Row) => aroundUpdate("notes", [...lists, { ...lists[1], select: { n: "count(*)" } }], row)
+  const [left, right] = ["1 |  | n=0", " | 1 | n=1"]
+  assert.deepEqual(await update({ id: 1, stage: 1 }), [left, right, right])
+  assert.deepEqual(await update({ id: 2, stage: 1 }), [right, right, right])
+  assert.deepEqual(await update({ id: 1, stage: 0, title: "Gone" }), [right, " |  | n=0", " |  | n=0"])
+})
+
 test("related rows are guessed as Postgres then has them, also from other queries' rows", async () => {
   const include = { assignee: true, comments: { orderBy: "id DESC", limit: 2, include: { author: true } } }
   const queries = [0, 1].map((stage) =>

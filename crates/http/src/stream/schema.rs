@@ -1,7 +1,7 @@
 //! The `electric-schema` header, which tells a client how to parse each column.
 
 use serde_json::{Map, Value, json};
-use sv_model::{Type, TypeKind};
+use sv_model::{Column, Type, TypeKind};
 use sv_query::{Aggregate, AggregateFunction, Link, Plan, RelationPlan};
 
 use crate::stream::message::sent_columns;
@@ -29,9 +29,33 @@ pub fn schema(plan: &Plan, at_head: bool) -> String {
         if column.ty.kind == TypeKind::Builtin && column.ty.modifier >= 0 {
             describe_modifier(&column.ty, &mut attributes);
         }
+        if matches!(column.ty.kind, TypeKind::Enum(_)) {
+            attributes["enum"] = true.into();
+        }
+        if let Some(collation) = collation_of(column, plan) {
+            attributes["collation"] = collation.into();
+        }
         columns.insert(column.name.clone(), attributes);
     }
     ascii(&Value::Object(columns).to_string())
+}
+
+/// Tells a client how far it may order text by itself. Headers are limited in size, so the commonest defaults, English
+/// and byte order, are named only if the query sorts by the column. Otherwise a client assumes what those two agree on.
+fn collation_of<'a>(column: &'a Column, plan: &Plan) -> Option<&'a str> {
+    if !matches!(&*column.ty.name, "text" | "varchar") {
+        return None;
+    }
+    let collation = &column.collation;
+    let is_sorted = plan.window.iter().flat_map(|order| &order.columns).any(|it| it.slot == column.slot);
+    let common = match collation.order.split('.').next()? {
+        _ if collation.is_bytewise() => (collation.case_and_encoding().1 == "UTF8").then_some("C"),
+        "und" | "en" | "en_US" | "en-US" | "en_GB" | "en-GB" => Some("en"),
+        // Not every libc sorts `C.UTF-8` by code point.
+        "C" => None,
+        _ => return Some(&collation.order),
+    };
+    common.filter(|_| is_sorted || !collation.is_default())
 }
 
 fn schema_of_aggregate(aggregate: &Aggregate) -> String {
@@ -40,6 +64,9 @@ fn schema_of_aggregate(aggregate: &Aggregate) -> String {
         let mut attributes = json!({ "type": name_of(&column.ty, !column.is_enum), "aggregate": function });
         if column.function.is_none() {
             attributes["pk_index"] = place.into();
+        }
+        if column.is_enum && column.function.is_none() {
+            attributes["enum"] = true.into();
         }
         (column.name.clone(), attributes)
     });

@@ -34,6 +34,20 @@ async fn rows_keys_and_schema() {
     );
 }
 
+#[tokio::test]
+async fn the_schema_says_how_text_and_enums_compare() {
+    let schema = r#"CREATE TYPE mood AS ENUM ('glad');
+        CREATE TABLE t (id int PRIMARY KEY, place text COLLATE "POSIX", name text COLLATE "cs-x-icu", mood mood)"#;
+    let page = World::new(schema, &[]).await.shape("table=t&offset=-1").await;
+    let expected = json!({
+        "id": {"type": "int4", "not_null": true, "pk_index": 0},
+        "place": {"type": "text", "collation": "C"},
+        "name": {"type": "text", "collation": "cs"},
+        "mood": {"type": "mood", "enum": true},
+    });
+    assert_eq!(serde_json::from_str::<Value>(page.header("electric-schema")).unwrap(), expected);
+}
+
 /// Clients split a column that has `dims` at its commas.
 #[tokio::test]
 async fn an_array_with_another_separator_is_not_called_an_array() {
