@@ -1,104 +1,239 @@
-// The live queries behind one collection, and the rows that they have together.
+// What the live queries of one collection ask for, and whether it has that.
+//
+// A live query publishes nothing more once one of its requests has been rejected, or while one is unanswered, so it would
+// keep its rows for good. Only a live query that has no rows yet is therefore ever refused. Any other failure is the whole
+// collection's, which then answers every request at once, and is not ready until it has the rows of them all.
 
 import type { LoadSubsetOptions } from "@tanstack/db"
 import type { Client, Narrowing, Query, Snapshot } from "../api.js"
-import type { Column } from "../delta.js"
-import { limitOf } from "../keys.js"
-import { narrowingOf } from "./sql.js"
+import type { LiveQuery } from "../query.js"
+import type { Hold, Holds } from "./holds.js"
+import { isForJoin } from "./internals.js"
+import { type Need, needOf } from "./sql.js"
+import { isReady, Supply, statusOf } from "./supply.js"
+import { Field } from "./values.js"
 
-/** One filter and order. Requests that differ only by their limits share it, and it grows to the largest. */
-interface Part<T> {
-  readonly name: string
-  readonly query: Query<T>
-  wasReady?: boolean
+interface Demand<T> {
+  /** Its live query has asked this collection for nothing before. */
+  readonly isFirst: boolean
+  readonly isJoin: boolean
+  /** There is none until the columns are known. It is an error if the request cannot be written in SQL. */
+  plan?: { need: Need; supply: Supply<T> } | Error
+  /** It settles the request's promise, until that has been done. */
+  waiting?: { resolve(): void; reject(error: Error): void }
+  hold?: Hold
+  isUnloaded?: boolean
+}
+
+export interface Condition {
+  readonly isLoading: boolean
+  readonly error?: Error
 }
 
 export class Demands<T> {
   /** All of an eager collection's rows. On demand it has none, and tells only the status and the columns. */
-  readonly base: Query<T>
-  /** It is called whenever `snapshots` may have changed. */
-  onChange = () => {}
-  readonly #parts = new Map<string, Part<T>>()
-  /** A request has no part until the columns are known. */
-  readonly #requests = new Map<LoadSubsetOptions, Part<T> | undefined>()
-  #columns?: readonly Column[]
+  readonly #base: Query<T> & Pick<LiveQuery, "parse" | "patience">
+  /** It is called whenever anything may have changed, and must call `answer` once the rows have been copied. */
+  onChange = (): unknown => this.answer()
+  readonly #supplies = new Map<string, Supply<T>>()
+  readonly #demands = new Map<LoadSubsetOptions, Demand<T>>()
+  readonly #subscriptions = new WeakSet<object>()
+  #fields?: readonly Field[]
+  #revision = 0
+  #isArranging = false
+  #isDue = false
 
   constructor(
     private readonly client: Client,
     private readonly open: (narrowing?: Narrowing) => Query<T>,
-    isOnDemand: boolean,
+    readonly isOnDemand: boolean,
+    private readonly holds?: Holds,
   ) {
-    this.base = open(isOnDemand ? { where: "false" } : undefined)
-    this.base.subscribe(() => {
-      this.#columns = undefined
-      this.onChange()
+    this.#base = open(isOnDemand ? { where: "false" } : undefined) as Query<T> & LiveQuery
+    this.#base.subscribe(() => {
+      this.#fields = undefined
+      this.#update()
     })
   }
 
-  /** Until a part has been ready, only its own requests wait for it or fail with it. Then the whole collection does. */
   get snapshots(): Snapshot<T>[] {
-    const parts = [...this.#parts.values()]
-    for (const part of parts) part.wasReady ||= isReady(part.query)
-    return [this.base.snapshot, ...parts.filter(({ wasReady }) => wasReady).map(({ query }) => query.snapshot)]
+    return this.#queries.filter(isReady).map(({ snapshot }) => snapshot)
   }
 
-  get isLoading(): boolean {
-    return this.snapshots.some(({ status }) => status === "loading")
+  /** Some item differs whenever `snapshots`, `condition` or the work of `answer` may. */
+  get version(): unknown[] {
+    return [this.#revision, ...this.#queries.map(({ snapshot }) => snapshot)]
   }
 
-  get error(): Error | undefined {
-    return this.snapshots.find(({ status }) => status === "error")?.error
+  get condition(): Condition {
+    if (!isReady(this.#base))
+      return { isLoading: true, error: this.#base.status === "error" ? this.#base.error : undefined }
+    let isLoading = false
+    for (const [, demand, outcome] of this.#outcomes()) {
+      if (outcome instanceof Error && !isRefusable(demand, outcome)) return { isLoading: true, error: outcome }
+      isLoading ||= !outcome && (!demand.waiting || demand.hold?.isOverdue === true)
+    }
+    return { isLoading }
   }
 
   load(request: LoadSubsetOptions): true | Promise<void> {
     if (request.limit === 0) return true
-    if (isReady(this.base)) return this.#attach(request)
-    this.#requests.set(request, undefined)
-    const attached = this.base.ready.then(
-      async () => void (this.#requests.has(request) && (await this.#attach(request))),
-    )
-    return this.#whileWanted(request, attached)
+    const demand: Demand<T> = { isFirst: this.#meet(request), isJoin: isForJoin(request) }
+    this.#demands.set(request, demand)
+    const answered = new Promise<void>((resolve, reject) => {
+      demand.waiting = { resolve, reject }
+    })
+    this.#update()
+    if (!demand.waiting) return true
+    if (demand.isJoin) demand.hold = this.holds?.take(request.subscription!, this.#base.patience, demand.isFirst)
+    if (demand.hold?.isStarved && demand.plan && "supply" in demand.plan) {
+      demand.plan.supply.widen()
+      this.#update()
+    }
+    return answered
   }
 
+  /** The rows stay for a moment, since TanStack DB often asks for the same again at once. */
   unload(request: LoadSubsetOptions): void {
-    const part = this.#requests.get(request)
-    this.#requests.delete(request)
-    if (!part || [...this.#requests.values()].includes(part)) return
-    this.#parts.delete(part.name)
-    part.query.close()
-    this.onChange()
+    const demand = this.#demands.get(request)
+    if (!demand) return
+    demand.isUnloaded = true
+    demand.hold?.release()
+    demand.waiting?.resolve()
+    this.#updateSoon()
+  }
+
+  /** Settles the requests that can be. The collection must have the rows of `snapshots`, or none if it `isLoading`. */
+  answer(): void {
+    const { isLoading } = this.condition
+    for (const [request, demand, outcome] of this.#outcomes()) {
+      if (outcome instanceof Error && isRefusable(demand, outcome)) {
+        demand.waiting!.reject(outcome)
+        this.unload(request)
+      } else if (outcome === true || (isLoading && !demand.isFirst)) {
+        demand.hold?.release()
+        demand.waiting?.resolve()
+        demand.waiting = undefined
+      } else if (isLoading) demand.hold?.release()
+    }
   }
 
   close(): void {
-    this.#requests.clear()
-    for (const { query } of this.#parts.values()) query.close()
-    this.base.close()
+    for (const request of this.#demands.keys()) this.unload(request)
+    this.#demands.clear()
+    this.#base.close()
+    for (const supply of this.#supplies.values()) supply.close()
   }
 
-  #attach(request: LoadSubsetOptions): true | Promise<void> {
-    this.#columns ??= this.client.state().queries.get(this.base.key)!.columns
-    const { limit, ...narrowing } = narrowingOf(request, this.#columns)
-    const name = JSON.stringify(narrowing, (_, value) => (/^(bigint|number)$/.test(typeof value) ? `${value}` : value))
-    const known = this.#parts.get(name)
-    const part: Part<T> = known ?? { name, query: this.open({ ...narrowing, limit }) }
-    this.#parts.set(name, part)
-    this.#requests.set(request, part)
-    if (!known) {
-      part.query.subscribe(() => this.onChange())
+  get #queries(): Query<T>[] {
+    return [this.#base, ...[...this.#supplies.values()].flatMap(({ queries }) => queries)]
+  }
+
+  /** Whether each request's rows are loaded, or else why they have been refused. */
+  #outcomes(): [LoadSubsetOptions, Demand<T>, boolean | Error][] {
+    const surveys = new Map(Array.from(this.#supplies.values(), (supply) => [supply, supply.survey()]))
+    const isKnown = isReady(this.#base)
+    return Array.from(this.#demands, ([request, demand]) => {
+      const { plan } = demand
+      return [
+        request,
+        demand,
+        isKnown && !!plan && (plan instanceof Error ? plan : surveys.get(plan.supply)!(plan.need)),
+      ]
+    })
+  }
+
+  /** Returns whether the request is the first of its subscription. */
+  #meet({ subscription }: LoadSubsetOptions): boolean {
+    if (!subscription) return true
+    if (this.#subscriptions.has(subscription)) return false
+    this.#subscriptions.add(subscription)
+    subscription.once("unsubscribed", () => {
+      for (const request of this.#demands.keys()) {
+        if (request.subscription !== subscription) continue
+        this.unload(request)
+        this.#demands.delete(request)
+      }
+    })
+    return true
+  }
+
+  #updateSoon(): void {
+    if (this.#isDue) return
+    this.#isDue = true
+    queueMicrotask(() => {
+      this.#isDue = false
+      this.#update()
+    })
+  }
+
+  #update(): void {
+    // Opening or closing a query may call the listeners of the others.
+    if (this.#isArranging) this.#updateSoon()
+    else {
+      this.#isArranging = true
+      try {
+        this.#arrange()
+      } finally {
+        this.#isArranging = false
+      }
+      this.#revision++
       this.onChange()
     }
-    const { query } = part
-    // A request waits only for its own limit, since a larger one may be refused, or need a network that is down.
-    if (limit !== undefined && limit > limitOf(query.key)!) return this.#whileWanted(request, query.grow(limit))
-    return isReady(query) || this.#whileWanted(request, query.ready)
   }
 
-  /** Closing a query rejects its promises, which is no failure if the request has been withdrawn. */
-  #whileWanted(request: LoadSubsetOptions, loading: Promise<void>): Promise<void> {
-    return loading.catch((error) => {
-      if (this.#requests.has(request)) throw error
+  #arrange(): void {
+    const needs = new Map<Supply<T>, Need[]>()
+    for (const [request, demand, outcome] of this.#outcomes()) {
+      // A request that has failed the collection counts until its live query ends, which would only make it again.
+      if (demand.isUnloaded && (!(outcome instanceof Error) || isRefusable(demand, outcome))) {
+        this.#demands.delete(request)
+        continue
+      }
+      if (isReady(this.#base)) demand.plan ??= this.#plan(request, demand)
+      else if (demand.plan instanceof Error) demand.plan = undefined
+      if (!demand.plan || demand.plan instanceof Error) continue
+      const { supply, need } = demand.plan
+      if (!needs.get(supply)?.push(need)) needs.set(supply, [need])
+    }
+    for (const [name, supply] of this.#supplies) {
+      if (!needs.has(supply)) {
+        this.#supplies.delete(name)
+        supply.close()
+      } else if (this.client.status !== "closed") supply.arrange(needs.get(supply)!)
+    }
+  }
+
+  #plan(request: LoadSubsetOptions, { isFirst, isJoin }: Demand<T>): Demand<T>["plan"] {
+    const base = this.#base
+    this.#fields ??= this.client
+      .state()
+      .queries.get(base.key)!
+      .columns.map((column) => new Field(column, base.parse.bind(base)))
+    try {
+      const need = needOf(request, this.#fields, { isFirst, isJoin })
+      const name = JSON.stringify(need.choice)
+      const supply = this.#supplies.get(name) ?? new Supply(need.choice, (narrowing) => this.#follow(narrowing))
+      this.#supplies.set(name, supply)
+      return { need, supply }
+    } catch (error) {
+      return error as Error
+    }
+  }
+
+  #follow(narrowing: Narrowing): Query<T> {
+    const query = this.open(narrowing)
+    let wasReady = isReady(query)
+    query.subscribe(() => {
+      const hasOnlyOtherRows = wasReady && isReady(query)
+      wasReady = isReady(query)
+      if (hasOnlyOtherRows) this.onChange()
+      else this.#update()
     })
+    return query
   }
 }
 
-const isReady = ({ status }: Query<unknown>) => status === "live" || status === "behind"
+/** A join has rows before it asks for their partners. A 401 is for the token, and the request must outlast that. */
+const isRefusable = ({ isFirst, isJoin, waiting }: Demand<unknown>, error: Error): boolean =>
+  isFirst && !isJoin && waiting !== undefined && statusOf(error) !== 401

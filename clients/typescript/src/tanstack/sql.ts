@@ -1,87 +1,195 @@
-// Writes what TanStack DB asks for as a narrowing. Both must choose the same rows, so what would differ is refused.
+// Writes what TanStack DB asks for in SQL. Both must choose the same rows, so what would differ is refused.
 
 import type { IR, LoadSubsetOptions } from "@tanstack/db"
-import type { Narrowing, Value } from "../api.js"
-import type { Column } from "../delta.js"
+import type { Value } from "../api.js"
+import { print } from "../values.js"
+import { type Case, inCase } from "./cases.js"
+import { type Field, isNumber } from "./values.js"
 
 type Expression = IR.BasicExpression
 
-const ORDERING = new Map(Object.entries({ gt: ">", gte: ">=", lt: "<", lte: "<=" }))
-const INFIX = new Map(Object.entries({ eq: "=", and: "AND", or: "OR" }))
-const ARITHMETIC = new Map(Object.entries({ add: "+", subtract: "-", multiply: "*" }))
-const FUNCTIONS = ["upper", "lower", "coalesce"]
-const TEXT = ["text", "varchar"]
-/** JavaScript orders the parsed values of these types as Postgres does. A `numeric` or an enum is text to it. */
-const ORDERED_ALIKE = /^(int[248]|float[48]|oid|bool|uuid|date|time|timestamp|timestamptz)$/
-
-/** A cursor is ignored: a window has every row from the first, so that none can fall between two pages. */
-export function narrowingOf({ where, orderBy, limit, offset = 0 }: LoadSubsetOptions, columns: readonly Column[]) {
-  const writer = new Writer(columns)
-  const narrowing: Narrowing = { where: where && writer.write(where), values: writer.values }
-  if (!limit || !orderBy?.length) return narrowing
-  return { ...narrowing, orderBy: orderBy.map((item) => writer.sortItem(item)).join(", "), limit: offset + limit }
+export interface Need {
+  /** Requests with an equal choice share their queries. It has an order if there is a `limit`, or a column if there are `keys`. */
+  readonly choice: { where?: string; values: readonly Value[]; orderBy?: string; column?: string }
+  readonly limit?: number
+  readonly keys?: readonly string[]
 }
+
+const ORDERING = new Map(Object.entries({ gt: ">", gte: ">=", lt: "<", lte: "<=" }))
+const ARITHMETIC = new Map(Object.entries({ add: "+", subtract: "-", multiply: "*" }))
+
+/** Only TanStack DB can test the condition, so the engine is asked for the rows without it. */
+class Untestable extends Error {}
+
+/**
+ * A cursor is ignored: a window has every row from the first, so that none can fall between two pages. The app's own values
+ * are checked in a live query's first request. Later ones come from rows, as do a join's keys, and may be guesses.
+ */
+export function needOf(
+  { where, orderBy, limit, offset = 0 }: LoadSubsetOptions,
+  fields: readonly Field[],
+  { isFirst, isJoin }: { isFirst: boolean; isJoin: boolean },
+): Need {
+  const [writer, terms] = [new Writer(fields, isFirst), where ? termsOf(where) : []]
+  const order = limit ? orderBy?.map((item) => writer.sortItem(item)).join(", ") : undefined
+  const list = order ? undefined : terms.filter(isList).at(-1)
+  const conditions = terms.filter((term) => term !== list).map((term) => writer.condition(term))
+  const choice = { where: conditions.filter(Boolean).join(" AND ") || undefined, values: writer.values }
+  if (order && conditions.every(Boolean)) return { choice: { ...choice, orderBy: order }, limit: offset + limit! }
+  if (!list) return { choice }
+  const [field, items] = [writer.fieldsIn(list)[0]!, itemsOf(list.args[1] as IR.Value)]
+  const keys = items.flatMap((item) => (isJoin ? field.keyOf(item) : writer.textOf(field, item)) ?? [])
+  // TanStack DB would join no rows at all, as when one column is an `int4` and the other an `int8`.
+  if (isFirst && items.length > 0 && items.every((item) => field.hasOtherType(item))) throw field.refusalOf(items[0])
+  return { choice: { ...choice, column: field.sql }, keys }
+}
+
+export const termsOf = (expression: Expression): Expression[] =>
+  expression.type === "func" && expression.name === "and" ? expression.args.flatMap(termsOf) : [expression]
+
+export const isList = (it: Expression): it is IR.Func =>
+  it.type === "func" && it.name === "in" && it.args[0]!.type === "ref" && it.args[1]!.type === "val"
+
+const itemsOf = ({ value }: IR.Value): unknown[] => (Array.isArray(value) ? value.filter((item) => item != null) : [])
 
 class Writer {
   readonly values: Value[] = []
 
-  constructor(private readonly columns: readonly Column[]) {}
+  constructor(
+    private readonly fields: readonly Field[],
+    private readonly isStrict: boolean,
+  ) {}
 
-  write(expression: Expression): string {
-    if (expression.type === "ref") return `"${this.#column(expression).name.replaceAll('"', '""')}"`
-    if (expression.type === "val") return expression.value == null ? "NULL" : `$${this.values.push(expression.value)}`
-    const { name, args } = expression
-    if (name === "in") return this.#membership(args[0]!, args[1]!)
-    const all = args.map((argument) => this.write(argument))
-    const [first, second] = all
-    if (ORDERING.has(name)) {
-      const isText = args.filter(({ type }) => type !== "val").some((argument) => this.#isText(argument))
-      return `(${first}${isText ? ' COLLATE "C"' : ""} ${ORDERING.get(name)} ${second})`
+  condition(expression: Expression): string | undefined {
+    const { length } = this.values
+    try {
+      return this.#write(expression)
+    } catch (error) {
+      if (!(error instanceof Untestable)) throw error
+      this.values.length = length
+      return undefined
     }
-    if (INFIX.has(name)) return `(${all.join(` ${INFIX.get(name)} `)})`
-    if (ARITHMETIC.has(name)) {
-      // TanStack DB takes NULL for zero.
-      const operands = all.map((text) => (text.startsWith("$") ? text : `coalesce(${text}, 0)`))
-      return `(${operands.join(` ${ARITHMETIC.get(name)} `)})`
-    }
-    if (FUNCTIONS.includes(name)) return `${name}(${all.join(", ")})`
-    // To TanStack DB a backslash is an ordinary character.
-    if (name === "like" || name === "ilike") return `(${first} ${name} ${second} ESCAPE '')`
-    if (name === "not") return `(NOT ${first})`
-    if (name === "isNull") return `(${first} IS NULL)`
-    if (name === "isUndefined" && args[0]?.type === "ref") return "false"
-    throw new Error(`an on-demand collection cannot load rows by \`${name}\`: test that with fn.where`)
   }
 
   sortItem({ expression, compareOptions: options }: IR.OrderByClause): string {
-    const isText = this.#isText(expression)
-    if (isText && options.stringSort !== "lexical") {
+    const collation = this.#collationOf([expression])
+    if (collation && options.stringSort !== "lexical") {
       throw new Error('an on-demand collection orders text only with stringSort: "lexical"')
     }
-    return `${this.write(expression)}${isText ? ' COLLATE "C"' : ""} ${options.direction} NULLS ${options.nulls}`
+    return `${this.#write(expression)}${collation} ${options.direction} NULLS ${options.nulls}`
+  }
+
+  /** It is `undefined` for a value that TanStack DB would find in no row. */
+  textOf(field: Field, value: unknown): string | undefined {
+    const text = field.textOf(value)
+    if (text === undefined && this.isStrict) throw field.refusalOf(value)
+    return text
+  }
+
+  fieldsIn(expression: Expression): Field[] {
+    if (expression.type === "val") return []
+    if (expression.type === "func") return expression.args.flatMap((argument) => this.fieldsIn(argument))
+    const { path } = expression
+    const field = this.fields.find(({ column }) => path.length === 1 && column.name === path[0])
+    if (field) return [field]
+    throw new Error(`an on-demand collection loads rows only by their columns, and has none called ${path.join(".")}`)
+  }
+
+  /** `other` has the constants that the expression is compared with, if it is compared with nothing else. */
+  #write(expression: Expression, other?: string): string {
+    if (expression.type === "ref") return this.fieldsIn(expression)[0]!.sql
+    if (expression.type === "val") return expression.value == null ? "NULL" : this.#parameter(expression.value)
+    const { name, args } = expression
+    const [first, second] = args as [Expression, Expression]
+    const all = (other?: string) => args.map((argument) => this.#write(argument, other))
+    if (name === "eq") return first.type === "val" ? this.#equality(second, first) : this.#equality(first, second)
+    if (name === "in") return this.#membership(first, second)
+    if (ORDERING.has(name)) return this.#ordering(name, first, second)
+    if (name === "and" || name === "or") return `(${all().join(` ${name.toUpperCase()} `)})`
+    if (ARITHMETIC.has(name)) {
+      const { column } = this.fieldsIn(expression).find((field) => !field.isNumber) ?? {}
+      if (column) throw new Error(`TanStack DB cannot calculate with "${column.name}", which is not parsed as a number`)
+      // TanStack DB takes NULL for zero.
+      const operands = all().map((text) => (text.startsWith("$") ? text : `coalesce(${text}, 0)`))
+      return `(${operands.join(` ${ARITHMETIC.get(name)} `)})`
+    }
+    if (name === "coalesce") return `coalesce(${all(other).join(", ")})`
+    if (name === "lower" || name === "upper") return this.#inCase(name, first, other)
+    if (name === "like" || name === "ilike") return this.#likeness(name === "ilike", first, second)
+    if (name === "not") return `(NOT ${this.#write(first)})`
+    if (name === "isNull") return `(${this.#write(first, "")} IS NULL)`
+    if (name === "isUndefined" && first.type === "ref" && this.fieldsIn(first)) return "false"
+    throw new Error(`an on-demand collection cannot load rows by \`${name}\`: test that with fn.where`)
+  }
+
+  #parameter(value: unknown): string {
+    return `$${this.values.push(print(value as Value))}`
+  }
+
+  /** The column whose type the expression has. A test has none. */
+  #typeOf(expression: Expression): Field | undefined {
+    const isTest = expression.type === "func" && !ARITHMETIC.has(expression.name) && expression.name !== "coalesce"
+    return isTest ? undefined : this.fieldsIn(expression)[0]
+  }
+
+  #equality(item: Expression, other: Expression): string {
+    if (other.type === "val" && other.value != null) return this.#oneOf(item, [other.value], false)
+    return `(${this.#write(item)} = ${this.#write(other)})`
   }
 
   /** To TanStack DB it is NULL only if the item is, whereas in SQL a NULL in the list, or an empty one, matters too. */
   #membership(item: Expression, list: Expression): string {
-    const text = this.write(item)
-    if (list.type !== "val")
-      return `(CASE WHEN ${text} IS NOT NULL THEN (${text} = ANY(${this.write(list)})) IS TRUE END)`
-    const values = Array.isArray(list.value) ? list.value.filter((value) => value != null) : []
-    return values.length > 0 ? `(${text} = ANY($${this.values.push(values)}))` : `(${text} <> ${text})`
+    if (list.type === "val") return this.#oneOf(item, itemsOf(list), true)
+    const field = this.#typeOf(list)?.item
+    if (field && item.type === "val" && item.value != null) this.textOf(field, item.value)
+    const text = this.#write(item)
+    return `(CASE WHEN ${text} IS NOT NULL THEN (${text} = ANY(${this.#write(list)})) IS TRUE END)`
   }
 
-  /** It throws if the two would order the expression differently, whatever its collation. */
-  #isText(expression: Expression): boolean {
-    if (expression.type === "val") return false
-    if (expression.type === "func") return expression.args.some((argument) => this.#isText(argument))
-    const { name, type, isArray } = this.#column(expression)
-    if (!isArray && (TEXT.includes(type) || ORDERED_ALIKE.test(type))) return TEXT.includes(type)
-    throw new Error(`TanStack DB and Postgres order "${name}" differently, since it is a ${type}: use client.query`)
+  #oneOf(item: Expression, values: unknown[], isList: boolean): string {
+    const field = this.#typeOf(item)
+    const texts = values.flatMap((value) => (field ? (this.textOf(field, value) ?? []) : print(value as Value)))
+    const sql = this.#write(item, texts.join(""))
+    if (texts.length === 0) return `(${sql} <> ${sql})`
+    return `(${sql} = ${isList ? `ANY(${this.#parameter(texts)})` : this.#parameter(texts[0])})`
   }
 
-  #column({ path }: IR.PropRef): Column {
-    const column = this.columns.find(({ name }) => path.length === 1 && name === path[0])
-    if (column) return column
-    throw new Error(`an on-demand collection loads rows only by their columns, and has none called ${path.join(".")}`)
+  #ordering(name: string, first: Expression, second: Expression): string {
+    const collation = this.#collationOf([first, second])
+    const side = (it: Expression, other: Expression, startsRange: boolean) => {
+      const field = this.#typeOf(other)
+      if (it.type !== "val" || it.value == null || !field) return this.#write(it)
+      const { value } = it
+      // JavaScript orders a number and a bigint rightly. As text, a day comes just before all the times on it.
+      if (field.isNumber && isNumber(value)) return this.#parameter(value)
+      const midnights = startsRange && typeof value === "string" ? [`${value} 00:00:00`, `${value} 00:00:00+00`] : []
+      const [text] = [value, ...midnights].flatMap((it) => field.textOf(it) ?? [])
+      if (text === undefined) throw field.refusalOf(value)
+      return this.#parameter(text)
+    }
+    const isFrom = name === "gte" || name === "lt"
+    return `(${side(first, second, !isFrom)}${collation} ${ORDERING.get(name)} ${side(second, first, isFrom)})`
+  }
+
+  #likeness(ignoresCase: boolean, item: Expression, pattern: Expression): string {
+    const given = pattern.type === "val" && typeof pattern.value === "string" ? pattern.value : undefined
+    const lower = given?.toLowerCase()
+    const [text, like] = ignoresCase
+      ? [this.#inCase("lower", item, lower), this.#parameter(lower)]
+      : [this.#write(item, given), this.#write(pattern)]
+    // To TanStack DB a backslash is an ordinary character.
+    return `(${text} like ${like} ESCAPE '')`
+  }
+
+  #inCase(wanted: Case, item: Expression, other: string | undefined): string {
+    const sql = other !== undefined && inCase(wanted, this.#write(item), other)
+    if (sql) return sql
+    throw new Untestable(`an on-demand collection cannot order rows by \`${wanted}\``)
+  }
+
+  #collationOf(expressions: Expression[]): string {
+    const fields = expressions.flatMap((expression) => this.fieldsIn(expression))
+    for (const field of fields) field.checkOrder()
+    return fields.some(({ isText }) => isText) ? ' COLLATE "C"' : ""
   }
 }

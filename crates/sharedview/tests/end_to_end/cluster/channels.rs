@@ -149,6 +149,11 @@ async fn react_tanstack_db_and_pglite_each_do_what_their_users_expect() -> Resul
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_live_query_of_tanstack_db_that_is_ready_is_exact() -> Result<()> {
+    run("collections", None).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn react_has_lists_mutations_and_pages_from_a_server() -> Result<()> {
     run("react", None).await
 }

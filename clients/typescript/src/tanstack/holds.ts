@@ -1,0 +1,81 @@
+// A join asks for the partners of a new row only once it has that row. It must not publish until they have come, or it
+// would show half of a transaction.
+
+import type { Client } from "../api.js"
+import { holdBack } from "./internals.js"
+
+export interface Hold {
+  /** The join has waited for longer than its collection's patience, and the other queries are going on. */
+  readonly isOverdue: boolean
+  /** New keys come faster than their rows can be loaded, so asking for them one by one would never end. */
+  readonly isStarved: boolean
+  release(): void
+}
+
+/** Joins are starved once they have had this many answers, over this many milliseconds, and could never publish. */
+const [STARVED_ANSWERS, STARVED_TIME] = [5, 1000]
+/** In milliseconds. A timer that is set for longer fires at once. */
+const MAX_TIME = 2 ** 31 - 1
+
+/** The joins of one client that are waiting. */
+export class Holds {
+  #count = 0
+  /** It lasts until no join waits any more. */
+  #wait?: { since: number; answers: number; hidesDeletion: boolean }
+  #isCommit = false
+
+  constructor(
+    private readonly client: Client,
+    private readonly onOverdue: () => void,
+  ) {
+    let { position } = client
+    client.onDelta(() => {
+      this.#isCommit ||= position !== undefined && position !== client.position
+      position = client.position
+      queueMicrotask(() => {
+        this.#isCommit = false
+      })
+    })
+  }
+
+  /**
+   * A join does not wait for the sake of a guess, which must be shown while the device is offline. One that `isNew` may
+   * take any time to load, unless rows are deleted meanwhile.
+   */
+  take(subscription: object, patience: number, isNew: boolean): Hold | undefined {
+    if (!this.#isCommit && !this.#wait) return
+    this.#wait ??= { since: Date.now(), answers: 0, hidesDeletion: false }
+    const [client, wait, letGo] = [this.client, this.#wait, holdBack(subscription)]
+    let [isLate, isHeld] = [false, true]
+    const timer = setTimeout(
+      () => {
+        isLate = true
+        this.onOverdue()
+      },
+      Math.min(patience, MAX_TIME),
+    )
+    this.#count++
+    return {
+      get isOverdue() {
+        return isLate && client.status === "live" && (!isNew || wait.hidesDeletion)
+      },
+      isStarved: wait.answers >= STARVED_ANSWERS && Date.now() - wait.since >= STARVED_TIME,
+      release: () => {
+        if (!isHeld) return
+        isHeld = false
+        clearTimeout(timer)
+        letGo()
+        this.#count--
+        wait.answers++
+      },
+    }
+  }
+
+  /** It is called when the live queries have taken some changes, and have asked for what those need. */
+  published(hasDeleted: boolean): void {
+    if (this.#count === 0) this.#wait = undefined
+    if (!this.#wait || this.#wait.hidesDeletion || !hasDeleted) return
+    this.#wait.hidesDeletion = true
+    this.onOverdue()
+  }
+}

@@ -1,0 +1,144 @@
+// The queries that answer all the requests with one filter and order. Those differ only by their limits, or by their keys.
+
+import type { Narrowing, Query, QueryError } from "../api.js"
+import type { Need } from "./sql.js"
+
+/** A part with neither a limit nor keys has every row that passes the filter. */
+interface Part<T> {
+  readonly query: Query<T>
+  readonly limit?: number
+  readonly keys?: readonly string[]
+}
+
+/** How many characters of a URL the keys of one query may take. Many proxies refuse a URL of over 8 KB. */
+const MAX_KEY_TEXT = 6000
+/** A client can have 1,000 queries. Rather than take more than this many, a supply loads the rows of every key. */
+const MAX_PARTS = 200
+
+export const isReady = ({ status }: Query<unknown>): boolean => status === "live" || status === "behind"
+
+export const statusOf = (error: Error): number | undefined => (error as QueryError).status
+
+export class Supply<T> {
+  /** The newest comes first. */
+  #parts: Part<T>[] = []
+  #isWide = false
+
+  constructor(
+    private readonly choice: Need["choice"],
+    private readonly open: (narrowing: Narrowing) => Query<T>,
+  ) {}
+
+  get queries(): Query<T>[] {
+    return this.#parts.map(({ query }) => query)
+  }
+
+  /** From the next `arrange` on, it loads every row that passes the filter. */
+  widen(): void {
+    this.#isWide = true
+  }
+
+  /** Opens the queries that these needs lack, and closes those that they can do without. */
+  arrange(needs: readonly Need[]): void {
+    const whole = this.#parts.find(isWhole)
+    if (whole && isReady(whole.query)) this.#keepOnly([this.#smallestWindow()])
+    else if (this.choice.column) this.#pack(new Set(needs.flatMap(({ keys }) => keys!)))
+    else if (this.choice.orderBy) this.#grow(Math.max(...needs.map(({ limit }) => limit!)))
+    else this.widen()
+    if (this.#isWide && !whole) this.#add({})
+  }
+
+  /** Returns a function that says whether a need's rows are loaded now, or else why they have been refused. */
+  survey(): (need: Need) => boolean | Error {
+    const isLoaded = coverageOf(this.#parts.filter(({ query }) => isReady(query)))
+    const refused = this.queries.find(({ status }) => status === "error")
+    if (!refused || (this.#hasOutgrown() && !this.#parts.some(isWhole))) return isLoaded
+    const mayLoad = coverageOf(this.#parts.filter(({ query }) => query.status !== "error"))
+    return (need) => (mayLoad(need) ? isLoaded(need) : refused.error!)
+  }
+
+  close(): void {
+    for (const { query } of this.#parts.splice(0)) query.close()
+  }
+
+  /** A larger window downloads only its new rows. One that is larger than the engine allows gives way to all the rows. */
+  #grow(limit: number): void {
+    const windows = this.#parts.filter((part) => part.limit)
+    const [largest, loaded] = [windows[0], windows.find(({ query }) => isReady(query))]
+    if (this.#hasOutgrown()) this.widen()
+    this.#keepOnly([largest, loaded, this.#smallestWindow()])
+    if (limit > (largest?.limit ?? 0)) this.#add({ limit })
+  }
+
+  #hasOutgrown(): boolean {
+    const [largest, ...others] = this.#parts.filter(({ limit }) => limit).map(({ query }) => query)
+    return largest?.status === "error" && statusOf(largest.error!) === 400 && others.some(isReady)
+  }
+
+  /** It is what the app asks for after a reload, so it stays open for the store. */
+  #smallestWindow(): Part<T> | undefined {
+    return this.#parts.filter(({ limit }) => limit).at(-1)
+  }
+
+  #pack(wanted: ReadonlySet<string>): void {
+    const missing = new Set(wanted)
+    const packs = this.#parts.filter(({ keys }) => keys)
+    // A key belongs to the newest part that has loaded it, so no row leaves while its next part is on the way.
+    const loaded = packs.filter(
+      ({ query, keys }) => isReady(query) && keys!.filter((key) => missing.delete(key)).length > 0,
+    )
+    const coming = packs.filter(({ keys }) => keys!.filter((key) => missing.delete(key)).length > 0)
+    this.#keepOnly([...loaded, ...coming])
+    if (missing.size === 0) return
+    // New keys take over the parts that are no larger than they are, so a key is downloaded only a few times.
+    const taken = new Set(coming.flatMap(({ keys }) => keys!))
+    const rests = loaded.map(({ keys }) => keys!.filter((key) => wanted.has(key) && !taken.has(key)))
+    const lists = listsOf(missing)
+    const last = lists.at(-1)!
+    for (const rest of rests.sort((a, b) => a.length - b.length)) {
+      if (rest.length > last.length || listsOf([...last, ...rest]).length > 1) break
+      last.push(...rest)
+    }
+    if (this.#parts.length + lists.length > MAX_PARTS) this.widen()
+    else for (const keys of lists) this.#add({ keys })
+  }
+
+  #add({ limit, keys }: Omit<Part<T>, "query">): void {
+    const { where, values, orderBy, column } = this.choice
+    const narrowing = keys
+      ? { where: `${where ? `${where} AND ` : ""}${column} = ANY($${values.length + 1})`, values: [...values, keys] }
+      : { where, values, ...(limit && { orderBy, limit }) }
+    this.#parts.unshift({ query: this.open(narrowing), limit, keys })
+  }
+
+  #keepOnly(kept: readonly (Part<T> | undefined)[]): void {
+    const dropped = this.#parts.filter((part) => !isWhole(part) && !kept.includes(part))
+    this.#parts = this.#parts.filter((part) => !dropped.includes(part))
+    for (const { query } of dropped) query.close()
+  }
+}
+
+const isWhole = ({ limit, keys }: Part<unknown>) => !limit && !keys
+
+function coverageOf(parts: readonly Part<unknown>[]): (need: Need) => boolean {
+  if (parts.some(isWhole)) return () => true
+  const held = new Set(parts.flatMap(({ keys }) => keys ?? []))
+  const largest = Math.max(0, ...parts.map(({ limit }) => limit ?? 0))
+  return ({ keys, limit = Number.POSITIVE_INFINITY }) => (keys ? keys.every((key) => held.has(key)) : limit <= largest)
+}
+
+/** They are sorted, so that the same keys make the same queries after a reload. */
+function listsOf(keys: Iterable<string>): string[][] {
+  const lists: string[][] = []
+  let room = 0
+  for (const key of [...keys].sort()) {
+    const { length } = `${new URLSearchParams({ "": `"${key}",` })}`
+    if (length > room) {
+      lists.push([])
+      room = MAX_KEY_TEXT
+    }
+    lists.at(-1)!.push(key)
+    room -= length
+  }
+  return lists
+}

@@ -1,0 +1,132 @@
+// TanStack DB applies each filter and order again, to the parsed values. This says where it then agrees with Postgres.
+
+import type { Column } from "../delta.js"
+import { isOnlySpelling, isText } from "../spellings.js"
+
+const NUMBER = /^(int[248]|float[48]|oid|numeric)$/
+/** Equal values of these types have many spellings, or are objects. A type that is not listed here may be an enum. */
+const UNCOMPARED = /^(citext|interval|timetz|jsonb?|inet|cidr|macaddr8?|money)$/
+const SPELT = /^(int[248]|oid|bool|uuid|bytea|date|time|timestamp|timestamptz)$/
+
+/** Ascending values of each type that JavaScript can order. They show whether a parser keeps that order. */
+const SAMPLES: [type: RegExp, texts: string[]][] = [
+  [/^(int[248]|oid)$/, ["2", "9", "10"]],
+  [/^(float[48]|numeric)$/, ["2", "2.5", "10"]],
+  [/^bool$/, ["f", "t"]],
+  [/^(text|varchar)$/, ["10", "9", "B", "a"]],
+  [/^uuid$/, ["9", "a"].map((digit) => `${digit}0000000-0000-4000-8000-000000000000`)],
+  [/^date$/, ["1999-12-31", "2000-01-02", "2000-02-01"]],
+  [/^time$/, ["09:00:00", "10:00:00", "13:00:00"]],
+  [/^timestamp$/, ["1999-12-31 23:00:00", "2000-01-02 09:00:00", "2000-01-02 09:00:00.5"]],
+  [/^timestamptz$/, ["1999-12-31 23:00:00+00", "2000-01-02 09:00:00+00", "2000-01-02 09:00:00.5+00"]],
+]
+
+/** A column, as the rows of a collection have it. */
+export class Field {
+  readonly sql: string
+  readonly #samples: unknown[]
+
+  constructor(
+    readonly column: Column,
+    private readonly parse: (column: Column, text: string) => unknown,
+  ) {
+    this.sql = `"${column.name.replaceAll('"', '""')}"`
+    const [, texts = []] = (!column.isArray && SAMPLES.find(([type]) => type.test(column.type))) || []
+    this.#samples = texts.map((text) => this.#parsed(text))
+  }
+
+  /** An array's items. */
+  get item(): Field {
+    return new Field({ ...this.column, isArray: false }, this.parse)
+  }
+
+  get isText(): boolean {
+    return isText(this.column.type)
+  }
+
+  get isNumber(): boolean {
+    return NUMBER.test(this.column.type) && isNumber(this.#samples[0])
+  }
+
+  /** It throws if the two would order the column differently, whatever its collation. */
+  checkOrder(): void {
+    const ranks = this.#samples.map(primitiveOf) as number[]
+    if (ranks.length > 0 && ranks.every((rank, at) => typeof rank !== "object" && (at === 0 || ranks[at - 1]! < rank)))
+      return
+    const { name, type } = this.column
+    throw new Error(
+      `TanStack DB and Postgres order "${name}" differently, as this client parses a ${type}: use client.query`,
+    )
+  }
+
+  /** Postgres's text for a value, if a row with an equal value would have just this one. */
+  textOf(value: unknown): string | undefined {
+    const text = this.#print(value)
+    const parsed = this.#isSpelling(text, value) ? this.#parsed(text) : undefined
+    return typeof parsed === typeof value && [primitiveOf(parsed)].includes(primitiveOf(value)) ? text : undefined
+  }
+
+  /** The same for a join's key. That is another row's value, so it is spelt as Postgres spells it. */
+  keyOf(value: unknown): string | undefined {
+    const isOwnText = typeof value === "string" && !SPELT.test(this.column.type) && this.#parsed(value) === value
+    return isOwnText ? value : this.textOf(value)
+  }
+
+  hasOtherType(value: unknown): boolean {
+    return this.#samples.some((sample) => sample !== undefined && typeof sample !== typeof value)
+  }
+
+  refusalOf(value: unknown): Error {
+    const { name, type, scale } = this.column
+    const sample =
+      type === "numeric" && !this.isNumber
+        ? scale !== undefined && (2).toFixed(Math.min(Math.max(scale, 0), 100))
+        : this.#samples.at(-1)
+    const advice = sample ? `write it as the rows do, such as ${shown(sample)}` : "use client.query"
+    return new Error(
+      `TanStack DB would not compare ${shown(value)} with the ${type} "${name}" as Postgres does: ${advice}`,
+    )
+  }
+
+  #print(value: unknown): string {
+    const { type } = this.column
+    if (typeof value === "boolean") return value ? "t" : "f"
+    const time = /^(date|timestamp)/.test(type) && typeof primitiveOf(value) === "number" && new Date(value as Date)
+    if (!time || Number.isNaN(time.getTime())) return String(value)
+    // A parser may take a time that has no zone for one in UTC, or for a local one.
+    const texts = [0, time.getTimezoneOffset()].map((minutes) => {
+      const text = new Date(time.getTime() - minutes * 60_000).toISOString().replace("T", " ")
+      return type === "date" ? text.slice(0, 10) : text.replace(/(\.000|0*)Z/, type === "timestamp" ? "" : "+00")
+    })
+    return texts.find((text) => primitiveOf(this.#parsed(text)) === time.getTime()) ?? texts[0]!
+  }
+
+  #isSpelling(text: string, value: unknown): boolean {
+    const { type, isArray, scale, length } = this.column
+    if (isArray || UNCOMPARED.test(type)) return false
+    if (SPELT.test(type)) return isOnlySpelling(text, this.column)
+    if (type === "bpchar") return [...text].length === length
+    if (!NUMBER.test(type) || isNumber(value)) return true
+    if (type !== "numeric") return String(Number(text)) === text
+    const [isDecimal, fraction = ""] = /^-?(?:0|[1-9]\d*)(?:\.(\d+))?$/.exec(text) ?? []
+    return isDecimal !== undefined && scale !== undefined && fraction.length === Math.max(scale, 0)
+  }
+
+  #parsed(text: string): unknown {
+    try {
+      return this.parse(this.column, text)
+    } catch {
+      // No row can have a value that the app's parser rejects.
+      return undefined
+    }
+  }
+}
+
+export const isNumber = (value: unknown): boolean => typeof value === "number" || typeof value === "bigint"
+
+const primitiveOf = (value: unknown): unknown => (value instanceof Date ? value.getTime() : value)
+
+function shown(value: unknown): string {
+  if (value instanceof Date) return `new Date(${JSON.stringify(value)})`
+  return typeof value === "bigint" ? `${value}n` : typeof value === "string" ? JSON.stringify(value) : String(value)
+}
