@@ -5,6 +5,7 @@ import { before, describe, type TestContext, test } from "node:test"
 import { setImmediate } from "node:timers/promises"
 import type { ClientOptions } from "../../src/index.js"
 import { createWrites } from "../../src/writes.js"
+import { seeded } from "../helpers.js"
 import { Link, tanstacks } from "./adapter-support.js"
 import { WRITERS } from "./api.js"
 import { source, token, until } from "./support.js"
@@ -70,6 +71,7 @@ for (const [version, db] of Object.entries(tanstacks)) {
       boards,
       cards,
       all,
+      collection,
       list: (limit: number) =>
         follow(db.createLiveQueryCollection(() => all.orderBy(({ card }) => card.id).limit(limit))),
       found: (filter: Parameters<typeof all.where>[0]) => follow(db.createLiveQueryCollection(() => all.where(filter))),
@@ -158,6 +160,65 @@ for (const [version, db] of Object.entries(tanstacks)) {
       )
       await until("it has come", () => joined.toArray.some(({ id }) => id === 6000))
       assert.deepEqual([torn, joined.size], [[], count])
+    })
+
+    test("joins of lists, joins of joins and subqueries are whole through random commits and cut connections", async (t) => {
+      t.after(removeBoards)
+      const { link, boards, cards, collection, signIn } = app(t, "4")
+      const [random, owners, from] = [
+        seeded(Number(process.env.SEED ?? 1)),
+        collection("boards"),
+        new db.Query().from({ board: boards }),
+      ]
+      const joined = from.leftJoin({ card: cards }, ({ board, card }) => db.eq(board.id, card.board))
+      const lives: (Live & {
+        preload(): Promise<void>
+        subscribeChanges(listener: () => void): { unsubscribe(): void }
+      })[] = [
+        db.createLiveQueryCollection(() =>
+          joined
+            .orderBy(({ board }) => board.id)
+            .limit(3)
+            .select(({ board, card }) => ({ board: board.id, id: card.id })),
+        ),
+        db.createLiveQueryCollection(() =>
+          joined
+            .leftJoin({ owner: owners }, ({ card, owner }) => db.eq(card.id, owner.id))
+            .select(({ board, owner }) => ({ board: board.id, id: owner.id })),
+        ),
+        db.createLiveQueryCollection((q) =>
+          from.select(({ board }) => ({
+            board: board.id,
+            id: db.toArray(
+              q
+                .from({ card: cards })
+                .where(({ card }) => db.eq(card.board, board.id))
+                .select(({ card }) => card.id),
+            ),
+          })),
+        ),
+      ]
+      await Promise.all(lives.map((live) => live.preload()))
+      const present = new Set<number>()
+      const expected = (at: number) => `ready ${[...present].sort().slice(0, at === 0 ? 3 : undefined)}`
+      const [real, unreal] = [lives.map((_, at) => new Set([expected(at)])), [] as string[]]
+      const subscriptions = lives.map((live, at) =>
+        live.subscribeChanges(() => real[at]!.has(shown(live)) || unreal.push(`${at}: ${shown(live)}`)),
+      )
+      for (let step = 1; step <= 60; step++) {
+        const id = 5000 + random(12)
+        const isNew = !present.delete(id) && present.add(id)
+        for (const [at, states] of real.entries()) states.add(expected(at))
+        await (isNew
+          ? addBoard(id)
+          : source.query(`DELETE FROM boards WHERE id = ${id}; DELETE FROM cards WHERE id = ${id}`))
+        if (step % 25 === 0) link.cut()
+        if (step === 60 || random(2) === 0) await Promise.all(lives.map((live, at) => shows(live, expected(at))))
+      }
+      assert.deepEqual(unreal, [])
+      await signIn(undefined)
+      await Promise.all(lives.map((live) => shows(live, "error ")))
+      for (const subscription of subscriptions) subscription.unsubscribe()
     })
 
     test("a join publishes although each answer brings another key", async (t) => {

@@ -1,0 +1,25 @@
+# One locked table hid a revocation from TanStack DB
+
+## How it showed
+
+A model that reproduced the limits which the documents admit found it at `e2cbe868`. Its script is `admitted/one-locked-table-hides-a-revocation-from-tanstack`.
+
+While a migration held one table's lock, every collection stood still and said that it was ready. A user whose membership was deleted kept the rows.
+
+## Cause
+
+Collections had an infinite `patience`, because one that has been ready cannot be loading again.
+
+## Fix
+
+They have the client's. After it, the collection that is being refetched is emptied and has the status `error` until its rows have come, and the others go on.
+
+The store for PGlite keeps its infinite default, which collections of such a client share. SQL cannot tell an emptied table from an empty one, so going on would give wrong answers. The client's queries say `behind` meanwhile, and the option `patience` replaces that default.
+
+## Cost
+
+A refetch of over 2 s now shows as an error that passes. `patience: Infinity` gives the former behaviour, and the test of the adapters under faults now asks for that.
+
+## Test
+
+In `clients/typescript/test/live/collections.test.ts`: "a slow refetch hides no revocation, and a join that it has failed still loses its rows".

@@ -1,0 +1,43 @@
+# What an on-demand collection owes its live queries
+
+At `e2cbe868` the adapter for TanStack DB opened one query for each request of a live query, and passed on that query's promise. Five bugs came from that. This entry describes what replaced it.
+
+## How TanStack DB behaves
+
+We read versions 0.9.2 and 0.15.2, and `clients/typescript/test/live/collections.test.ts` runs on both.
+
+- A live query publishes nothing while an ordered request is unanswered, and nothing more once one has been rejected.
+- It takes no changes while any of its sources has failed, and keeps its rows.
+- A join asks for the partners of a row only once it has that row, and publishes without waiting for them.
+
+## Requests and queries
+
+A request is now a need: a filter and an order, with a limit or a list of keys. All the needs with one filter and order share a supply, which opens what they lack and closes what they can do without. Whether a collection is ready is worked out afresh from those queries at each change, so no promise holds any state.
+
+Keys are packed into queries of at most 6,000 characters. New keys take over the packs that are no larger than they are, as in a binary counter, so each is downloaded a logarithmic number of times.
+
+A supply loads every row that passes its filter in three cases: a list has outgrown `--max-window-rows`, the keys would take over 200 queries, or a join is starved.
+
+## Failures
+
+Only the first request of a live query is ever rejected, and never a join's. Any other failure empties the collection and answers its requests at once. The collection then has the status `error` until it has the rows of them all.
+
+Live queries must run to lose their rows. So while rows are being withdrawn, all collections are ready, also those that had failed. That lasts for 200 microtasks if any is on demand, because a list publishes through a chain of promises. No frame is drawn meanwhile, but a listener can see a ready and empty result just before the error.
+
+## Joins
+
+| way | verdict |
+|---|---|
+| Hold the parent's change back in the adapter | The join asks for its keys only when it gets that change. |
+| Load the whole joined collection | It is exact and simple, but is no longer on demand. It remains as the last resort. |
+| Truncate the joined collection, which makes live queries wait | By the code, every ordered list over it would then load all its rows. |
+| **Tell only that join that its subscription is being reloaded** | Chosen. It rests on a property that TanStack DB does not document. |
+
+A join waits only for keys that a commit has brought, since a guess must be shown while the device is offline. If it waits for longer than `patience` while the client is live, the joined collection fails until the rows have come. If the connection breaks during the wait, the join stays at its last whole state, and shows no new guesses until the client is back.
+
+If each answer arrives with another new key, a join would never publish. It counts as starved after five answers and one second.
+
+## What is left
+
+- A live query whose first request to one source is refused keeps any rows that it has from another, as in a full join. Its status is `error`.
+- When a list loses its rows, TanStack DB 0.9.2 asks for every matching row, and by the code so does 0.15.2 if the collection has no index. The next user then loads them all.
