@@ -1,6 +1,6 @@
 //! The rows that a relation has for one key: those of the key's group that pass its filter, up to its limit.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use sv_model::{Key, Order, Position, Row, SortKey, planted};
@@ -24,7 +24,8 @@ pub struct SortedGroups(Map<(ViewId, Digest), Sorted>);
 /// Has every place at which a row was during its span, and perhaps more.
 struct Sorted {
     span: Span,
-    places: BTreeMap<SortKey, Key>,
+    /// Each has its row's primary key. A sort key is unique only at one position, since the keys 1.0 and 1.00 share one.
+    places: BTreeSet<(SortKey, Key)>,
     /// The rows that have had no sort key. That is an error only for a subscription that sees them.
     unsortable: BTreeSet<Key>,
 }
@@ -41,7 +42,7 @@ impl Sorted {
 
     fn add(&mut self, order: &Order, primary_key: &Key, row: Option<&Row>) {
         match order.key(row.expect("the view keeps rows")) {
-            Ok(place) => _ = self.places.insert(place, primary_key.clone()),
+            Ok(place) => _ = self.places.insert((place, primary_key.clone())),
             Err(_) => _ = self.unsortable.insert(primary_key.clone()),
         }
     }
@@ -143,11 +144,11 @@ fn first_rows<'a>(
         }
     }
     let (end, mut deleted) = (found.len() + limit, Vec::new());
-    for (place, primary_key) in &sorted.places {
+    for entry @ (place, primary_key) in &sorted.places {
         lookup.spend(4);
         match row_of(lookup, view, primary_key) {
             Some(it) if order.key(it.1).as_ref() == Ok(place) && lookup.includes(it.1)? => found.push(it),
-            None if view.values.get(primary_key.encoded()).is_none() => deleted.push(place.clone()),
+            None if view.values.get(primary_key.encoded()).is_none() => deleted.push(entry.clone()),
             _ => {}
         }
         if found.len() == end {

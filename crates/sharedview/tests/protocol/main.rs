@@ -27,6 +27,7 @@ mod shape_tools;
 mod snapshots;
 mod streams;
 mod subsets;
+mod unusual_values;
 mod witnesses;
 
 use serde_json::Value;

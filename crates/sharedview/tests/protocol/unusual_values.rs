@@ -1,0 +1,62 @@
+//! Values whose text does not say all: equal ones that print differently, and different ones that print alike.
+
+use serde_json::{Value, json};
+
+use crate::World;
+use crate::client::Page;
+
+const PARENTS: &str =
+    "CREATE TABLE parents (parent int PRIMARY KEY, step int); INSERT INTO parents VALUES (1, 0)";
+
+pub fn encoded(text: &str) -> String {
+    text.bytes().map(|it| format!("%{it:02X}")).collect()
+}
+
+/// The one row of `parents` has the relation `children`, whose shape has this filter.
+async fn family(sql: &str, filter: &str) -> (World, tempfile::NamedTempFile) {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let shapes = format!(
+        "shapes.parents = {{ table = 'parents', public = true, relations.children = {{ shape = 'children', on.parent = 'parent' }} }}
+        shapes.children = {{ table = 'children', public = true, where = '{filter}' }}"
+    );
+    std::fs::write(&file, shapes).unwrap();
+    (
+        World::new(
+            &format!("{PARENTS}; {sql}"),
+            &["--secret", "the-secret-of-the-engine", "--shapes", file.path().to_str().unwrap()],
+        )
+        .await,
+        file,
+    )
+}
+
+async fn with_children(world: &World, options: &Value, place: &str) -> Page {
+    let include = encoded(&json!({ "children": options }).to_string());
+    world.client.get(&format!("/v1/shapes/parents?include={include}&{place}")).await
+}
+
+fn column(page: &Page, operation: &str, name: &str) -> Vec<String> {
+    let messages = page.messages().into_iter().filter(|it| it["headers"]["operation"] == operation);
+    let mut values = Vec::from_iter(messages.filter_map(|it| Some(it["value"][name].as_str()?.to_owned())));
+    values.sort();
+    values
+}
+
+#[tokio::test]
+async fn a_relation_with_a_limit_follows_keys_that_change_only_their_text() {
+    let sizes = "CREATE TABLE children (parent int, size numeric, PRIMARY KEY (parent, size));
+        INSERT INTO children SELECT 1, n + 0.0 FROM generate_series(1, 30) n";
+    let ((world, _file), smallest) = (family(sizes, "true").await, json!({ "order_by": "size", "limit": 2 }));
+    let (mut last, mut had) = (with_children(&world, &smallest, "offset=-1").await, ["1.0", "2.0"]);
+    for (step, scale, sizes) in [(1, 0, ["1", "2"]), (2, 2, ["1.00", "2.00"]), (3, 1, ["1.0", "2.0"])] {
+        world
+            .sql(&format!(
+                "UPDATE children SET size = round(size, {scale}); UPDATE parents SET step = {step}"
+            ))
+            .await;
+        last = with_children(&world, &smallest, &format!("{}&live=true", last.place())).await;
+        assert_eq!([column(&last, "delete", "size"), column(&last, "insert", "size")], [had, sizes]);
+        assert_eq!(column(&with_children(&world, &smallest, "offset=-1").await, "insert", "size"), sizes);
+        had = sizes;
+    }
+}
