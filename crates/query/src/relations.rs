@@ -14,6 +14,7 @@ use sv_model::{
 };
 
 use self::implied::is_implied;
+use crate::bind::has_own_form;
 use crate::value::Ty;
 use crate::{
     AccessPath, Charge, Collations, Index, Keys, Params, Plan, Query, QueryError, Select, SelectId, Shape,
@@ -199,6 +200,9 @@ pub(crate) fn plan(
         outer.digest = digest(&(outer.digest, plan.digest, link, keys, &paths, &looked_up, &implied));
         outer.unlabelled_digest = digest(&(outer.unlabelled_digest, plan.unlabelled_digest, keys, &paths));
         outer.version = digest(&(outer.version, plan.version, keys));
+        if had_wrong_rows(&plan) {
+            outer.version = digest(&outer.version);
+        }
         outer.format = digest(&(outer.format, plan.format));
         outer.since = outer.since.max(plan.since);
         outer.uses_collation_report |= plan.uses_collation_report;
@@ -212,6 +216,15 @@ pub(crate) fn plan(
     }
     let constants = outer.relations.iter().zip(&constants).map(|(it, params)| it.used(params)).collect();
     Ok((outer, own_params.with_relations(constants)))
+}
+
+/// Whether earlier builds could give the relation wrong rows, because equal primary keys can have different texts. A new
+/// version makes their clients refetch.
+fn had_wrong_rows(plan: &Plan) -> bool {
+    let mut key = plan.table.primary_key.iter().filter_map(|slot| plan.table.column(*slot));
+    let mut subqueries = plan.selects.iter().zip(&plan.tables).skip(1);
+    plan.window.is_some() && key.any(|it| Ty::of(&it.ty).key_form() != Some(KeyForm::Verbatim))
+        || subqueries.any(|(select, table)| !select.output.0.iter().all(|part| has_own_form(table, part)))
 }
 
 /// The key columns of the parent and of the related rows.
@@ -276,8 +289,8 @@ fn is_looked_up(plan: &Plan, id: SelectId, outer: &Plan) -> bool {
         outer.selects[1..].iter().flat_map(|select| &select.paths).any(|other| other.view == path.view)
     };
     let lists_keys = || plan.selects[term.parent].paths.iter().any(|path| path.keys == Keys::Values(id));
-    matches!(output.0[..], [(slot, _)] if plan.tables[id].primary_key == [slot])
-        && output.is_plain()
+    let table = &plan.tables[id];
+    matches!(&output.0[..], [part @ (slot, _)] if table.primary_key == [*slot] && has_own_form(table, part))
         && !paths.is_empty()
         && term.ignores_nulls()
         && !(plan.charge == Charge::Nothing && paths.iter().all(is_shared))

@@ -17,6 +17,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 pub use aggregate::aggregate;
+pub use subquery::has_own_form;
 use sv_expr::{Comparison, Expr, Op};
 use sv_model::{Column, Order, Table, TypeKind};
 use typed::Typed;

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use sv_expr::{Comparison, Expr, Function, Op, Subquery};
 use sv_model::{KeyForm, Slot};
 
-use super::subquery::Use;
+use super::subquery::{Use, has_own_form};
 use super::{Binder, Context, Typed};
 use crate::parse::{Checked, Node, SubquerySyntax};
 use crate::value::{Ty, Value};
@@ -159,10 +159,7 @@ enum UniqueKeys {
 
 fn has_at_most_one_row(subquery: &Subquery, trusted: UniqueKeys) -> bool {
     let table = &subquery.table;
-    // Two values of a `varchar` key can both equal one `char(n)`.
-    let correlated = subquery.output.0[subquery.listed..].iter().filter(|(slot, form)| {
-        table.column(*slot).is_some_and(|column| Ty::of(&column.ty).key_form().as_ref() == Some(form))
-    });
+    let correlated = subquery.output.0[subquery.listed..].iter().filter(|part| has_own_form(table, part));
     let terms = subquery.filter.clone().split(&Op::And);
     let given: BTreeSet<Slot> = correlated
         .map(|(slot, _)| *slot)

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use sv_expr::{Comparison, Expr, Op, Subquery};
-use sv_model::{KeyForm, KeySpec};
+use sv_model::{KeyForm, KeySpec, Slot, Table};
 
 use super::collation::Derivation;
 use super::compare::operand_type;
@@ -219,6 +219,12 @@ impl<'a> Binder<'a> {
             pairs.into_iter().map(|pair| add_column(&mut subquery, pair)).collect::<Checked<Vec<_>>>()?;
         Ok(Expr::new(Op::Subquery(Box::new(subquery)), arguments))
     }
+}
+
+/// Whether a column of a subquery's output is compared as its own type, and so as its indexes and the source compare it.
+/// A `varchar` that is matched against a `char(n)` is not: several of its values can then have one key, and none need be that key.
+pub fn has_own_form(table: &Table, (slot, form): &(Slot, KeyForm)) -> bool {
+    table.column(*slot).is_some_and(|column| Ty::of(&column.ty).key_form().as_ref() == Some(form))
 }
 
 /// Adds one pair to the subquery's output. Returns the left side in a form whose key equals the output's key

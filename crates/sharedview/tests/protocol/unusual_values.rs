@@ -2,8 +2,8 @@
 
 use serde_json::{Value, json};
 
-use crate::World;
 use crate::client::Page;
+use crate::{World, ids};
 
 const PARENTS: &str =
     "CREATE TABLE parents (parent int PRIMARY KEY, step int); INSERT INTO parents VALUES (1, 0)";
@@ -59,4 +59,14 @@ async fn a_relation_with_a_limit_follows_keys_that_change_only_their_text() {
         assert_eq!(column(&with_children(&world, &smallest, "offset=-1").await, "insert", "size"), sizes);
         had = sizes;
     }
+}
+
+#[tokio::test]
+async fn a_related_shape_ignores_the_padding_of_a_key_that_it_matches_against_a_char() {
+    let sql = "CREATE TABLE children (id int PRIMARY KEY, parent int, code char(6)); CREATE INDEX ON children (parent);
+        CREATE TABLE embargoes (code varchar(6) PRIMARY KEY); INSERT INTO embargoes VALUES ('BARE'), ('PAD   ');
+        INSERT INTO children VALUES (1, 1, 'OPEN'), (2, 1, 'BARE'), (3, 1, 'PAD')";
+    let (world, _file) =
+        family(sql, "NOT EXISTS (SELECT FROM embargoes e WHERE e.code = children.code)").await;
+    assert_eq!(ids(&with_children(&world, &json!({}), "offset=-1").await.messages()), [1]);
 }
