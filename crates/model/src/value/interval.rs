@@ -102,6 +102,9 @@ impl Interval {
 
 impl fmt::Display for Interval {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.infinity() != 0 {
+            return f.write_str(if self.infinity() < 0 { "-infinity" } else { "infinity" });
+        }
         let (sign, micros) = (if self.micros < 0 { "-" } else { "" }, self.micros.unsigned_abs());
         write!(f, "P{}M{}DT{sign}{}.{:06}S", self.months, self.days, micros / 1_000_000, micros % 1_000_000)
     }

@@ -14,7 +14,7 @@ use sv_model::{EvalError, Key, Order, Row, Slot, SortKey, SortType};
 
 pub use self::fold::{Difference, Fold, Part};
 pub(crate) use self::formula::Formula;
-use crate::value::{Allowance, Evaluated, TextOrder};
+use crate::value::{Allowance, Evaluated, TextOrder, Ty};
 use crate::{Plan, QueryError, Select, digest};
 
 /// All of an aggregate's expressions may take this many steps on a row, and more for each byte that they read.
@@ -213,6 +213,11 @@ impl Plan {
         let Some(aggregate) = aggregate else { return self };
         let in_handle = aggregate.as_in_handle();
         self.version = digest(&(self.version, &in_handle));
+        // Earlier builds added an infinite interval up as a finite one, and the new version makes their clients refetch.
+        let mut sums = aggregate.measures.iter().filter(|it| it.order.is_none()).flat_map(|it| &it.argument);
+        if sums.any(|it| it.ty == Ty::Interval) {
+            self.version = digest(&self.version);
+        }
         self.unlabelled_digest = digest(&(self.unlabelled_digest, &in_handle));
         self.format = digest(&(self.format, Aggregate { spare: 0, ..aggregate.clone() }, SortKey::VERSION));
         self.digest = digest(&(self.digest, &aggregate));

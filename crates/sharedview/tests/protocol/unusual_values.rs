@@ -70,3 +70,18 @@ async fn a_related_shape_ignores_the_padding_of_a_key_that_it_matches_against_a_
         family(sql, "NOT EXISTS (SELECT FROM embargoes e WHERE e.code = children.code)").await;
     assert_eq!(ids(&with_children(&world, &json!({}), "offset=-1").await.messages()), [1]);
 }
+
+#[tokio::test]
+async fn an_infinite_interval_is_counted_and_not_added_up() {
+    let sql = "CREATE TABLE plans (id int PRIMARY KEY, lasts interval);
+        INSERT INTO plans VALUES (1, 'infinity'), (2, 'infinity'), (3, '-infinity'), (4, '2 days')";
+    let world = World::new(sql, &[]).await;
+    for (call, above, below) in
+        [("sum(lasts)", 2, 1), ("avg(lasts)", 2, 1), ("sum(interval '4 days' - lasts)", 1, 2)]
+    {
+        let page =
+            world.shape(&format!("table=plans&offset=-1&select={}", encoded(&format!("{call} AS it")))).await;
+        let counts = json!({ "0": 1, "infinity": above, "-infinity": below });
+        assert_eq!(page.messages()[0]["add"]["it"], json!({ "sum": "0 2 0", "counts": counts }), "{call}");
+    }
+}
