@@ -60,6 +60,18 @@ impl Formula {
         Ok(value.print(&self.ty).map(|text| text.into_owned().into_bytes().into()))
     }
 
+    /// Leaves out what a new label of an enum would change: the list of labels, and the rank that a constant was folded into.
+    pub fn forget_ranks(&mut self) {
+        if self.expr.has(&|op| matches!(op, Op::Call(Function::Rank(_)))) {
+            self.expr = self.expr.unlabelled();
+            for (op, _) in operators(&mut self.expr) {
+                if let Op::Literal(Ty::Int4, text) = op {
+                    *text = None;
+                }
+            }
+        }
+    }
+
     pub fn text_orders(&mut self) -> impl Iterator<Item = &mut TextOrder> {
         operators(&mut self.expr).into_iter().filter_map(|(op, _)| match op {
             Op::Compare(_, order)

@@ -10,7 +10,7 @@ mod formula;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use sv_expr::Op;
-use sv_model::{EvalError, Key, Order, Row, Slot, SortKey, SortType};
+use sv_model::{EvalError, Key, Order, Row, Slot, SortKey};
 
 pub use self::fold::{Difference, Fold, Part};
 pub(crate) use self::formula::Formula;
@@ -181,16 +181,11 @@ impl Aggregate {
         (formulas, orders)
     }
 
-    /// The aggregate as it goes into a handle, which must stay the same when an enum gains a label.
+    /// The aggregate as it goes into a handle. That changes when an enum gains a label only if the enum is grouped by, or is
+    /// in a `min` or a `max`. Clients keep the sort keys of those values, which are the labels' ranks.
     fn as_in_handle(&self) -> Aggregate {
         let mut aggregate = Aggregate { spare: 0, ..self.clone() };
-        let (formulas, orders) = aggregate.parts();
-        formulas.into_iter().for_each(|formula| formula.expr = formula.expr.unlabelled());
-        for column in orders.into_iter().flat_map(|order| &mut order.columns) {
-            if let SortType::Enum(labels) = &mut column.ty {
-                labels.clear();
-            }
-        }
+        aggregate.parts().0.into_iter().for_each(Formula::forget_ranks);
         aggregate
     }
 }

@@ -1,8 +1,10 @@
 //! Values whose text does not say all: equal ones that print differently, and different ones that print alike.
 
+use anyhow::ensure;
 use serde_json::{Value, json};
+use sv_testbed::eventually;
 
-use crate::client::Page;
+use crate::client::{PATIENCE, Page};
 use crate::{World, ids};
 
 const PARENTS: &str =
@@ -83,5 +85,31 @@ async fn an_infinite_interval_is_counted_and_not_added_up() {
             world.shape(&format!("table=plans&offset=-1&select={}", encoded(&format!("{call} AS it")))).await;
         let counts = json!({ "0": 1, "infinity": above, "-infinity": below });
         assert_eq!(page.messages()[0]["add"]["it"], json!({ "sum": "0 2 0", "counts": counts }), "{call}");
+    }
+}
+
+#[tokio::test]
+async fn a_new_label_makes_only_the_aggregates_that_send_its_rank_refetch() {
+    let sql = "CREATE TYPE severity AS ENUM ('high', 'medium', 'low');
+        CREATE TABLE alerts (id int PRIMARY KEY, severity severity); INSERT INTO alerts VALUES (1, 'medium')";
+    let (world, mut synced) = (World::new(sql, &[]).await, Vec::new());
+    for (parameter, text, status) in [
+        ("select", "min(severity) AS it", 409),
+        ("select", "max(coalesce(severity, 'low')) AS it", 409),
+        ("group_by", "severity", 409),
+        ("select", "count(*) FILTER (WHERE severity < 'low') AS it", 200),
+    ] {
+        let query = format!("table=alerts&{parameter}={}", encoded(text));
+        synced.push((world.shape(&format!("{query}&offset=-1")).await, query, text, status));
+    }
+    world.sql("ALTER TYPE severity ADD VALUE 'outage' BEFORE 'high'").await;
+    world.sql("INSERT INTO alerts VALUES (2, 'high')").await;
+    for (first, query, text, status) in synced {
+        let answered = async || {
+            let page = world.poll(&query, &first).await;
+            ensure!(page.status != 503, "{page:?}");
+            Ok(page.status)
+        };
+        assert_eq!(eventually("an answer", PATIENCE, answered).await.unwrap(), status, "{text}");
     }
 }
