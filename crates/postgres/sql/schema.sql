@@ -423,6 +423,21 @@ BEGIN
   RETURN EXISTS (SELECT FROM pg_type t JOIN pg_attribute ON attrelid = typrelid WHERE t.oid = ANY (types) AND attisdropped);
 END $$;
 
+-- Whether two keys of the table can differ and yet print alike. `seg` prints six digits of a float, and `tsquery` leaves out
+-- the parentheses of `a & (b & c)`.
+CREATE OR REPLACE FUNCTION @name@.has_ambiguous_key(root oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  numbers int2[] := @name@.key_numbers(root);
+  types oid[] := ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = root AND attnum = ANY (numbers));
+  queries oid[] := '{pg_catalog.tsquery,pg_catalog.tsquery[]}'::regtype[];
+BEGIN
+  IF types && queries OR 16384 > ALL (types) THEN RETURN types && queries; END IF;
+  types := @name@.types_within(types);
+  RETURN EXISTS (SELECT FROM pg_type t JOIN pg_proc printer ON printer.oid = typoutput WHERE t.oid = ANY (types)
+    AND (prosrc IN ('seg_out', 'tsqueryout') OR queries && (typbasetype || ARRAY(SELECT atttypid FROM pg_attribute
+      WHERE attrelid = typrelid UNION ALL SELECT rngsubtype FROM pg_range WHERE rngtypid = t.oid))));
+END $$;
+
 -- Whether a new partition of the table would have no replica identity, so that it could not be updated once published.
 CREATE OR REPLACE FUNCTION @name@.will_lack_identity(root oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -465,6 +480,8 @@ BEGIN
         THEN 'the trigger that checks the deferrable primary key of %1$s is disabled. Fix: ALTER TABLE %1$s ENABLE TRIGGER ALL'
       WHEN c.oid = root AND @name@.has_narrowed_key(root)
         THEN 'a composite type in the primary key of %s has lost an attribute, so it may have duplicates: give the column a new type'
+      WHEN c.oid = root AND @name@.has_ambiguous_key(root)
+        THEN 'the key of %s has a seg or a tsquery, so the keys of two rows can print alike: give it a primary key of another type'
       WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v' AND NOT attisdropped)
         THEN '%s has a virtual generated column, and publishing whole rows would make its updates fail: make the column STORED'
       WHEN current_setting('server_version_num')::int < 180000 AND EXISTS (SELECT FROM pg_attribute

@@ -113,3 +113,24 @@ async fn a_new_label_makes_only_the_aggregates_that_send_its_rank_refetch() {
         assert_eq!(eventually("an answer", PATIENCE, answered).await.unwrap(), status, "{text}");
     }
 }
+
+#[tokio::test]
+async fn a_table_whose_keys_can_print_alike_is_refused() {
+    let types = "CREATE EXTENSION seg; CREATE DOMAIN bands AS seg[]; CREATE DOMAIN search AS tsquery;
+        CREATE DOMAIN searches AS tsquery[]; CREATE TYPE pair AS (n int, bands bands); CREATE TYPE saved AS (query tsquery);
+        CREATE TABLE alike (id tsquery PRIMARY KEY); INSERT INTO alike VALUES ('a & (b & c)'), ('(a & b) & c');
+        DO $$ BEGIN ASSERT (SELECT count(DISTINCT id::text) FROM alike) = 1; END $$";
+    let world = World::new(types, &[]).await;
+    let keys = ["seg", "tsquery", "tsquery[]", "bands", "search[]", "searches", "pair", "saved"];
+    let keys = keys.map(|ty| format!("{ty} PRIMARY KEY")).into_iter().chain(["seg NOT NULL UNIQUE".into()]);
+    for (number, key) in keys.enumerate() {
+        world.sql(&format!("CREATE TABLE t{number} (id {key})")).await;
+        let page = world.shape(&format!("table=t{number}&offset=-1")).await;
+        assert!(page.status == 400 && page.text().contains("print alike"), "{key}: {page:?}");
+    }
+    let other =
+        "CREATE DOMAIN number AS int; CREATE TABLE other (id number PRIMARY KEY, band seg NOT NULL UNIQUE);
+        INSERT INTO other VALUES (1, '1000001'), (2, '1000003')";
+    world.sql(other).await;
+    assert_eq!(ids(&world.shape("table=other&offset=-1").await.messages()), [1, 2]);
+}
