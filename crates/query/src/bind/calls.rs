@@ -16,6 +16,7 @@ pub type Found = Checked<Option<Typed>>;
 
 impl Binder<'_> {
     pub fn call(&self, name: &str, operands: Vec<Typed>) -> Checked<Typed> {
+        self.check_modifiers(&operands)?;
         let types: Vec<Ty> = operands.iter().map(|operand| operand.ty.clone()).collect();
         let found = match name {
             _ if types.iter().any(is_citext) && !name.starts_with("IS ") => {

@@ -23,6 +23,7 @@ impl<'a> Binder<'a> {
             });
             results.push(self.bind_in(then, context)?);
         }
+        self.check_modifiers(&results)?;
         let (mut results, ty) = unify(results)?;
         let otherwise = results.remove(0);
         let arms = conditions.into_iter().map(Typed::boolean).zip(results).flat_map(<[_; 2]>::from);

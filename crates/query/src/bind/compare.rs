@@ -85,6 +85,7 @@ impl<'a> Binder<'a> {
     }
 
     pub fn compare(&self, comparison: Comparison, left: Typed, right: Typed) -> Checked<Expr> {
+        self.check_modifiers([&left, &right])?;
         let [left, right] =
             if comparison.orders() { [left, right] } else { self.equal_as_text([left, right], false)? };
         let ty = operand_type(&left.ty, &right.ty)?;

@@ -7,6 +7,7 @@ mod case;
 mod collation;
 mod compare;
 mod functions;
+mod modifiers;
 mod order;
 mod scalar;
 mod subquery;

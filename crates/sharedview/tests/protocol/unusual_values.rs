@@ -134,3 +134,37 @@ async fn a_table_whose_keys_can_print_alike_is_refused() {
     world.sql(other).await;
     assert_eq!(ids(&world.shape("table=other&offset=-1").await.messages()), [1, 2]);
 }
+
+#[tokio::test]
+async fn a_list_that_an_array_of_a_domain_would_round_or_trim_is_refused() {
+    let world = World::new("", &[]).await;
+    for (number, (ty, stored, equal, changed)) in [
+        ("varchar(5)", "alice", "alice", "alice "),
+        ("numeric(5, 0)", "1", "1.0", "1.4"),
+        ("numeric(5, 2)", "1.25", "1.250", "1.251"),
+        ("numeric(5, -1)", "20", "20", "21"),
+        ("time(1)", "01:00:00.5", "01:00:00.50", "01:00:00.51"),
+        ("interval(0)", "1 s", "1000 ms", "1001 ms"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let table = format!(
+            "CREATE DOMAIN d{number} AS {ty}; CREATE TABLE t{number} (id int PRIMARY KEY, a d{number}[]);
+            INSERT INTO t{number} VALUES (1, '{{{stored}}}');
+            DO $$ BEGIN ASSERT (SELECT a && '{{\"{changed}\"}}' FROM t{number}); END $$"
+        );
+        world.sql(&table).await;
+        for filter in
+            ["a && $1", "$1 <@ a", "a = $1", "a IN ($1, '{}')", "CASE id WHEN 0 THEN a ELSE $1 END = a"]
+        {
+            let get = async |item: &str| {
+                let (filter, list) = (encoded(filter), encoded(&format!("{{\"{item}\"}}")));
+                world.shape(&format!("table=t{number}&offset=-1&where={filter}&params%5B1%5D={list}")).await
+            };
+            assert_eq!(ids(&get(equal).await.messages()), [1], "{ty}: {filter}");
+            let page = get(changed).await;
+            assert!(page.status == 400 && page.text().contains("round or trim"), "{ty}: {filter}: {page:?}");
+        }
+    }
+}
