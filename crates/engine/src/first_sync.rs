@@ -5,6 +5,7 @@ use crate::ids::RequestId;
 use crate::interface::{Effect, LATEST, Reason};
 use crate::live::Live;
 use crate::operator::{Opening, Operator, Place, ResultPage};
+use crate::probe::Memo;
 use crate::progress::Span;
 use crate::reach::Reach;
 use crate::scheduler::Task;
@@ -66,6 +67,7 @@ impl FirstSync {
         worker.subscriptions.get(id).ok_or(Reason::Ended)?;
         let operator = Operator::of(shared.plans.get(asker.task.plan));
         let cached = operator.cached(shared, worker, &self.place, || live.position_of(shared, worker, id));
+        let cached = cached.filter(|_| check_single_values(shared, worker, &self.place).is_ok());
         if cached.is_some() || worker.reads.is_reading(asker.task) {
             return Ok(cached);
         }
@@ -81,6 +83,7 @@ impl FirstSync {
                     if self.is_latest {
                         self.place.at = reach.span.through;
                     }
+                    check_single_values(shared, worker, &self.place)?;
                     self.held.insert(Held { reach, held_at: shared.tick, opening: operator.open() })
                 }
                 None => return Ok(None),
@@ -88,4 +91,9 @@ impl FirstSync {
         };
         held.opening.run(shared, worker, (&self.place, answer), budget)
     }
+}
+
+fn check_single_values(shared: &Shared, worker: &Worker, place: &Place) -> Result<(), Reason> {
+    let reader = worker.reader(shared, place.subscription).ok_or(Reason::Ended)?;
+    reader.at(place.at, &mut Memo::default()).check_single_values().map_err(Reason::of_filter)
 }

@@ -453,6 +453,7 @@ impl<'a> Locator<'a> {
             class.iter().filter_map(|id| Some((*id, self.reader(*id, position)?))).peekable(),
         );
         let Some((_, first)) = readers.peek() else { return Ok(()) };
+        first.at(position, memo).check_single_values()?;
         let value_cost =
             plan.term_indexes().map(|index| self.sizes.cost(index.arrangement)).max().unwrap_or(1);
         let limit =

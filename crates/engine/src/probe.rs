@@ -7,7 +7,7 @@ use std::cell::Cell;
 
 use sv_model::value::TOO_MUCH_WORK;
 use sv_model::{Group, Key, Position, Row, Slot, planted};
-use sv_query::{EvalError, Keys, Params, Plan, RowMemo, SelectId, Subqueries, might_equal};
+use sv_query::{EvalError, Keys, Params, Plan, RowMemo, SECOND_ROW, SelectId, Subqueries, might_equal};
 
 use crate::budget::filter_units;
 use crate::ids::{FamilyId, Map, PathId, Set};
@@ -157,6 +157,17 @@ impl<'a> Probe<'a> {
     pub fn includes(&self, row: &Row) -> Result<bool, EvalError> {
         let outer = self.reader.plan.outer();
         self.test(Plan::OUTER, &outer.reads, row, |probe| outer.matches(row, self.reader.params, probe))
+    }
+
+    /// Fails if an uncorrelated subquery that is used as one value has two rows. Postgres fails then even if no row equals
+    /// either of them, and the engine never tests such a row. Any other failure is left to the rows that ask the subquery.
+    pub fn check_single_values(&self) -> Result<(), EvalError> {
+        let has_second_row = self.reader.plan.plan.selects.iter().enumerate().any(|(id, select)| {
+            select.needs_two_rows
+                && select.output.0.is_empty()
+                && self.contains(id, &Key::default()) == Ok(true)
+        });
+        if has_second_row { Err(SECOND_ROW) } else { Ok(()) }
     }
 
     /// Whether the value entered or left the subquery's result at this position.

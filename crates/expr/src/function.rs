@@ -154,9 +154,7 @@ impl Function {
             (Function::Negate(ty), [value]) => arithmetic::negate(ty, value)?,
             (Function::Absolute(ty), [value]) => arithmetic::absolute(ty, value)?,
             (Function::NoSecondRow, [Bool(false)]) => Bool(true),
-            (Function::NoSecondRow, [Bool(true)]) => {
-                return Err(EvalError("more than one row returned by a subquery used as an expression"));
-            }
+            (Function::NoSecondRow, [Bool(true)]) => return Err(crate::SECOND_ROW),
             (Function::BitAnd, [Int(a), Int(b)]) => Int(a & b),
             (Function::BitOr, [Int(a), Int(b)]) => Int(a | b),
             (Function::BitXor, [Int(a), Int(b)]) => Int(a ^ b),

@@ -22,4 +22,4 @@ pub use outline::with_outlines;
 pub use params::Params;
 pub use row_memo::RowMemo;
 pub use strings::StringFunction;
-pub use subqueries::{NoSubqueries, Subqueries, might_equal};
+pub use subqueries::{NoSubqueries, SECOND_ROW, Subqueries, might_equal};

@@ -6,6 +6,8 @@ use sv_model::{EvalError, Key, Row};
 use crate::expr::SelectId;
 use crate::row_memo::RowMemo;
 
+pub const SECOND_ROW: EvalError = EvalError("more than one row returned by a subquery used as an expression");
+
 /// The results of a plan's subqueries, for one subscription at one position.
 pub trait Subqueries {
     /// Whether the result has exactly this value, with NULL equal to NULL. It is a cheap lookup.

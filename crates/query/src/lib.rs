@@ -50,7 +50,7 @@ pub use relations::{Link, MAX_RELATIONS, Related, RelationPlan, RowsPassed};
 pub use screen::Screen;
 pub use seek::Seek;
 pub use subset::{Subset, SubsetPlan};
-pub use sv_expr::{Filter, Origin, Params, RowMemo, SelectId, Subqueries, might_equal};
+pub use sv_expr::{Filter, Origin, Params, RowMemo, SECOND_ROW, SelectId, Subqueries, might_equal};
 pub use sv_model::EvalError;
 use sv_model::value;
 

@@ -138,7 +138,7 @@ impl Plan {
     }
 
     /// Whether the plan holds, or lacks only new labels of an enum that it orders. Planning again then gives the same
-    /// [`Plan::version`].
+    /// [`Plan::version`], unless it is an aggregate that sends the labels' ranks.
     pub fn holds_but_for_labels(&self, catalog: &Catalog) -> bool {
         self.with_relations().all(|plan| plan.dependencies.hold_but_for_labels(catalog))
     }

@@ -151,6 +151,33 @@ fn a_subquery_that_is_one_value_fails_once_it_has_a_second_row() {
     }
 }
 
+#[test]
+fn an_uncorrelated_subquery_with_a_second_row_fails_even_if_no_row_equals_either() {
+    const TEAM: &str = "(SELECT team FROM members WHERE member = 7)";
+    for filter in [
+        format!("project = {TEAM}"),
+        format!("project = {TEAM} ORDER BY id LIMIT 2"),
+        format!("assignee = 7 AND project = {TEAM}"),
+        format!("assignee = 7 AND {TEAM} > 100"),
+        format!("assignee = 7 OR project = {TEAM}"),
+        format!("project IN (SELECT project FROM team_projects WHERE team = {TEAM})"),
+    ] {
+        let mut database = Database::new(&TABLES);
+        let members = Arc::make_mut(&mut database.catalog).tables.get_mut(&TableId(2)).unwrap();
+        Arc::make_mut(members).columns[2].hints.unique_keys = vec![vec![2]];
+        let mut node = Node::new(database, LIMITS);
+        commit(&mut node, [write(0, 1, [1, 7]), write(1, 1, [1, 1]), write(2, 1, [8, 7])]);
+        let mut live = Client::sync(&mut node, &filter);
+        let before = live.ids.clone().expect(&filter);
+
+        commit(&mut node, [write(2, 2, [9, 7])]);
+        live.listen(&mut node);
+        assert_eq!((live.ids, Client::sync(&mut node, &filter).ids), (None, None), "{filter}");
+        commit(&mut node, [(2, 1, None)]);
+        assert_eq!(Client::sync(&mut node, &filter).ids, Some(before), "{filter}");
+    }
+}
+
 /// Each of two pages is exactly its own query, so a row that is in neither query cannot be in either page.
 #[test]
 fn two_live_pages_have_every_row_exactly_if_their_queries_do() {

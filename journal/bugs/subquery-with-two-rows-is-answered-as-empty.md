@@ -1,0 +1,23 @@
+# A scalar subquery with two rows gave an empty result
+
+## How it showed
+
+A model's review of the admitted limits at `e2cbe868` showed it. Its script is `admitted/subquery-with-two-rows-is-answered-as-empty`. With `org = (SELECT org FROM users WHERE email = $1)`, the unique index was dropped and a duplicate written. Postgres failed the query. The engine answered with no rows, as long as no row equalled either value.
+
+## Cause
+
+[The earlier fix](scalar-subquery-with-two-rows.md) looks for a second row as part of the filter, and the engine tests only the rows that the subquery's values lead to.
+
+## Fix
+
+An uncorrelated subquery is also checked by itself, at each first sync and at each transaction that changes its views. Live delivery and catch-up share that code, so both stop at the same transaction.
+
+A correlated subquery, or one in a related shape, is still checked for each row that it admits. Whether Postgres fails on any other row depends on its plan, as with a division by zero, and to look for such a row the engine would have to scan the table.
+
+## Cost
+
+Such a query makes one more lookup in memory for each page of a first sync, and for each change to the subquery's rows. It fails while the duplicate exists even if an `OR` or an empty table would have kept Postgres from running the subquery.
+
+## Tests
+
+`an_uncorrelated_subquery_with_a_second_row_fails_even_if_no_row_equals_either` in `sv-engine`.
