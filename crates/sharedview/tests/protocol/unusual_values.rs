@@ -7,6 +7,7 @@ use sv_testbed::eventually;
 use crate::client::{PATIENCE, Page};
 use crate::{World, ids};
 
+const KEY: &str = "the-key-that-signs-tokens-0123456789";
 const PARENTS: &str =
     "CREATE TABLE parents (parent int PRIMARY KEY, step int); INSERT INTO parents VALUES (1, 0)";
 
@@ -18,14 +19,21 @@ pub fn encoded(text: &str) -> String {
 async fn family(sql: &str, filter: &str) -> (World, tempfile::NamedTempFile) {
     let file = tempfile::NamedTempFile::new().unwrap();
     let shapes = format!(
-        "shapes.parents = {{ table = 'parents', public = true, relations.children = {{ shape = 'children', on.parent = 'parent' }} }}
-        shapes.children = {{ table = 'children', public = true, where = '{filter}' }}"
+        "shapes.parents = {{ table = 'parents', relations.children = {{ shape = 'children', on.parent = 'parent' }} }}
+        shapes.children = {{ table = 'children', where = '{filter}' }}"
     );
     std::fs::write(&file, shapes).unwrap();
     (
         World::new(
             &format!("{PARENTS}; {sql}"),
-            &["--secret", "the-secret-of-the-engine", "--shapes", file.path().to_str().unwrap()],
+            &[
+                "--secret",
+                "the-secret-of-the-engine",
+                "--jwt-secret",
+                KEY,
+                "--shapes",
+                file.path().to_str().unwrap(),
+            ],
         )
         .await,
         file,
@@ -34,7 +42,11 @@ async fn family(sql: &str, filter: &str) -> (World, tempfile::NamedTempFile) {
 
 async fn with_children(world: &World, options: &Value, place: &str) -> Page {
     let include = encoded(&json!({ "children": options }).to_string());
-    world.client.get(&format!("/v1/shapes/parents?include={include}&{place}")).await
+    let claims = json!({ "sub": "1", "exp": jsonwebtoken::get_current_timestamp() + 3600 });
+    let key = jsonwebtoken::EncodingKey::from_secret(KEY.as_bytes()).unwrap();
+    let token = jsonwebtoken::encode(&Default::default(), &claims, &key).unwrap();
+    let user = world.client.with("authorization", format!("Bearer {token}"));
+    user.get(&format!("/v1/shapes/parents?include={include}&{place}")).await
 }
 
 fn column(page: &Page, operation: &str, name: &str) -> Vec<String> {
