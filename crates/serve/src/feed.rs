@@ -121,6 +121,12 @@ impl Feed {
         hearing.hears().is_err() && hearing.keeps_clients().is_ok()
     }
 
+    /// Whether it has all that its subscription has, and that is old, as while a move waits for a locked table. Its client
+    /// must not be told that it is up to date. An idle feed's position is old anyway, so call [`Feed::now`] first.
+    pub fn is_stalled(&self) -> bool {
+        self.is_current && self.client.front.is_late(self.progress.complete())
+    }
+
     /// A pause between the slices of a long response, during which other clients' changes go first.
     pub async fn give_way(&self) {
         self.client.front.give_way().await;

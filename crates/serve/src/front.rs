@@ -35,6 +35,8 @@ const HEAD_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(50);
 /// An offset this far beyond the source's log is put down to a restore that nobody has noticed, and not to a mistake.
 const UNDONE_BYTES: u64 = 1 << 30;
+/// A change is promised within this long. A client that lacks an older one is not told that it is current.
+const PROMISED_DELAY: Duration = Duration::from_secs(2);
 /// How many responses may be encoding a long run of rows at once.
 const CONCURRENT_ENCODERS: usize = 16;
 /// Nobody is waiting for these, and each may have the source fill new groups.
@@ -57,6 +59,8 @@ pub(crate) struct Front {
     frontier: Frontier,
     /// The frontier at the last tick, and at the one before.
     at_ticks: [Frontier; 2],
+    /// How far every client should be by now. It is beyond the log while the node itself is late.
+    due: Frontier,
     pub commits: Mutex<Commits>,
     pub outboxes: Outboxes,
     pub hearing: Hearing,
@@ -79,7 +83,7 @@ impl Front {
         ingest: Arc<dyn Ingest>,
     ) -> Front {
         Front {
-            commits: Mutex::new(Commits::new(config.subset_rewind.max(config.lease))),
+            commits: Mutex::new(Commits::new(config.subset_rewind.max(config.lease).max(PROMISED_DELAY))),
             held_pages: HeldPages::new(config.buffer_bytes),
             recent: RecentFrontiers::new(config.resume_grace),
             hearing: Hearing::new(config.silence),
@@ -94,6 +98,7 @@ impl Front {
             progress: watch::Sender::new(None),
             frontier: Frontier::default(),
             at_ticks: Default::default(),
+            due: Frontier::default(),
             dictionaries: Dictionaries::default(),
             named_shapes: NamedShapes::default(),
             path_changes: Semaphore::new(CONCURRENT_PATH_CHANGES),
@@ -114,6 +119,7 @@ impl Front {
     /// follows, and the catalog must have been published.
     pub fn start(&self, epoch: Epoch, position: Position) {
         self.recent.forget();
+        self.due.set(Position::default());
         self.witnesses.start(position);
         self.move_to(epoch, Mark::whole(position), |commits| {
             commits.forget();
@@ -154,12 +160,20 @@ impl Front {
         self.progress.send_replace(Some((epoch, mark)));
     }
 
-    /// `keeps_up` is false while the node is too busy to serve its clients in time.
-    pub fn tick(&self, keeps_up: bool) {
+    /// `keeps_up` is false while the node is too busy to serve its clients in time. `log_lag` is how long it has known of
+    /// a later position than its frontier.
+    pub fn tick(&self, keeps_up: bool, log_lag: Duration) {
         self.at_ticks[1].set(self.at_ticks[0].get());
         self.at_ticks[0].set(self.frontier());
         if self.epoch().is_some() {
-            self.commits.lock().tick(self.frontier());
+            let mut commits = self.commits.lock();
+            commits.tick(self.frontier());
+            self.due.set(match PROMISED_DELAY.checked_sub(log_lag) {
+                // The timeline starts afresh when an edge skips some commits, and what was due stays so.
+                Some(age) => (commits.timeline.position_ago(age, Position::default()))
+                    .unwrap_or(self.due.get().min(self.frontier())),
+                None => Position(u64::MAX),
+            });
         }
         if keeps_up && self.hearing.hears().is_ok() {
             self.recent.tick(self.frontier());
@@ -175,6 +189,11 @@ impl Front {
     /// Where the node was between one and two ticks ago.
     pub fn earlier_frontier(&self) -> Position {
         self.at_ticks[1].get()
+    }
+
+    /// Whether a client at this position lacks a part of the log that it should have had by now.
+    pub fn is_late(&self, position: Position) -> bool {
+        position < self.due.get()
     }
 
     pub fn catalog(&self) -> Arc<Catalog> {

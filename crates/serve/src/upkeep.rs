@@ -51,7 +51,7 @@ impl Upkeep {
         metrics::gauge!("sharedview_serve_lag_seconds").set(lag.of_node());
         metrics::gauge!("sharedview_stalled_subscriptions")
             .set(lag.stall.as_ref().map_or(0, |it| it.subscriptions) as f64);
-        node.tick(lag.overload().is_none());
+        node.tick(lag.overload().is_none(), lag.log);
         state.delays.report(now);
         state.scans.report();
         state.plan_times.report(&node.named_shapes, now);

@@ -50,7 +50,7 @@ pub struct Checkpoint {
     pub witness: Option<Witness>,
     /// The shapes that are members from now on, and any member that has a new handle.
     pub joined: Vec<(ShapeId, Handle)>,
-    /// Whether a member is still catching up with the node. If so, another checkpoint follows when all have.
+    /// Whether a member is still catching up with the node, or is held up. If so, another checkpoint follows when none is.
     pub is_behind: bool,
 }
 
@@ -320,8 +320,8 @@ impl<S: ChannelShape> Channel<S> {
         self.slots.iter().filter(|slot| slot.standing != Standing::Joining)
     }
 
-    fn is_behind(&self) -> bool {
-        !self.members().all(Slot::is_current)
+    fn is_behind(&self, checkpoint: Position) -> bool {
+        !self.members().all(Slot::is_current) || self.serve.front().is_late(checkpoint)
     }
 
     /// Takes the events that may be sent now, with the checkpoint that they lead to.
@@ -353,7 +353,7 @@ impl<S: ChannelShape> Channel<S> {
             (self.floor, self.owes_checkpoint) = (position, false);
             self.last_witness = witness.map(|witness| (position, witness));
             let joined = self.slots.iter_mut().filter_map(|slot| slot.pass_checkpoint(position)).collect();
-            self.was_behind = self.is_behind();
+            self.was_behind = self.is_behind(position);
             Checkpoint { position, witness, joined, is_behind: self.was_behind }
         });
         (checkpoint.is_some() || !changes.is_empty()).then_some(Update::Changes(changes, checkpoint))
@@ -374,7 +374,7 @@ impl<S: ChannelShape> Channel<S> {
         let is_whole = position >= self.floor || planted!("checkpoint-inside-a-transaction");
         let is_possible = is_whole && self.members().all(Slot::is_admitted);
         let is_wanted = self.owes_checkpoint
-            || self.was_behind && !self.is_behind()
+            || self.was_behind && !self.is_behind(position)
             || self.members().any(|member| member.has_events_through(position))
             || self.slots.iter().any(|slot| slot.can_join_at(position));
         (is_possible && is_wanted && position >= self.cursor).then_some(position)

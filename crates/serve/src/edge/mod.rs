@@ -21,6 +21,7 @@ mod tails;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -43,7 +44,7 @@ use crate::refusal::Refusal;
 use crate::requests::{CaughtUp, Reply};
 use crate::shared::{Requests, Shared};
 use crate::tail_writer::TailWriter;
-use crate::wire::{Answer, Call};
+use crate::wire::{Answer, Call, Condition};
 
 const NO_NODE: Refusal = Refusal::Unavailable("no serve node is available");
 
@@ -206,9 +207,12 @@ impl State {
         for node in Vec::from_iter(self.upstreams.keys().copied()) {
             self.review_awaiting(node, Instant::now());
         }
-        self.front.tick(self.placement.is_settled());
-        let trusted = self.upstreams.values().filter(|it| it.is_trusted()).count();
-        metrics::gauge!("sharedview_edge_links").set(trusted as f64);
+        let trusted = || self.upstreams.values().filter(|it| it.is_trusted());
+        // The edge knows the log only from its nodes, and a busy one does not say how far behind it is.
+        let are_all_late = trusted().map(|it| it.condition).min() == Some(Condition::Busy);
+        self.front
+            .tick(self.placement.is_settled(), if are_all_late { Duration::MAX } else { Duration::ZERO });
+        metrics::gauge!("sharedview_edge_links").set(trusted().count() as f64);
         metrics::gauge!("sharedview_edge_subscriptions").set(self.subscriptions.len() as f64);
         let keys = self.upstreams.values().map(|it| it.subscriptions.len()).sum::<usize>();
         metrics::gauge!("sharedview_edge_spares").set(keys.saturating_sub(self.subscriptions.len()) as f64);

@@ -14,7 +14,7 @@ use sv_serve::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::stories::{TASKS, kestrel, pass_time, put};
+use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, pass_time, put, visible_to};
 use crate::world::{World, shape};
 
 /// A shape of tasks whose admission takes a second.
@@ -54,6 +54,41 @@ async fn next(channel: &mut Channel<Tasks>) -> Update<Rejection> {
 pub async fn checkpoint(channel: &mut Channel<Tasks>) -> Checkpoint {
     let Update::Changes(_, Some(checkpoint)) = next(channel).await else { panic!("it is no checkpoint") };
     checkpoint
+}
+
+/// The checkpoint that an idle client gets within two heartbeats.
+pub async fn idle_checkpoint(channel: &mut Channel<Tasks>) -> Checkpoint {
+    channel.request_checkpoint();
+    if let Ok(checkpoint) = timeout(Duration::from_millis(200), checkpoint(channel)).await {
+        return checkpoint;
+    }
+    channel.request_checkpoint();
+    checkpoint(channel).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_channel_is_behind_for_as_long_as_a_move_holds_it_up_and_its_neighbour_is_not() {
+    let world = kestrel();
+    world.commit([put(MEMBERS, 0, 1, 0), put(MEMBERS, 1, 2, 1), put(TASKS, 1, 7, 0)]);
+    let serve = world.serve(Config::default()).await;
+    let mut channels = [(); 2].map(|()| Channel::open(&serve).unwrap());
+    for (channel, filter) in channels.iter_mut().zip([0, 1].map(visible_to)) {
+        channel.resume(0, tasks(&serve, &filter), synced(&serve, &filter).await);
+        assert!(!checkpoint(channel).await.is_behind);
+    }
+    let [held, neighbour] = &mut channels;
+    world.0.lock().store_is_away = true;
+    let moved = world.commit([put(TEAM_PROJECTS, 1, 1, 7)]);
+    pass_time(&world, 1).await;
+    assert!(!idle_checkpoint(held).await.is_behind, "the change is not late yet");
+    for _ in 0..3 {
+        pass_time(&world, 3).await;
+        assert!(idle_checkpoint(held).await.is_behind && !idle_checkpoint(neighbour).await.is_behind);
+    }
+    world.0.lock().store_is_away = false;
+    pass_time(&world, 3).await;
+    let Checkpoint { position, is_behind, .. } = checkpoint(held).await;
+    assert!(position >= moved && !is_behind);
 }
 
 #[tokio::test(start_paused = true)]

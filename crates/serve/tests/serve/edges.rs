@@ -15,7 +15,7 @@ use sv_serve::{Channel, Config, Feed, Refusal, Relay, Serve};
 use tokio::task::unconstrained;
 use tokio::time::{sleep, timeout};
 
-use crate::channels::{checkpoint, synced, tasks};
+use crate::channels::{checkpoint, idle_checkpoint, synced, tasks};
 use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, live, pass_time, put, visible_to};
 use crate::world::{World, shape};
 
@@ -219,6 +219,21 @@ async fn a_channel_waits_for_the_node_that_is_behind() {
     assert!(timeout(10 * MOMENT, channel.next()).await.is_err());
     rig.set([Wire::Open; 2]);
     assert_eq!(checkpoint(&mut channel).await.position, position);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_channel_is_behind_while_its_node_delivers_nothing_for_it() {
+    let (rig, filter) = (Rig::new().await, visible_to(0));
+    rig.world.commit([put(TASKS, 1, 7, 0)]);
+    let mut channel = Channel::open(&rig.edge).unwrap();
+    channel.resume(0, tasks(&rig.edge, &filter), synced(&rig.edge, &filter).await);
+    checkpoint(&mut channel).await;
+    for is_stalled in [true, false] {
+        rig.world.0.lock().store_is_away = is_stalled;
+        rig.world.commit([put(TEAM_PROJECTS, 2, 1, 7)]);
+        pass_time(&rig.world, 4).await;
+        assert_eq!(idle_checkpoint(&mut channel).await.is_behind, is_stalled);
+    }
 }
 
 #[tokio::test(start_paused = true)]
