@@ -26,16 +26,16 @@ const EXPIRY_GRACE: Duration = Duration::from_secs(1);
 pub struct Admission {
     pub gate: Arc<Gate>,
     pub serve: Serve,
-    pub offset_ages: Option<OffsetAges>,
+    pub offset_ages: OffsetAges,
     /// It turns true when the node shuts down, and every live response must end.
     page_memory: Arc<PageMemory>,
 }
 
 impl Admission {
     pub fn new(gate: Arc<Gate>, serve: Serve) -> Admission {
-        let open = |age| OffsetAges::open(age, gate.config.offset_ages_file.clone());
+        let offset_ages = OffsetAges::open(gate.config.offset_ages_file.clone());
         let page_memory = PageMemory::new(gate.config.first_sync_bytes, gate.config.page_bytes);
-        Admission { page_memory, offset_ages: gate.access.max_offset_age().map(open), gate, serve }
+        Admission { page_memory, offset_ages, gate, serve }
     }
 
     pub fn page_reader(
@@ -51,8 +51,8 @@ impl Admission {
     /// The earliest offset that a token may bring, if there is a bound. Call it before giving a client its first offset
     /// too, so that the offset will be accepted.
     pub fn earliest_offset(&self, subscription: &Subscription, grant: Option<&Grant>) -> Option<Position> {
-        let ages = grant.and(self.offset_ages.as_ref())?;
-        Some(ages.earliest(subscription.identity().epoch, subscription.head()))
+        let max_age = grant.and_then(|_| self.gate.access.max_offset_age())?;
+        Some(self.offset_ages.earliest(max_age, subscription.identity().epoch, subscription.head()))
     }
 
     /// Call it before choosing the position at which a new stream's handle is sealed.

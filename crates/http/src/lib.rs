@@ -29,7 +29,7 @@ mod stream_start;
 mod transport;
 
 pub use access::error::AccessError;
-pub use access::in_force::{LoadedShapes, ShapesInForce};
+pub use access::in_force::{LoadedShapes, ShapesInForce, Withheld};
 pub use access::misspellings::nearest as nearest_name;
 pub use access::named::NamedShape;
 pub use access::rules::Access;

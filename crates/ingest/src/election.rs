@@ -394,7 +394,7 @@ impl Election {
                 Err(failure) => return Err(failure),
             },
         };
-        let (saved, events) = self.begin_epoch(&mut opened, tail.revision).await?;
+        let (saved, events) = self.begin_epoch(&mut opened, &tail).await?;
         tracing::info!(epoch = %saved.checkpoint.epoch, reason = reason.to_string(), "began a new epoch");
         counter!("sharedview_ingest_epochs_total").increment(1);
         self.leader(&opened, &saved, saved.broadcast, None, Vec::new()).run(&mut opened, events).await
@@ -412,14 +412,18 @@ impl Election {
 
     /// Commits an empty transaction, and begins an epoch there, so that the epoch has an anchor from its first
     /// moment. Seeing that commit on the stream also shows that this ingester still had the slot after it read
-    /// `revision`. Returns the events that were read past the anchor.
+    /// `tail`. Returns the events that were read past the anchor.
     async fn begin_epoch(
         &self,
         opened: &mut OpenedSource,
-        revision: u64,
+        tail: &LogEnd,
     ) -> Result<(SavedLog, Vec<SourceEvent>), StepDown> {
         let session = opened.session.clone();
         session.follow(Arc::default());
+        // A source that was restored has lost the latest changes of the shapes, and the new epoch replaces the log.
+        if let Some(saved) = &tail.saved {
+            crate::named_shapes::keep(&*session, &saved.checkpoint.catalog.named_shapes).await?;
+        }
         let head = session.head().await?;
         session.emit(None).await?;
         loop {
@@ -429,7 +433,7 @@ impl Election {
                     && anchor.position > head
                 {
                     let identity = opened.identity.clone();
-                    let saved = self.log.begin_epoch(revision, identity, opened.server, anchor).await?;
+                    let saved = self.log.begin_epoch(tail.revision, identity, opened.server, anchor).await?;
                     return Ok((saved, events.collect()));
                 }
             }

@@ -122,10 +122,12 @@ impl Ingester {
 
     async fn leadership(&self) -> Result<Arc<Leadership>, IngestError> {
         _ = timeout(START_TIMEOUT, self.started()).await;
-        match &*self.phase.borrow() {
-            Phase::Leading(leadership) => Ok(leadership.clone()),
-            _ => Err(IngestError::NotLeader),
-        }
+        let leadership = match &*self.phase.borrow() {
+            Phase::Leading(leadership) => leadership.clone(),
+            _ => return Err(IngestError::NotLeader),
+        };
+        leadership.await_shapes().await?;
+        Ok(leadership)
     }
 
     /// Makes an idempotent call, and makes it again if a planned reconnect cuts it short. After a failure, or if another
@@ -180,12 +182,7 @@ impl Ingest for Ingester {
     }
 
     async fn change_shapes(&self, version: sv_model::ShapesVersion) -> Result<Position, IngestError> {
-        let leadership = self.leadership().await?;
-        if leadership.catalog().lacks_shapes(&version) {
-            let event = sv_ports::CatalogEvent::ShapesChanged(version.clone());
-            leadership.while_leading(leadership.session.emit(Some(event))).await?;
-        }
-        leadership.until(|published| !published.catalog.lacks_shapes(&version)).await
+        self.leadership().await?.change_shapes(version).await
     }
 
     async fn describe(&self, table: TableName) -> Result<sv_model::Table, IngestError> {

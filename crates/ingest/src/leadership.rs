@@ -27,6 +27,7 @@ use crate::Config;
 use crate::catalog_events::{MAX_DELETED_SHAPES, earliest_start};
 use crate::fills::Fills;
 use crate::incarnations::MISSING_ANCHORS;
+use crate::named_shapes::KeptShapes;
 use crate::omissions::Omissions;
 use crate::published::Published;
 
@@ -68,6 +69,7 @@ pub struct Leadership {
     pub session: Arc<dyn SourceSession>,
     pub fills: Mutex<Fills>,
     pub omissions: Omissions,
+    pub shapes: KeptShapes,
     config: Arc<Config>,
     pub(crate) published: watch::Receiver<Published>,
     flush_through: watch::Sender<Position>,
@@ -97,6 +99,7 @@ impl Leadership {
         Arc::new(Leadership {
             fills: Mutex::default(),
             omissions: Omissions::default(),
+            shapes: KeptShapes::default(),
             flush_through: watch::Sender::default(),
             joins: SingleFlight::default(),
             joining: Semaphore::new(JOINS_PER_TURN),

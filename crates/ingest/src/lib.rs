@@ -27,6 +27,7 @@ mod incarnations;
 mod ingester;
 mod leader;
 mod leadership;
+mod named_shapes;
 mod netting;
 mod omissions;
 mod policy;

@@ -367,7 +367,14 @@ mod tests {
         golden::check("log-record-with-clock", &with_clock);
         let file = FileId::of("text");
         let (files, defined_in) = (vec![file], [("tasks".into(), file)].into());
-        let shapes = ShapesVersion { number: 1, revision: Some(2), text: "text".into(), files, defined_in };
+        let shapes = ShapesVersion {
+            number: 1,
+            revision: Some(2),
+            pool: None,
+            text: "text".into(),
+            files,
+            defined_in,
+        };
         // `check` would take the map of shapes for a struct, and add a field to it.
         let recorded = golden::bytes("shapes-with-a-revision", &format::encode(&shapes));
         assert_eq!(format::decode(&recorded), Ok(shapes));

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Catalog;
 
-/// How many earlier files a version remembers, besides those that its shapes are from.
+/// How many earlier files a version remembers.
 const MAX_EARLIER_FILES: usize = 1024;
 /// How many unrelated files can have changed. Beyond it, the one that changed longest ago is forgotten.
 const MAX_VERSIONS: usize = 16;
@@ -30,15 +30,22 @@ impl FileId {
 pub struct ShapeName {
     pub name: String,
     pub file: FileId,
+    /// Whether it was asked for by an edge. The edge decides whether to serve it, since their files may differ.
+    #[serde(skip)]
+    pub is_relayed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ShapesVersion {
-    /// See [`ShapesVersion::is_after`]. It is zero for a file that has replaced none.
+    /// See [`ShapesVersion::is_after`]. It is zero for a file that has not been proposed to the log.
     pub number: u64,
     /// The file's own `revision`. Nothing else can tell a deploy that is late from one that is meant to go back.
     #[serde(rename = "!revision", default, skip_serializing_if = "Option::is_none")]
     pub revision: Option<u64>,
+    /// The `pool` of this file, or of one that it replaces. Files with one pool are versions of each other, and files with
+    /// different pools never are.
+    #[serde(rename = "!pool", default, skip_serializing_if = "Option::is_none")]
+    pub pool: Option<String>,
     pub text: String,
     /// This file, and then those that it replaces, the latest first.
     pub files: Vec<FileId>,
@@ -48,7 +55,23 @@ pub struct ShapesVersion {
 
 impl ShapesVersion {
     pub fn is_related_to(&self, other: &ShapesVersion) -> bool {
-        self.files.iter().any(|file| other.files.contains(file))
+        match (&self.pool, &other.pool) {
+            (Some(ours), Some(theirs)) => ours == theirs,
+            _ => self.files.iter().any(|file| other.files.contains(file)),
+        }
+    }
+
+    /// Whether this may be a later version of the other, although no node has seen it replace that. Nodes that keep no
+    /// data directory never do. It may equally be the file of other nodes, so neither is served in place of the other.
+    pub fn may_replace(&self, other: &ShapesVersion) -> bool {
+        (self.pool.is_none() && other.pool.is_none() && self.revision > other.revision)
+            && self.defined_in.keys().any(|name| other.defined_in.contains_key(name))
+            && !self.is_related_to(other)
+    }
+
+    /// Whether the catalog needs no entry for the other beside this one. Each deploy would otherwise leave one behind.
+    fn stands_for(&self, other: &ShapesVersion) -> bool {
+        other.files.len() == 1 && self.may_replace(other)
     }
 
     /// Which of two related versions is in force. A node that was away can propose a file that has been replaced meanwhile,
@@ -68,10 +91,9 @@ impl ShapesVersion {
     }
 
     pub fn note_replaced(&mut self, earlier: &ShapesVersion) {
+        self.pool = self.pool.take().or_else(|| earlier.pool.clone());
         for file in &earlier.files {
-            let is_needed = self.files.len() <= MAX_EARLIER_FILES
-                || *file == earlier.files[0]
-                || self.defined_in.values().any(|it| it == file);
+            let is_needed = self.files.len() <= MAX_EARLIER_FILES || *file == earlier.files[0];
             if is_needed && !self.files.contains(file) {
                 self.files.push(*file);
             }
@@ -80,33 +102,29 @@ impl ShapesVersion {
 }
 
 impl Catalog {
-    /// The version that is in force for the nodes that have this file, if it is part of any change.
-    pub fn shapes_for(&self, file: FileId) -> Option<&Arc<ShapesVersion>> {
-        self.named_shapes.iter().find(|version| version.files.contains(&file))
+    /// The version that the log has for the nodes with this one, which may be earlier or later.
+    pub fn shapes_for(&self, own: &ShapesVersion) -> Option<&Arc<ShapesVersion>> {
+        let related = || self.named_shapes.iter().filter(|version| version.is_related_to(own));
+        related().find(|version| version.pool == own.pool).or_else(|| related().next())
     }
 
     /// The version that a node must take in place of its own. If neither of two is after the other, the log decides.
     pub fn shapes_after(&self, own: &ShapesVersion) -> Option<&Arc<ShapesVersion>> {
-        match self.shapes_for(own.files[0]) {
-            Some(it) => {
-                (it.is_after(own) || !own.is_after(it) && it.defined_in != own.defined_in).then_some(it)
-            }
-            None => self.named_shapes.iter().find(|it| it.revision > own.revision && it.is_related_to(own)),
-        }
-    }
-
-    /// Whether the shape has been changed or removed since that file.
-    pub fn has_withdrawn(&self, ShapeName { name, file }: &ShapeName) -> bool {
-        self.shapes_for(*file).is_some_and(|version| version.defined_in.get(name) != Some(file))
+        self.shapes_for(own).filter(|it| ***it != *own && (own.number == 0 || !own.is_after(it)))
     }
 
     /// Whether the catalog has yet to take this version, or to record that a later one replaces it.
     pub fn lacks_shapes(&self, new: &ShapesVersion) -> bool {
-        self.shapes_for(new.files[0]).is_none_or(|old| new.is_after(old))
+        match self.shapes_for(new) {
+            Some(old) => new.is_after(old) || !old.files.contains(&new.files[0]),
+            None => !self.named_shapes.iter().any(|it| it.stands_for(new)),
+        }
     }
 
     pub fn change_shapes(&mut self, mut new: ShapesVersion) {
         if self.lacks_shapes(&new) {
+            // A file from before two pools were named may be in the past of both, and must not join them.
+            new.pool = new.pool.clone().or_else(|| self.shapes_for(&new)?.pool.clone());
             for old in Vec::from_iter(self.named_shapes.extract_if(.., |old| old.is_related_to(&new))) {
                 let mut old = Arc::unwrap_or_clone(old);
                 if !new.is_after(&old) {
@@ -114,6 +132,7 @@ impl Catalog {
                 }
                 new.note_replaced(&old);
             }
+            self.named_shapes.retain(|old| !new.stands_for(old));
             self.named_shapes.insert(0, Arc::new(new));
             self.named_shapes.truncate(MAX_VERSIONS);
         }
@@ -128,6 +147,7 @@ mod tests {
         ShapesVersion {
             number,
             revision: None,
+            pool: None,
             text: files[0].into(),
             files: files.iter().map(|it| FileId::of(it)).collect(),
             defined_in: [("tasks".into(), FileId::of(files[0]))].into(),
@@ -145,9 +165,33 @@ mod tests {
                 highest = highest.max(index);
                 assert_eq!(catalog.shapes_after(own).map_or(own, |it| it).text, versions[highest].text);
                 catalog.change_shapes(own.clone());
-                assert_eq!(catalog.shapes_for(own.files[0]).unwrap().text, versions[highest].text);
+                assert_eq!(catalog.shapes_for(own).unwrap().text, versions[highest].text);
             }
             assert_eq!(catalog.shapes_after(&version(0, &["unrelated"])), None);
+        }
+    }
+
+    #[test]
+    fn deploys_that_keep_no_directory_leave_one_entry_and_never_join_two_pools() {
+        let mut catalog = Catalog::default();
+        let deploy = |revision: u64, pool: Option<&str>| ShapesVersion {
+            revision: Some(revision),
+            pool: pool.map(String::from),
+            ..version(revision, &[&format!("{revision} {pool:?}")])
+        };
+        let pools = [Some("staff"), Some("customers"), None];
+        for revision in (1..=40).chain([7]) {
+            pools.iter().for_each(|pool| catalog.change_shapes(deploy(revision, *pool)));
+        }
+        assert_eq!(catalog.named_shapes.len(), 3);
+        for pool in pools {
+            assert!(!catalog.lacks_shapes(&deploy(7, pool)));
+            let taken = catalog.shapes_after(&deploy(7, pool)).map(|it| it.text.clone());
+            assert_eq!(taken, pool.map(|_| deploy(40, pool).text));
+            assert_eq!(
+                catalog.named_shapes.iter().any(|it| it.may_replace(&deploy(7, pool))),
+                pool.is_none()
+            );
         }
     }
 
@@ -166,7 +210,7 @@ mod tests {
             assert!(!catalog.lacks_shapes(&version(number, &files)));
         }
         let is_withdrawn =
-            |file| catalog.has_withdrawn(&ShapeName { name: "tasks".into(), file: FileId::of(file) });
+            |file| catalog.shapes_after(&version(0, &[file])).is_some_and(|it| it.text != file);
         assert_eq!(
             ["a", "b", "c", "d", "x", "y", "z"].map(is_withdrawn),
             [true, true, false, true, true, false, false]
@@ -180,7 +224,7 @@ mod tests {
             (3, &["e", "c"], "c"),
         ] {
             catalog.change_shapes(version(number, files));
-            assert_eq!(catalog.shapes_for(FileId::of("a")).unwrap().text, in_force);
+            assert_eq!(catalog.shapes_for(&version(0, &["a"])).unwrap().text, in_force);
         }
     }
 }

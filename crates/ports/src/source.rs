@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use sv_model::collation::{CollationId, CollationReport};
 use sv_model::{
     Arrangement, ArrangementId, Catalog, Change, Column, ColumnId, ColumnStatistics, Epoch, Incarnation, Key,
-    Position, Slot, Table, TableId, TableName,
+    Position, ShapesVersion, Slot, Table, TableId, TableName,
 };
 
 use crate::{Anchor, Fill, IngestError, Outage, Priority, SavedLog, SourceHealth, SourceSnapshot};
@@ -37,7 +37,7 @@ pub enum CatalogEvent {
     Restored(Vec<ColumnId>),
     /// Sets [`sv_model::Catalog::signed_from`] in a catalog that an earlier build began.
     SigningBegan,
-    ShapesChanged(sv_model::ShapesVersion),
+    ShapesChanged(ShapesVersion),
 }
 
 /// What a migration changed without streaming it.
@@ -222,6 +222,16 @@ pub trait SourceSession: Send + Sync + 'static {
 
     /// Commits the catalog event to the source's log. With `None` it commits an empty transaction, as an anchor.
     async fn emit(&self, catalog_event: Option<CatalogEvent>) -> Result<(), IngestError>;
+
+    /// What was last given to [`SourceSession::keep_shapes`], by any session.
+    async fn kept_shapes(&self) -> Result<Vec<Arc<ShapesVersion>>, IngestError> {
+        Ok(Vec::new())
+    }
+
+    /// Stores the versions of the named shapes outside the source's log.
+    async fn keep_shapes(&self, _: &[Arc<ShapesVersion>]) -> Result<(), IngestError> {
+        Ok(())
+    }
 
     /// [`Ingest::describe`](crate::Ingest::describe).
     async fn describe(&self, _: TableName) -> Result<Table, IngestError> {

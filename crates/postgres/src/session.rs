@@ -11,7 +11,8 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use sv_model::collation::{CollationId, CollationReport};
 use sv_model::{
-    Arrangement, Catalog, Clock, Column, Epoch, Incarnation, Position, Table, TableId, TableName,
+    Arrangement, Catalog, Clock, Column, Epoch, Incarnation, Position, ShapesVersion, Table, TableId,
+    TableName,
 };
 use sv_ports::{
     CatalogEvent, Fill, IngestError, KeysToRead, Outage, Priority, RestartRecord, SavedLog, SourceHealth,
@@ -371,6 +372,24 @@ impl SourceSession for Session {
             return Ok(self.0.call(Priority::Move, sql, &[&message, slot, walsender]).await?);
         }
         Ok(self.0.call(Priority::Move, "SELECT NULL FROM @name@.emit($1)", &[&message]).await?)
+    }
+
+    async fn kept_shapes(&self) -> Result<Vec<Arc<ShapesVersion>>, IngestError> {
+        let sql = "SELECT coalesce(json_agg(version), '[]') \
+            FROM @name@.facts, json_array_elements(message) version WHERE history = 'shapes'";
+        Ok(self.0.call(Priority::Move, sql, &[]).await?)
+    }
+
+    /// This is the one row that stays in `facts`. The decoder ignores it, as another history's. A table of its own
+    /// would stop every subscriber to a publication `FOR ALL TABLES` at the upgrade.
+    async fn keep_shapes(&self, versions: &[Arc<ShapesVersion>]) -> Result<(), IngestError> {
+        let sql = "WITH former AS (DELETE FROM @name@.facts WHERE history = 'shapes') \
+            INSERT INTO @name@.facts SELECT 'shapes', $1::json FROM @name@.require_slot($2, $3) RETURNING NULL";
+        let AcquiredSlot { slot, walsender, .. } = &self.0.acquired;
+        Ok(self
+            .0
+            .call(Priority::Move, sql, &[&in_ascii(&serde_json::json!(versions)), slot, walsender])
+            .await?)
     }
 
     async fn describe(&self, table: TableName) -> Result<Table, IngestError> {

@@ -20,7 +20,7 @@ use crate::hearing::Hearing;
 use crate::held_pages::HeldPages;
 use crate::kept_shape::Dictionaries;
 use crate::lane::{Frontier, Lane};
-use crate::named_shapes::NamedShapes;
+use crate::named_shapes::{NamedShapes, ShapesJudge};
 use crate::outbox::{Outbox, Outboxes};
 use crate::recent::RecentFrontiers;
 use crate::refusal::Refusal;
@@ -71,6 +71,7 @@ pub(crate) struct Front {
     pub path_changes: Semaphore,
     pub dictionaries: Dictionaries,
     pub named_shapes: NamedShapes,
+    pub shapes_judge: std::sync::OnceLock<Arc<dyn ShapesJudge>>,
     encoders: Arc<Semaphore>,
     lanes: AtomicU64,
 }
@@ -101,6 +102,7 @@ impl Front {
             due: Frontier::default(),
             dictionaries: Dictionaries::default(),
             named_shapes: NamedShapes::default(),
+            shapes_judge: Default::default(),
             path_changes: Semaphore::new(CONCURRENT_PATH_CHANGES),
             encoders: Arc::new(Semaphore::new(CONCURRENT_ENCODERS)),
             lanes: AtomicU64::new(0),

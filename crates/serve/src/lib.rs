@@ -77,6 +77,7 @@ pub use config::Config;
 pub use feed::Feed;
 pub use kept_shape::KeptShape;
 pub use lag::{Lag, Overload, Stall};
+pub use named_shapes::ShapesJudge;
 pub use path_change::PathChange;
 pub use per_plan::PerPlan;
 pub use refusal::Refusal;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sv_engine::Map;
-use sv_model::ShapeName;
+use sv_model::{Catalog, ShapeName};
 use sv_query::{Digest, Plan};
 use tokio::time::Instant;
 
@@ -19,6 +19,15 @@ pub(crate) const WITHDRAWN: Refusal = Refusal::Unavailable("the shape's definiti
 const PERIOD: Duration = Duration::from_secs(1);
 /// A shape's first delivery in each period is timed, and then one in this many.
 const DELIVERIES_PER_SAMPLE: u64 = 64;
+
+/// Decides which named shapes a node serves. It is called under the lock that publishes the catalog, so it must not call
+/// the node.
+pub trait ShapesJudge: Send + Sync {
+    /// Takes each catalog whose named shapes differ from the last one's, before any event under it is delivered.
+    fn take_catalog(&self, catalog: &Arc<Catalog>);
+
+    fn serves(&self, shape: &ShapeName) -> bool;
+}
 
 /// What all the subscriptions of one named shape have done since the last report.
 pub(crate) struct Named {

@@ -16,7 +16,7 @@ use crate::edge::Edge;
 use crate::front::Front;
 use crate::kept_shape::KeptShape;
 use crate::lag::{Lag, Overload, Stall};
-use crate::named_shapes::WITHDRAWN;
+use crate::named_shapes::{ShapesJudge, WITHDRAWN};
 use crate::node::Node;
 use crate::planner::Planner;
 use crate::refusal::Refusal;
@@ -52,10 +52,12 @@ enum Source {
 }
 
 impl Front {
+    pub(crate) fn has_withdrawn(&self, name: &sv_model::ShapeName) -> bool {
+        !name.is_relayed && self.shapes_judge.get().is_some_and(|judge| !judge.serves(name))
+    }
+
     fn refuse_withdrawn(&self, shape: &Shape) -> Result<(), Refusal> {
-        let is_withdrawn =
-            shape.name.as_ref().is_some_and(|name| self.registry.read().catalog.has_withdrawn(name));
-        if is_withdrawn { Err(WITHDRAWN) } else { Ok(()) }
+        if shape.name.as_ref().is_some_and(|name| self.has_withdrawn(name)) { Err(WITHDRAWN) } else { Ok(()) }
     }
 
     /// Call it before a client is given the subscription. The name is set before the catalog is read, so a catalog that
@@ -164,6 +166,12 @@ impl Serve {
 
     pub fn catalog(&self) -> Arc<Catalog> {
         self.front.catalog()
+    }
+
+    /// Call it once, before any named shape is served.
+    pub fn judge_shapes_by(&self, judge: Arc<dyn ShapesJudge>) {
+        let registry = self.front.registry.read();
+        self.front.shapes_judge.get_or_init(|| judge).take_catalog(&registry.catalog);
     }
 
     pub fn epoch(&self) -> Option<Epoch> {

@@ -204,12 +204,14 @@ impl TailWriter {
         let front = self.front.clone();
         let registry = &mut *front.registry.write();
         let is_new_incarnation = catalog.lineage.current() != registry.catalog.lineage.current();
-        if epoch == registry.epoch
-            && (is_new_incarnation || catalog.named_shapes != registry.catalog.named_shapes)
-        {
+        let has_new_shapes = catalog.named_shapes != registry.catalog.named_shapes;
+        if has_new_shapes && let Some(judge) = front.shapes_judge.get() {
+            judge.take_catalog(catalog);
+        }
+        if epoch == registry.epoch && (is_new_incarnation || has_new_shapes) {
             for Entry { name, shared, .. } in self.subscriptions.values_mut() {
                 let reason = match shared.named.get() {
-                    Some(named) if catalog.has_withdrawn(&named.name) => WITHDRAWN,
+                    Some(named) if front.has_withdrawn(&named.name) => WITHDRAWN,
                     _ if is_new_incarnation => Ending::NewIncarnation.into(),
                     _ => continue,
                 };

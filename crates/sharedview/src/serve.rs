@@ -52,10 +52,6 @@ async fn serve(arguments: &ServeArguments) -> Result<()> {
         "another sharedview is using {}: give each node its own --data-dir",
         arguments.data_dir.display()
     );
-    ensure!(
-        access.max_offset_age().is_none_or(|age| age >= 3 * http.heartbeat),
-        "max_offset_age must be at least three times --heartbeat, or idle clients would keep refetching"
-    );
     let tls = http.tls_certificate.as_ref().zip(http.tls_key.as_ref());
     let tls = tls.map(|(certificate, key)| Tls::load(certificate, key)).transpose()?;
     let address = listen.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
@@ -182,10 +178,8 @@ fn access(
     let tokens =
         Tokens { keys, issuer: arguments.jwt_issuer.clone(), audience: arguments.jwt_audience.clone() };
     let shapes = Arc::new(Keeper::open(path, all)?);
-    Ok((
-        access.with_named_shapes(&shapes.own.file, shapes.in_force.clone(), tokens, all.limits.view_bytes),
-        Some(shapes),
-    ))
+    let takes_clients = all.cluster.has(Role::Serve) || all.cluster.has(Role::Edge);
+    Ok((access.with_named_shapes(shapes.in_force.clone(), tokens), takes_clients.then_some(shapes)))
 }
 
 struct Node {
@@ -207,6 +201,9 @@ impl Node {
             }
             None => Running::start(arguments).await?,
         };
+        if let (Some(shapes), Some((serve, _))) = (&self.shapes, &running.roles.serve) {
+            shapes.in_force.follow(serve);
+        }
         assert!(self.running.set(running).is_ok(), "the roles start once");
         Ok(())
     }
@@ -218,11 +215,13 @@ impl sv_http::Node for Node {
     }
 
     fn health(&self) -> Health {
-        let mut health = self.running.get().map_or_else(|| self.before_start.lock().clone(), Running::health);
-        if let (Health::Active(warnings), Some(shapes)) = (&mut health, &self.shapes) {
-            warnings.extend(shapes.warnings());
+        let health = self.running.get().map_or_else(|| self.before_start.lock().clone(), Running::health);
+        match (health, &self.shapes) {
+            (Health::Active(warnings), Some(shapes)) => {
+                shapes.health().map_or_else(Health::Waiting, |more| Health::Active([warnings, more].concat()))
+            }
+            (health, _) => health,
         }
-        health
     }
 
     fn take_shares_to_drain(&self) -> usize {

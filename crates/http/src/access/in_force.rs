@@ -1,21 +1,29 @@
-//! The version of the named shapes that a node answers by. It follows the catalog, and never goes back.
+//! Decides which named shapes a node serves, and under what limits. New requests and open streams both go by it.
+//!
+//! The version in force follows the catalog, and never goes back. Another file *contests* it if the operator may have
+//! meant that one instead: the file with which the node started, or a [possible successor](ShapesVersion::may_replace).
+//! The node then serves only the shapes on which they all agree, under the lowest of their limits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::RwLock;
-use sv_model::{FileId, ShapeName, ShapesVersion};
-use sv_serve::Serve;
+use sv_model::{Catalog, FileId, ShapeName, ShapesVersion};
+use sv_serve::{Serve, ShapesJudge};
 use tokio::time::timeout;
 
 use super::error::AccessError;
 use super::named::NamedShape;
+use super::quota::Limits;
 use super::shapes_file::ShapesFile;
 use crate::transport::problem::Problem;
 
 /// How long a request for an unknown shape waits for the log, which may be about to bring it.
 const NEW_SHAPE_PATIENCE: Duration = Duration::from_secs(2);
+
+const CONTESTED: &str =
+    "this node cannot tell which definition of the shape is meant: its health check says why";
 
 /// A version, with its file parsed.
 pub struct LoadedShapes {
@@ -27,7 +35,7 @@ pub struct LoadedShapes {
 impl LoadedShapes {
     pub fn of(version: Arc<ShapesVersion>) -> Result<LoadedShapes, AccessError> {
         let name = |(name, file): (&String, &FileId)| {
-            (name.clone(), Arc::new(ShapeName { name: name.clone(), file: *file }))
+            (name.clone(), Arc::new(ShapeName { name: name.clone(), file: *file, is_relayed: false }))
         };
         let names = version.defined_in.iter().map(name).collect();
         Ok(LoadedShapes { file: ShapesFile::parse(&version.text)?, names, version })
@@ -36,9 +44,16 @@ impl LoadedShapes {
     /// A file that replaces no other.
     pub fn first(text: String) -> Result<LoadedShapes, AccessError> {
         let id = FileId::of(&text);
-        let ShapesFile { shapes, revision, .. } = ShapesFile::parse(&text)?;
+        let ShapesFile { shapes, revision, pool, .. } = ShapesFile::parse(&text)?;
         let defined_in = shapes.into_keys().map(|name| (name, id)).collect();
-        LoadedShapes::of(Arc::new(ShapesVersion { number: 0, revision, text, files: vec![id], defined_in }))
+        LoadedShapes::of(Arc::new(ShapesVersion {
+            number: 0,
+            revision,
+            pool,
+            text,
+            files: vec![id],
+            defined_in,
+        }))
     }
 
     /// The version in which this file replaces another. Its number is at least `now`, so that it also wins over changes
@@ -57,50 +72,162 @@ impl LoadedShapes {
 }
 
 pub struct ShapesInForce {
-    current: RwLock<Arc<LoadedShapes>>,
+    judge: Arc<Judge>,
     serve: OnceLock<Serve>,
 }
 
-impl ShapesInForce {
-    pub fn new(shapes: LoadedShapes) -> ShapesInForce {
-        ShapesInForce { current: RwLock::new(Arc::new(shapes)), serve: OnceLock::new() }
+struct Judge(RwLock<State>);
+
+struct State {
+    current: Arc<LoadedShapes>,
+    /// Why this build cannot read a file that is in the catalog. It then serves no shape.
+    unreadable: Option<String>,
+    /// The file with which the node started, until that is in force or has been given up.
+    own: Option<Arc<LoadedShapes>>,
+    /// Whether the node has read the log up to its own start, so that any further change is later than `own`.
+    has_caught_up: bool,
+    catalog: Arc<Catalog>,
+    view_bytes: usize,
+    limits: Limits,
+    withheld: Withheld,
+}
+
+/// The shapes that a node refuses because they are contested.
+#[derive(Clone, Default)]
+pub struct Withheld {
+    pub by_own_file: BTreeSet<String>,
+    pub by_higher_revision: BTreeSet<String>,
+}
+
+impl Withheld {
+    fn has(&self, name: &str) -> bool {
+        self.by_own_file.contains(name) || self.by_higher_revision.contains(name)
+    }
+}
+
+impl State {
+    fn take(&mut self, version: Arc<ShapesVersion>) -> Result<(), AccessError> {
+        let (mut new, current) = (LoadedShapes::of(version)?, &self.current);
+        // A shape that has not changed keeps its count of open requests.
+        let unchanged =
+            current.file.shapes.iter().filter(|(it, _)| current.names.get(*it) == new.names.get(*it));
+        new.file.shapes.extend(unchanged.map(|(name, shape)| (name.clone(), shape.clone())));
+        if new.version.files[0] != current.version.files[0] {
+            tracing::info!(shapes = new.names.len(), "a new file of shapes is in force");
+            self.own.take_if(|own| self.has_caught_up && own.version.revision <= new.version.revision);
+        }
+        self.current = Arc::new(new);
+        Ok(())
     }
 
+    fn decide(&mut self) {
+        self.unreadable = self.try_to_decide().err().map(|error| error.0);
+    }
+
+    fn try_to_decide(&mut self) -> Result<(), AccessError> {
+        let (catalog, current) = (self.catalog.clone(), self.current.version.clone());
+        // A node that starts with the file of other nodes joins them, and does not bring its former fellows along.
+        let joined = self.own.as_ref().and_then(|own| catalog.shapes_for(&own.version));
+        if let Some(later) =
+            joined.filter(|it| !it.is_related_to(&current)).or(catalog.shapes_after(&current))
+        {
+            self.take(later.clone())?;
+        }
+        let LoadedShapes { version, file, .. } = &*self.current;
+        let (mut limits, mut withheld) = (file.limits.on_node_with(self.view_bytes), Withheld::default());
+        let mut contest = |other: &ShapesFile, withheld: &mut BTreeSet<String>| {
+            limits = limits.within(other.limits.on_node_with(self.view_bytes));
+            let names = file.shapes.keys().chain(other.shapes.keys());
+            withheld.extend(names.filter(|name| !file.defines_alike(name, other)).cloned());
+        };
+        if let Some(own) = self.own.as_ref().filter(|own| own.version.revision >= version.revision) {
+            contest(&own.file, &mut withheld.by_own_file);
+        }
+        for higher in catalog.named_shapes.iter().filter(|it| it.may_replace(version)) {
+            contest(&ShapesFile::parse(&higher.text)?, &mut withheld.by_higher_revision);
+        }
+        (self.limits, self.withheld) = (limits, withheld);
+        Ok(())
+    }
+}
+
+impl ShapesJudge for Judge {
+    fn take_catalog(&self, catalog: &Arc<Catalog>) {
+        let mut state = self.0.write();
+        state.catalog = catalog.clone();
+        state.decide();
+    }
+
+    fn serves(&self, shape: &ShapeName) -> bool {
+        let State { current, unreadable, withheld, .. } = &*self.0.read();
+        let is_in_force = current.names.get(&shape.name).is_some_and(|it| **it == *shape);
+        is_in_force && unreadable.is_none() && !withheld.has(&shape.name)
+    }
+}
+
+impl ShapesInForce {
+    /// A node starts with its `own` file, and with the version that was in force when it last ran, if it knows that.
+    pub fn new(own: Arc<LoadedShapes>, earlier: Option<LoadedShapes>, view_bytes: usize) -> ShapesInForce {
+        let (current, own) = (earlier.map_or(own.clone(), Arc::new), Some(own));
+        let (unreadable, has_caught_up, catalog, limits, withheld) = Default::default();
+        let mut state =
+            State { current, unreadable, own, has_caught_up, catalog, view_bytes, limits, withheld };
+        state.decide();
+        ShapesInForce { judge: Arc::new(Judge(RwLock::new(state))), serve: OnceLock::new() }
+    }
+
+    /// Call it before the node takes any request.
     pub fn follow(&self, serve: &Serve) {
-        self.serve.get_or_init(|| serve.clone());
+        self.serve.get_or_init(|| serve.clone()).judge_shapes_by(self.judge.clone());
+    }
+
+    /// Takes a version that the log may lack. It ends no stream, so call it before [`ShapesInForce::follow`].
+    pub fn recall(&self, version: Arc<ShapesVersion>) -> Result<(), AccessError> {
+        let mut state = self.judge.0.write();
+        state.take(version).map(|()| state.decide())
+    }
+
+    /// Says that the node has seen every change from before its start. The next one overrules the file that it started with.
+    pub fn note_caught_up(&self) {
+        self.judge.0.write().has_caught_up = true;
+    }
+
+    /// Says that the operator means the version in force, whatever file the node started with.
+    pub fn confirm(&self) {
+        let mut state = self.judge.0.write();
+        if state.own.take().is_some() {
+            state.decide();
+        }
+    }
+
+    /// Whether the file that the node started with may still be the one that is meant.
+    pub fn is_own_file_open(&self) -> bool {
+        self.judge.0.read().own.is_some()
     }
 
     /// It fails only if this build cannot read the file that is in the catalog.
     pub fn current(&self) -> Result<Arc<LoadedShapes>, AccessError> {
-        let catalog = self.serve.get().map(Serve::catalog);
-        self.advance(|own| catalog.as_ref()?.shapes_after(own).cloned())
+        let state = self.judge.0.read();
+        state.unreadable.clone().map_or(Ok(state.current.clone()), |error| Err(AccessError(error)))
     }
 
-    /// Changes over to the version, if any, that `later` gives for the one in force.
-    pub fn advance(
-        &self,
-        later: impl Fn(&ShapesVersion) -> Option<Arc<ShapesVersion>>,
-    ) -> Result<Arc<LoadedShapes>, AccessError> {
-        let current = self.current.read().clone();
-        if later(&current.version).is_none() {
-            return Ok(current);
-        }
-        let mut current = self.current.write();
-        if let Some(version) = later(&current.version) {
-            let mut new = LoadedShapes::of(version)?;
-            // A shape that has not changed keeps its count of open requests.
-            let unchanged =
-                current.file.shapes.iter().filter(|(it, _)| current.names.get(*it) == new.names.get(*it));
-            new.file.shapes.extend(unchanged.map(|(name, shape)| (name.clone(), shape.clone())));
-            tracing::info!(shapes = new.names.len(), "a new file of shapes is in force");
-            *current = Arc::new(new);
-        }
-        Ok(current.clone())
+    pub fn withheld(&self) -> Withheld {
+        self.judge.0.read().withheld.clone()
+    }
+
+    pub(crate) fn limits(&self) -> Limits {
+        self.judge.0.read().limits
     }
 
     /// Another node may already serve a shape that this one has yet to hear of, so it catches up before it says no.
     pub(crate) async fn having(&self, name: &str) -> Result<Arc<LoadedShapes>, Problem> {
-        let current = || self.current().map_err(|_| Problem::Unavailable("this node cannot read the shapes"));
+        let current = || match &*self.judge.0.read() {
+            State { unreadable: Some(_), .. } => {
+                Err(Problem::Unavailable("this node cannot read the shapes"))
+            }
+            State { withheld, .. } if withheld.has(name) => Err(Problem::Unavailable(CONTESTED)),
+            State { current, .. } => Ok(current.clone()),
+        };
         let shapes = current()?;
         match self.serve.get() {
             Some(serve)
@@ -135,5 +262,44 @@ impl CountedClient {
 impl Drop for CountedClient {
     fn drop(&mut self) {
         self.0.decrement(1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn file(revision: u64, rest: &str) -> LoadedShapes {
+        LoadedShapes::first(format!("revision = {revision}\nshapes.tasks.table = 'tasks'\n{rest}")).unwrap()
+    }
+
+    fn apply(shapes: &ShapesInForce, catalog: &mut Arc<Catalog>, new: &LoadedShapes) {
+        Arc::make_mut(catalog).change_shapes(new.replacing(&shapes.current().unwrap(), 0));
+        shapes.judge.take_catalog(catalog);
+    }
+
+    #[test]
+    fn a_shape_is_withdrawn_however_many_files_it_has_outlasted() {
+        let (shapes, mut catalog) = (ShapesInForce::new(file(0, "").into(), None, 0), Arc::default());
+        let name = shapes.current().unwrap().names["tasks"].clone();
+        for revision in 1..1100 {
+            apply(&shapes, &mut catalog, &file(revision, ""));
+            assert!(shapes.judge.serves(&name));
+        }
+        let sleeper = ShapesInForce::new(file(0, "").into(), None, 0);
+        apply(&shapes, &mut catalog, &file(1100, "shapes.tasks.where = 'id = 1'"));
+        sleeper.judge.take_catalog(&catalog);
+        assert!(!shapes.judge.serves(&name) && !sleeper.judge.serves(&name));
+    }
+
+    #[test]
+    fn a_node_in_doubt_applies_the_shorter_offset_age() {
+        let (strict, lax) =
+            (file(1, "limits.max_offset_age = '3s'"), file(1, "limits.max_offset_age = '9s'"));
+        let (shapes, mut catalog) = (ShapesInForce::new(strict.into(), None, 0), Arc::default());
+        apply(&shapes, &mut catalog, &lax);
+        assert_eq!(shapes.limits().max_offset_age, Some(Duration::from_secs(3)));
+        shapes.confirm();
+        assert_eq!(shapes.limits().max_offset_age, Some(Duration::from_secs(9)));
     }
 }

@@ -15,6 +15,8 @@ use sv_serve::Serve;
 /// How many notes cover the bound. An offset can be refused when it is younger than the bound by one interval.
 const NOTES: u32 = 32;
 const START_INTERVAL: Duration = Duration::from_millis(100);
+/// A new file of shapes can set the bound, or shorten it.
+const LONGEST_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Serialize, Deserialize)]
 struct Note {
@@ -24,42 +26,45 @@ struct Note {
 }
 
 pub struct OffsetAges {
-    max_age: Duration,
     file: PathBuf,
     notes: Mutex<Vec<Note>>,
 }
 
 impl OffsetAges {
-    pub fn open(max_age: Duration, file: PathBuf) -> OffsetAges {
+    pub fn open(file: PathBuf) -> OffsetAges {
         let saved = std::fs::read(&file).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok());
-        OffsetAges { max_age, file, notes: Mutex::new(saved.unwrap_or_default()) }
+        OffsetAges { file, notes: Mutex::new(saved.unwrap_or_default()) }
     }
 
     /// The earliest position that a token may read from. Call it before giving a client any offset of the epoch,
     /// so that there is a note at or before that offset.
-    pub fn earliest(&self, epoch: Epoch, head: Position) -> Position {
+    pub fn earliest(&self, max_age: Duration, epoch: Epoch, head: Position) -> Position {
         let (mut notes, now) = (self.notes.lock(), SystemTime::now());
         let age = |note: &Note| now.duration_since(note.time).unwrap_or_else(|ahead| ahead.duration());
-        notes.retain(|note| age(note) <= self.max_age);
-        if !notes.iter().any(|note| note.epoch == epoch && age(note) < self.max_age / NOTES) {
+        notes.retain(|note| age(note) <= max_age);
+        if !notes.iter().any(|note| note.epoch == epoch && age(note) < max_age / NOTES) {
             notes.push(Note { time: now, epoch, position: head });
         }
         notes.iter().filter(|note| note.epoch == epoch).map(|note| note.position).fold(head, Position::min)
     }
 
     /// Takes notes while no request does, and saves them.
-    pub async fn track(&self, serve: &Serve) {
+    pub async fn track(&self, serve: &Serve, max_age: impl Fn() -> Option<Duration>) {
         // Until the node has caught up, its position is as old as its downtime was long, and no client is given it.
         while serve.health().is_err() {
             tokio::time::sleep(START_INTERVAL).await;
         }
         loop {
+            let Some(max_age) = max_age() else {
+                tokio::time::sleep(LONGEST_INTERVAL).await;
+                continue;
+            };
             let status = serve.status();
             let Some(epoch) = status.epoch else {
                 tokio::time::sleep(START_INTERVAL).await;
                 continue;
             };
-            self.earliest(epoch, status.frontier);
+            self.earliest(max_age, epoch, status.frontier);
             let (file, text) = (self.file.clone(), serde_json::to_vec(&*self.notes.lock()));
             let save = move || {
                 let draft = file.with_extension("new");
@@ -68,7 +73,7 @@ impl OffsetAges {
             if let Ok(Err(error)) = tokio::task::spawn_blocking(save).await {
                 tracing::warn!(%error, "cannot save the ages of positions, so a restart will cause refetches");
             }
-            tokio::time::sleep(self.max_age / NOTES).await;
+            tokio::time::sleep((max_age / NOTES).min(LONGEST_INTERVAL)).await;
         }
     }
 }

@@ -51,7 +51,7 @@ const LEAST_BUDGETS_PER_REFUSAL: f64 = 2.0;
 const DEPOSIT_BUDGETS: f64 = 1.0 / 8.0;
 
 /// The `[limits]` in the file of named shapes.
-#[derive(Clone, Copy, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
     /// Requests that may be open at once.
@@ -86,6 +86,17 @@ impl Limits {
     pub fn on_node_with(self, view_bytes: usize) -> Limits {
         let share = (view_bytes / FILTER_SHARE).max(LEAST_FILTER_BYTES);
         Limits { filter_bytes_per_user: self.filter_bytes_per_user.or(Some(share)), ..self }
+    }
+
+    /// The lower of each limit. Both must have been given [`Limits::on_node_with`].
+    pub fn within(self, other: Limits) -> Limits {
+        Limits {
+            requests_per_user: std::cmp::min_by_key(self, other, Limits::requests).requests_per_user,
+            shapes_per_user: self.shapes_per_user.min(other.shapes_per_user),
+            source_bytes_per_user: self.source_bytes_per_user.min(other.source_bytes_per_user),
+            filter_bytes_per_user: self.filter_bytes_per_user.min(other.filter_bytes_per_user),
+            max_offset_age: self.max_offset_age.into_iter().chain(other.max_offset_age).min(),
+        }
     }
 
     fn requests(&self) -> usize {
@@ -145,7 +156,6 @@ impl RequestLimit {
 }
 
 pub struct Quotas {
-    limits: Limits,
     hasher: RandomState,
     users: Mutex<Users>,
 }
@@ -158,12 +168,13 @@ struct Users {
 }
 
 impl Quotas {
-    pub fn new(limits: Limits) -> Quotas {
+    pub fn new() -> Quotas {
         let users = Mutex::new(Users { by_name: HashMap::new(), swept: Instant::now() });
-        Quotas { limits, hasher: RandomState::new(), users }
+        Quotas { hasher: RandomState::new(), users }
     }
 
-    pub fn user(&self, name: &str) -> Result<Arc<User>, Problem> {
+    /// A user's counts begin again when the limits change.
+    pub fn user(&self, name: &str, limits: Limits) -> Result<Arc<User>, Problem> {
         let (name, now) = (self.hasher.hash_one(name), Instant::now());
         let Users { by_name, swept } = &mut *self.users.lock();
         if *swept + WINDOW < now {
@@ -173,7 +184,12 @@ impl Quotas {
         if by_name.len() >= MAX_USERS && !by_name.contains_key(&name) {
             return Err(Problem::Unavailable("this node has as many users as it can take"));
         }
-        Ok(by_name.entry(name).or_insert_with(|| Arc::new(User::new(name as u32, self.limits, now))).clone())
+        let new = || Arc::new(User::new(name as u32, limits, now));
+        let user = by_name.entry(name).or_insert_with(new);
+        if user.limits != limits {
+            *user = new();
+        }
+        Ok(user.clone())
     }
 
     pub fn claims_id(&self, claims: &serde_json::Value) -> ClaimsId {
@@ -472,7 +488,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_filter_counts_once_while_it_is_open_and_for_a_minute_afterwards() {
-        let user = Quotas::new(Limits::default().on_node_with(0)).user("ann").ok().unwrap();
+        let user = Quotas::new().user("ann", Limits::default().on_node_with(0)).ok().unwrap();
         let hold = |id| user.hold_filter(ShapeId(id), || LEAST_FILTER_BYTES / 2).ok();
         let mut held = [1, 1, 1, 2].map(hold);
         sleep(2 * WINDOW).await;
@@ -485,7 +501,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn reads_that_nobody_has_reported_on_count_until_they_are_settled() {
-        let user = Quotas::new(Limits::default()).user("ann").ok().unwrap();
+        let user = Quotas::new().user("ann", Limits::default()).ok().unwrap();
         let mut accounts = Vec::from_iter((0..9).map(|_| Account::open(user.clone())));
         assert!(user.begin_metered_read(ShapeId(1)).await.is_err());
         accounts.pop();
@@ -494,8 +510,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_fill_that_ends_long_after_its_read_is_charged_to_the_same_user() {
-        let quotas = Quotas::new(Limits::default());
-        let user = || quotas.user("ann").ok().unwrap();
+        let quotas = Quotas::new();
+        let user = || quotas.user("ann", Limits::default()).ok().unwrap();
         let account = Account::open(user());
         assert_eq!(account.end_read(), 0.0);
         sleep(3 * WINDOW).await;

@@ -18,9 +18,8 @@ use tokio::time::Instant;
 use super::holder::Holder;
 use super::in_force::{CountedClient, ShapesInForce};
 use super::parameters::Parameters;
-use super::quota::{FilterHold, Quotas, ShapeId, User};
+use super::quota::{FilterHold, Limits, Quotas, ShapeId, User};
 use super::secret::{HttpSecret, LINE_ENDS};
-use super::shapes_file::ShapesFile;
 use super::tables::AllowedTables;
 use super::tickets::Ticket;
 use super::tokens::{Token, Tokens};
@@ -41,7 +40,6 @@ pub struct Access {
 struct Named {
     tokens: Tokens,
     shapes: Arc<ShapesInForce>,
-    max_offset_age: Option<Duration>,
 }
 
 /// What a valid token or ticket has given one request.
@@ -66,7 +64,7 @@ impl Access {
     /// If there is no secret, anyone may sync anything.
     pub fn new(secret: Option<&str>) -> Access {
         let cipher = Cipher::new(secret.unwrap_or_default().trim_end_matches(LINE_ENDS));
-        let quotas = Quotas::new(Default::default());
+        let quotas = Quotas::new();
         Access {
             secret: HttpSecret::new(secret),
             cipher,
@@ -86,21 +84,18 @@ impl Access {
         Access { tables: Some(AllowedTables::new(tables)), ..self }
     }
 
-    /// Opens named shapes to the holders of tokens. The limits are those in the node's `own` file.
-    pub fn with_named_shapes(
-        self,
-        own: &ShapesFile,
-        shapes: Arc<ShapesInForce>,
-        tokens: Tokens,
-        view_bytes: usize,
-    ) -> Access {
-        let named = Named { tokens, shapes, max_offset_age: own.limits.max_offset_age };
-        Access { quotas: Quotas::new(own.limits.on_node_with(view_bytes)), named: Some(named), ..self }
+    /// Opens named shapes to the holders of tokens.
+    pub fn with_named_shapes(self, shapes: Arc<ShapesInForce>, tokens: Tokens) -> Access {
+        Access { named: Some(Named { tokens, shapes }), ..self }
+    }
+
+    fn limits(&self) -> Limits {
+        self.named.as_ref().map(|named| named.shapes.limits()).unwrap_or_default()
     }
 
     /// How far back a token may read, if the file of named shapes says.
-    pub fn max_offset_age(&self) -> Option<Duration> {
-        self.named.as_ref()?.max_offset_age
+    pub(crate) fn max_offset_age(&self) -> Option<Duration> {
+        self.limits().max_offset_age
     }
 
     pub(crate) fn check_tables(&self, shape: &Shape) -> Result<(), Problem> {
@@ -167,7 +162,7 @@ impl Access {
         shape: &Shape,
         expiry: Instant,
     ) -> Result<Grant, Problem> {
-        let (user, id) = (self.quotas.user(user)?, self.quotas.shape_id(shape));
+        let (user, id) = (self.quotas.user(user, self.limits())?, self.quotas.shape_id(shape));
         let permits = smallvec![user.begin_request(id).await?];
         let has_filter = shape.narrowing.as_ref().is_some_and(|it| it.filter.is_some());
         let metered =

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::Deserialize;
 use sv_query::Shape;
@@ -20,6 +21,7 @@ use crate::transport::problem::Problem;
 #[serde(deny_unknown_fields)]
 struct Contents {
     revision: Option<u64>,
+    pool: Option<String>,
     #[serde(default)]
     limits: Limits,
     #[serde(default)]
@@ -30,6 +32,7 @@ struct Contents {
 /// A file that has passed every check which needs no database.
 pub struct ShapesFile {
     pub(crate) revision: Option<u64>,
+    pub(crate) pool: Option<String>,
     pub(crate) limits: Limits,
     pub shapes: BTreeMap<String, Arc<NamedShape>>,
     /// The file as it was written, without its comments and layout.
@@ -41,10 +44,11 @@ pub struct ShapesFile {
 impl ShapesFile {
     pub fn parse(text: &str) -> Result<ShapesFile, AccessError> {
         let malformed = |error: toml::de::Error| AccessError(error.to_string());
-        let Contents { revision, limits, subqueries, shapes } = toml::from_str(text).map_err(malformed)?;
+        let Contents { revision, pool, limits, subqueries, shapes } =
+            toml::from_str(text).map_err(malformed)?;
         let written = toml::from_str(text).map_err(malformed)?;
         let mut file =
-            ShapesFile { revision, limits, written, shapes: BTreeMap::new(), lines: BTreeMap::new() };
+            ShapesFile { revision, pool, limits, written, shapes: BTreeMap::new(), lines: BTreeMap::new() };
         let line_ends = Vec::from_iter(text.match_indices('\n').map(|(at, _)| at));
         file.note_lines(&[], DeTable::parse(text).map_err(malformed)?.get_ref(), &line_ends);
         let subqueries = Subqueries(subqueries);
@@ -104,12 +108,12 @@ impl ShapesFile {
         Ok(Shape { relations: relations::included(&self.shapes, named, (claims, parameters))?, ..shape })
     }
 
-    pub fn has_limits_of(&self, other: &ShapesFile) -> bool {
-        self.written.get("limits") == other.written.get("limits")
+    pub fn max_offset_age(&self) -> Option<Duration> {
+        self.limits.max_offset_age
     }
 
     /// Whether both files have the shape, and it means the same in them. So must every shape that its relations lead to.
-    pub(crate) fn defines_alike(&self, name: &str, other: &ShapesFile) -> bool {
+    pub fn defines_alike(&self, name: &str, other: &ShapesFile) -> bool {
         let (mut seen, mut left) = (BTreeSet::from([name]), vec![name]);
         while let Some(name) = left.pop() {
             let [ours, theirs] = [self, other].map(|file| file.written["shapes"].get(name));

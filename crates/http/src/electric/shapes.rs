@@ -42,8 +42,6 @@ pub struct Shapes {
     pub admission: Arc<Admission>,
     heartbeat: Duration,
     pub page_timeout: Duration,
-    /// How far back a start is offered, if another stream may disturb the choice.
-    pub rewind: Duration,
     known_cursors: KnownCursors,
     comparisons: ComparisonMemory,
     cipher: Cipher,
@@ -57,16 +55,19 @@ impl Shapes {
             serve: admission.serve.clone(),
             heartbeat: config.heartbeat,
             page_timeout: config.page_timeout,
-            // The stream must accept the position that a client is given.
-            rewind: access
-                .max_offset_age()
-                .map_or(config.subset_rewind, |age| config.subset_rewind.min(age / 2)),
             known_cursors: KnownCursors::default(),
             comparisons: ComparisonMemory::default(),
             cipher: access.cipher.clone(),
             relays: Arc::default(),
             admission,
         }
+    }
+
+    /// How far back a start is offered, if another stream may disturb the choice.
+    pub fn rewind(&self) -> Duration {
+        let Gate { config, access } = &*self.admission.gate;
+        // The stream must accept the position that a client is given.
+        access.max_offset_age().map_or(config.subset_rewind, |age| config.subset_rewind.min(age / 2))
     }
 
     /// A request with a token has a grant, and a live response then ends when the token expires.

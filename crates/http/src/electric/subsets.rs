@@ -188,12 +188,12 @@ impl SubsetAnswer<'_> {
     /// handle was issued before any of this stream's subsets was read, so its start is early enough.
     async fn rewound(&self, subscription: &Subscription, handle: Handle) -> Result<Position, Refusal> {
         if self.continuation.holder.is_none() {
-            return subscription.await_position_ago(self.shapes.rewind).await;
+            return subscription.await_position_ago(self.shapes.rewind()).await;
         }
         let head = subscription.head();
         Ok(match self.expired_seal(handle) {
             Some(seal) => {
-                subscription.await_position_ago(self.shapes.rewind).await?.max(seal.start.min(head))
+                subscription.await_position_ago(self.shapes.rewind()).await?.max(seal.start.min(head))
             }
             None => head,
         })

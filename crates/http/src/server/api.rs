@@ -147,8 +147,10 @@ impl Api {
             sleep(SERVING_INTERVAL).await;
         }
         match self.serving.get().map(|(shapes, _)| &*shapes.admission) {
-            Some(Admission { serve, offset_ages: Some(ages), .. }) => ages.track(serve).await,
-            _ => std::future::pending().await,
+            Some(Admission { serve, offset_ages, .. }) => {
+                offset_ages.track(serve, || self.gate.access.max_offset_age()).await
+            }
+            None => std::future::pending().await,
         }
     }
 

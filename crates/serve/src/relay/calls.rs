@@ -50,8 +50,11 @@ pub(super) async fn reply(serve: &Serve, session: &Mutex<Session>, call: Call, t
     Reply::Answer { after_updates, outcome: outcome.map_err(Into::into), has_unreadable_group, source_bytes }
 }
 
-async fn answer(serve: &Serve, session: &Mutex<Session>, call: Call) -> Result<Answer, Refusal> {
+async fn answer(serve: &Serve, session: &Mutex<Session>, mut call: Call) -> Result<Answer, Refusal> {
     let front = serve.front();
+    if let Call::Subscribe { shape, .. } | Call::PlanSubset { shape, .. } = &mut call {
+        shape.name.iter_mut().for_each(|name| std::sync::Arc::make_mut(name).is_relayed = true);
+    }
     match call {
         Call::Confirm { history, position, witness } => confirm(serve, history, position, witness).await?,
         Call::CurrentEpoch => return Ok(Answer::Epoch((front.current_epoch)().await?)),

@@ -1,7 +1,8 @@
 //! Looks after the named shapes of a running node: it checks them, and puts a changed file in the log.
 //!
-//! A node proposes its file only when the operator has changed it, which a signal or the node's record shows. So one that
-//! merely restarts with an old file undoes nothing.
+//! A start, a signal and a save under `dev` all go through [`Keeper::try_to_apply`]. A start differs in one way: a file that
+//! has been replaced comes back only if the node's record shows that the operator put it back. So a node that merely
+//! restarts with an old file undoes nothing.
 
 use std::convert::Infallible;
 use std::fs;
@@ -9,10 +10,10 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use sv_http::{LoadedShapes, Node, ShapesFile, ShapesInForce};
+use sv_http::{LoadedShapes, Node, ShapesFile, ShapesInForce, Withheld};
 use sv_model::{FileId, ShapesVersion};
 use sv_ports::IngestError;
 use sv_serve::TextOrderPolicy;
@@ -23,7 +24,6 @@ use super::check::{self, Rules, Verdict};
 use super::schema::{Schema, Serving};
 use super::typos;
 use crate::arguments::ServeArguments;
-use crate::cluster::Role;
 
 const RECORD: &str = "shapes-in-force.json";
 const ROUND: Duration = Duration::from_millis(500);
@@ -31,8 +31,10 @@ const ROUND: Duration = Duration::from_millis(500);
 const START_PATIENCE: Duration = Duration::from_secs(5);
 /// A migration can break a shape, or mend it. So the check is repeated this often while it has findings, or the catalog changes.
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
-/// The text is sent to every node with each change of the catalog.
-const MAX_LOGGED_BYTES: usize = 1 << 20;
+/// A file that was refused at the start, or under `dev`, may only be waiting for its migration.
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+const REPLACED: &str = "it has been replaced, and a start with it may be late or a rollback. Send SIGHUP to go back to \
+    it, or bring it up to date";
 const LOWER_REVISION: &str = "the file in force has a higher `revision`";
 const IS_INSTALLED: &str = "SELECT to_json(EXISTS (SELECT FROM pg_namespace WHERE nspname = $1::text))";
 
@@ -69,73 +71,111 @@ fn now() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
+fn check_limits(file: &ShapesFile, heartbeat: Duration) -> Result<()> {
+    ensure!(
+        file.max_offset_age().is_none_or(|age| age >= 3 * heartbeat),
+        "max_offset_age must be at least three times --heartbeat, or idle clients would keep refetching"
+    );
+    Ok(())
+}
+
+/// Whether the file is in force, and the log has been told of it if other nodes' files may be compared with it.
+fn has_arrived(file: &LoadedShapes, in_force: &LoadedShapes) -> bool {
+    let ShapesVersion { number, revision, pool, text, .. } = &*in_force.version;
+    *text == file.version.text && (*number > 0 || revision.is_none() && pool.is_none())
+}
+
+fn is_other_pool(a: &ShapesVersion, b: &ShapesVersion) -> bool {
+    a.pool.is_some() && b.pool.is_some() && a.pool != b.pool
+}
+
 pub struct Keeper {
     pub in_force: Arc<ShapesInForce>,
     /// The node's own file, as it was at the start.
-    pub own: LoadedShapes,
-    /// The version with which it started, before it had read the log.
-    first: Arc<ShapesVersion>,
-    /// Whether its own file differs from the one it last ran with, and is not known to be older. An empty disk cannot tell.
-    is_new: Option<bool>,
+    own: Arc<LoadedShapes>,
+    /// What the data directory had at the start. An empty one cannot tell whether the file is new.
+    record: Option<Option<Record>>,
     path: PathBuf,
     data_dir: PathBuf,
     rules: Rules,
     text_order: TextOrderPolicy,
-    warnings: Mutex<Warnings>,
+    heartbeat: Duration,
+    report: Mutex<Report>,
 }
 
 #[derive(Default)]
-struct Warnings {
+struct Report {
+    /// Why the file with which the node started is refused, if it is. It is `None` until that has been tried.
+    start: Option<Result<(), String>>,
     /// Why the node's own file is not the one in force.
     file: Option<String>,
     /// The shapes in force that cannot be served.
     refused: Vec<String>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Occasion {
+    Start,
+    /// A signal, or a save under `dev`.
+    Request,
+}
+
+/// What becomes of a file that has no fault.
+enum Outcome {
+    InForce,
+    Outdated(&'static str),
+}
+
 impl Keeper {
     pub fn open(path: &Path, arguments: &ServeArguments) -> Result<Keeper> {
-        let (own, data_dir, tables) = (load(path)?, arguments.data_dir.clone(), &arguments.access.tables);
-        let (record, file) = (recall(&data_dir), own.version.files[0]);
-        let is_news = |it: &Record| {
-            it.own != file
-                && !it.in_force.leads_from(it.own, file)
-                && own.version.revision >= it.in_force.revision
-        };
-        let is_new = record.as_ref().map(|it| it.as_ref().is_none_or(is_news));
-        let earlier = record.flatten().and_then(|it| LoadedShapes::of(it.in_force).ok());
-        let version = match earlier {
-            Some(earlier) if is_new == Some(false) => earlier.version,
-            Some(earlier) if own.version.text.len() <= MAX_LOGGED_BYTES => {
-                own.replacing(&earlier, now()).into()
-            }
-            _ => own.version.clone(),
-        };
-        let max_window_rows = arguments.limits.max_window_rows;
+        let (own, data_dir) = (Arc::new(load(path)?), arguments.data_dir.clone());
+        check_limits(&own.file, arguments.http.heartbeat)?;
+        let record = recall(&data_dir);
+        let earlier = record.clone().flatten().map(|it| it.in_force);
+        let earlier =
+            earlier.filter(|it| !is_other_pool(it, &own.version)).and_then(|it| LoadedShapes::of(it).ok());
+        let (tables, max_window_rows) = (&arguments.access.tables, arguments.limits.max_window_rows);
         Ok(Keeper {
-            in_force: Arc::new(ShapesInForce::new(LoadedShapes::of(version.clone())?)),
+            in_force: Arc::new(ShapesInForce::new(own.clone(), earlier, arguments.limits.view_bytes)),
             own,
-            first: version,
-            is_new,
+            record,
             path: path.into(),
             data_dir,
             rules: Rules { tables: tables.allowed_tables()?, scans: tables.scan_policy()?, max_window_rows },
             text_order: arguments.text_order.policy(),
-            warnings: Mutex::default(),
+            heartbeat: arguments.http.heartbeat,
+            report: Mutex::default(),
         })
+    }
+
+    /// Whether its own file differs from the one it last ran with, and is not known to be older. An empty disk cannot tell.
+    fn is_new(&self) -> Option<bool> {
+        let (file, revision) = (self.own.version.files[0], self.own.version.revision);
+        let is_news = |it: &Record| {
+            it.own != file && !it.in_force.leads_from(it.own, file) && revision >= it.in_force.revision
+        };
+        self.record.as_ref().map(|it| it.as_ref().is_none_or(is_news))
+    }
+
+    /// Whether the node's own file may be a late one, which `in_force` has replaced. It is meant as a rollback only if
+    /// the operator gave it to a node that had seen that version.
+    fn may_be_late(&self, in_force: &ShapesVersion) -> bool {
+        let (own, record) = (&self.own.version, self.record.as_ref().and_then(Option::as_ref));
+        let is_old =
+            in_force.files.contains(&own.files[0]) || record.is_some_and(|it| it.own == own.files[0]);
+        let has_seen = record.is_some_and(|it| it.in_force.files[0] == in_force.files[0]);
+        is_old && own.revision == in_force.revision && !(has_seen && self.is_new() == Some(true))
     }
 
     /// Refuses a file that is known to be new and has a typo. Any other must start, or a migration that broke one shape
     /// would take all the others down at the next restart.
     pub async fn check_at_start(&self, arguments: &ServeArguments) -> Result<()> {
-        let takes_clients = arguments.cluster.has(Role::Serve) || arguments.cluster.has(Role::Edge);
-        let Some(source) =
-            arguments.source.config().ok().filter(|_| takes_clients && self.is_new != Some(false))
-        else {
+        let Some(source) = arguments.source.config().ok().filter(|_| self.is_new() != Some(false)) else {
             return Ok(());
         };
         let find = async {
             let mut schema = Schema::open(&source, self.text_order).await?;
-            let is_new = self.is_new == Some(true)
+            let is_new = self.is_new() == Some(true)
                 || !schema.database.json::<bool>(IS_INSTALLED, &[&source.name]).await?;
             if is_new { typos::find(&self.own.file, &mut schema).await } else { Ok(Vec::new()) }
         };
@@ -149,16 +189,43 @@ impl Keeper {
         Ok(())
     }
 
-    /// Takes the changes that the directory's last owner saw while this process stood by. A new epoch's log lacks them.
+    /// Takes the changes that the directory's last owner saw while this process stood by.
     pub fn take_over(&self) -> Result<()> {
-        let saved = recall(&self.data_dir).flatten().map(|it| it.in_force);
-        self.in_force.advance(|own| saved.clone().filter(|it| it.is_related_to(own) && it.is_after(own)))?;
+        let (current, saved) =
+            (self.in_force.current()?, recall(&self.data_dir).flatten().map(|it| it.in_force));
+        let is_later =
+            |it: &Arc<ShapesVersion>| it.is_related_to(&current.version) && it.is_after(&current.version);
+        if let Some(saved) = saved.filter(is_later) {
+            self.in_force.recall(saved)?;
+            if current.version.text == self.own.version.text {
+                self.in_force.confirm();
+            }
+        }
         Ok(())
     }
 
-    pub fn warnings(&self) -> Vec<String> {
-        let Warnings { file, refused } = &*self.warnings.lock();
-        file.iter().chain(refused).cloned().collect()
+    /// The warnings, or why the node must take no clients. A deploy then stops at the first node that has a bad file.
+    pub fn health(&self) -> Result<Vec<String>, String> {
+        self.in_force
+            .current()
+            .map_err(|error| format!("this build cannot read the shapes in force: {error}"))?;
+        let Report { start, file, refused } = &*self.report.lock();
+        let start = start.clone().unwrap_or(Err("it has yet to be checked".into()));
+        start.map_err(|reason| self.not_in_force(&reason))?;
+        let Withheld { by_own_file, by_higher_revision } = self.in_force.withheld();
+        let withheld = [
+            (by_own_file, "they differ between the file in force and the one with which this node started"),
+            (
+                by_higher_revision,
+                "they differ in a file with a higher `revision`. Bring this node's file up to date, or give it a \
+                `pool` if that file is for other nodes",
+            ),
+        ];
+        let withheld = withheld.into_iter().filter(|(shapes, _)| !shapes.is_empty());
+        let withheld = withheld.map(|(shapes, why)| {
+            format!("the shapes {} are refused, since {why}", Vec::from_iter(shapes).join(", "))
+        });
+        Ok(file.iter().cloned().chain(withheld).chain(refused.iter().cloned()).collect())
     }
 
     /// `dev` takes the file whenever it has changed. `serve` waits for SIGHUP, since a file that is half written can be
@@ -172,7 +239,6 @@ impl Keeper {
                     None => sleep(ROUND / 10).await,
                 }
             };
-            self.in_force.follow(&serving.0);
             tokio::join!(
                 self.take_changes(serving, hangups),
                 self.keep_logged(serving),
@@ -182,30 +248,70 @@ impl Keeper {
         Ok(())
     }
 
+    fn file_on_disk(&self) -> Option<FileId> {
+        fs::read_to_string(&self.path).ok().map(|text| FileId::of(&text))
+    }
+
+    fn not_in_force(&self, reason: &str) -> String {
+        format!("{} is not in force: {reason}", self.path.display())
+    }
+
     async fn take_changes(&self, serving: &Serving, mut hangups: Option<Signal>) -> Infallible {
-        let read = || fs::read_to_string(&self.path).ok().map(|text| FileId::of(&text));
-        let (mut own, mut saved, mut refusal) = (self.own.version.files[0], None, None);
-        let (mut last_read, mut last_tried) = (Some(own), Some(own));
+        let (is_dev, mut own, mut saved) = (hangups.is_none(), self.own.version.files[0], None);
+        let (mut last_read, mut last_tried, mut reason, mut start) = (Some(own), Some(own), None, Ok(()));
+        let first = if is_dev { Occasion::Request } else { Occasion::Start };
+        let mut due = Some((first, Instant::now()));
         loop {
-            let on_disk = read();
+            while let Some((occasion, _)) = due.take_if(|(_, at)| *at <= Instant::now()) {
+                last_tried = match occasion {
+                    Occasion::Start => Some(self.own.version.files[0]),
+                    Occasion::Request => self.file_on_disk(),
+                };
+                let next_hangup = async { hangups.as_mut()?.recv().await };
+                let outcome = tokio::select! {
+                    outcome = self.apply(occasion, serving) => outcome.map_err(|error| format!("{error:#}")),
+                    Some(()) = next_hangup => {
+                        due = Some((Occasion::Request, Instant::now()));
+                        continue;
+                    }
+                };
+                let has_started = self.report.lock().start == Some(Ok(()));
+                if !has_started {
+                    start = outcome.as_ref().map(drop).map_err(String::clone);
+                }
+                reason = match outcome {
+                    Ok(Outcome::InForce) => None,
+                    Ok(Outcome::Outdated(why)) => Some(why.into()),
+                    Err(error) => {
+                        if reason.as_ref() != Some(&error) {
+                            tracing::error!(%error, "the shapes stay as they were");
+                        }
+                        due = (is_dev || !has_started).then(|| (first, Instant::now() + RETRY_INTERVAL));
+                        Some(error)
+                    }
+                };
+            }
+            let on_disk = self.file_on_disk();
             if let Ok(shapes) = self.in_force.current() {
                 let is_in_force = on_disk == Some(shapes.version.files[0]);
-                own = if is_in_force { shapes.version.files[0] } else { own };
+                if is_in_force && own != shapes.version.files[0] {
+                    own = shapes.version.files[0];
+                    self.in_force.confirm();
+                }
+                start = if self.in_force.is_own_file_open() { start } else { Ok(()) };
+                // A file that was refused must still look new at the next start.
                 let record = Some(Record { own, in_force: shapes.version.clone() });
-                if saved != record && save(&self.data_dir, record.as_ref()).is_ok() {
+                if start.is_ok() && saved != record && save(&self.data_dir, record.as_ref()).is_ok() {
                     saved = record;
                 }
-                let reason = refusal.as_deref().filter(|_| on_disk == last_tried);
-                let at_start = &self.own.version;
-                let is_lower =
-                    on_disk == Some(at_start.files[0]) && at_start.revision < shapes.version.revision;
-                let reason = reason.or(is_lower.then_some(LOWER_REVISION));
+                let reason = reason.as_deref().filter(|_| on_disk == last_tried);
                 let reason = reason.unwrap_or("bring it up to date, or send SIGHUP to apply it");
-                self.warnings.lock().file =
-                    (!is_in_force).then(|| format!("{} is not in force: {reason}", self.path.display()));
+                let mut report = self.report.lock();
+                (report.start, report.file) =
+                    (Some(start.clone()), (!is_in_force).then(|| self.not_in_force(reason)));
             }
             let has_settled = std::mem::replace(&mut last_read, on_disk) == on_disk;
-            let mut is_due = match &mut hangups {
+            let is_requested = match &mut hangups {
                 Some(hangups) => timeout(ROUND, hangups.recv()).await.is_ok(),
                 None if has_settled && on_disk != last_tried => true,
                 None => {
@@ -213,68 +319,78 @@ impl Keeper {
                     false
                 }
             };
-            while is_due {
-                last_tried = read();
-                let next_hangup = async { hangups.as_mut()?.recv().await };
-                let outcome = tokio::select! {
-                    outcome = self.apply_file(serving) => outcome,
-                    Some(()) = next_hangup => continue,
-                };
-                (is_due, refusal) = (false, outcome.err().map(|error| format!("{error:#}")));
-                refusal.iter().for_each(|error| tracing::error!(%error, "the shapes stay as they were"));
-            }
+            due = if is_requested { Some((Occasion::Request, Instant::now())) } else { due };
         }
     }
 
-    /// Puts the file in force as it is now. While Postgres is down, it waits.
-    async fn apply_file(&self, serving: &Serving) -> Result<()> {
-        let new = load(&self.path)?;
-        ensure!(new.file.has_limits_of(&self.own.file), "a change of [limits] takes a restart");
-        ensure!(
-            new.version.text.len() <= MAX_LOGGED_BYTES,
-            "a change to a file of over 1 MiB takes a restart"
-        );
-        let mut has_warned = false;
+    /// Puts in force the file as it was at the start, or as it is now. While Postgres is down, it waits.
+    async fn apply(&self, occasion: Occasion, serving: &Serving) -> Result<Outcome> {
+        let new = if occasion == Occasion::Start { self.own.clone() } else { Arc::new(load(&self.path)?) };
+        check_limits(&new.file, self.heartbeat)?;
+        let mut has_warned = self.report.lock().start.is_none();
         loop {
-            match self.try_to_apply(&new, serving).await {
+            match self.try_to_apply(&new, occasion, serving).await {
                 Err(error) if error.is::<IngestError>() || error.is::<sv_serve::Refusal>() => {
                     if !std::mem::replace(&mut has_warned, true) {
                         tracing::warn!(%error, "the new shapes are not in force yet");
                     }
-                    sleep(ROUND).await;
+                    sleep(ROUND / 5).await;
                 }
                 outcome => return outcome,
             }
         }
     }
 
-    async fn try_to_apply(&self, new: &LoadedShapes, serving @ (serve, ingest): &Serving) -> Result<()> {
+    async fn try_to_apply(
+        &self,
+        new: &LoadedShapes,
+        occasion: Occasion,
+        serving: &Serving,
+    ) -> Result<Outcome> {
+        let (serve, ingest) = serving;
         loop {
-            serve.overtake_all_nodes().await?;
-            let old = self.in_force.current()?;
-            if old.version.text == new.version.text {
-                return Ok(());
+            serve.health()?;
+            serve.pass_source(serve.epoch().unwrap_or_default()).await?;
+            self.in_force.note_caught_up();
+            let (old, catalog) = (self.in_force.current()?, serve.catalog());
+            let (version, is_first) = (new.replacing(&old, now()), old.version.text == new.version.text);
+            if has_arrived(new, &old) || is_first && !catalog.lacks_shapes(&version) {
+                self.in_force.confirm();
+                return Ok(Outcome::InForce);
+            } else if is_other_pool(&new.version, &old.version) {
+                bail!("a change of `pool` takes a restart");
+            } else if new.version.revision < old.version.revision {
+                return Ok(Outcome::Outdated(LOWER_REVISION));
+            } else if occasion == Occasion::Start
+                && !is_first
+                && (!self.in_force.is_own_file_open() || self.may_be_late(&old.version))
+            {
+                return Ok(Outcome::Outdated(REPLACED));
             }
-            ensure!(new.version.revision >= old.version.revision, LOWER_REVISION);
-            let version = new.replacing(&old, now());
-            // A shape that a migration has broken must not keep another from being tightened.
-            let mut refused = self.refused(&new.file, serving).await?;
-            refused.retain(|it| version.defined_in.get(&it.shape) != old.version.defined_in.get(&it.shape));
-            ensure!(refused.is_empty(), Vec::from_iter(refused.into_iter().map(|it| it.message)).join("; "));
+            // Only what changes is checked: a shape that a migration has broken must not keep another from being tightened,
+            // and an engine often starts before the migration that makes its tables.
+            let lower = catalog.named_shapes.iter().find(|it| is_first && version.may_replace(it));
+            let lower = lower.cloned().map(LoadedShapes::of).transpose()?;
+            if let Some(replaced) = if is_first { lower.as_ref() } else { Some(&*old) } {
+                let mut refused = self.refused(&new.file, serving).await?;
+                refused.retain(|it| !new.file.defines_alike(&it.shape, &replaced.file));
+                ensure!(
+                    refused.is_empty(),
+                    Vec::from_iter(refused.into_iter().map(|it| it.message)).join("; ")
+                );
+            }
             ingest.change_shapes(version).await?;
         }
     }
 
-    /// The log lacks the version in force if the node started with it, or if a new epoch has begun. It must also hear of a
-    /// first version that has given way to a higher revision, since that ends the streams which began under it.
+    /// The log and Postgres can both have lost the version in force, as when a dump is restored beside a new log.
     async fn keep_logged(&self, (serve, ingest): &Serving) -> Infallible {
         loop {
-            if let Ok(shapes) = self.in_force.current() {
-                let outranked = Some(&self.first).filter(|it| it.revision < shapes.version.revision);
-                let mut versions = [&shapes.version].into_iter().chain(outranked);
-                if let Some(version) = versions.find(|it| it.number > 0 && serve.catalog().lacks_shapes(it)) {
-                    _ = ingest.change_shapes((**version).clone()).await;
-                }
+            if let Ok(LoadedShapes { version, .. }) = self.in_force.current().as_deref()
+                && version.number > 0
+                && serve.catalog().lacks_shapes(version)
+            {
+                _ = ingest.change_shapes((**version).clone()).await;
             }
             sleep(ROUND).await;
         }
@@ -296,7 +412,7 @@ impl Keeper {
             (checked, has_passed, due) = (now, refused.is_empty(), Instant::now() + CHECK_INTERVAL);
             let refused =
                 Vec::from_iter(refused.iter().map(|it| format!("{}, {}", self.path.display(), it.message)));
-            let known = std::mem::replace(&mut self.warnings.lock().refused, refused.clone());
+            let known = std::mem::replace(&mut self.report.lock().refused, refused.clone());
             for problem in refused.iter().filter(|it| !known.contains(it)) {
                 tracing::warn!(%problem, "a named shape cannot be served");
             }

@@ -169,6 +169,29 @@ async fn dev_checks_the_tokens_of_named_shapes_with_no_secret() -> Result<()> {
 }
 
 #[tokio::test]
+async fn dev_applies_a_file_that_was_saved_before_its_migration() -> Result<()> {
+    let (postgres, folder) = (Postgres::start().await?, Scratch::new("dev")?);
+    postgres.execute(TASKS).await?;
+    fs::write(folder.join("shapes.toml"), "shapes.all = { table = 'tasks' }")?;
+    let mut dev = Command::new(env!("CARGO_BIN_EXE_sharedview"));
+    let (_dev, client) =
+        start(dev.args(["dev", "--shapes", "shapes.toml", "--jwt-secret", KEY]), &postgres, &folder).await?;
+    fs::write(folder.join("shapes.toml"), "shapes.all = { table = 'tasks', where = 'NOT is_hidden' }")?;
+    let is_refused = async || {
+        ensure!(fs::read_to_string(folder.join("dev.log"))?.contains("the shapes stay as they were"));
+        Ok(())
+    };
+    eventually("the refusal", PATIENCE, is_refused).await?;
+    postgres.execute("ALTER TABLE tasks ADD is_hidden bool; UPDATE tasks SET is_hidden = id = 2").await?;
+    let is_applied = async || {
+        let page = as_user_1(&client)?.get("/v1/shapes/all?offset=-1").await;
+        ensure!(page.status == 200 && ids(&page.messages()) == [1]);
+        Ok(())
+    };
+    eventually("the new shape", PATIENCE, is_applied).await
+}
+
+#[tokio::test]
 async fn dev_keeps_to_this_machine_and_ends_with_the_fix_for_its_database() -> Result<()> {
     let postgres = Postgres::start_with(PostgresOptions::default().set("wal_level", "replica")).await?;
     let url = postgres.url();

@@ -23,6 +23,7 @@ mod proxies;
 mod relays;
 mod scans;
 mod shape_changes;
+mod shape_deploys;
 mod shape_tools;
 mod snapshots;
 mod streams;

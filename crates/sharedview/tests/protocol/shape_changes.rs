@@ -14,18 +14,18 @@ use crate::client::{Client, PATIENCE};
 use crate::mistakes::KEY;
 use crate::{TASKS, ids, options};
 
-const LOOSE: &str = r#"
+pub const LOOSE: &str = r#"
 subqueries.visible = { sql = "owner >= $1", params = [{ claim = "sub" }] }
 shapes.mine = { table = "tasks", where = "visible()" }
 shapes.kept = { table = "tasks" }
 shapes.retired = { table = "tasks" }
 "#;
 
-fn tight() -> String {
+pub fn tight() -> String {
     LOOSE.replace(">=", "=").replace("retired", "added")
 }
 
-fn file_of(shapes: &str) -> Result<(NamedTempFile, EngineOptions)> {
+pub fn file_of(shapes: &str) -> Result<(NamedTempFile, EngineOptions)> {
     let file = NamedTempFile::new()?;
     fs::write(&file, shapes)?;
     let flags = options(&["--secret", "sixteen-bytes-long", "--jwt-secret", KEY])
@@ -39,18 +39,18 @@ fn token_of(sub: &str) -> String {
         .unwrap()
 }
 
-fn user(engine: &Engine) -> Client {
+pub fn user(engine: &Engine) -> Client {
     Client::new(engine.port()).with("authorization", format!("Bearer {}", token_of("1")))
 }
 
-async fn rows(engine: &Engine, shape: &str) -> Result<Vec<u32>> {
+pub async fn rows(engine: &Engine, shape: &str) -> Result<Vec<u32>> {
     let page = user(engine).get(&format!("/v1/shapes/{shape}?offset=-1")).await;
     ensure!(page.status == 200, "{}", page.status);
     Ok(ids(&page.messages()))
 }
 
 /// Saves the file and signals the node.
-fn change(engine: &Engine, file: &NamedTempFile, shapes: &str) -> Result<()> {
+pub fn change(engine: &Engine, file: &NamedTempFile, shapes: &str) -> Result<()> {
     fs::write(file, shapes)?;
     Ok(kill_process(Pid::from_raw(engine.pid().unwrap() as i32).unwrap(), Signal::HUP)?)
 }
@@ -63,13 +63,22 @@ async fn logs(engine: &Engine, text: &str) -> Result<()> {
     .await
 }
 
-async fn warns(engine: &Engine, text: &str) -> Result<()> {
+pub async fn warns(engine: &Engine, text: &str) -> Result<()> {
     eventually(text, PATIENCE, async || {
         let (status, body) = engine.get("/v1/health").await?;
         ensure!(status == 200 && body.contains(text), "{body}");
         Ok(())
     })
     .await
+}
+
+/// Requires a 503 for each of the shapes, and for no other, and a warning that lists them.
+pub async fn refuses(engine: &Engine, shapes: &str) -> Result<()> {
+    assert!(!eventually("rows", PATIENCE, || rows(engine, "kept")).await?.is_empty());
+    for shape in shapes.split(", ") {
+        assert_eq!(rows(engine, shape).await.unwrap_err().to_string(), "503", "{shape}");
+    }
+    warns(engine, &format!("the shapes {shapes} are refused")).await
 }
 
 #[tokio::test]
@@ -120,11 +129,14 @@ async fn a_change_reaches_every_node_that_has_the_file_and_ends_only_the_streams
     unrelated.wait_until_healthy().await?;
     assert_eq!(rows(&unrelated, "mine").await?, [1, 2, 3]);
 
-    let (_old_file, old) = file_of(LOOSE)?;
+    let (old_file, old) = file_of(LOOSE)?;
     let mut stale = cluster.spawn_with("edge", old)?;
     stale.wait_until_healthy().await?;
-    assert_eq!(rows(&stale, "mine").await?, [1]);
-    warns(&stale, "is not in force").await
+    refuses(&stale, "added, mine, retired").await?;
+    warns(&stale, "is not in force").await?;
+    fs::write(&old_file, tight())?;
+    assert_eq!(eventually("rows", PATIENCE, || rows(&stale, "mine")).await?, [1]);
+    Ok(())
 }
 
 #[tokio::test]
@@ -222,7 +234,7 @@ async fn neither_a_late_deploy_nor_a_standby_undoes_a_tightening() -> Result<()>
     fs::write(&record, first_record)?;
     fs::write(&file, second)?;
     standby.restart().await?;
-    assert_eq!(eventually("rows", PATIENCE, || rows(&standby, "mine")).await?, [1]);
+    refuses(&standby, "added, mine, retired").await?;
     warns(&standby, "is not in force").await
 }
 

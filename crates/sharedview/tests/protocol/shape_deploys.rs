@@ -1,0 +1,197 @@
+//! Deploys, canaries and rollbacks of named shapes, on nodes that keep their data directories and on nodes that do not.
+
+use std::fs;
+
+use anyhow::{Result, ensure};
+use sv_testbed::{Cluster, ClusterOptions, Engine, Node, Postgres, eventually};
+use tempfile::NamedTempFile;
+
+use crate::client::PATIENCE;
+use crate::shape_changes::{LOOSE, change, file_of, refuses, rows, tight, user, warns};
+use crate::{TASKS, options};
+
+/// A cluster that has no node with shapes yet.
+async fn cluster() -> Result<(Postgres, Cluster)> {
+    let postgres = Postgres::start().await?;
+    postgres.execute(TASKS).await?;
+    let engine = options(&["--secret", "sixteen-bytes-long", "--peer-secret", "the-secret-of-the-peers"]);
+    let size =
+        ClusterOptions { nats_servers: 1, ingest: 1, store: 1, serve: 0, engine, ..Default::default() };
+    let cluster = Cluster::start(&postgres.url(), size).await?;
+    Ok((postgres, cluster))
+}
+
+/// A healthy serve node that began with an empty data directory.
+async fn container(cluster: &Cluster, shapes: &str) -> Result<(NamedTempFile, Node)> {
+    let (file, flags) = file_of(shapes)?;
+    let mut node = cluster.spawn_with("serve", flags)?;
+    node.wait_until_healthy().await?;
+    Ok((file, node))
+}
+
+async fn serves(engine: &Engine, expected: &[u32]) -> Result<()> {
+    eventually("the rows", PATIENCE, async || {
+        let rows = rows(engine, "mine").await?;
+        ensure!(rows == expected, "{rows:?}");
+        Ok(())
+    })
+    .await
+}
+
+/// The first rows that the node gives, whatever it may give later.
+async fn first_rows(engine: &Engine) -> Result<Vec<u32>> {
+    eventually("rows", PATIENCE, || rows(engine, "mine")).await
+}
+
+async fn is_unhealthy(engine: &Engine, reason: &str) -> Result<()> {
+    eventually(reason, PATIENCE, async || {
+        let (status, body) = engine.get("/v1/health").await?;
+        assert_ne!(status, 200, "{body}");
+        ensure!(body.contains(reason), "{body}");
+        Ok(())
+    })
+    .await
+}
+
+async fn stop_once_recorded(engine: &mut Engine) -> Result<()> {
+    let record = engine.data_dir().join("shapes-in-force.json");
+    eventually("the record", PATIENCE, async || Ok(fs::metadata(&record)?)).await?;
+    engine.stop().await.map(drop)
+}
+
+async fn drop_slots(postgres: &Postgres) -> Result<()> {
+    let drop = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots";
+    eventually("no slot", PATIENCE, || postgres.execute(drop)).await
+}
+
+#[tokio::test]
+async fn a_tightening_outlasts_the_log_the_slot_and_every_data_directory() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    postgres.execute(TASKS).await?;
+    let loose = format!("revision = 1{LOOSE}");
+    let (file, flags) = file_of(&loose)?;
+    let mut engine = Engine::start_with(flags.flag("--database-url", postgres.url())).await?;
+    change(&engine, &file, &format!("revision = 2{}", tight()))?;
+    serves(&engine, &[1]).await?;
+    engine.wipe()?;
+    drop_slots(&postgres).await?;
+    fs::write(&file, loose)?;
+    engine.restart().await?;
+    assert_eq!(first_rows(&engine).await?, [1]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_node_that_slept_through_a_change_and_a_restore_takes_the_change() -> Result<()> {
+    let (postgres, mut cluster) = cluster().await?;
+    let ((file, mut first), (_file, sleeper)) =
+        (container(&cluster, LOOSE).await?, container(&cluster, LOOSE).await?);
+    // This shows that the sleeper has finished its start, and that a file may be larger than a message of the log.
+    change(&first, &file, &format!("{}\n# {}", LOOSE.replace("retired", "early"), "x".repeat(3 << 20)))?;
+    eventually("the large file", PATIENCE, || rows(&sleeper, "early")).await?;
+    sleeper.pause();
+    change(&first, &file, &tight())?;
+    serves(&first, &[1]).await?;
+    first.kill();
+    cluster.ingest[0].stop().await?;
+    drop_slots(&postgres).await?;
+    postgres.execute("DELETE FROM sharedview.facts").await?;
+    cluster.ingest[0].restart().await?;
+    sleeper.resume();
+    assert_eq!(first_rows(&sleeper).await?, [1]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_node_that_starts_with_a_bad_file_changes_nothing_and_waits_for_the_migration() -> Result<()> {
+    let (postgres, cluster) = cluster().await?;
+    let good = format!("revision = 1{LOOSE}");
+    let ((file, mut first), (_file, second)) =
+        (container(&cluster, &good).await?, container(&cluster, &good).await?);
+    let early = format!("revision = 2{}", LOOSE.replace("owner >=", "author ="));
+
+    let (_file, flags) = file_of(&early)?;
+    is_unhealthy(&*cluster.spawn_with("serve", flags)?, "author").await?;
+    stop_once_recorded(&mut first).await?;
+    fs::write(&file, early)?;
+    for _ in 0..2 {
+        first.respawn()?;
+        is_unhealthy(&first, "author").await?;
+        assert_eq!(first_rows(&second).await?, [1, 2]);
+    }
+    postgres.execute("ALTER TABLE tasks ADD author int; UPDATE tasks SET author = 3 - id").await?;
+    first.wait_until_healthy().await?;
+    serves(&second, &[2]).await
+}
+
+#[tokio::test]
+async fn a_start_that_may_be_a_rollback_refuses_the_shapes_that_differ_until_a_signal() -> Result<()> {
+    let (_postgres, cluster) = cluster().await?;
+    let ((canary_file, mut canary), (file, mut other)) =
+        (container(&cluster, &tight()).await?, container(&cluster, &tight()).await?);
+    stop_once_recorded(&mut canary).await?;
+    fs::write(&canary_file, LOOSE)?;
+    canary.restart().await?;
+    serves(&other, &[1, 2]).await?;
+    canary.kill();
+
+    stop_once_recorded(&mut other).await?;
+    other.restart().await?;
+    let (_file, empty) = container(&cluster, &tight()).await?;
+    for node in [&other, &empty] {
+        refuses(node, "added, mine, retired").await?;
+        warns(node, "Send SIGHUP to go back").await?;
+    }
+    change(&other, &file, &tight())?;
+    for node in [&other, &empty] {
+        assert_eq!(first_rows(node).await?, [1]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_lower_revision_is_not_served_where_no_directory_is_kept() -> Result<()> {
+    let (postgres, cluster) = cluster().await?;
+    let (old, new) = (format!("revision = 1{LOOSE}"), format!("revision = 2{}", tight()));
+    let in_pool = |pool: &str, shapes: &str| format!("pool = '{pool}'\n{shapes}");
+    let (_file, running) = container(&cluster, &old).await?;
+    let (_file, staff) = container(&cluster, &in_pool("staff", &old)).await?;
+    let (_file, customers) = container(&cluster, &in_pool("customers", &old)).await?;
+    serves(&running, &[1, 2]).await?;
+    let first = user(&running).get("/v1/shapes/mine?offset=-1").await;
+    let mut events = user(&running).events("/v1/shapes/mine?", &first).await;
+
+    for shapes in [new.clone(), in_pool("customers", &new)] {
+        assert_eq!(first_rows(&container(&cluster, &shapes).await?.1).await?, [1]);
+    }
+    postgres.execute("INSERT INTO tasks VALUES (3, 2, 'theirs')").await?;
+    assert_eq!(events.rest().await, [0; 0]);
+    for node in [&running, &container(&cluster, &old).await?.1, &container(&cluster, LOOSE).await?.1] {
+        refuses(node, "added, mine, retired").await?;
+        warns(node, "give it a `pool`").await?;
+    }
+    for node in [&customers, &container(&cluster, &in_pool("customers", &old)).await?.1] {
+        assert_eq!(first_rows(node).await?, [1]);
+    }
+    serves(&staff, &[1, 2, 3]).await
+}
+
+#[tokio::test]
+async fn the_limits_are_those_of_the_file_in_force() -> Result<()> {
+    let (_postgres, cluster) = cluster().await?;
+    let old = format!("revision = 1{LOOSE}");
+    let ((file, first), (_file, second)) =
+        (container(&cluster, &old).await?, container(&cluster, &old).await?);
+    for shape in ["mine", "kept"] {
+        eventually("rows", PATIENCE, || rows(&second, shape)).await?;
+    }
+    change(&first, &file, &format!("revision = 2\nlimits.max_offset_age = '1s'{LOOSE}"))?;
+    warns(&first, "three times --heartbeat").await?;
+    change(&first, &file, &format!("revision = 2\nlimits.shapes_per_user = 1{LOOSE}"))?;
+    warns(&second, "is not in force").await?;
+    for node in [&second, &container(&cluster, &old).await?.1] {
+        first_rows(node).await?;
+        assert_eq!(rows(node, "kept").await.unwrap_err().to_string(), "429");
+    }
+    Ok(())
+}

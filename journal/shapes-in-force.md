@@ -1,0 +1,39 @@
+# One home and one judge for the shapes in force
+
+## The problem
+
+[The first design](shapes-file.md) kept the version in force in one epoch's log and in data directories. A start and a signal changed it by different paths, requests and streams judged it by different rules, and limits ignored it. A review of `e2cbe868` found eight bugs in those seams, and seven of them could leak rows.
+
+## What was built
+
+- **Postgres keeps the versions.** The leader writes them there before it logs a change. It answers no request in a new epoch until the catalog has them, so no table joins before that. After a restore of Postgres, the log or a node's record puts the later version back. All three copies are merged by one function.
+- **One judge on each node** says which definitions the node serves, and under what limits. The serve role gives it each new catalog before delivering any event under that catalog, and ends the streams that it disowns. An edge judges its own clients, so a serve node does not judge what it relays.
+- **One path** checks and proposes a file, at a start, at a signal, and under `dev`. A node fails its health check until its own file has been through it.
+- **Doubt is a state.** If the operator may have meant another file, the node serves only the shapes on which both agree, under the lower of each limit.
+
+| option | verdict |
+|---|---|
+| A table for the versions | Every subscriber to a publication `FOR ALL TABLES` would stop until somebody made the table there. One row that stays in `facts` needs no change of schema. |
+| One default pool, whose highest revision every node takes | Nodes for customers would take the file for staff, in a cluster that follows the released manual. So files with no pool only make each other's nodes refuse. |
+| Let any start with an earlier file go back | A node that crashed during a rolling deploy would undo a tightening everywhere. |
+| Go back once no running node has the later file | It would also happen while the only node that got a `SIGHUP` restarts. |
+
+## What it costs
+
+- A node that starts with a replaced file and an equal revision used to serve the newer shapes. It now answers 503 for those that differ.
+- With revisions, no pool and no kept directories, the old nodes of a rolling deploy answer 503 for the changed shapes once the first new node is up. Two sets of nodes whose files share a shape's name and have different revisions need a `pool`.
+- A file of over 1 MiB used to be left out of the log, and so did not reach other nodes. It now travels with each change of the catalog, as does any file with a revision.
+- A leader reads `facts` once when it begins to lead. A node asks the leader for its position once before it is healthy.
+
+## What failed
+
+The first judge also judged the names that edges relay, so an edge with another file than its serve node's got a 503 for every shape. An existing test caught that.
+At first a node was healthy at once if its file was the one in force. A change in its first 100 ms then looked older than its start, and left it in doubt.
+
+## What is left
+
+With no `revision`, a late deploy of B after A, B and A cannot be told from a second try, and is applied. With neither a revision nor a pool, a node with an empty directory serves a file that the cluster has never seen replaced.
+
+## Tests that changed
+
+Two tests in `shape_changes.rs` expected a node that starts with a replaced file to serve the newer shapes. They now require a 503 for exactly the shapes that differ, and the reason in the health check.
