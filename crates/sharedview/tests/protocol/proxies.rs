@@ -40,9 +40,9 @@ async fn the_schema_of_the_widest_table_passes_both_proxies() {
     }
 }
 
-/// Stands in for a node that answers 503 to some requests. Returns its port.
-async fn node(refuses: impl Fn(&str) -> bool + Send + 'static) -> u16 {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+/// Stands in for a node that answers 503 to some requests. Returns its port, which is any free one if it is given 0.
+async fn node(port: u16, refuses: impl Fn(&str) -> bool + Send + 'static) -> u16 {
+    let listener = TcpListener::bind(("127.0.0.1", port)).await.unwrap();
     let port = listener.local_addr().unwrap().port();
     tokio::spawn(async move {
         loop {
@@ -62,7 +62,7 @@ async fn nginx_tries_another_node_after_a_503_and_shuns_none() {
     let mut ports = Vec::new();
     for number in 0..2 {
         let unready = unready.clone();
-        ports.push(node(move |head| head.contains("busy") || unready.load(Relaxed) == number).await);
+        ports.push(node(0, move |head| head.contains("busy") || unready.load(Relaxed) == number).await);
     }
     let port = free_port().unwrap();
     let _nginx = Balancer::caching(port, ports).await.unwrap();
@@ -78,6 +78,23 @@ async fn nginx_tries_another_node_after_a_503_and_shuns_none() {
             assert_eq!(client.request(method, path, "").await.status, 200, "{method} {path}");
         }
     }
+}
+
+#[tokio::test]
+async fn nginx_uses_a_node_as_soon_as_it_is_back() {
+    let (port, restarted) = (free_port().unwrap(), free_port().unwrap());
+    let other = node(0, |head| head.contains("leaving")).await;
+    let _nginx = Balancer::caching(port, [restarted, other]).await.unwrap();
+    let client = Client::new(port).with("host", "localhost");
+    for _ in 0..4 {
+        assert_eq!(client.request("POST", "/v1/channel", "").await.status, 200);
+    }
+    node(restarted, |_| false).await;
+    let mut statuses = Vec::new();
+    for _ in 0..4 {
+        statuses.push(client.request("POST", "/v1/channel?leaving", "").await.status);
+    }
+    assert!(statuses.contains(&200), "{statuses:?}");
 }
 
 #[tokio::test]

@@ -26,7 +26,7 @@ impl Balancer {
     /// nginx, which also caches, and says whether it did in `x-cache`.
     pub async fn caching(port: u16, serve_ports: impl IntoIterator<Item = u16>) -> Result<Self> {
         let servers: String =
-            serve_ports.into_iter().map(|port| format!("server 127.0.0.1:{port}; ")).collect();
+            serve_ports.into_iter().map(|port| format!("server 127.0.0.1:{port} max_fails=0; ")).collect();
         let configuration =
             include_str!("nginx.conf").replace("@servers@", &servers).replace("@port@", &port.to_string());
         let arguments = ["-p", ".", "-e", "stderr", "-g", "daemon off; master_process off;", "-c"];

@@ -220,6 +220,18 @@ impl Engine {
         Ok(series.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).sum())
     }
 
+    /// Waits for a moment at which none of its threads is running, or waiting for a core. Linux only.
+    pub async fn wait_until_idle(&self) -> Result<()> {
+        let threads = format!("/proc/{}/task", self.pid().context("it is not running")?);
+        let is_runnable = |thread: fs::DirEntry| {
+            fs::read_to_string(thread.path().join("stat")).is_ok_and(|stat| stat.contains(") R "))
+        };
+        while fs::read_dir(&threads)?.flatten().any(is_runnable) {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        Ok(())
+    }
+
     /// The most resident memory it has had since it started. Linux only.
     pub fn peak_memory_bytes(&self) -> Result<u64> {
         let status =

@@ -11,7 +11,7 @@ use std::io::{self, Write};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures::{FutureExt, StreamExt};
 use hyper::body::Incoming;
@@ -22,6 +22,7 @@ use hyper::{Method, StatusCode, Version};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::timeout;
 
 use super::oversized::{self, Intercepted};
 use super::shared::{BUFFER_BYTES, Transport, await_request};
@@ -32,6 +33,8 @@ use crate::transport::body::{Body, Pieces};
 use crate::transport::callers::Caller;
 use crate::transport::outlet::{OUTLET, Outlet, chunk};
 use crate::transport::response::Response;
+
+const LINGER: Duration = Duration::from_secs(5);
 
 pub async fn serve<T: Transport>(api: &Arc<Api>, mut transport: T) -> io::Result<()> {
     let drain = transport.socket().caller().drain.clone();
@@ -44,7 +47,7 @@ pub async fn serve<T: Transport>(api: &Arc<Api>, mut transport: T) -> io::Result
         raw.last |= drain.has_begun();
         raw.send(response).await?;
         if raw.last {
-            return raw.outlet.shutdown().await;
+            return Box::pin(close(raw.outlet.into_transport())).await;
         }
         transport = raw.outlet.into_transport();
         // Hyper's buffers are allocated only once the next request arrives. Otherwise a change that ends
@@ -81,16 +84,43 @@ async fn until_live<T: Transport>(api: &Arc<Api>, transport: T) -> Option<(RawCo
     if has_refused {
         let mut raw = RawConnection { outlet: Outlet::new(transport), version: Version::HTTP_11, last: true };
         Box::pin(raw.send(oversized::answer(&parts.read_buf))).await.ok()?;
-        raw.outlet.shutdown().await.ok()?;
-        Box::pin(oversized::discard_input(&mut raw.outlet)).await;
+        _ = Box::pin(close(raw.outlet.into_transport())).await;
         return None;
     }
-    let Handover { request, close, version } = handover?;
+    let Some(Handover { request, close, version }) = handover else {
+        // A client that has stopped reading would not get its answer anyway.
+        if !transport.socket().is_blocked() {
+            _ = Box::pin(close(transport)).await;
+        }
+        return None;
+    };
     let last = close || version == Version::HTTP_10 || !parts.read_buf.is_empty();
     // A blocked socket means that the client pipelines, and that hyper had not written all of an earlier
     // response. That part is lost, so the connection is closed.
     (!transport.socket().is_blocked())
         .then(|| (RawConnection { outlet: Outlet::new(transport), version, last }, request))
+}
+
+/// Closing a socket that has unread input resets the connection. The client would lose the answer, and a proxy that is still
+/// sending the body would take the node for dead. So this discards the input until the client has closed too.
+async fn close(mut transport: impl Transport) -> io::Result<()> {
+    transport.shutdown().await?;
+    let socket = transport.socket();
+    // It reads beneath the transport, which would charge an anonymous caller for bytes that take no memory.
+    let discard = async {
+        while socket.stream().readable().await.is_ok() {
+            match socket.stream().try_read(&mut [0; 32 << 10]) {
+                Ok(0) => break,
+                Err(error) if error.kind() != io::ErrorKind::WouldBlock => break,
+                _ => tokio::task::yield_now().await,
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = timeout(LINGER, discard) => Ok(()),
+        () = socket.caller().drain.begun() => Ok(()),
+    }
 }
 
 /// A request that hyper has parsed, and whose response is to be written directly to the socket.

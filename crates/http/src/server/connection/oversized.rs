@@ -6,12 +6,10 @@
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use hyper::StatusCode;
 use hyper::header::HeaderValue;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::time::timeout;
 
 use crate::server::api::{finish, preflight};
 use crate::transport::problem::Problem;
@@ -21,7 +19,6 @@ use crate::transport::response::Response;
 const REFUSALS: [&[u8]; 2] =
     [b"HTTP/1.1 414 URI Too Long\r\n", b"HTTP/1.1 431 Request Header Fields Too Large\r\n"];
 const MAX_URL_BYTES: usize = 65_534;
-const LINGER: Duration = Duration::from_secs(1);
 
 /// The transport as hyper sees it.
 pub struct Intercepted<T> {
@@ -41,11 +38,6 @@ pub fn answer(request: &[u8]) -> Response {
         let advice = "a URL must be under 64 KiB: keep a long list in a table, and use a subquery";
         Err(Problem::other(StatusCode::URI_TOO_LONG, advice))
     })
-}
-
-/// Closing a socket that has unread input resets the connection, and the client would lose the answer.
-pub async fn discard_input(transport: &mut (impl AsyncRead + Unpin)) {
-    _ = timeout(LINGER, tokio::io::copy(transport, &mut tokio::io::sink())).await;
 }
 
 impl<T: AsyncRead + Unpin> AsyncRead for Intercepted<T> {

@@ -94,12 +94,12 @@ async fn a_connection_that_has_not_authenticated_holds_at_most_256_kib() {
     for (name, bytes) in attacks() {
         world.engine.restart().await.unwrap();
         let before = world.engine.peak_memory_bytes().unwrap();
-        // They are spaced out, so that the peak is what connections hold and not what the allocator has yet to reuse.
-        let attack = async |number| {
-            sleep(Duration::from_millis(5 * number)).await;
-            send(world.engine.port(), &bytes).await
-        };
-        let _held = join_all((0..CONNECTIONS).map(attack)).await;
+        // They take turns, so that the peak is what connections hold and not what the allocator has yet to reuse.
+        let mut held = Vec::new();
+        for _ in 0..CONNECTIONS {
+            held.push(send(world.engine.port(), &bytes).await);
+            world.engine.wait_until_idle().await.unwrap();
+        }
         sleep(Duration::from_millis(700)).await;
         let each = world.engine.peak_growth_bytes(before).unwrap() / CONNECTIONS;
         println!("{name}: {} KiB a connection", each >> 10);
@@ -125,6 +125,25 @@ async fn all_such_connections_together_have_a_bound_and_the_oldest_go_first() {
     assert!(grown < 40 << 20, "the node grew by {grown} bytes");
     world.sql("UPDATE tasks SET title = 'still here'").await;
     assert_eq!(crate::ids(&events.changes().await), [1]);
+}
+
+#[tokio::test]
+async fn a_request_that_is_refused_before_its_body_is_read_does_not_reset_the_connection() {
+    let world = world(&["--jwt-secret", KEY]).await;
+    // This is more than the sockets' buffers take, so it can be sent only if the node reads it.
+    let body = vec![b'x'; 8 << 20];
+    for (request, expected) in [
+        ("POST /v1/shape?table=tasks&offset=-1 HTTP/1.1", 401),
+        ("POST /v1/shape?table=tasks&offset=-1 HTTP/1.0", 401),
+        ("POST /nowhere HTTP/1.1", 404),
+        ("POST /v1/shape?< HTTP/1.1", 400),
+        ("GET /v1/health HTTP/1.1", 200),
+    ] {
+        let head = format!("{request}\r\nhost: localhost\r\ncontent-length: {}\r\n\r\n", body.len());
+        let mut socket = send(world.engine.port(), head.as_bytes()).await;
+        socket.write_all(&body).await.expect(request);
+        assert_eq!(read_status(&mut socket).await, expected, "{request}");
+    }
 }
 
 #[tokio::test]
