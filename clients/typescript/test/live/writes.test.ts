@@ -142,6 +142,9 @@ test("every write is applied once and in order, through every fault", async () =
     saved.filter((mark) => !isBad(mark)),
   )
   assert.deepEqual([refusals, errors], [new Set(saved.filter(isBad)), []])
+  // A tab goes on sending a write whose answer was lost, and that must not reach the pool after it has ended.
+  server.close().closeAllConnections()
+  await turn
 })
 
 test("every state that was rendered is Postgres's at its position, plus the pending writes", (t) => {
