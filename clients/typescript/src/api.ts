@@ -35,7 +35,7 @@ export interface ClientOptions {
   /** With `compareRows`, a refetch downloads only the rows that differ. Each of our stores implies it. */
   compare?: Comparer
   /**
-   * Says at once who is signed in, for a store on the device. It must differ whenever the same query would give other
+   * Says at once who is signed in, for a store. It must differ whenever the same query would give other
    * rows. Without it the token's claims say that, so saved rows wait for the token.
    */
   user?: () => string | number | null | undefined

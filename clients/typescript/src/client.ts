@@ -11,18 +11,17 @@ import type {
   Row,
   TableQuery,
 } from "./api.js"
-import { NewClaims } from "./claims.js"
 import { Core, type Event } from "./core.js"
 import type { Delta, QueryKey, RowKey, Store } from "./delta.js"
 import type { Attachment, ClientParts, Publication } from "./device/attachment.js"
 import { keyOf } from "./keys.js"
 import { Network } from "./network.js"
-import { type Host, LiveQuery, listen, type Overlay } from "./query.js"
+import { Ownership } from "./ownership.js"
+import { type Host, LiveQuery, listen } from "./query.js"
 import { isRelationKey } from "./related.js"
 import { Results } from "./results.js"
 import { Saver } from "./saver.js"
 import { sleep, type Timer } from "./timing.js"
-import { rightsOf } from "./token.js"
 
 /** In milliseconds. A timer that is set for longer fires at once. */
 const MAX_TIME = 2 ** 31 - 1
@@ -40,6 +39,7 @@ export class LiveClient implements Client {
   readonly #core = new Core()
   readonly #network: Network
   readonly #host: Host
+  readonly #ownership: Ownership
   readonly #queries = new Set<LiveQuery>()
   /** How many of `#queries` have each key, or when a key that none has is closed. */
   readonly #uses = new Map<QueryKey, { count: number; closing?: Timer }>()
@@ -47,44 +47,36 @@ export class LiveClient implements Client {
   readonly #checkpointListeners = new Set<(checkpoint: Checkpoint) => void>()
   readonly #closeListeners = new Set<(nothing: undefined) => void>()
   readonly #statusListeners = new Set<(status: ClientStatus) => void>()
-  readonly #changeListeners = new Set<(nothing: undefined) => void>()
   readonly #events: Step[] = []
   readonly #closed = new AbortController()
   readonly #restored: Promise<void>
   readonly #device?: Attachment
   #saver?: Saver
-  /** The client goes on without a store that it could not read, so nothing is ever saved. */
-  #loadFailure?: { error: unknown }
-  /** What the store had, if the client was closed before it could take that on. */
-  #unused?: Delta
   #hold?: Timer
   #held: QueryKey[] = []
   #heldSince?: number
   #isStepping = false
-  #hasRefreshed = false
   #toldStatus: ClientStatus = "idle"
-  /** The last token's claims. A device's store watches them itself. */
-  #rights?: string
-  #newClaims?: NewClaims
 
-  constructor(options: ClientOptions, frozen?: Delta) {
+  constructor(options: ClientOptions) {
     this.#options = options
-    this.#network = new Network(options, this.#core, this.#dispatch, this.#report, (user) =>
-      this.#device ? this.#device.identify(user) : user !== undefined && this.#watchClaims(),
+    this.#network = new Network(options, this.#core, this.#dispatch, this.#report, (user, age) =>
+      this.#ownership.identify(user, age),
     )
     this.#host = {
       core: this.#core,
       results: new Results(this.#core.state, options.parsers ?? {}),
+      listeners: new Set(),
       isSaved: options.store !== undefined,
       open: (key, raw, patience) => this.#open(key, raw, patience),
       release: (query, keep) => this.#release(query, keep),
       call: (listeners, argument) => this.#call(listeners, argument),
     }
     const { store } = options
+    this.#ownership = new Ownership(this.parts(), (user) => this.#device?.identify(user))
     this.#restored = store && "load" in store ? this.#restore(store) : Promise.resolve()
-    if (store && !("load" in store)) this.#device = store.attach(this.#parts())
-    if (frozen) this.#core.state.restore(frozen)
-    else if (!store) this.#dispatch({ type: "restore", saved: undefined })
+    if (store && !("load" in store)) this.#device = store.attach(this.parts())
+    if (!store) this.#dispatch({ type: "restore", saved: undefined })
   }
 
   query<T>(definition: string | ProxiedQuery | TableQuery, options?: NamedQuery): Query<T> {
@@ -105,39 +97,6 @@ export class LiveClient implements Client {
     this.#setHold(this.#held)
     this.#dispatch({ type: "open", query: key })
     return query
-  }
-
-  /** For React: a client that shows this state, and fetches nothing. */
-  frozenAt(state: Delta): Client {
-    return new LiveClient({ ...this.#options, store: undefined }, state)
-  }
-
-  /** For React: goes on from a server's state, unless this client has one of its own, or a store. */
-  resumeFrom(saved: Delta) {
-    if (this.#options.store || this.#core.state.seq > 0) return
-    this.#dispatch({ type: "follow" })
-    this.#dispatch({ type: "restore", saved })
-  }
-
-  /** For React: whether a server's state may be shown in place of this client's. It has no guesses, and only one user's rows. */
-  mayShow({ resume }: Pick<Delta, "resume">): boolean {
-    const { user = resume.user } = this.#network.token
-    const isSameUser = user === resume.user && !this.#hasRefreshed && !this.#closed.signal.aborted
-    return isSameUser && !this.#host.overlay?.pending.length
-  }
-
-  /** For React: the listener is called whenever that of any query might be. */
-  onChange(listener: () => void): () => void {
-    return listen(this.#changeListeners, listener)
-  }
-
-  /** For `createWrites`. */
-  lay<Made extends Overlay>(make: (parts: ClientParts) => Made): Made {
-    if (this.#host.overlay) throw new Error("a client can have only one createWrites: give it all the guesses")
-    const overlay = make(this.#parts())
-    this.#host.overlay = overlay
-    this.#dispatch(() => overlay.published(false))
-    return overlay
   }
 
   get status(): ClientStatus {
@@ -182,26 +141,26 @@ export class LiveClient implements Client {
   }
 
   async #refresh() {
-    this.#device?.identify()
-    this.#hasRefreshed = true
-    this.#call(this.#changeListeners, undefined)
+    this.#ownership.identify()
+    this.#host.hasRefreshed = true
+    this.#call(this.#host.listeners, undefined)
     const answered = this.#network.token.refresh()
     this.#host.overlay?.refreshing(answered)
     await answered
+    this.#ownership.refreshed()
     this.#dispatch({ type: "refresh" })
     await this.#network.refreshTickets()
   }
 
   async saved(): Promise<void> {
     await this.#restored
-    if (this.#loadFailure) throw this.#loadFailure.error
     await (this.#device?.saved() ?? this.#saver?.flush())
   }
 
   async close({ erase = false } = {}): Promise<void> {
     const detached = this.#device?.close(erase)
     const writesClosed = this.#host.overlay?.close(erase)
-    this.#newClaims?.cancel()
+    this.#ownership.close()
     this.#closed.abort()
     this.#network.close()
     clearTimeout(this.#hold)
@@ -212,57 +171,35 @@ export class LiveClient implements Client {
       this.#guard(() => listener(undefined))
     }
     await this.#restored
-    if (erase && this.#saver) {
-      const { state } = this.#core
-      if (state.seq === 0 && this.#unused) state.restore(this.#unused)
-      const erasure = state.apply(new Map(Array.from(state.results.keys(), (key) => [key, null])), { version: 1 })
-      if (erasure) this.#saver.add(erasure)
-    }
-    await Promise.all([detached ?? this.#saver?.close(), writesClosed])
+    await Promise.all([detached ?? this.#saver?.close(erase && this.state()), writesClosed])
   }
 
-  #parts(): ClientParts {
+  /** For a device's store, `createWrites` and React. */
+  parts(): ClientParts {
     return {
       options: this.#options,
       core: this.#core,
       results: this.#host.results,
+      host: this.#host,
       token: this.#network.token,
-      links: this.#network.links,
+      ownership: this.#ownership,
+      network: this.#network,
       dispatch: this.#dispatch,
       change: this.#dispatch,
       call: this.#host.call,
       report: this.#report,
       open: () => this.#patiences(),
-      use: (key, patience) => {
-        const query = this.#open(key, true, patience)
-        return (keep) => query.end(keep)
-      },
       refresh: () => this.#refresh(),
     }
   }
 
-  #watchClaims() {
-    const former = this.#rights
-    this.#rights = rightsOf(this.#network.token.text)
-    if (!former || former === this.#rights || this.#closed.signal.aborted) return
-    this.#newClaims?.cancel()
-    this.#newClaims = new NewClaims(this.#parts(), (mayStay) => mayStay || this.#dispatch({ type: "unconfirmed" }))
-  }
-
   async #restore(store: Store) {
-    let saved: Delta | undefined
-    try {
-      saved = await store.load()
-      this.#saver = new Saver(store, saved, this.#report)
-    } catch (error) {
-      this.#loadFailure = { error }
-      this.#report(error)
-    }
+    this.#saver = new Saver(store, this.#report)
+    const saved = await this.#saver.load()
     if (saved) {
       await Promise.race([this.#network.token.update().catch(() => {}), sleep(USER_PATIENCE, this.#closed.signal)])
     }
-    if (this.#closed.signal.aborted && saved) this.#unused = saved
-    this.#dispatch({ type: "restore", saved })
+    this.#dispatch({ type: "restore", saved, isDisowned: saved && this.#ownership.disowns(saved.resume) })
   }
 
   #release(query: LiveQuery, keep = this.#options.keep ?? 0) {
@@ -304,7 +241,8 @@ export class LiveClient implements Client {
     }
     // A listener has closed the query and opened it again, and the new one may have been seen to be ready.
     if (event.type === "close" && this.#uses.has(event.query)) return
-    const effects = this.#core.step(event)
+    if (event.type === "restore" && !event.isDisowned) this.#ownership.adopt(event.saved)
+    const effects = this.#core.step(event, this.#ownership.label)
     if (event.type === "restore") {
       this.#network.resume()
       for (const key of this.#core.state.results.keys()) {
@@ -349,8 +287,8 @@ export class LiveClient implements Client {
   #publish(publication: Publication, isRestored: boolean) {
     const { delta, isCheckpoint } = publication
     this.#host.overlay?.published(delta !== undefined && delta.rows.size + delta.queries.size + delta.members.size > 0)
+    this.#ownership.published(publication)
     this.#device?.published(publication)
-    this.#newClaims?.published(publication)
     if (delta) this.#saver?.add(delta)
     if (delta && !isRestored) this.#call(this.#deltaListeners, delta)
     this.#notify()
@@ -358,7 +296,7 @@ export class LiveClient implements Client {
   }
 
   #notify() {
-    this.#call(this.#changeListeners, undefined)
+    this.#call(this.#host.listeners, undefined)
     for (const query of this.#queries) this.#guard(() => query.notify())
     this.#host.overlay?.notify()
     if (this.#toldStatus === this.status) return

@@ -31,7 +31,8 @@ const CONNECT_TIME = 3000
 const MIN_LATENESS = 1000
 /** Over POST each change to the shapes takes a new request, so those that come together share one. */
 const REOPEN_DELAY = 20
-const FRAME_TOO_LONG = 1009
+/** The codes with which a node closes a channel for a frame that is malformed or too long, and what a POST gets instead. */
+const REFUSALS: Record<number, number> = { 1002: 400, 1009: 413 }
 
 export class Connection {
   readonly #options: ConnectionOptions
@@ -59,6 +60,8 @@ export class Connection {
   #hasFirstWorked = false
   /** Whether the link has had a checkpoint or a heartbeat. */
   #isSettled = false
+  /** Whether its only checkpoint has repeated the cursor, with changes still to come. */
+  #isCatchingUp?: boolean
   /** Whether the link lacks a frame that it could not send. */
   #isOutdated = false
   #isClosed = false
@@ -91,7 +94,7 @@ export class Connection {
     clearTimeout(this.#timer)
     clearTimeout(this.#reopening)
     this.#link = this.#timer = this.#reopening = undefined
-    this.#isSettled = this.#isOutdated = this.canOpen = false
+    this.#isSettled = this.#isCatchingUp = this.#isOutdated = this.canOpen = false
     this.#attempt++
     link?.close()
     this.#events.disconnected(isPlanned)
@@ -145,19 +148,24 @@ export class Connection {
   #lose(refusal?: QueryError) {
     // A browser does not say why a WebSocket was refused.
     const error = refusal ?? (this.#silence === 0 && new QueryError(`could not open ${this.#options.url}`, 503))
+    // A gateway may take any POST for malformed. If the node does, the WebSocket that used to work will say so too.
+    const isDoubtful = refusal?.status === 400 && this.#transport && this.#hasFirstWorked
     this.retry()
-    if (error) this.#events.rejected(error)
+    if (error && !isDoubtful) this.#events.rejected(error)
   }
 
   #receive(frame: NodeFrame) {
     if (frame.type === "closed") {
-      return this.#lose(frame.code === FRAME_TOO_LONG ? new QueryError(frame.reason, 413) : undefined)
+      const status = REFUSALS[frame.code]
+      return this.#lose(status ? new QueryError(frame.reason, status) : undefined)
     }
     if (frame.type === "opened") this.canOpen = this.#isWebSocket && frame.opens === true
     if (frame.type === "opened") this.#silence = frame.heartbeat + Math.max(frame.heartbeat / 2, MIN_LATENESS)
     if (frame.type === "checkpoint") {
       // A link's first checkpoint may only repeat the cursor, with the large frame still to come.
-      if (frame.position !== this.#position || this.#isSettled) this.#silentSockets = 0
+      const isRepeat = frame.position === this.#position && !this.#isSettled
+      if (!isRepeat) this.#silentSockets = 0
+      this.#isCatchingUp = isRepeat && frame.behind
       ;[this.#failures, this.#timeouts, this.#position] = [0, 0, frame.position]
     }
     if (frame.type === "checkpoint" || frame.type === "heartbeat") this.#isSettled = true
@@ -181,8 +189,9 @@ export class Connection {
     if (!this.#isClosed) this.#timer = setTimeout(action, time)
   }
 
-  /** Each link is left to reach a checkpoint, or shapes that keep coming and going would starve the others. */
+  /** Each link is left to make progress, or shapes that keep coming and going would starve the others. */
   #reopenIfOutdated() {
-    if (this.#isOutdated && this.#isSettled) this.#reopening ??= setTimeout(() => this.#open(), REOPEN_DELAY)
+    if (this.#isOutdated && this.#isSettled && !this.#isCatchingUp)
+      this.#reopening ??= setTimeout(() => this.#open(), REOPEN_DELAY)
   }
 }

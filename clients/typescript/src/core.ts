@@ -11,9 +11,9 @@
 
 import { Groups, moreSpare } from "./aggregates.js"
 import { QueryError, type Status } from "./api.js"
-import type { Column, Delta, QueryKey, Relation, ResumeToken, RowKey, SavedQuery, Table } from "./delta.js"
-import { seedOf } from "./growth.js"
-import { isPersonal, isProxied } from "./keys.js"
+import type { Column, Delta, Label, QueryKey, Relation, ResumeToken, RowKey, SavedQuery, Table } from "./delta.js"
+import { copyOf, seedOf } from "./growth.js"
+import { asksFor, isPersonal, isProxied } from "./keys.js"
 import type { CheckpointFrame, Cursor, EndedFrame, Message, NodeFrame, Schema } from "./protocol.js"
 import { describe, isTransient, MAX_SHAPES, refusesOffset } from "./protocol.js"
 import { isRelationKey, keysOfWholeQueries, resultKeys } from "./related.js"
@@ -52,13 +52,14 @@ interface Copy {
 
 export type Event =
   /** The client leads from now on: it resumes from `saved`, or from what it has copied. Only then does it fetch. */
-  | { type: "restore"; saved: Delta | undefined }
+  | { type: "restore"; saved: Delta | undefined; isDisowned?: boolean }
   /** The client fetches nothing more until the next `restore`. It keeps its rows, unless its user has changed. */
   | { type: "follow"; isNewUser?: boolean }
   /** It comes only while the client does not lead. */
   | ({ type: "copy" } & Copy)
   | { type: "open" | "close"; query: QueryKey }
-  | { type: "user"; user: string }
+  /** Whom the token names, if it has just answered, and whether the app's `user` has changed. It publishes the label. */
+  | { type: "user"; user?: string; isNewUser?: boolean }
   /** The engine has not confirmed the rows for the token's new claims. */
   | { type: "unconfirmed" }
   /** There is a new token, so queries that were denied access try again. */
@@ -173,11 +174,11 @@ export class Core {
   #awaited: QueryKey[] = []
   #hasNewCheckpoint = false
 
-  step(event: Event): Effect[] {
+  step(event: Event, label: Label): Effect[] {
     this.#handle(event)
     // The commonest events change nothing that can be seen.
     const isSilent = ["opened", "page", "changes"].includes(event.type) && this.#effects.length === 0
-    if (!isSilent) this.#publish()
+    if (!isSilent) this.#publish(label)
     return this.#effects.splice(0)
   }
 
@@ -207,14 +208,14 @@ export class Core {
 
   #handle(event: Event): void {
     const life = "id" in event ? this.#lives.get(event.id) : undefined
-    if (event.type === "restore") this.#restore(event.saved)
+    if (event.type === "restore") this.#restore(event.saved, event.isDisowned)
     else if (event.type === "follow") this.#follow(event.isNewUser)
     else if (event.type === "copy") this.#copy(event)
     else if (event.type === "open") this.#open(event.query)
     else if (event.type === "close") this.#close(event.query)
-    else if (event.type === "user") this.#changeUser(event.user)
+    else if (event.type === "user") this.#changeUser(event.user, event.isNewUser)
     else if (event.type === "retry") this.#restart(({ life, error }) => !life && isDenial(error?.status))
-    else if (event.type === "unconfirmed") this.#restart(({ key }) => isPersonal(key) && this.state.results.has(key))
+    else if (event.type === "unconfirmed") this.#restart((query) => this.#isUnconfirmed(query))
     else if (event.type === "refresh") this.#refresh()
     else if (event.type === "heartbeat") this.#isCurrent = false
     else if (event.type === "page" && life) this.#takePage(life, event.page)
@@ -229,7 +230,7 @@ export class Core {
     }
   }
 
-  #restore(saved: Delta | undefined) {
+  #restore(saved: Delta | undefined, isDisowned?: boolean) {
     ;[this.#cursor, this.#isCurrent] = [{}, false]
     for (const key of this.#queries.keys()) this.#queries.set(key, { key, failures: 0 })
     if (saved || this.state.results.size > 0) {
@@ -240,7 +241,7 @@ export class Core {
       this.#user ??= user
       const whole = keysOfWholeQueries(this.state.results)
       for (const [key, { saved }] of this.state.results) {
-        if (!isUsable || !whole.has(key) || (user !== this.#user && isPersonal(key))) {
+        if (!isUsable || !whole.has(key) || ((isDisowned || user !== this.#user) && isPersonal(key))) {
           this.#withdrawn.add(key)
           continue
         }
@@ -304,8 +305,8 @@ export class Core {
     this.#withdrawn.add(key)
   }
 
-  #changeUser(user: string) {
-    const isChange = user !== this.#user && this.#user !== undefined
+  #changeUser(user = this.#user, isNewUser?: boolean) {
+    const isChange = isNewUser || (user !== this.#user && this.#user !== undefined)
     this.#user = user
     if (isChange) this.#restart(({ key }) => isPersonal(key))
   }
@@ -316,6 +317,11 @@ export class Core {
    */
   #refresh() {
     this.#restart(({ key, life }) => !life || (isProxied(key) && !isAtCursor(life)))
+  }
+
+  /** A first sync that is under way can go on, since its next page is asked for with the new token. */
+  #isUnconfirmed({ key, life }: QueryRecord): boolean {
+    return isPersonal(key) && (this.state.results.has(key) || life?.stage !== "fetching")
   }
 
   /** Withdraws some queries, and begins them as if they were new. */
@@ -369,6 +375,13 @@ export class Core {
     const described = messages.find(({ headers }) => headers.relations)?.headers.relations
     life.relations ??= described?.map(({ schema: _, ...relation }) => relation)
     life.groups ??= Groups.of(life.query.key, columnsIn(schema), life.query.spare)
+    // An older engine ignores the parameters that it does not know.
+    if (
+      (asksFor(life.query.key, "group_by|select") && !life.groups) ||
+      (asksFor(life.query.key, "include") && !life.relations)
+    ) {
+      return this.#fail(life.query, new QueryError("the engine is too old for this query", 400))
+    }
     for (const [number, own] of [schema, ...(described ?? []).map((relation) => relation.schema)].entries()) {
       life.parts[number] = { edits: new Map(), ...life.parts[number], columns: life.groups?.columns ?? columnsIn(own) }
     }
@@ -433,11 +446,22 @@ export class Core {
     const members = this.#onChannel().filter(({ stage }) => stage === "member")
     // With no member there is no handle to say which history the position is in.
     if (members.length === 0) return
-    for (const life of this.#onChannel()) if (life.stage === "out") this.#refetch(life.query)
+    for (const life of this.#onChannel()) if (life.stage === "out") this.#rejoin(life)
     for (const life of members) for (const messages of life.aside.splice(0)) applyMessages(life, messages)
     for (const life of members) if (life.groups) this.#settle(life, life.groups)
     this.#cursor = { cursor: position, cursor_handle: members[0]!.handle, cursor_check: check }
     ;[this.#hasNewCheckpoint, this.#isCurrent, this.#resumes] = [true, !behind, 0]
+  }
+
+  /** The cursor is about to move without a member, which then catches up from there by itself, with a copy of its rows. */
+  #rejoin({ query, handle, relations, groups, parts, isWhole }: Life) {
+    for (const [number, key] of isWhole ? [] : this.#resultKeys(query.key).entries()) {
+      const { edits } = copyOf(this.state.results.get(key)!, this.state.rows)
+      for (const [row, edit] of parts[number]!.edits) addEdit(edits, row, edit)
+      parts[number]!.edits = edits
+    }
+    const { cursor, cursor_check } = this.#cursor
+    this.#begin(query, { handle, offset: `${cursor}_${cursor_check ?? 0}`, relations, groups, parts })
   }
 
   #takeRefusal(life: Life, { type, status, headers, body }: Refusal & { type: string }) {
@@ -495,9 +519,13 @@ export class Core {
   #reject(error: QueryError) {
     // A POST is refused like this if many of its shapes are, and then only HTTP can tell why.
     const isForShapes = error.status === 429 && ++this.#resumes > MAX_RESUMES
+    // An older engine may be unable to read the cursor.
+    const isForCursor = error.status === 400 && this.#cursor.cursor !== undefined
+    if (isForCursor) [this.#cursor, this.#hasNewCheckpoint] = [{}, false]
     for (const { query, stage } of this.#onChannel()) {
-      if (isForShapes) this.#refetch(query)
-      else if (stage === "joining" && !isTransient(error.status)) this.#fail(query, error)
+      if (isForShapes || isForCursor) this.#refetch(query)
+      // Any other refusal may be a gateway's, of only this transport.
+      else if (stage === "joining" && error.status === 413) this.#fail(query, error)
       else if (stage === "joining") query.error = error
     }
   }
@@ -523,7 +551,7 @@ export class Core {
     return changes
   }
 
-  #publish() {
+  #publish(label: Label) {
     const lagging = this.#lagging()
     const changes = this.#takeWithdrawn()
     if (!this.#isRestored) return
@@ -537,7 +565,7 @@ export class Core {
       resume = { version: 1, cursor, cursorHandle: cursor_handle, cursorCheck: cursor_check, user: this.#user }
       this.#hasNewCheckpoint = false
     }
-    this.#apply(changes, resume, isCheckpoint)
+    this.#apply(changes, { ...resume, ...label }, isCheckpoint)
   }
 
   #apply(changes: Changes, resume: ResumeToken, isCheckpoint: boolean) {
@@ -592,10 +620,16 @@ function applyMessages(life: Life, messages: Message[]) {
       continue
     }
     part.table ??= tableOf(headers.relation!, part.columns)
-    const earlier = edits.get(key)
-    const text = earlier ? { ...earlier.text, ...value } : value!
-    edits.set(key, { table: part.table, text, sortKey: headers.sort_key ?? earlier?.sortKey })
+    addEdit(edits, key, { table: part.table, text: value!, sortKey: headers.sort_key! })
   }
+}
+
+function addEdit(edits: Map<RowKey, Edit>, key: RowKey, edit: Edit) {
+  const earlier = edit && edits.get(key)
+  edits.set(
+    key,
+    earlier ? { ...edit, text: { ...earlier.text, ...edit.text }, sortKey: edit.sortKey ?? earlier.sortKey } : edit,
+  )
 }
 
 const columnsIn = (schema: Schema): Column[] =>

@@ -67,8 +67,16 @@ export interface SavedQuery {
   readonly relations?: readonly Relation[]
 }
 
+/** What says whose rows they are, besides the token's user. */
+export interface Label {
+  /** What the app's `user` said. */
+  readonly account?: string
+  /** A checksum of the token's claims. It is 0 while the engine has yet to confirm the rows for new ones. */
+  readonly claims?: number
+}
+
 /** It is JSON. A store keeps it without looking inside. A client that does not know the version starts afresh. */
-export interface ResumeToken {
+export interface ResumeToken extends Label {
   readonly version: 1
   /** The position of the rows, in decimal. There is none before the first checkpoint. */
   readonly cursor?: string

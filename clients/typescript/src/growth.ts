@@ -28,7 +28,7 @@ export function seedOf(key: QueryKey, { results, rows, resume }: State): Seed | 
   return { growsFrom, handle, offset: `${resume.cursor}_${resume.cursorCheck ?? 0}`, relations, parts }
 }
 
-function copyOf({ members, saved: { columns } }: Result, rows: State["rows"]): Seed["parts"][number] {
+export function copyOf({ members, saved: { columns } }: Result, rows: State["rows"]): Seed["parts"][number] {
   const edits = new Map<RowKey, Edit>()
   for (const [row, sortKey] of members) {
     const { table, text } = rows.get(row)!

@@ -2,9 +2,12 @@
 
 type Text = string | null | undefined
 
-/** Sign-in services change these when they renew a token, or when the same user signs in again. */
-export const VOLATILE =
-  /^(exp|iat|nbf|auth_time|(origin_)?jti|nonce|sid|session_(id|state)|(at|c|s)_hash|aio|rh|uti|fva)$/
+/** Sign-in services change these claims whenever they renew a token. */
+const PER_TOKEN = /^(exp|iat|nbf|(origin_)?jti|nonce|(at|c|s)_hash|aio|rh|uti|fva)$/
+/** They change these when the same user signs in again. */
+const PER_SESSION = /^(auth_time|sid|session_(id|state))$/
+
+export const isVolatile = (claim: string): boolean => PER_TOKEN.test(claim) || PER_SESSION.test(claim)
 
 export function claimsOf(token: Text): { sub?: unknown; iss?: unknown; exp?: number } | undefined {
   try {
@@ -25,22 +28,17 @@ export function userOf(token: Text): string {
 /** All that rows can depend on, since a shape may filter by any claim. It is the same for a token that was only renewed. */
 export const rightsOf = (token: Text): string => JSON.stringify({ ...claimsOf(token), exp: 0, iat: 0, nbf: 0, jti: 0 })
 
-/** Who is acting, and where: each claim that outlasts a sign-in, as JSON that does not depend on the order of keys. */
-export type Standing = Readonly<Record<string, string>>
+/** Each claim's JSON, in the order of their names. */
+export type Claims = Readonly<Record<string, string>>
 
-/** An organization can be in a claim of any name, so only those that are known to be volatile are left out. */
-export function standingOf(token: Text): Standing {
-  const lasting = Object.entries(claimsOf(token) ?? {}).filter(([name]) => !VOLATILE.test(name))
-  return inOrder(lasting.map(([name, value]) => [name, JSON.stringify(value, withKeysInOrder)]))
+/** The claims that outlast a renewal. Nothing is known about a token that is not a JWT, so its whole text counts. */
+export function lastingClaims(token: Text): Claims {
+  const all = Object.entries(claimsOf(token) ?? { token: token || undefined })
+  const lasting = all.filter(([name]) => !PER_TOKEN.test(name))
+  return Object.fromEntries(lasting.map(([name, value]) => [name, JSON.stringify(value)]).sort())
 }
 
 /** The names of the claims that differ, or that only one has. */
-export function changedClaims(former: Standing, present: Standing): string[] {
+export function changedClaims(former: Claims, present: Claims): string[] {
   return Object.keys({ ...former, ...present }).filter((name) => former[name] !== present[name])
 }
-
-const inOrder = <Value>(entries: [string, Value][]): Record<string, Value> =>
-  Object.fromEntries(entries.sort(([a], [b]) => (a < b ? -1 : 1)))
-
-const withKeysInOrder = (_: string, value: unknown): unknown =>
-  value && typeof value === "object" && !Array.isArray(value) ? inOrder(Object.entries(value)) : value

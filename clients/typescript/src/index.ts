@@ -3,6 +3,7 @@
 //   core.ts, state.ts                  the rules, and the published state, with no I/O
 //   client.ts, query.ts, results.ts    what the app holds
 //   network.ts, token.ts, pages.ts     requests and their credentials
+//   ownership.ts, identity.ts          whose rows they are
 //   connection.ts, transports.ts       the channel
 //   delta.ts, saver.ts                 what a store is given, and when
 
@@ -22,13 +23,3 @@ export interface Shapes {}
 export function createClient(options: ClientOptions): Client {
   return new LiveClient(options)
 }
-
-function removed(): never {
-  throw new Error(
-    "createChannel and refetchUnfinished have been removed. Use createClient, and for React, TanStack DB or PGlite " +
-      "@sharedview/client/react, /tanstack or /pglite. Electric's own client still works without this package.",
-  )
-}
-
-/** @deprecated They only throw an error that says what to use instead. */
-export const [createChannel, refetchUnfinished] = [removed, removed]

@@ -17,6 +17,9 @@ export const isPersonal = (key: QueryKey): boolean => isProxied(key) || key.star
 /** The proxy's URL, or else a path on the engine. */
 export const urlOf = (key: QueryKey): string => (isProxied(key) ? key.slice(PROXY.length) : key)
 
+/** Whether the query has a parameter of one of these names. What a proxy asks for is not known. */
+export const asksFor = (key: QueryKey, names: string): boolean => !isProxied(key) && RegExp(`[?&](${names})=`).test(key)
+
 const LIMIT = /&limit=(\d+)$/
 
 /** A window's limit, unless a proxy decides it. */

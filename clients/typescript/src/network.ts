@@ -25,11 +25,11 @@ interface Requests {
   patience: number
   retryAfter?: number
   ticket?: string
+  /** What `#era` was when the ticket was asked for. */
+  era?: number
   /** When the ticket should be renewed, by the wall clock, which goes on while a device sleeps. */
   renewAt: number
   renewal?: Promise<void>
-  /** How often the app has said that its user may have changed. An answer from before the last time is dropped. */
-  refreshes: number
   timer?: Timer
 }
 
@@ -49,15 +49,20 @@ export class Network {
   readonly #comparisons = new Map<QueryKey, Comparison>()
   readonly #openings = new Openings()
   readonly #closed = new AbortController()
-  /** How many links have been opened, and the number of the last that has brought a checkpoint. */
-  readonly links = { opened: 0, confirmed: 0, reopen: () => this.#connection.reopen() }
+  /** It rises whenever the credentials that have been sent so far cease to say who the user is. */
+  #era = 0
+  /**
+   * The engine does not acknowledge a `token` frame. So once this has been cleared, only a link that opens with the new
+   * token and with new tickets sets it again, and only that link's checkpoints confirm the rows.
+   */
+  isFresh = true
 
   constructor(
     options: ClientOptions,
     core: Core,
     dispatch: (event: Event) => void,
     report: (error: unknown) => void,
-    identify: (user?: string) => void,
+    identify: (user?: string, age?: number) => void,
   ) {
     const { transport, fetch = (url, init) => globalThis.fetch(url, init) } = options
     const WebSocket = (options.WebSocket ?? globalThis.WebSocket) as typeof globalThis.WebSocket | undefined
@@ -73,10 +78,7 @@ export class Network {
     this.#core = core
     this.#dispatch = dispatch
     this.token = new Token(options.token, {
-      user: (user) => {
-        identify(user)
-        dispatch({ type: "user", user })
-      },
+      user: identify,
       changed: (token) => this.#sendToken(token),
       renewed: () => dispatch({ type: "retry" }),
       error: report,
@@ -87,7 +89,7 @@ export class Network {
         prepare: () => this.#prepare(),
         opening: () => {
           const { cursor, entries } = core.opening()
-          this.links.opened++
+          this.isFresh = this.#hasFreshTickets
           return openFrames(
             cursor,
             Array.from(entries, (entry) => this.#shapeOf(entry)),
@@ -98,11 +100,11 @@ export class Network {
             return dispatch({ type: "page", id: frame.id, page: { ...frame, isUpToDate: true } })
           if (frame.type === "ended" && this.#openings.refuse(frame.id, frame.status)) return
           if (frame.type === "checkpoint") {
-            this.links.confirmed = this.links.opened
             identify()
             this.token.checkUser()
           }
           dispatch(frame)
+          if (frame.type === "checkpoint") this.#reopenIfStale()
         },
         disconnected: (isPlanned) => {
           this.#openings.refuseAll()
@@ -141,9 +143,11 @@ export class Network {
   }
 
   async refreshTickets() {
+    this.#era++
     const lives = this.#ticketed()
-    for (const life of lives) [life.renewal, life.refreshes] = [undefined, life.refreshes + 1]
+    for (const life of lives) life.renewal = undefined
     await Promise.all(lives.map((life) => this.#renew(life)))
+    this.#reopenIfStale()
   }
 
   close() {
@@ -160,7 +164,6 @@ export class Network {
       ended: new AbortController(),
       patience: REQUEST_PATIENCE,
       renewAt: 0,
-      refreshes: 0,
     }
     this.#lives.set(id, life)
     return life
@@ -168,6 +171,14 @@ export class Network {
 
   #ticketed(): Requests[] {
     return [...this.#lives.values()].filter(({ id, query }) => isProxied(query) && this.#core.isOnChannel(id))
+  }
+
+  get #hasFreshTickets(): boolean {
+    return this.#ticketed().every(({ era = this.#era }) => era === this.#era)
+  }
+
+  #reopenIfStale() {
+    if (!this.isFresh && this.#hasFreshTickets) this.#connection.reopen()
   }
 
   #forget(id: number) {
@@ -242,14 +253,14 @@ export class Network {
     return true
   }
 
-  /** Returns nothing if the life has ended before the request could be made, `divert` has taken it, or the app has refreshed since. */
+  /** Returns nothing if the life has ended before the request could be made, or `divert` has taken it. */
   async #ask(
     life: Requests,
     place: Record<string, string | undefined>,
     init: RequestInit,
     divert?: () => boolean,
   ): Promise<Answer | undefined> {
-    const { id, query, patience, ended, refreshes } = life
+    const { id, query, patience, ended } = life
     if (isPersonal(query)) {
       const waiting = new AbortController()
       const tooSlow = sleep(patience, waiting.signal).then(() => ({ error: "it has not answered" }))
@@ -262,12 +273,13 @@ export class Network {
     if (ended.signal.aborted || divert?.()) return
     const url = withParameters((isProxied(query) ? "" : this.#url) + this.#pathOf(query), place)
     if (!this.#hasOwnFetch && !resolve(url)) return refusal(id, 400, `${urlOf(query)} is not a whole URL`)
+    const era = this.#era
     const answer = await ask(this.#fetch, { id, query, url, init, patience, signal: ended.signal })
-    if (refreshes !== life.refreshes) return
+    if (era !== this.#era && isProxied(query)) return refusal(id, 503, "the user may have changed")
     if (answer.hasTimedOut) life.patience *= 2
     life.retryAfter = answer.retryAfter
     if (answer.ticket && isProxied(query)) {
-      life.ticket = answer.ticket
+      ;[life.ticket, life.era] = [answer.ticket, era]
       // A ticket begins with its lifetime.
       const time = Math.min(Number.parseInt(answer.ticket, 10) / 2, 3_600_000)
       life.renewAt = Date.now() + time

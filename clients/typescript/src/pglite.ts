@@ -48,7 +48,9 @@ export function pgliteStore(
       database.transaction(async (transaction) => {
         const saved = new SavedState(transaction, schema)
         await saved.create()
-        await mirror(transaction, saved, [])
+        await transaction.exec("SAVEPOINT filling")
+        // Rows from before a migration may not fit the altered table. Each write tries again, and says what is wrong.
+        await mirror(transaction, saved, []).catch(() => transaction.exec("ROLLBACK TO filling"))
         return saved.read()
       }),
 

@@ -31,6 +31,10 @@ export interface Host {
   overlay?: Overlay
   core: Core
   results: Results
+  /** For React. They are called whenever those of any query might be. */
+  listeners: Set<(nothing: undefined) => void>
+  /** Whether the app has ever said that its user may have changed. */
+  hasRefreshed?: boolean
   /** Whether the client has a store. */
   isSaved: boolean
   open(key: QueryKey, isRaw: boolean, patience: number): LiveQuery
@@ -81,11 +85,6 @@ export class LiveQuery implements Query {
   /** The key that it keeps open, which lags behind `key` while it grows. */
   get heldKey(): QueryKey {
     return this.#key
-  }
-
-  /** How many rows the engine has sent. Guesses may have changed that of `rows`. */
-  get confirmedCount(): number {
-    return (!this.#closed && this.#host.core.state.results.get(this.key)?.members.size) || 0
   }
 
   /** What one of its rows would have for this text of Postgres's. */

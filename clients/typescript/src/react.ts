@@ -3,7 +3,16 @@
 // Live queries in React components. docs/client.md is the manual.
 
 import type { ReactNode } from "react"
-import { createContext, createElement, useCallback, useContext, useMemo, useState, useSyncExternalStore } from "react"
+import {
+  createContext,
+  createElement,
+  useCallback,
+  useContext,
+  useEffect,
+  useMemo,
+  useState,
+  useSyncExternalStore,
+} from "react"
 import type { Client, ClientStatus, NamedQuery, ProxiedQuery, Row, Snapshot, TableQuery } from "./api.js"
 import type { LiveClient } from "./client.js"
 import { limitOf } from "./keys.js"
@@ -25,7 +34,11 @@ export interface ClientProviderProps {
 }
 
 export function ClientProvider({ client, keep = 30_000, initial, children }: ClientProviderProps): ReactNode {
-  const value = useMemo(() => new Session(client, keep, initial), [client, keep, initial])
+  // Only the first `initial` is hydrated, and a new session would make every query `loading` for a render.
+  const value = useMemo(() => new Session(client, keep, initial), [client])
+  useEffect(() => {
+    value.keep = keep
+  }, [value, keep])
   return createElement(Context.Provider, { value }, children)
 }
 
@@ -80,7 +93,10 @@ export function useInfiniteQuery(name: string | null, options: NamedQuery & Wind
   const [growth, setGrowth] = useState<{ query: unknown; limit: number; error?: Error }>()
   const { limit: wanted = 0, error } = growth && growth.query === query ? growth : {}
   const [step, limit] = [options.limit, limitOf(query?.key ?? "") ?? options.limit]
-  const hasMore = snapshot.status !== "loading" && Math.max(snapshot.rows.length, query?.confirmedCount ?? 0) >= limit
+  // Guesses may have changed the number of `rows` from what the engine has sent.
+  const sent =
+    query && !query.error && (session.client as LiveClient).parts().core.state.results.get(query.key)?.members.size
+  const hasMore = snapshot.status !== "loading" && Math.max(snapshot.rows.length, sent || 0) >= limit
   const loadMore = useCallback(() => {
     const asked = { query: session.query(key), limit: limit + step }
     if (!hasMore || !asked.query) return

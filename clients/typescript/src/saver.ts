@@ -1,7 +1,10 @@
 // Writes deltas to a store, one at a time. Those that wait are merged, so a slow store holds nothing up.
 
 import { type Delta, DeltaSum, type Store } from "./delta.js"
+import { State } from "./state.js"
 import { backOff, type Timer } from "./timing.js"
+
+const EMPTY: Delta = new State().whole()
 
 export class Saver {
   readonly #store: Store
@@ -12,14 +15,29 @@ export class Saver {
   #failures = 0
   #isClosed = false
   /** What the store had when it was read. It is kept only until a write has succeeded. */
-  #loaded?: { state: Delta | undefined }
+  #loaded?: Delta = EMPTY
+  /** The store could not be read, so whatever it has must be replaced. */
+  #isUnread = false
+  #isErasing = false
   /** How far the store's numbers are ahead of the client's. */
   #lead = 0
 
-  constructor(store: Store, loaded: Delta | undefined, report: (error: unknown) => void) {
+  constructor(store: Store, report: (error: unknown) => void) {
     this.#store = store
-    this.#loaded = { state: loaded }
     this.#report = report
+  }
+
+  /** A store that cannot be read is emptied as soon as it can be, and is then written afresh. */
+  async load(): Promise<Delta | undefined> {
+    try {
+      const saved = await this.#store.load()
+      if (saved) this.#loaded = saved
+      return saved
+    } catch (error) {
+      ;[this.#isUnread, this.#failures] = [true, 1]
+      this.#report(error)
+      this.add(EMPTY)
+    }
   }
 
   add(delta: Delta) {
@@ -33,9 +51,14 @@ export class Saver {
     await (this.#writing ?? this.#write())
   }
 
-  async close() {
+  /** Given the client's whole state, it erases that, or what was loaded if the client never took that on, or else rejects. */
+  async close(erased: Delta | false) {
     this.#isClosed = true
-    await this.flush().catch(() => {})
+    if (!erased) return this.flush().catch(() => {})
+    const whole = erased.seq > 0 ? erased : (this.#loaded ?? EMPTY)
+    if (whole.queries.size > 0 && !this.#isErasing) this.add({ ...erasureOf(whole), seq: whole.seq + 1 })
+    this.#isErasing = true
+    await this.flush()
   }
 
   #write(): Promise<void> | undefined {
@@ -65,27 +88,32 @@ export class Saver {
    * replaces all that the store has, and the earlier one is shut out by the number.
    */
   async #send(delta: Delta) {
+    if (this.#isUnread) return this.#replace((await this.#store.load()) ?? EMPTY, delta)
     try {
       await this.#store.write({ ...delta, after: delta.after + this.#lead, seq: delta.seq + this.#lead })
+      this.#loaded = undefined
     } catch (error) {
-      const loaded = this.#loaded
-      const saved = loaded && (await this.#store.load().catch(() => undefined))
-      if (!loaded || !saved || saved.seq === delta.after || this.#isClosed) throw error
-      const whole = loaded.state ? new DeltaSum(loaded.state).add(delta) : delta
-      await this.#store.write(new DeltaSum(erasureOf(saved)).add({ ...whole, after: saved.seq, seq: saved.seq + 1 }))
-      this.#lead = saved.seq + 1 - delta.seq
+      const saved = this.#loaded && (await this.#store.load().catch(() => undefined))
+      if (!saved || saved.seq === delta.after) throw error
+      await this.#replace(saved, delta)
     }
-    this.#loaded = undefined
+  }
+
+  async #replace(saved: Delta, delta: Delta) {
+    if (this.#isClosed && !this.#isErasing) throw new Error("the client has been closed")
+    const whole = new DeltaSum(this.#loaded!).add(delta)
+    await this.#store.write(new DeltaSum(erasureOf(saved)).add({ ...whole, after: saved.seq, seq: saved.seq + 1 }))
+    ;[this.#lead, this.#loaded, this.#isUnread] = [saved.seq + 1 - delta.seq, undefined, false]
   }
 }
 
 /** Removes all of a whole state, and keeps its number. */
-function erasureOf({ seq, resume, rows, queries, members }: Delta): Delta {
+function erasureOf({ seq, rows, queries, members }: Delta): Delta {
   const nulls = (keys: Iterable<string>) => new Map(Array.from(keys, (key) => [key, null]))
   return {
     after: seq,
     seq,
-    resume,
+    resume: { version: 1 },
     rows: new Map(Array.from(rows, ([key, { table, after }]) => [key, { table, before: after }])),
     queries: nulls(queries.keys()),
     members: new Map(Array.from(members, ([query, keys]) => [query, nulls(keys.keys())])),

@@ -1,7 +1,8 @@
 // The user's token: who it names, and when to ask for the next.
 
 import type { ClientOptions } from "./api.js"
-import { claimsOf, rightsOf, userOf } from "./identity.js"
+import { checksum } from "./checksum.js"
+import { type Claims, changedClaims, claimsOf, lastingClaims, userOf } from "./identity.js"
 import type { Timer } from "./timing.js"
 
 /** In milliseconds. The interval for a token that is missing, or that this machine's clock takes for expired. */
@@ -9,11 +10,12 @@ const POLL_TIME = 10_000
 const [MIN_RENEWAL_TIME, MAX_RENEWAL_TIME] = [250, 3_600_000]
 /** How long others share a call that has not answered. */
 const SHARING_TIME = 5000
-const NOTICE_INTERVAL = 1000
+/** How long a check that has not answered holds up the next. */
+const CHECK_PATIENCE = 10_000
 
 export interface TokenEvents {
   /** Comes with each answer of the app's, before anything else is done with it. */
-  user(user: string): void
+  user(user: string, age?: number): void
   /** The channel's shapes need this token. */
   changed(token: string): void
   /** There is a token that may be let in where the former was not. */
@@ -25,8 +27,12 @@ export class Token {
   text?: string
   /** Whom it names, once the app has answered. */
   user?: string
+  /** A checksum of the claims that rows can depend on, once the app has answered. */
+  claims?: number
   /** How often the app has answered. */
   answers = 0
+  /** How often it has failed, or has had no token. */
+  misses = 0
   readonly #source: ClientOptions["token"]
   readonly #events: TokenEvents
   /** The channel is sent a token only when it needs one, since over POST each costs a new request. */
@@ -37,7 +43,11 @@ export class Token {
   /** The calls up to this number are older than an answer or a `refresh`. */
   #superseded = 0
   #calledAt = 0
-  #noticedAt = 0
+  #checkedAt = 0
+  /** The claims that `claims` was made of, those of the last answer, and the names of those that it changed. */
+  #counted: Claims = {}
+  #last: Claims = {}
+  #changed: string[] = []
   #timer?: Timer
   #announcing?: Timer
   #announcedAt = -Infinity
@@ -61,7 +71,7 @@ export class Token {
 
   /** Asks the app. The answer to any earlier call is ignored, since it may be the former user's. */
   refresh(): Promise<void> {
-    this.#superseded = this.#calls
+    ;[this.#superseded, this.#changed] = [this.#calls, []]
     return this.#begin()
   }
 
@@ -75,9 +85,10 @@ export class Token {
     }
     this.#calledAt = Date.now()
     this.#call = this.#ask().then(
-      (text) => finish(() => this.#take(text)),
+      (text) => finish(() => this.#take(text, this.#note(text))),
       (error) =>
         finish(() => {
+          this.misses++
           this.#schedule()
           this.#events.error(error)
           throw error
@@ -86,16 +97,25 @@ export class Token {
     return this.#call
   }
 
-  /** Notices a change of user or of claims at once, if the app's function answers at once and so is cheap to call. */
-  checkUser() {
-    if (!this.#isSynchronous || typeof this.#source !== "function") return
+  /**
+   * Takes the app's token if it has another user or other claims. A function that answers at once is cheap to call. Any
+   * other is called only by the periodic check, which gives its `interval`. The next renewal reports any error.
+   */
+  checkUser(interval?: number) {
+    const isDue = interval && Math.abs(Date.now() - this.#checkedAt) > CHECK_PATIENCE
+    if (typeof this.#source !== "function" || !(this.#isSynchronous || isDue)) return
+    const turn = this.#calls + this.answers
+    const consider = (text: string | null | undefined) => {
+      if (turn !== this.#calls + this.answers || !this.#note(text)) return
+      this.#superseded = this.#calls
+      this.#take(text, true, interval)
+    }
     try {
       const text = this.#source()
-      if (text instanceof Promise) text.catch(() => {})
-      else if (text !== this.text && this.#isNews(text)) this.#take(text)
-    } catch {
-      // The next renewal reports it.
-    }
+      if (typeof text !== "object" || text === null) return consider(text)
+      this.#checkedAt = Date.now()
+      void text.then(consider, () => {}).then(() => (this.#checkedAt = 0))
+    } catch {}
   }
 
   close() {
@@ -104,11 +124,18 @@ export class Token {
     clearTimeout(this.#announcing)
   }
 
-  /** A function that signs a token for each call may put other claims in each. */
-  #isNews(text: string | null | undefined): boolean {
-    if (userOf(text) !== userOf(this.text)) return true
-    if (rightsOf(text) === rightsOf(this.text) || Math.abs(Date.now() - this.#noticedAt) < NOTICE_INTERVAL) return false
-    this.#noticedAt = Date.now()
+  /**
+   * Returns whether an answer has another user or other claims. A function that signs a token for each call may put a
+   * counter in it, so a claim that has changed twice in a row counts only once it holds still.
+   */
+  #note(text: string | null | undefined): boolean {
+    const present = lastingClaims(text)
+    const isOtherUser = userOf(text) !== this.user
+    const changed = isOtherUser ? [] : changedClaims(this.#last, present)
+    const restless = changed.filter((name) => this.#changed.includes(name))
+    ;[this.#last, this.#changed] = [present, changed]
+    if (!isOtherUser && changedClaims(this.#counted, present).every((name) => restless.includes(name))) return false
+    ;[this.#counted, this.claims] = [present, checksum(JSON.stringify(present), 0)]
     return true
   }
 
@@ -118,14 +145,15 @@ export class Token {
     return text
   }
 
-  #take(given: string | null | undefined) {
+  #take(given: string | null | undefined, isNews: boolean, age?: number) {
     const text = given || undefined
     const former = this.text
     this.text = text
     this.answers++
+    if (!text) this.misses++
     this.user = userOf(text)
-    this.#events.user(this.user)
-    const isWanted = text !== this.#sent && (this.#isDue || rightsOf(text) !== rightsOf(this.#sent))
+    this.#events.user(this.user, age)
+    const isWanted = text !== this.#sent && (this.#isDue || isNews)
     if (isWanted) [this.#sent, this.#isDue] = [text, false]
     if (isWanted && text) this.#events.changed(text)
     if (former && text !== former && (isWanted || expiryOf(former) <= Date.now())) this.#announce()
@@ -156,5 +184,3 @@ export class Token {
 }
 
 const expiryOf = (token: string | undefined) => (claimsOf(token)?.exp ?? 0) * 1000
-
-export { rightsOf }

@@ -10,6 +10,7 @@
 
 import type { Client } from "./api.js"
 import type { LiveClient } from "./client.js"
+import type { ClientParts } from "./device/attachment.js"
 import type { Guess, Writes, WritesOptions } from "./writes/api.js"
 import { PendingWrites } from "./writes/pending.js"
 
@@ -26,7 +27,7 @@ export function createWrites<Guesses extends Record<string, Guess>>(
     throw new TypeError("`guesses` must have a function for each write, which may do nothing")
   }
   if (!Array.isArray(organizationClaims)) throw new TypeError("`organizationClaims` must be an array of claims' names")
-  return (client as LiveClient).lay((parts) => {
+  return lay(client as LiveClient, (parts) => {
     const { fetch = globalThis.fetch, user } = parts.options
     if (typeof writers === "object" && "url" in writers && !user) {
       throw new TypeError("only your proxy knows whose writes these are, so give createClient a `user`")
@@ -38,4 +39,13 @@ export function createWrites<Guesses extends Record<string, Guess>>(
       return fetch(url!, { method: "POST", headers, body: JSON.stringify(write), redirect: "error", signal })
     })
   }) as Writes as Writes<Guesses>
+}
+
+function lay(client: LiveClient, make: (parts: ClientParts) => PendingWrites): PendingWrites {
+  const parts = client.parts()
+  if (parts.host.overlay) throw new Error("a client can have only one createWrites: give it all the guesses")
+  const overlay = make(parts)
+  parts.host.overlay = overlay
+  parts.change(() => overlay.published(false))
+  return overlay
 }

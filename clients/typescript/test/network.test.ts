@@ -511,3 +511,71 @@ story("a token of the same user with other claims costs no refetch", async (worl
   await world.agrees()
   assert.equal(world.firstSyncs, 1)
 })
+
+story("a query is refused if the engine has ignored its grouping or its relations", async (world) => {
+  const asked = [{ groupBy: ["owner"] }, { select: { n: "count(*)" } }, { include: { notes: true } }]
+  const queries = asked.map((options) => world.client.query("mine", options))
+  await world.run()
+  for (const { status, error } of queries) assert.match(`${status} ${error}`, /^error.*too old/)
+})
+
+story("a node that cannot read the cursor causes a refetch without it", async (world) => {
+  await follow(world, "mine")
+  if (world.options.transport === "sse") world.engine.refusals.push(400)
+  linkOf(world).cut()
+  await world.clock.pass(500)
+  linkOf(world)?.write(JSON.stringify({ type: "closed", code: 1002, reason: "malformed" }))
+  await world.agrees()
+  assert.deepEqual([world.firstSyncs, "cursor" in (opens(world).at(-1) as object)], [2, false])
+})
+
+story(
+  "a gateway that refuses POSTs does not end a query whose WebSocket failed once",
+  async (world) => {
+    world.start({ transport: undefined })
+    world.open("mine")
+    world.engine.refusals.push(403)
+    while (!linkOf(world)) {
+      world.engine.requests[0]?.answer()
+      await world.clock.pass(1)
+    }
+    linkOf(world).cut()
+    await world.agrees(2000)
+    assert.deepEqual(world.engine.refusals, [])
+  },
+  { transport: "websocket" },
+)
+
+story(
+  "a POST that is catching up is not dropped for a new query",
+  async (world) => {
+    await follow(world, "mine")
+    world.write()
+    linkOf(world).cut()
+    await world.clock.pass(200)
+    const link = linkOf(world)
+    link.listen()
+    link.advance((cursor) => cursor)
+    link.deliver()
+    world.open("others")
+    for (let turns = 0; turns < 20; turns++, await world.clock.pass(50)) world.engine.requests[0]?.answer()
+    assert.equal(linkOf(world), link)
+    await world.agrees()
+  },
+  { transport: "sse" },
+)
+
+story("a query that the others have gone on without catches up, and downloads nothing again", async (world) => {
+  const [stuck] = await follow(world, "numbers", "others")
+  for (let tenths = 0; stuck!.status !== "loading"; tenths++, await world.clock.pass(100)) {
+    assert(tenths < 200)
+    world.write()
+    const link = linkOf(world)
+    link?.listen()
+    for (const [id, { name }] of link?.members ?? []) if (name === "numbers") link.endShape(id, 503)
+    link?.advance()
+    link?.deliver()
+  }
+  await world.agrees(15_000)
+  assert.equal(world.firstSyncs, 2)
+})

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict"
 import { spawn } from "node:child_process"
 import { once } from "node:events"
-import { mkdtempSync, rmSync } from "node:fs"
+import { mkdtempSync, readFileSync, rmSync } from "node:fs"
 import { tmpdir } from "node:os"
 import { createInterface } from "node:readline"
 import { after, test } from "node:test"
@@ -239,4 +239,39 @@ test("it keeps pending writes for the next client", async () => {
   await new Promise<void>((resolve) => second.writes.subscribe(({ pending }) => pending.length > 0 && resolve()))
   await second.client.close()
   assert.deepEqual(second.writes.pending, first.writes.pending)
+})
+
+const MIGRATIONS = {
+  "a column's type": "ALTER TABLE a ALTER n TYPE int USING 0",
+  "the primary key's type": "ALTER TABLE a ALTER id TYPE int USING ascii(id)",
+  "the whole table": "DROP TABLE a; CREATE TABLE a (id int PRIMARY KEY, n int NOT NULL)",
+}
+for (const [name, sql] of Object.entries(MIGRATIONS)) {
+  test(`saved rows that no longer fit are replaced or erased, after the app has changed ${name}`, async () => {
+    for (const a of [[{ id: "1", n: "2" }], []]) {
+      const { store, show } = await open("CREATE TABLE a (id text PRIMARY KEY, n text)")
+      await show({ a: ["x", "y"].map((id) => ({ id, n: "low" })) })
+      await db.exec(sql)
+      assert.equal((await store.load())?.rows.size, 2)
+      await show({ a })
+      assert.equal(await rows("a"), a.length > 0 ? "(1,2)" : "")
+    }
+  })
+}
+
+test("the state of format 1 opens whole", async () => {
+  const { store } = await open("CREATE TABLE b (id int PRIMARY KEY, owner text)")
+  const recorded = JSON.parse(readFileSync(new URL("recorded/pglite-1.json", import.meta.url), "utf8"))
+  await db.exec("DELETE FROM sharedview.state")
+  for (const table of ["state", "items"]) {
+    const sql = `INSERT INTO sharedview.${table} SELECT * FROM json_populate_recordset(NULL::sharedview.${table}, $1)`
+    await db.query(sql, [recorded[table]])
+  }
+  const fetch = () => new Promise<never>(() => {})
+  const client = createClient({ url: "http://engine.test", token: sign("key", { sub: "ada" }), store, fetch })
+  const query = client.query("others")
+  await client.saved()
+  const shown = query.rows
+  await client.close()
+  assert.deepEqual([shown, await rows("b")], [recorded.rows, recorded.table])
 })

@@ -169,3 +169,22 @@ story(
   },
   ONCE,
 )
+
+story(
+  "a store that could not be read at first is written afresh",
+  async (world) => {
+    await save(world)
+    let isBlocked = true
+    const { store } = world
+    const load = () => (isBlocked ? Promise.reject(new Error("blocked")) : store.load())
+    const options = { store: { load, write: (delta: Delta) => store.write(delta) }, onError() {} }
+    await assert.rejects(world.start(options).close({ erase: true }), /blocked/)
+    const client = world.start(options)
+    world.open("notes")
+    await world.agrees()
+    isBlocked = false
+    await client.saved()
+    assert.deepEqual(resultsIn(store.saved!), resultsIn(client.state()))
+  },
+  ONCE,
+)

@@ -373,3 +373,47 @@ tabStory("nor does a leader that was closing", async (browser, leader, follower)
   await browser.world.clock.pass(1000)
   assert.equal(browser.records.byOwner.size, 0)
 })
+
+for (const state of ["awake", "frozen"]) {
+  tabStory(
+    `signing out erases the rows of a tab in another organization, which is ${state}`,
+    async (browser, ...tabs) => {
+      tabs[1].crash()
+      const other: Tab = browser.open("ada", ["mine"], { token: () => other.user && tokenOf("ada", { org: 2 }) })
+      await browser.agrees()
+      assert.equal(browser.records.byOwner.size, 2)
+      Object.assign(other, { user: undefined, judge() {}, isFrozen: state === "frozen" })
+      await tabs[0].signIn(undefined)
+      await browser.world.clock.pass(500)
+      assert.equal(browser.records.byOwner.size, 0)
+      other.wake()
+      await browser.world.clock.pass(500)
+      assert.deepEqual([other.client.state().rows.size, browser.records.byOwner.size], [0, 0])
+    },
+  )
+}
+
+tabStory(
+  "a tab whose first token is the next user's does not keep their rows under its own",
+  async (browser, ...tabs) => {
+    for (const tab of tabs) tab.crash()
+    let isOffline = true
+    const token = async () => (isOffline ? assert.fail("offline") : tokenOf("ben"))
+    browser.open("ben", ["mine"], { user: () => "first", token, onError() {} }).judge = () => {}
+    await browser.world.run()
+    isOffline = false
+    await browser.agrees(3000)
+    browser.open("ben", ["mine"], { user: () => "next", token })
+    await browser.agrees(3000)
+    assert.match([...browser.records.byOwner.keys()].join(), /^(?!.*first).*next/)
+  },
+)
+
+tabStory("a tab that stayed signed in saves again when its user signs in in another", async (browser, _, follower) => {
+  browser.tabs.delete(follower)
+  void follower.client.close({ erase: true })
+  await browser.agrees()
+  browser.open("ada", ["mine"])
+  await browser.agrees()
+  assert.equal(browser.records.byOwner.size, 1)
+})

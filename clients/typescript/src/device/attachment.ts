@@ -4,6 +4,8 @@ import type { ClientOptions } from "../api.js"
 import type { Core, Effect, Event } from "../core.js"
 import type { QueryKey } from "../delta.js"
 import type { Network } from "../network.js"
+import type { Ownership } from "../ownership.js"
+import type { Host } from "../query.js"
 import type { Results } from "../results.js"
 import type { Token } from "../token.js"
 import type { Device } from "./session.js"
@@ -22,8 +24,10 @@ export interface ClientParts {
   readonly options: ClientOptions
   readonly core: Core
   readonly results: Results
+  readonly host: Host
   readonly token: Token
-  readonly links: Readonly<Network["links"]>
+  readonly ownership: Ownership
+  readonly network: Pick<Network, "isFresh" | "refreshTickets">
   dispatch(event: Event): void
   /** Does something that changes what queries show, as soon as no listener is running, and then tells the listeners. */
   change(action: () => void): void
@@ -31,8 +35,6 @@ export interface ClientParts {
   report(error: unknown): void
   /** The queries that are open, each with its patience. */
   open(): Map<QueryKey, number>
-  /** Opens a query for another tab. The result closes it, after it has been kept for so many milliseconds. */
-  use(key: QueryKey, patience: number): (keep: number) => void
   /** The client's `refresh`, without telling other tabs. */
   refresh(): Promise<void>
 }
@@ -42,7 +44,7 @@ export interface Attachment {
   opening(key: QueryKey): void
   /** The set of open queries has changed. */
   changed(): void
-  /** Looks whether the user has changed. `user` is whom a new token names, and the core has yet to hear of it. */
+  /** The user may have changed. `user` is whom a new token names, and the core has yet to hear of it. */
   identify(user?: string): void
   published(publication: Publication): void
   /** The app has called `refresh`. */

@@ -4,6 +4,7 @@
 // writes one small record and the head, and a reload parses a few large ones. The head has a checksum of every query's
 // segments, so whatever is lost, damaged or left from another write costs that query a download.
 
+import { checksum } from "../checksum.js"
 import type { QueryKey, ResumeToken, RowKey, SavedQuery, Table } from "../delta.js"
 import { isRelationKey, keysOfWholeQueries } from "../related.js"
 import type { Advance, Changes, Edit, Result, State } from "../state.js"
@@ -210,13 +211,3 @@ function extended({ count, sum, size }: Extent, text: string): Extent {
 }
 
 export const sealed = (json: string): string => `${checksum(json, 0)} ${json}`
-
-/** Web Crypto is asynchronous, and React Native lacks it. Each step is reversible, so one wrong unit always shows. */
-function checksum(text: string, former: number): number {
-  let sum = ~former ^ text.length
-  for (let at = 0; at < text.length; at++) {
-    sum = Math.imul(sum ^ text.charCodeAt(at), 0x5bd1e995)
-    sum ^= sum >>> 15
-  }
-  return sum
-}

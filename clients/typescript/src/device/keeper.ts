@@ -1,15 +1,30 @@
-// Decides whose rows a client holds. Nothing is read from the store or from another tab until that is known, and the
-// session ends before the core hears of another user, so nothing of theirs can reach the former's store or tabs.
+// Gives a client the session of whoever owns its rows. Nothing is read from the store or from another tab until that is
+// known, and the session ends before the core hears of another user, so nothing of theirs can reach the former's store or tabs.
 
-import { NewClaims } from "../claims.js"
 import { compareRows } from "../comparison.js"
 import type { QueryKey } from "../delta.js"
+import { rightsOf } from "../identity.js"
 import { isProxied, urlOf } from "../keys.js"
 import { backOff, type Timer } from "../timing.js"
-import { rightsOf } from "../token.js"
 import type { Attachment, ClientParts, DeviceStore, Publication } from "./attachment.js"
+import type { Announcement } from "./messages.js"
 import { type Records, withTimeLimits } from "./records.js"
 import { type Device, ROWS, Session, sweep } from "./session.js"
+
+/** In milliseconds. How long new claims must last before rows are saved under them. Some tokens differ every time. */
+const SETTLING_TIME = 5000
+/** A token that comes later than this after the app's `user` has answered may be that of somebody who has signed in since. */
+const PROMPT_TIME = 5000
+
+/** Whom the tokens under one identity name. */
+interface Binding {
+  readonly since: number
+  /** The token's `misses` at that time. */
+  readonly misses: number
+  user?: string
+  /** Whether only a late token says so. */
+  isLate?: boolean
+}
 
 export interface DeviceStoreOptions {
   /** How many characters of rows are saved for a user. The largest queries are left out. It is 50 million. */
@@ -33,7 +48,10 @@ class Keeper implements Attachment {
   #ended: Promise<unknown> = Promise.resolve()
   /** The last session, if it ended only because the user's claims changed. Signing out must still erase it. */
   #former?: Session
-  #change?: NewClaims
+  #binding?: Binding
+  /** While there is no session since the claims have changed, whether the new ones have lasted. */
+  #newClaims?: "settling" | "settled"
+  readonly #announcements?: ReturnType<NonNullable<Device["tabs"]>["listen"]>
   #waiting: (() => void)[] = []
   #timer?: Timer
   #isClosed = false
@@ -44,8 +62,9 @@ class Keeper implements Attachment {
   ) {
     const { user } = client.options
     if (user !== undefined && typeof user !== "function") throw new TypeError("`user` must be a function")
+    this.#announcements = device.tabs?.listen((announcement) => this.#hear(announcement))
     queueMicrotask(() => {
-      this.identify()
+      client.ownership.identify()
       this.#askForToken(0)
     })
   }
@@ -65,24 +84,30 @@ class Keeper implements Attachment {
   }
 
   identify(user?: string) {
-    const { options, token } = this.client
-    if (this.#isClosed || (!options.user && user === undefined)) return
-    const identity = options.user ? this.#askForUser() : rightsOf(token.text)
-    const [isFirst, isSameUser] = [this.#identity === undefined, !options.user && user === this.#user]
-    this.#user = user ?? this.#user
-    if (identity !== this.#identity) {
-      this.#identity = identity
-      // A token that is on its way may be the former user's.
-      if (!isFirst && user === undefined) token.refresh().catch(() => {})
-      if (isSameUser && token.subject !== undefined) this.#changeClaims()
-      else this.#changeUser(identity)
+    const { ownership, token } = this.client
+    if (this.#isClosed) return
+    const identity = ownership.account ?? rightsOf(token.text)
+    const [former, bound] = [this.#user, this.#session?.user]
+    this.#user = user ?? former
+    const isOther = identity !== this.#identity
+    this.#identity = identity
+    if (isOther && !ownership.account && user === former && token.subject !== undefined) this.#changeClaims()
+    else if (isOther) {
+      this.#binding = { since: Date.now(), misses: token.misses }
+      this.#changeUser(identity)
     }
-    this.#expect(user)
+    if (user !== undefined) this.#takeToken(this.#user!)
+    if (former && former !== this.#user) this.#signOut(former)
+    else if (isOther && bound && identity === "user null") this.#signOut(bound)
+    if (user && (user !== former || bound === undefined) && user === this.#binding?.user) {
+      const account = this.#binding.isLate ? undefined : ownership.account
+      if (!this.#isClosed) this.#announcements?.postMessage({ type: "signed in", user, account })
+    }
   }
 
   published(publication: Publication) {
     this.#session?.published(publication)
-    this.#change?.published(publication)
+    this.#beginIfConfirmed()
   }
 
   refreshed() {
@@ -99,12 +124,38 @@ class Keeper implements Attachment {
   }
 
   async close(erase: boolean) {
+    const user = this.#user || this.#binding?.user
+    if (erase && !this.#isClosed) this.#announcements?.postMessage({ type: "signed out", user })
     this.#isClosed = true
+    this.#announcements?.close()
     this.#end(erase ? "erase" : "save")
     for (const resolve of this.#waiting.splice(0)) resolve()
     await this.#ended
     // The client may not have learnt who its user is.
-    if (erase) await sweep(this.device).catch(this.client.report)
+    if (erase) await sweep(this.device, undefined, user).catch(this.client.report)
+  }
+
+  /** The user may have other tabs with other claims, as in another organization. */
+  #signOut(user: string) {
+    if (this.#isClosed || !this.#announcements) return
+    this.#announcements.postMessage({ type: "signed out", user })
+    this.#ended = this.#ended.then(() => sweep(this.device, this.#session?.owner, user).catch(this.client.report))
+  }
+
+  #hear(announcement: Announcement) {
+    const [{ ownership, refresh }, session] = [this.client, this.#session ?? this.#former]
+    const isOwn = announcement.user !== undefined && announcement.user === session?.user
+    if (announcement.type === "signed out") {
+      if (isOwn) void session?.erase()
+      // The client reports a token that fails.
+      if (isOwn || !announcement.user) refresh().catch(() => {})
+    } else if (announcement.type === "signed in" && isOwn) {
+      const { account = ownership.account } = announcement
+      if (!this.#binding?.isLate || account === ownership.account) return this.#session?.revive()
+      // The late token was that of whoever has signed in in the other tab, so no token is believed under this `user`.
+      Object.assign(this.#binding, { user: "", isLate: false })
+      this.#goAlone()
+    }
   }
 
   #askForToken(failures: number) {
@@ -115,21 +166,30 @@ class Keeper implements Attachment {
     })
   }
 
-  /** If the app cannot say, nobody is signed in. */
-  #askForUser(): string {
-    try {
-      return `user ${JSON.stringify(this.client.options.user!() ?? null)}`
-    } catch (error) {
-      this.client.report(error)
-      return "user null"
+  /** The first user whom a token names is taken for the identity's, and gets its session back after any other or none. */
+  #takeToken(user: string) {
+    const [{ ownership, token }, binding, session] = [this.client, this.#binding!, this.#session]
+    if (!session) return
+    if (user && binding.user === undefined) {
+      const isLate = token.misses > binding.misses || Date.now() - binding.since > PROMPT_TIME
+      Object.assign(binding, { user, isLate: isLate && ownership.account !== undefined })
     }
+    session.user ??= user
+    if (session.user === user) return
+    if (!user || user !== binding.user) return this.#goAlone()
+    this.#changeUser(this.#identity!)
+    if (this.#session) this.#session.user = this.#user
+  }
+
+  /** Rows from the store or from another tab must be those of the user whom the token names. */
+  #expect(session: Session, user: string) {
+    session.user ??= user
+    if (session.user !== user) this.#goAlone()
+    else if (user) this.#binding!.user ??= user
   }
 
   /** Tokens that name two users under one `user` show that it is wrong, so the client goes on under a name of its own. */
-  #expect(user: string | undefined) {
-    if (!this.#session || user === undefined) return
-    this.#session.user ??= user
-    if (this.#session.user === user) return
+  #goAlone() {
     this.#changeUser(`${Math.random()}`)
     if (this.#session) this.#session.user = this.#user
   }
@@ -143,24 +203,29 @@ class Keeper implements Attachment {
   /** No row is saved or shared under the new claims until the engine has seen them. Meanwhile the client is on its own. */
   #changeClaims() {
     this.#end("leave")
-    const change = new NewClaims(this.client, (mayRowsStay) => {
-      if (!mayRowsStay) this.client.dispatch({ type: "follow", isNewUser: true })
-      // A listener may have changed the user.
-      if (change === this.#change) this.#begin(this.#identity!)
-    })
-    this.#change = change
+    this.#newClaims = "settling"
+    this.#timer = setTimeout(() => {
+      this.#newClaims = "settled"
+      this.#beginIfConfirmed()
+    }, SETTLING_TIME)
     if (!this.client.core.isLeading) this.client.dispatch({ type: "restore", saved: undefined })
+  }
+
+  #beginIfConfirmed() {
+    if (this.#newClaims !== "settled" || this.client.ownership.isInDoubt) return
+    this.#begin(this.#identity!)
+    if (this.#session) this.#session.user ??= this.#user
   }
 
   #begin(identity: string) {
     if (this.#isClosed) return
     clearTimeout(this.#timer)
-    this.#change = undefined
+    this.#newClaims = undefined
     const owner = `${ROWS}${this.client.options.url} ${identity}`
     const session: Session = new Session(this.client, this.device, owner, (user) => {
       this.client.token.checkUser()
-      this.identify()
-      if (session === this.#session) this.#expect(user)
+      this.client.ownership.identify()
+      if (session === this.#session && user !== undefined) this.#expect(session, user)
       return session === this.#session
     })
     this.#session = session
@@ -170,8 +235,7 @@ class Keeper implements Attachment {
   #end(rows: "save" | "leave" | "erase") {
     const [session, former] = [this.#session, this.#former]
     clearTimeout(this.#timer)
-    this.#change?.cancel()
-    this.#session = this.#change = undefined
+    this.#session = this.#newClaims = undefined
     this.#former = rows === "erase" ? undefined : (session ?? former)
     this.#ended = Promise.all([this.#ended, session?.end(rows), rows === "erase" && former?.erase()]).then(() => {})
   }

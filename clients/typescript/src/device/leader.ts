@@ -40,7 +40,8 @@ export class Leader {
     for (const [key, patience] of request.queries) {
       const use = tab.uses.get(key)
       if (use?.patience === patience && !request.opened.includes(key)) continue
-      tab.uses.set(key, { patience, release: client.use(key, patience) })
+      const query = client.host.open(key, true, patience)
+      tab.uses.set(key, { patience, release: (keep) => query.end(keep) })
       use?.release(0)
     }
     for (const [key, { release }] of tab.uses) {

@@ -2,6 +2,8 @@
 // another tab. Without tabs it always leads.
 
 import type { ClientParts, Publication } from "./attachment.js"
+import { Ledger } from "./format.js"
+import type { Announcement } from "./messages.js"
 import type { Records } from "./records.js"
 import type { Tabs } from "./tabs.js"
 import { Writer } from "./writer.js"
@@ -16,6 +18,7 @@ export interface Device {
     /** The store's name. */
     readonly name: string
     join(session: Session): Tabs
+    listen(take: (announcement: Announcement) => void): { postMessage(announcement: Announcement): void; close(): void }
     /** The owners that have a tab open. */
     owners(): Promise<string[]>
   }
@@ -82,9 +85,18 @@ export class Session {
     await this.device.records.write(this.owner, new Map()).catch(this.client.report)
   }
 
+  /** The user has signed in again, so a session that was erased saves once more. */
+  revive() {
+    if (!this.#isErased) return
+    this.#isErased = false
+    if (!this.#leading || !this.client.core.isLeading) return
+    void this.#stopWriting()
+    void this.lead()
+  }
+
   /** Other tabs hear nothing more of this client once it has been called. */
   async end(rows: "save" | "leave" | "erase") {
-    const release = this.tabs?.leave(rows === "erase")
+    const release = this.tabs?.leave(rows === "erase" && this.user !== "")
     if (rows === "save") await this.#writer?.flush().catch(() => {})
     await this.#stopWriting()
     if (rows === "erase") await this.erase()
@@ -116,11 +128,17 @@ export class Session {
   }
 }
 
-/** Erases the rows of all users who have no tab open, but for `kept`. They may have signed out by a redirect. */
-export async function sweep({ records, tabs }: Device, kept?: string) {
+/**
+ * Erases the rows of all users who have no tab open, but for `kept`. They may have signed out by a redirect. Those that a
+ * token of `signedOut` has fetched go although they have a tab, which may be frozen.
+ */
+export async function sweep({ records, tabs }: Device, kept?: string, signedOut?: string) {
   const owners = await records.owners()
-  const present = [kept, ...((await tabs?.owners()) ?? [])]
+  const present = (await tabs?.owners()) ?? []
+  const userOf = async (owner: string) => new Ledger(owner, 0).read(await records.read(owner))?.resume.user
   for (const owner of owners) {
-    if (owner.startsWith(ROWS) && !present.includes(owner)) await records.write(owner, new Map())
+    if (!owner.startsWith(ROWS) || owner === kept) continue
+    if (!present.includes(owner) || (signedOut && (await userOf(owner)) === signedOut))
+      await records.write(owner, new Map())
   }
 }

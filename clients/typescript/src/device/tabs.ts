@@ -20,6 +20,8 @@ export function tabsOf(store: string): Device["tabs"] {
   return {
     name: store,
     join: (session) => new Tabs(session, presence + session.owner),
+    listen: (take) =>
+      Object.assign(new BroadcastChannel(`${presence}users`), { onmessage: ({ data }: MessageEvent) => take(data) }),
     async owners() {
       const { held = [] } = await navigator.locks.query()
       return held.flatMap(({ name }) => (name?.startsWith(presence) ? name.slice(presence.length) : []))

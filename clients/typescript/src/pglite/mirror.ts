@@ -68,11 +68,24 @@ export class Mirror {
       layouts[id] = { table, layout: local?.layout ?? null }
       if (!local) continue
       if (!(id in known)) await this.#refuseOtherRows(local, 0)
+      const isAltered = id in known && known[id]!.layout !== local.layout
+      if (isAltered) whole ??= byTable(await everything())
+      const all = whole?.get(id) ?? []
+      if (isAltered && (await this.#hasOnlySyncedRows(local, known[id]!.layout, some, all))) {
+        const changes = groupBy(
+          some.filter(({ after }) => after),
+          primaryKeyOf,
+        )
+        await this.#replace(
+          local,
+          all.map((row) => changes.get(primaryKeyOf(row))?.[0] ?? row),
+          true,
+        )
+        continue
+      }
       if (id in known) await this.#removeNamesakes(local, known[id]!.table, some)
       await this.#replace(local, some)
-      if (!(id in known) || known[id]!.layout === local.layout) continue
-      whole ??= byTable(await everything())
-      const all = whole.get(id) ?? []
+      if (!isAltered) continue
       await this.#replace(local, all)
       // A table that has been renamed in Postgres has no rows, and its local table may have another use by now.
       if (all.length > 0) await this.#refuseOtherRows(local, all.length)
@@ -86,8 +99,23 @@ export class Mirror {
     return new Map(rows.map((table) => [table.name, { ...table, types: new Map(table.types) }]))
   }
 
-  /** Deletes every changed row before it inserts any, so that rows can swap the values of a unique index. */
-  async #replace(table: LocalTable, changes: RowChange[]): Promise<void> {
+  /** Whether the table is empty, or is the one that the store has filled, with as many rows as it had before `some`. */
+  async #hasOnlySyncedRows(
+    table: LocalTable,
+    former: string | null,
+    some: RowChange[],
+    all: RowChange[],
+  ): Promise<boolean> {
+    const written = all.length - some.filter(({ after }) => after).length + some.filter(({ before }) => before).length
+    const count = await this.#count(table)
+    return count === 0 || (count === written && oidIn(former) === oidIn(table.layout))
+  }
+
+  /**
+   * Deletes every changed row before it inserts any, so that rows can swap the values of a unique index. With `isWhole`
+   * it deletes all others too, whose keys a migration may have changed.
+   */
+  async #replace(table: LocalTable, changes: RowChange[], isWhole = false): Promise<void> {
     const rows: TextRow[] = []
     for (const alike of groupBy(changes, (change) => JSON.stringify(change.table.primaryKey)).values()) {
       const removed = await this.#remove(table, alike)
@@ -97,6 +125,7 @@ export class Mirror {
         if (after) rows.push({ ...Object.fromEntries(own), ...after })
       })
     }
+    if (isWhole) await this.transaction.exec(`DELETE FROM ${table.name}`)
     const columnsOf = (row: TextRow) => [...table.types.keys()].filter((name) => Object.hasOwn(row, name))
     for (const alike of groupBy(rows, (row) => JSON.stringify(columnsOf(row))).values()) {
       const columns = columnsOf(alike[0]!)
@@ -141,12 +170,19 @@ export class Mirror {
   }
 
   /** Nothing would ever remove a row that the store did not write, and it may be the app's only copy. */
-  async #refuseOtherRows({ name }: LocalTable, expected: number): Promise<void> {
-    const { rows } = await this.transaction.query<{ count: number }>(`SELECT count(*)::int FROM ${name}`)
-    if (rows[0]!.count !== expected)
-      throw new Error(`PGlite's table ${name} has rows that were not synced: delete them`)
+  async #refuseOtherRows(table: LocalTable, expected: number): Promise<void> {
+    if ((await this.#count(table)) !== expected)
+      throw new Error(`PGlite's table ${table.name} has rows that were not synced: delete them`)
+  }
+
+  async #count({ name }: LocalTable): Promise<number> {
+    return (await this.transaction.query<{ count: number }>(`SELECT count(*)::int FROM ${name}`)).rows[0]!.count
   }
 }
+
+const oidIn = (layout: string | null) => layout?.split(" ")[0]
+
+const primaryKeyOf = ({ table, after }: RowChange) => JSON.stringify(table.primaryKey.map((name) => after![name]))
 
 /** The SQL that reads a parameter for each of these columns as rows, and that gives their values the columns' types. */
 function unnest(table: LocalTable, columns: readonly string[]): { source: string; values: string } {

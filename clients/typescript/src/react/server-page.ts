@@ -2,10 +2,12 @@
 // client can replace them all at once, so that the page is neither blank nor older for a moment.
 
 import type { Client, Query, Snapshot } from "../api.js"
-import type { LiveClient } from "../client.js"
+import { LiveClient } from "../client.js"
 import type { Delta } from "../delta.js"
 import { hydrated } from "../hydration.js"
+import { CONFIRMING_TIME } from "../ownership.js"
 import { listen } from "../query.js"
+import type { Timer } from "../timing.js"
 
 export class ServerPage {
   /** Whether components must show `rendered`. Once they have ceased to, they never do again. */
@@ -17,6 +19,8 @@ export class ServerPage {
   #frozen?: Client
   /** They are there from the first subscription. */
   #removers?: (() => void)[]
+  /** It runs from when the client is known to have other claims than the page. */
+  #deadline?: Timer
 
   constructor(
     private readonly client: LiveClient,
@@ -28,7 +32,7 @@ export class ServerPage {
 
   rendered(key: string, open: (client: Client) => Query): Snapshot {
     this.isShown ||= !this.#removers
-    this.#frozen ??= this.client.frozenAt(this.#state)
+    this.#frozen ??= frozenAt(this.client, this.#state)
     if (!this.#rendered.has(key)) this.#rendered.set(key, open(this.#frozen).snapshot)
     return this.#rendered.get(key)!
   }
@@ -38,14 +42,39 @@ export class ServerPage {
     if (!this.#removers) {
       const removers: (() => void)[] = []
       this.#removers = removers
-      this.client.resumeFrom(this.#state)
+      if (this.isShown) this.#resume()
+      else void this.#resumeIfOwn()
       // By then all the components that hydrate together have opened their queries.
       queueMicrotask(() => {
-        removers.push(this.client.onChange(this.#check), this.client.onClose(this.#check))
+        removers.push(listen(this.client.parts().host.listeners, this.#check), this.client.onClose(this.#check))
         this.#check()
       })
     }
     return listen(this.#listeners, listener)
+  }
+
+  /** The client goes on from the page's state, unless it has one of its own, or a store. */
+  #resume() {
+    const { options, core, dispatch } = this.client.parts()
+    if (options.store || core.state.seq > 0 || !this.#mayBeOwn) return
+    dispatch({ type: "follow" })
+    dispatch({ type: "restore", saved: this.#state })
+  }
+
+  /** Nothing is hydrating, so the rows are not on the screen, and this may be the client of the next user. */
+  async #resumeIfOwn() {
+    const { token, ownership } = this.client.parts()
+    // The client reports a token that fails.
+    await token.update().catch(() => {})
+    const { resume } = this.#state
+    if (token.text && token.claims === resume.claims && !ownership.disowns(resume)) this.#resume()
+  }
+
+  get #mayBeOwn(): boolean {
+    const [{ token, ownership, host }, { user, account }] = [this.client.parts(), this.#state.resume]
+    ownership.identify()
+    const isOtherAccount = account && ownership.account && account !== ownership.account
+    return (token.user ?? user) === user && !isOtherAccount && !host.hasRefreshed && this.client.status !== "closed"
   }
 
   readonly #check = () => {
@@ -53,9 +82,26 @@ export class ServerPage {
     const isOlder = client.status === "behind" && client.position! < BigInt(this.#state.resume.cursor ?? 0)
     const isMissing = (key: string) =>
       this.#rendered.get(key)?.status === "behind" && this.open.get(key)!.query.status === "loading"
-    if (this.isShown && client.mayShow(this.#state) && (isOlder || [...this.open.keys()].some(isMissing))) return
+    const hasGuesses = client.parts().host.overlay?.pending.length
+    if (!this.isShown || !this.#mayBeOwn || hasGuesses || !(isOlder || [...this.open.keys()].some(isMissing)))
+      return this.#end()
+    const { claims = this.#state.resume.claims } = client.parts().token
+    if (claims !== this.#state.resume.claims) this.#deadline ??= setTimeout(() => this.#end(), CONFIRMING_TIME)
+  }
+
+  #end() {
+    clearTimeout(this.#deadline)
     this.isShown = false
     for (const remove of this.#removers!.splice(0)) remove()
     for (const listener of [...this.#listeners]) listener(undefined)
   }
+}
+
+/** A client with the same parsers, which shows this state and fetches nothing. */
+function frozenAt(client: LiveClient, state: Delta): Client {
+  const frozen = new LiveClient({ ...client.parts().options, store: undefined })
+  const { core, dispatch } = frozen.parts()
+  dispatch({ type: "follow" })
+  core.state.restore(state)
+  return frozen
 }

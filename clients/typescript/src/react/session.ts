@@ -28,7 +28,7 @@ export class Session {
 
   constructor(
     readonly client: Client,
-    private readonly keep: number,
+    public keep: number,
     initial: string | undefined,
   ) {
     if (initial) this.#page = new ServerPage(client as LiveClient, initial, this.#open)

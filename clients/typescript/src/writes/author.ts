@@ -1,6 +1,6 @@
 // Who made a write, and in which organization. That is fixed when the write is made, and compared with each later token.
 
-import { claimsOf, VOLATILE } from "../identity.js"
+import { claimsOf, isVolatile } from "../identity.js"
 
 /** By path, such as `/app_metadata/org_id`. */
 export type Claims = Readonly<Record<string, string | readonly string[]>>
@@ -34,7 +34,7 @@ const PLACE =
 const inWords = (path: string) => path.replace(/([a-z])([A-Z])/g, "$1_$2").toLowerCase()
 
 const isIncidental = (path: string) =>
-  VOLATILE.test(path.slice(1)) || [SESSION, PROFILE].some((it) => it.test(inWords(path)))
+  isVolatile(path.slice(1)) || [SESSION, PROFILE].some((it) => it.test(inWords(path)))
 
 export const authorOf = (token: string | undefined, verdicts?: Verdicts): Author =>
   token ? authorWith(claimsOf(token) ?? {}, verdicts) : {}

@@ -15,6 +15,7 @@ import { sendTo, WRITERS } from "./api.js"
 import { source, token, until } from "./support.js"
 
 const { hydrateRoot } = await import("react-dom/client")
+const { flushSync } = await import("react-dom")
 
 before(() =>
   source.query(`${WRITERS};
@@ -178,4 +179,44 @@ test("a page that a server has rendered hydrates, and then fetches only what it 
     await shows(text, element)
     assert.deepEqual([link.firstSyncs, link.errors, statuses.has("loading")], [firstSyncs, [], user === "2"])
   }
+})
+
+/** Hydrates a page that was rendered for the first user. `drawn` gets the status and the rows of each render. */
+async function hydrate(t: TestContext) {
+  const drawn: string[] = []
+  function Boards() {
+    const { status, rows } = useQuery("boards")
+    drawn.push(`${status} ${ids(rows)}`)
+    return drawn.at(-1)
+  }
+  const app = (client: Client, initial: string) =>
+    createElement(ClientProvider, { client, initial }, createElement(Boards))
+  const [server, { client, page, shows }] = [open(t).client, open(t)]
+  await server.query("boards").ready
+  const initial = dehydrate(server)
+  const innerHTML = renderToString(app(server, initial))
+  const element = Object.assign(page.element.cloneNode() as HTMLElement, { innerHTML })
+  const root = hydrateRoot(element, app(client, initial))
+  await shows("live 0", element)
+  const render = (client: Client, text = initial) => flushSync(() => root.render(app(client, text)))
+  return { client, drawn, render, shows: (text: string) => shows(text, element) }
+}
+
+test("the next user's client is not given the rows with which the page was rendered", async (t) => {
+  const { client, drawn, render, shows } = await hydrate(t)
+  await client.close({ erase: true })
+  const next = open(t, 0, { token: token("2") }).client
+  next.onDelta(({ resume }) => drawn.push(`${resume.user}`))
+  drawn.length = 0
+  render(next)
+  await shows("live 1")
+  assert.doesNotMatch(drawn.join(), / 0|"1"/)
+})
+
+test("a newer `initial` leaves the queries live", async (t) => {
+  const { client, drawn, render } = await hydrate(t)
+  await client.query("cards").ready
+  drawn.length = 0
+  render(client, dehydrate(client))
+  assert.match(drawn.join(), /^(?!.*loading).* 0/)
 })

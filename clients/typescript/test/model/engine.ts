@@ -135,12 +135,15 @@ export class Engine {
     const growsFrom = searchParams.get("grows_from")
     const held = growsFrom ? { ...shape, name: shape.name.replace(/\d+$/, growsFrom) } : shape
     const [position, check] = offset.split("_").map(Number)
-    const undone = growsFrom ? this.undone(position!, check) : undefined
+    const isCheckpoint = check !== undefined
+    const undone = isCheckpoint ? this.undone(position!, check) : undefined
     const refetch = isFirst ? undefined : (this.refetch(held, searchParams.get("handle")!) ?? undone)
     if (refetch) return Response.json([{ headers: { control: "must-refetch" } }], { status: 409, headers: refetch })
     const [kind, at, sent] = isFirst
       ? ["page", database.head, 0]
-      : (growsFrom ? `page:${position}:${growsFrom}` : offset).split(":").map((it, index) => (index ? Number(it) : it))
+      : (growsFrom ? `page:${position}:${growsFrom}` : isCheckpoint ? `through:${position}` : offset)
+          .split(":")
+          .map((it, index) => (index ? Number(it) : it))
     const rows = offset === "now" ? [] : database.firstSync(shape, Number(at))
     // A window that grows skips its first rows.
     if (searchParams.has("limit")) rows.sort((a, b) => (a.headers.sort_key! < b.headers.sort_key! ? -1 : 1))

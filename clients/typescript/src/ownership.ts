@@ -1,0 +1,139 @@
+// Decides whose rows a client holds. The core, the stores, the tabs and React all go by it.
+//
+// Rows go at once if the token or the app's `user` names somebody else. They stay if only the token's other claims change,
+// since most such changes alter no query. Only the engine knows which do, so the rows are then *in doubt*, and go unless it
+// confirms them soon. Every state carries a label, so these rules also hold for rows that come from a store or a server.
+
+import type { Delta, Label } from "./delta.js"
+import type { ClientParts, Publication } from "./device/attachment.js"
+import { claimsOf } from "./identity.js"
+import { isProxied } from "./keys.js"
+import type { Timer } from "./timing.js"
+
+/** In milliseconds. How long after a change of claims the rows go, unless the engine has confirmed them. */
+export const CONFIRMING_TIME = 8000
+/** How often a client that has rows asks the app who its user is. */
+const WATCH_INTERVAL = 3000
+
+export class Ownership {
+  /** What the app's `user` last said, if it has one. */
+  account?: string
+  readonly #client: Omit<ClientParts, "ownership">
+  /** Tells a device's store, which must hear of another user before the core does. */
+  readonly #tell: (user?: string) => void
+  #user?: string
+  #claims?: number
+  /** There is one while the rows are in doubt. A further change does not put it off. */
+  #deadline?: Timer
+  #watch?: Timer
+  #isClosed = false
+
+  constructor(client: Omit<ClientParts, "ownership">, tell: (user?: string) => void) {
+    this.#client = client
+    this.#tell = tell
+  }
+
+  get isInDoubt(): boolean {
+    return this.#deadline !== undefined
+  }
+
+  /** It goes into every state that this client publishes while it leads. */
+  get label(): Label {
+    return { account: this.account, claims: this.isInDoubt ? 0 : this.#claims }
+  }
+
+  /** Looks whether the user has changed. `user` is whom a new token names, and the app may have had that for `age` ms. */
+  identify(user?: string, age = 0) {
+    if (this.#isClosed) return
+    const { token, dispatch } = this.#client
+    const [former, account] = [this.account, this.#askApp()]
+    const isNewUser = former !== undefined && account !== former
+    if (user === undefined && account === former) return
+    if (isNewUser || (user ?? this.#user) !== (this.#user ?? user)) {
+      this.#claims = undefined
+      this.#endDoubt()
+    }
+    ;[this.account, this.#user] = [account, user ?? this.#user]
+    if (user !== undefined) this.#compare(this.#claims, token.claims, age)
+    // A token that is on its way may be the former user's.
+    else if (isNewUser) token.refresh().catch(() => {})
+    this.#tell(user)
+    dispatch({ type: "user", user: user && this.#user, isNewUser })
+  }
+
+  /** Whether saved rows are known not to be this client's. A token that is not a JWT may only have been renewed. */
+  disowns({ account, claims }: Label): boolean {
+    const { token } = this.#client
+    this.identify()
+    if (account && this.account) return account !== this.account
+    return claims !== undefined && claimsOf(token.text) !== undefined && claims !== token.claims
+  }
+
+  /** The core is about to go on from these rows, or else from any that it has copied. It drops another user's itself. */
+  adopt(saved: Delta | undefined) {
+    const { state } = this.#client.core
+    const { user, claims } = (saved ?? state).resume
+    if ((!saved && state.results.size === 0) || user !== (this.#user ?? user)) return
+    this.#compare(claims, this.#claims ?? claims)
+  }
+
+  /** The app says that its user may have changed. With no token and no `user`, only a proxy's cookie can tell. */
+  refreshed() {
+    const { token, core } = this.#client
+    if (!token.text && !this.account && [...core.state.results.keys()].some(isProxied)) this.#doubt(0)
+  }
+
+  published({ isCheckpoint }: Publication) {
+    const { network, dispatch } = this.#client
+    this.#watchLater()
+    if (!this.isInDoubt || !isCheckpoint || !network.isFresh) return
+    this.#endDoubt()
+    dispatch({ type: "user" })
+  }
+
+  close() {
+    this.#isClosed = true
+    clearTimeout(this.#deadline)
+    clearTimeout(this.#watch)
+  }
+
+  #compare(former: number | undefined, present: number | undefined, age = 0) {
+    this.#claims = present
+    if (former !== undefined && former !== present) this.#doubt(age)
+  }
+
+  #doubt(age: number) {
+    this.#deadline ??= setTimeout(() => {
+      this.#endDoubt()
+      this.#client.dispatch({ type: "unconfirmed" })
+    }, CONFIRMING_TIME - age)
+    this.#client.network.isFresh = false
+    void this.#client.network.refreshTickets()
+  }
+
+  #endDoubt() {
+    clearTimeout(this.#deadline)
+    this.#deadline = undefined
+  }
+
+  #watchLater() {
+    if (this.#isClosed || this.#client.core.state.results.size === 0) return
+    this.#watch ??= setTimeout(() => {
+      this.#watch = undefined
+      this.#watchLater()
+      this.identify()
+      this.#client.token.checkUser(WATCH_INTERVAL)
+    }, WATCH_INTERVAL)
+  }
+
+  /** If the app cannot say, nobody is signed in. */
+  #askApp(): string | undefined {
+    const { options, report } = this.#client
+    try {
+      return options.user && `user ${JSON.stringify(options.user() ?? null)}`
+    } catch (error) {
+      report(error)
+      return "user null"
+    }
+  }
+}
