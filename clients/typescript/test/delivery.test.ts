@@ -17,7 +17,8 @@ import {
 import type { World } from "./model/world.js"
 
 const [FIRST, COUNT] = [Number(process.env.SEED ?? 0), Number(process.env.SEEDS ?? 24)]
-const seeds = Array.from({ length: COUNT }, (_, index) => FIRST + index)
+// In 174 and 425, a tab's first token is another user's. In 720, the store fails half way through an erasure.
+const seeds = [...Array.from({ length: COUNT }, (_, index) => FIRST + index), 174, 425, 720]
 const SESSIONS: Session[] = [{ sub: "ada" }, { sub: "ada", company: "acme" }, { sub: "ben" }]
 
 /** Returns a function that says which calls of the store fail from then on. A write may fail after it has been done. */

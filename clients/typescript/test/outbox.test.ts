@@ -112,6 +112,33 @@ for (const how of ["lapsed", "offline", "offline on a later visit"]) {
   })
 }
 
+story("a write is not given to the user of a first token that came late", async (api, world) => {
+  let cookie: Session | undefined
+  const options = { user: () => 7, token: async () => (cookie ? tokenFor(cookie) : offline()) }
+  const page = api.open(ADA, options)
+  await world.run()
+  cookie = BEN
+  await world.run(3000)
+  await writeOffline(api, page)
+  await goOnline(api, [])
+  cookie = ADA
+  api.open(ADA, options)
+  await goOnline(api, [1])
+  api.judge()
+})
+
+story("writes go on if the app names its next user before it has their token", async (api, world) => {
+  let user = 1
+  const page = api.open(ADA, { user: () => user })
+  await world.run()
+  user = 2
+  page.become({})
+  await world.run()
+  page.become(BEN)
+  await writeOffline(api, page)
+  await goOnline(api, [1])
+})
+
 story("after a start offline, a write is for the organization of the last visit", async (api, world) => {
   let cookie: Session | undefined = { ...ADA, company: "acme" }
   const options = { user: () => "ada/acme", token: async () => (cookie ? tokenFor(cookie) : offline()) }
@@ -202,6 +229,18 @@ story("an erased write is not applied although it shares a record with one that 
   api.promoteStandby()
   api.open(ADA)
   await goOnline(api, [1])
+})
+
+story("a cancellation outlasts its write if the store fails during an erasure", async (api, world) => {
+  const [{ records }, page] = [api.browser, await writeOffline(api, api.open(ADA))]
+  const [[kept], write] = [api.stored, records.write.bind(records)]
+  records.write = (owner, ...given) => (owner === kept ? offline() : write(owner, ...given))
+  page.cancel(1)
+  await world.run()
+  page.erase()
+  await world.run()
+  api.open(ADA)
+  await goOnline(api, [])
 })
 
 story("an open tab delivers its writes although the browser has emptied the store", async (api) => {

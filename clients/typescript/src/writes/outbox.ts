@@ -250,8 +250,13 @@ export class Outbox {
     if (this.#failures + left > 0) this.#tidySoon()
   }
 
+  /** The records that can be removed. A cancellation outlasts the record of its write, whichever removals fail. */
   #spent(isSpent: (entry: Entry) => boolean): string[] {
-    return [...this.#stored!.known].flatMap(([owner, { writes }]) => (writes?.every(isSpent) ? owner : []))
+    const known = [...this.#stored!.known]
+    const ids = new Set(known.flatMap(([, { writes = [], areCancelled }]) => (areCancelled ? [] : writes.map(idOf))))
+    return known.flatMap(([owner, { writes, areCancelled }]) =>
+      writes?.every((entry) => isSpent(entry) && !(areCancelled && ids.has(idOf(entry)))) ? owner : [],
+    )
   }
 
   async #prune(isSpent: (entry: Entry) => boolean) {
@@ -263,7 +268,7 @@ export class Outbox {
         (error) => this.#fail(error),
       )
     }
-    await stored.remove(this.#spent(isSpent))
+    for (let spent = this.#spent(isSpent); spent.length > 0; spent = this.#spent(isSpent)) await stored.remove(spent)
   }
 
   #inTurn(work: () => Promise<void>): Promise<void> {

@@ -90,7 +90,7 @@ export class PendingWrites implements Writes, Overlay {
     this.#writers = new Writers(client, parts, options.writers)
     this.#outbox = new Outbox(this.#records, {
       arrive: (take) => this.#change(take),
-      isOfConcern: (owner) => !this.#present.isNobody && mayBelongTo(owner, this.#present.author),
+      isOfConcern: (owner) => !this.#present.isNobody && mayBelongTo(owner, this.#present.viewer),
       isPresentUsers: ({ author }) => this.#present.owns(author),
       rowsSaved: () => client.saved(),
       report,
@@ -196,6 +196,7 @@ export class PendingWrites implements Writes, Overlay {
     const refresh = { answers: token.answers }
     this.#drop(DOUBTFUL, ({ shown }) => shown === undefined)
     if (!options.user) this.#refresh = refresh
+    this.#present.refreshing(answered)
     token.checkUser()
     this.#change()
     const finish = () => {
@@ -363,7 +364,7 @@ export class PendingWrites implements Writes, Overlay {
       if (hold.message !== this.#failure?.message && token.text) this.parts.report(hold)
       throw hold
     }
-    const user = entry.authorId ?? (this.options.author ?? (() => this.#present.author.subject ?? options.user?.()))()
+    const user = entry.authorId ?? (this.options.author ?? (() => this.#present.viewer.subject ?? options.user?.()))()
     return { token: token.text, user: user?.toString(), refusal }
   }
 

@@ -36,7 +36,9 @@ export class Present {
   #text?: string
   /** The token's answers up to this one came before the app's `user` last changed. */
   #formerAnswers = -1
-  #askedAt?: number
+  /** When the app named its `user`, and a call of `token` for them that is under way. */
+  #namedAt = 0
+  #call?: Promise<void>
   /** Whether `author` is known to be the app's `user`. */
   #isProven = false
   /** The claims that differ from one call of `token` to the next, and those that have been seen not to. */
@@ -56,7 +58,12 @@ export class Present {
 
   /** The app's `user` lags behind its token, as when another tab has signed in with a cookie that they share. */
   get isTorn(): boolean {
-    return this.#bearer !== undefined && this.#bearer.subject !== this.author.subject
+    return this.#isForeign(this.author)
+  }
+
+  /** Whose rows are shown. It differs from `author` while nothing proves that the token is that of the app's `user`. */
+  get viewer(): Author {
+    return this.isTorn ? this.author : (this.#bearer ?? this.author)
   }
 
   update() {
@@ -73,18 +80,18 @@ export class Present {
   }
 
   owns(author: Author): boolean {
-    return this.identity !== undefined && !this.isNobody && isSameUser(author, this.author, this.#verdicts)
+    return this.identity !== undefined && !this.isNobody && isSameUser(author, this.viewer, this.#verdicts)
   }
 
   /** Whether writes that are not the present user's may yet be this person's, from before a change of the app. */
   resembles(author: Author): boolean {
     if (!this.#bearer || this.owns(author)) return false
-    if (author.subject !== undefined) return author.subject === this.author.subject
+    if (author.subject !== undefined) return author.subject === this.viewer.subject
     return !(author.user && this.author.user)
   }
 
   differences(author: Author): string[] {
-    return differences(author, this.author, this.#verdicts)
+    return differences(author, this.viewer, this.#verdicts)
   }
 
   /** Whether the rows are another user's or another organization's than the write is. */
@@ -97,7 +104,7 @@ export class Present {
     if (this.#isForeign(author)) return new Hold("the token names another user than the one who made a pending write")
     // Unless the request's `user` is taken from the token, the API compares the two.
     if (!this.#isProven && (author.subject ?? authorId) === undefined && this.#bearer.subject !== undefined)
-      return new Hold("a write that was made with no token waits for a reload, since this one may be another user's")
+      return new Hold("a write waits for a reload, since the first token came late and may be another user's")
     const claims = this.differences(author).map((path) => path.slice(1))
     if (claims.length > 0)
       return new Hold(
@@ -118,6 +125,11 @@ export class Present {
     this.revision++
   }
 
+  /** An app that changes its user without a reload may have their token only by the time that it calls `refresh`. */
+  refreshing(answered: Promise<void>) {
+    if (this.#formerAnswers >= 0) this.#asked(answered)
+  }
+
   /** The user has signed out. */
   forget() {
     if (this.author.user) this.outbox.note(ownerOfAuthor(this.author.user))
@@ -129,7 +141,7 @@ export class Present {
     ) ?? (this.#isRestless.get(path) ? false : undefined)
 
   #isForeign({ subject = this.author.subject }: Author): boolean {
-    return this.#bearer !== undefined && subject !== this.#bearer.subject
+    return this.#bearer !== undefined && subject !== undefined && subject !== this.#bearer.subject
   }
 
   #askForUser() {
@@ -144,16 +156,12 @@ export class Present {
     if (identity === this.identity) return
     this.forget()
     const author: Author = user === "null" ? {} : { user }
-    ;[this.identity, this.author, this.#isProven, this.#askedAt] = [identity, author, false, Date.now()]
+    ;[this.identity, this.author, this.#isProven, this.#namedAt] = [identity, author, false, Date.now()]
     this.#text = this.#bearer = undefined
     this.revision++
     // A token that is on its way may be the former user's.
     if (!isFirst) this.#formerAnswers = token.answers
-    const answered = () => {
-      this.changed()
-      if (this.identity === identity) this.#askedAt = undefined
-    }
-    ;(isFirst ? token.update() : token.refresh()).then(answered, answered)
+    this.#asked(isFirst ? token.update() : token.refresh())
     if (!author.user) return
     void this.outbox.recall(ownerOfAuthor(user), (saved) => {
       if (saved.author && this.author === author && !author.claims) this.#fillIn(saved.author)
@@ -161,11 +169,20 @@ export class Present {
     })
   }
 
+  #asked(call: Promise<void>) {
+    const answered = () => {
+      this.changed()
+      if (this.#call === call) this.#call = undefined
+    }
+    this.#call = call
+    call.then(answered, answered)
+  }
+
   /** The writes that have been made with no token share the object, and those not yet saved are saved with this. */
   #fillIn(known: Author) {
     Object.assign(this.author, known)
     this.#isProven = true
-    this.revision++
+    this.#takeToken(this.#text)
   }
 
   #takeToken(text: string | undefined) {
@@ -175,13 +192,14 @@ export class Present {
     this.revision++
     if (!user) this.author = bearer
     if (!user || !text) return
-    const isPrompt = this.#askedAt !== undefined && Math.abs(Date.now() - this.#askedAt) < PROMPT_TIME
-    const isProven = isPrompt || names(user, bearer.subject) || (this.#isProven && subject === bearer.subject)
-    if (isProven && !claims) this.#fillIn(subject === undefined || subject === bearer.subject ? bearer : {})
-    if (isProven && JSON.stringify([subject, claims]) !== JSON.stringify([bearer.subject, bearer.claims]))
+    const isPrompt = this.#call !== undefined && Math.abs(Date.now() - this.#namedAt) < PROMPT_TIME
+    // A request with no `sub` names the app's `user`, and the API checks that.
+    const isKnown = bearer.subject === subject || names(user, bearer.subject)
+    if (!isPrompt && !isKnown) return
+    if (!claims && !this.#isForeign(this.author)) Object.assign(this.author, bearer)
+    if (JSON.stringify([subject, claims]) !== JSON.stringify([bearer.subject, bearer.claims]))
       this.outbox.note(ownerOfAuthor(user), () => ({ author: bearer }))
-    if (isProven || subject === undefined || subject === bearer.subject)
-      [this.author, this.#isProven] = [bearer, isProven]
+    ;[this.author, this.#isProven] = [bearer, true]
   }
 }
 

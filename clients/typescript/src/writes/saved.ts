@@ -26,7 +26,7 @@ export interface Entry extends Content {
 
 export interface Saved {
   readonly writes?: readonly Entry[]
-  /** The writes must be refused. They are copies, so the two records may be saved and removed in any order. */
+  /** The writes must be refused. They are copies, so this may be saved though the original was not. */
   readonly areCancelled?: boolean
   /** A floor, and when it was raised. */
   readonly position?: string
