@@ -17,8 +17,8 @@ import {
 import type { World } from "./model/world.js"
 
 const [FIRST, COUNT] = [Number(process.env.SEED ?? 0), Number(process.env.SEEDS ?? 24)]
-// In 174 and 425, a tab's first token is another user's. In 720, the store fails half way through an erasure.
-const seeds = [...Array.from({ length: COUNT }, (_, index) => FIRST + index), 174, 425, 720]
+// In 174, 425 and 860, a tab's first token is another user's. In 211 and 720, the store fails half way through an erasure.
+const seeds = [...Array.from({ length: COUNT }, (_, index) => FIRST + index), 174, 211, 425, 720, 860]
 const SESSIONS: Session[] = [{ sub: "ada" }, { sub: "ada", company: "acme" }, { sub: "ben" }]
 
 /** Returns a function that says which calls of the store fail from then on. A write may fail after it has been done. */
@@ -121,7 +121,10 @@ test("each saved write is applied once, in order and as its author, unless it is
 const MUTANTS: Record<string, [RegExp, Patch]> = {
   "a write is saved as nothing": [/was lost/, ["stored.ts", "new Map([[HEAD, text]])", "new Map()"]],
   "a row alone ends a write": [/was lost/, ["pending.ts", "this.#sender.isAcknowledged(entry)", "true"]],
-  "signing out erases unlisted writes": [/was lost/, ["outbox.ts", "ids.has(idOf(entry)) ||", "erased ||"]],
+  "signing out erases unlisted writes": [
+    /was lost/,
+    ["outbox.ts", "ids.has(idOf(entry)) || isAmong", "erased || isAmong"],
+  ],
   "a gateway's 403 refuses a write": [/was lost/, ["sender.ts", "MAX_DENIALS = 12", "MAX_DENIALS = 1"]],
   "nobody's write is saved": [/was lost/, ["pending.ts", "() => present.isNobody", "() => false"]],
   "a repeat has a new number": [
@@ -137,7 +140,7 @@ const MUTANTS: Record<string, [RegExp, Patch]> = {
     /overtook/,
     ["outbox.ts", "await stored.read(owners)", "await (this.once ??= stored.read(owners).catch(() => {}))"],
   ],
-  "any token carries a write": [/another user/, ["pending.ts", "const hold = this.#present.hold(entry)", "let hold"]],
+  "any token carries a write": [/another user/, ["pending.ts", "present.isForeign(entry.author) ||", ""]],
   "claims are not compared": [/another organization/, ["present.ts", "claims.length > 0", "false"]],
   "a cancellation is not saved": [/was cancelled/, ["outbox.ts", "if (entry.time < Infinity)", "if (false)"]],
 }

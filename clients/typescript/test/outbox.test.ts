@@ -127,6 +127,21 @@ story("a write is not given to the user of a first token that came late", async 
   api.judge()
 })
 
+story(
+  "a page makes no write if its `user` had another `sub`, and the next is not held up by that one's",
+  async (api, world) => {
+    const options = { user: () => 7 }
+    ;(await writeOffline(api, api.open(ADA, options))).crash()
+    const torn = api.open(BEN, options)
+    await world.run()
+    await assert.rejects(torn.write().saved, /another user/)
+    torn.crash()
+    const next = await writeOffline(api, api.open(BEN, options))
+    await goOnline(api, [3])
+    assert.match(`${next.pending} ${next.writes.error}`, /^1 .*another user/)
+  },
+)
+
 story("writes go on if the app names its next user before it has their token", async (api, world) => {
   let user = 1
   const page = api.open(ADA, { user: () => user })

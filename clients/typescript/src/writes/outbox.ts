@@ -201,7 +201,10 @@ export class Outbox {
   /** Puts new writes after all that the store has, whatever the clock says. */
   #place(made: Entry[]) {
     this.#time = Math.max(this.#time, this.#stored!.time)
-    for (const entry of made) entry.time = this.#time = Math.max(this.#time + 1, entry.madeAt)
+    for (const entry of made) {
+      entry.time = this.#time = Math.max(this.#time + 1, entry.madeAt)
+      entry.author = { ...entry.author }
+    }
     let writes: Entry[] = []
     for (const [at, entry] of made.entries()) {
       const [next, areCancelled] = [made[at + 1], this.isCancelled(entry)]
@@ -254,8 +257,9 @@ export class Outbox {
   #spent(isSpent: (entry: Entry) => boolean): string[] {
     const known = [...this.#stored!.known]
     const ids = new Set(known.flatMap(([, { writes = [], areCancelled }]) => (areCancelled ? [] : writes.map(idOf))))
+    const mayRemain = (entry: Entry) => ids.has(idOf(entry)) || !this.#stored!.isWhole
     return known.flatMap(([owner, { writes, areCancelled }]) =>
-      writes?.every((entry) => isSpent(entry) && !(areCancelled && ids.has(idOf(entry)))) ? owner : [],
+      writes?.every((entry) => isSpent(entry) && !(areCancelled && mayRemain(entry))) ? owner : [],
     )
   }
 

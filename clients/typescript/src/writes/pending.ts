@@ -74,6 +74,8 @@ export class PendingWrites implements Writes, Overlay {
   #refusals: Refusal[] = []
   #draft?: Draft
   #failure?: Error
+  #hasForeign = false
+  readonly #foreign = new Error("the token names another user than the one who made some pending writes")
   #described = { entries: this.#entries, snapshot: { pending: [] } as WritesSnapshot }
   #told = this.#described.snapshot
 
@@ -239,10 +241,15 @@ export class PendingWrites implements Writes, Overlay {
 
   #describe(): WritesSnapshot {
     const [entries, { entries: former, snapshot }] = [this.#entries, this.#described]
-    const error = this.#writers.error ?? this.#outbox.error ?? (entries.length > 0 ? this.#failure : undefined)
+    const error = this.#writers.error ?? this.#outbox.error ?? this.#whyPending()
     if (entries === former && error === snapshot.error) return snapshot
     this.#described = { entries, snapshot: { pending: entries.map((entry) => this.#unpack(entry)), error } }
     return this.#described.snapshot
+  }
+
+  #whyPending(): Error | undefined {
+    if (this.#hasForeign) return this.#foreign
+    return this.#entries.length > 0 ? this.#failure : undefined
   }
 
   #change(action?: () => unknown) {
@@ -321,9 +328,14 @@ export class PendingWrites implements Writes, Overlay {
     if (!isSame(entries, this.#entries)) this.#entries = entries
     if (!isSame(guessed, this.#guessed)) this.#guessAgain()
     this.#guessed = guessed
-    // A write that cannot be sent holds up the later ones, unless it has been applied or never will be.
+    this.#hasForeign = entries.some(({ author }) => present.isForeign(author))
+    if (this.#hasForeign) this.#reportOnce(this.#foreign, this.#foreign)
+    // A write that cannot be sent holds up the same user's later ones, unless it has been applied or never will be.
     const mayBePassed = (entry: Entry) =>
-      outbox.isCancelled(entry) ? present.hold(entry)?.isAuthors === false : included.has(entry) && present.hold(entry)
+      present.isForeign(entry.author) ||
+      (outbox.isCancelled(entry)
+        ? present.hold(entry)?.isAuthors === false
+        : included.has(entry) && present.hold(entry))
     // A write is not sent before its writer's row can be seen, or rows might have to be hidden until it can.
     this.#queue = writers.areKnown ? kept.filter((entry) => !mayBePassed(entry)) : []
     if (outbox.entries.some(({ author }) => present.resembles(author))) {

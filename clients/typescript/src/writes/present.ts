@@ -8,7 +8,7 @@ import { rightsOf } from "../identity.js"
 import { lenientJson } from "../pages.js"
 import { type Author, authorOf, authorWith, differences, isSameUser, type Verdicts } from "./author.js"
 import type { Outbox } from "./outbox.js"
-import { type Entry, ownerOfAuthor } from "./saved.js"
+import { type Entry, ownerOfAuthor, type Saved } from "./saved.js"
 
 /** In milliseconds. A token that comes this soon after the app has named its `user`, at the first call, is that user's. */
 const PROMPT_TIME = 15_000
@@ -39,8 +39,13 @@ export class Present {
   /** When the app named its `user`, and a call of `token` for them that is under way. */
   #namedAt = 0
   #call?: Promise<void>
+  #promptText?: string
+  /** The author that the store may be about to fill in, and so contradict that token. */
+  #recalling?: Author
   /** Whether `author` is known to be the app's `user`. */
   #isProven = false
+  /** Whether that is known from the store, and not from this page's first token. */
+  #isRemembered = false
   /** The claims that differ from one call of `token` to the next, and those that have been seen not to. */
   readonly #isRestless = new Map<string, boolean>()
 
@@ -58,7 +63,7 @@ export class Present {
 
   /** The app's `user` lags behind its token, as when another tab has signed in with a cookie that they share. */
   get isTorn(): boolean {
-    return this.#isForeign(this.author)
+    return this.isForeign(this.author)
   }
 
   /** Whose rows are shown. It differs from `author` while nothing proves that the token is that of the app's `user`. */
@@ -96,12 +101,12 @@ export class Present {
 
   /** Whether the rows are another user's or another organization's than the write is. */
   isElsewhere({ author }: Entry): boolean {
-    return this.#isForeign(author) || this.differences(author).length > 0
+    return this.isForeign(author) || this.differences(author).length > 0
   }
 
+  /** Why a write that is not foreign must wait, if it must. */
   hold({ author, authorId }: Entry): Hold | undefined {
     if (!this.#bearer) return author.claims && new Hold("a write waits for its user to sign in again")
-    if (this.#isForeign(author)) return new Hold("the token names another user than the one who made a pending write")
     // Unless the request's `user` is taken from the token, the API compares the two.
     if (!this.#isProven && (author.subject ?? authorId) === undefined && this.#bearer.subject !== undefined)
       return new Hold("a write waits for a reload, since the first token came late and may be another user's")
@@ -140,7 +145,8 @@ export class Present {
       `${path}/`.replaceAll(".", "/").startsWith(`/${name}/`.replaceAll(".", "/")),
     ) ?? (this.#isRestless.get(path) ? false : undefined)
 
-  #isForeign({ subject = this.author.subject }: Author): boolean {
+  /** Whether the token names another user than this author, although the app's `user` is the same. */
+  isForeign({ subject = this.author.subject }: Author): boolean {
     return this.#bearer !== undefined && subject !== undefined && subject !== this.#bearer.subject
   }
 
@@ -157,14 +163,19 @@ export class Present {
     this.forget()
     const author: Author = user === "null" ? {} : { user }
     ;[this.identity, this.author, this.#isProven, this.#namedAt] = [identity, author, false, Date.now()]
-    this.#text = this.#bearer = undefined
+    this.#text = this.#bearer = this.#promptText = undefined
+    this.#isRemembered = false
     this.revision++
     // A token that is on its way may be the former user's.
     if (!isFirst) this.#formerAnswers = token.answers
     this.#asked(isFirst ? token.update() : token.refresh())
     if (!author.user) return
-    void this.outbox.recall(ownerOfAuthor(user), (saved) => {
-      if (saved.author && this.author === author && !author.claims) this.#fillIn(saved.author)
+    const remember = (saved: Saved) => saved.author && this.author === author && this.#fillIn(saved.author)
+    this.#recalling = author
+    void this.outbox.recall(ownerOfAuthor(user), remember).then(() => {
+      if (this.#recalling !== author) return
+      this.#recalling = undefined
+      this.#takeToken(this.#text)
       this.changed()
     })
   }
@@ -178,11 +189,11 @@ export class Present {
     call.then(answered, answered)
   }
 
-  /** The writes that have been made with no token share the object, and those not yet saved are saved with this. */
+  /** New writes share the object until they are saved. */
   #fillIn(known: Author) {
     Object.assign(this.author, known)
-    this.#isProven = true
-    this.#takeToken(this.#text)
+    this.#isProven = this.#isRemembered = true
+    this.revision++
   }
 
   #takeToken(text: string | undefined) {
@@ -192,11 +203,13 @@ export class Present {
     this.revision++
     if (!user) this.author = bearer
     if (!user || !text) return
-    const isPrompt = this.#call !== undefined && Math.abs(Date.now() - this.#namedAt) < PROMPT_TIME
+    if (this.#call && Math.abs(Date.now() - this.#namedAt) < PROMPT_TIME) this.#promptText = text
     // A request with no `sub` names the app's `user`, and the API checks that.
     const isKnown = bearer.subject === subject || names(user, bearer.subject)
-    if (!isPrompt && !isKnown) return
-    if (!claims && !this.#isForeign(this.author)) Object.assign(this.author, bearer)
+    if (!isKnown && (text !== this.#promptText || this.#recalling)) return
+    // Either `user` is stale, or they have a new `sub`. This page makes no writes, and the next begins afresh.
+    if (!isKnown && this.#isRemembered) return this.forget()
+    if (!claims && !this.isForeign(this.author)) Object.assign(this.author, bearer)
     if (JSON.stringify([subject, claims]) !== JSON.stringify([bearer.subject, bearer.claims]))
       this.outbox.note(ownerOfAuthor(user), () => ({ author: bearer }))
     ;[this.author, this.#isProven] = [bearer, true]

@@ -10,7 +10,8 @@ const FORMAT = 2
 
 export interface Content extends Packed {
   readonly name: string
-  readonly author: Author
+  /** It is filled in from the store, and then fixed, before the write is saved. */
+  author: Author
   /** What the option `author` returned. */
   readonly authorId?: string
   /** By the device's clock, which may be wrong. */

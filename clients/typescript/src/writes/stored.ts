@@ -20,6 +20,8 @@ export class Stored {
   readonly known = new Map<string, Saved & { text: string }>()
   /** The latest time of a write that has been listed, whether or not it could be read. */
   time = 0
+  /** Whether all that the last list had of the present user's has been read. */
+  isWhole = false
   readonly #failing = new Map<string, { count: number; since: number }>()
 
   constructor(
@@ -29,6 +31,7 @@ export class Stored {
 
   /** Forgets the records that have gone, and returns the owners that must be read. */
   async list(): Promise<string[]> {
+    this.isWhole = false
     const owners = new Set((await this.records.owners()).filter(isQueued))
     for (const owner of this.known.keys()) if (!owners.has(owner)) this.known.delete(owner)
     for (const owner of owners) this.time = Math.max(this.time, timeIn(owner))
@@ -41,6 +44,7 @@ export class Stored {
     const damaged = new Map<string, unknown>()
     await forEach(owners, (owner) => this.#read(owner, damaged))
     for (const [owner, cause] of damaged) await this.#mend(owner, cause)
+    this.isWhole = true
   }
 
   async add(owner: string, saved: Saved): Promise<void> {
