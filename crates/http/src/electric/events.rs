@@ -60,7 +60,9 @@ pub fn events(
             }
             let through = chunk.through.filter(|at| *at >= exact_from && (owes_heartbeat || framer.is_open()));
             drop(chunk);
-            if let Some(through) = through {
+            if through.is_some() && !framer.is_open() && feed.is_stalled() {
+                yield encode(&mut gzip, KEEP_ALIVE);
+            } else if let Some(through) = through {
                 framer.up_to_date(through);
                 yield encode(&mut gzip, framer.take());
                 (sent, owes_heartbeat) = (Instant::now(), false);

@@ -385,7 +385,7 @@ type Answer = (Offset, bool, Body);
 
 /// Waits for a chunk that is worth a response, and returns it with the position at which that response will
 /// end. Clients treat repeated empty answers at one offset as a broken cache, so a long poll gives none before
-/// `deadline`. While the log is silent it waits until `later`, since its only other answer would be a 503.
+/// `deadline`. While the log is silent or the feed is stalled it waits until `later`, since its only other answer would be a 503.
 async fn wait_for_changes(
     feed: &mut Feed,
     after: Position,
@@ -415,6 +415,15 @@ async fn wait_for_changes(
             None if mode == Mode::CatchUp => feed.next().await?,
             None => feed.now().await?,
         };
+        // A long poll can end only with `up-to-date` or an error.
+        if !may_wait && mode != Mode::CatchUp && chunk.events.is_empty() && feed.is_stalled() {
+            if timer.deadline() >= later {
+                return Err(Refusal::Unavailable("this shape's changes are held up, as by a locked table"));
+            }
+            timer.as_mut().reset(later);
+            may_wait = true;
+            continue;
+        }
         let end = match (chunk.events.last(), chunk.through) {
             (Some(last), through) => through.unwrap_or(last.candidate.position),
             (None, Some(through)) if chunk.current && (mode == Mode::CatchUp || !may_wait) => through,

@@ -179,6 +179,13 @@ impl Events {
         Some(messages)
     }
 
+    /// Reads ahead until a keep-alive comment has come. The stream must not be compressed.
+    pub async fn until_keep_alive(&mut self) {
+        while !String::from_utf8_lossy(&self.unread).contains(": keep-alive") {
+            self.unread.extend(self.body.frame().await.unwrap().unwrap().into_data().unwrap());
+        }
+    }
+
     /// Skips heartbeats.
     pub async fn changes(&mut self) -> Vec<Value> {
         loop {

@@ -1,6 +1,6 @@
 //! How one response leads to the next.
 
-use crate::client::{Client, Page};
+use crate::client::{Client, PATIENCE, Page};
 use crate::{TASKS, World, ids, many_tasks, up_to_date};
 
 const SHAPE: &str = "table=tasks&where=owner=1";
@@ -226,4 +226,33 @@ async fn only_a_client_that_was_away_is_told_to_refetch_instead_of_replaying_a_h
     let again = world.shape(&format!("{SHAPE}&offset=-1&handle={handle}")).await;
     assert_eq!(again.messages()[0]["value"]["title"], "1000");
     assert!(up_to_date(&world.shape(&format!("{SHAPE}&{}", again.place())).await.messages()).is_some());
+}
+
+#[tokio::test]
+async fn a_stream_that_a_locked_table_holds_up_is_not_told_that_it_is_up_to_date() {
+    let schema = "CREATE TABLE teams (id int PRIMARY KEY); INSERT INTO teams VALUES (1);
+        CREATE TABLE docs (id int PRIMARY KEY, team int); CREATE INDEX ON docs (team);
+        INSERT INTO docs SELECT n, n FROM generate_series(1, 2000) n; ANALYZE";
+    let world = World::new(schema, &["--heartbeat", "300ms"]).await;
+    let shape = "table=docs&where=team+IN+(SELECT+id+FROM+teams)";
+    let mut page = world.shape(&format!("{shape}&offset=-1")).await;
+    let mut events = world.client.events(&format!("/v1/shape?{shape}"), &page).await;
+    let migration = world.postgres.connect().await.unwrap();
+    migration.batch_execute("BEGIN; LOCK docs").await.unwrap();
+    world.sql("INSERT INTO teams VALUES (2)").await;
+    let refused = async {
+        loop {
+            match world.poll(shape, &page).await {
+                refusal if refusal.status == 503 && refusal.text().contains("held up") => break,
+                next if next.status == 200 => page = next,
+                _ => {}
+            }
+        }
+        events.until_keep_alive().await;
+    };
+    tokio::time::timeout(PATIENCE, refused).await.expect("it is still told that it is up to date");
+    migration.batch_execute("COMMIT").await.unwrap();
+    events.may_keep_alive = true;
+    assert_eq!(ids(&events.changes().await), [2]);
+    assert_eq!(ids(&world.poll(shape, &page).await.messages()), [2]);
 }
