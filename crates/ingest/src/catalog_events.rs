@@ -61,6 +61,7 @@ pub fn fold(catalog: &mut Catalog, catalog_event: CatalogEvent, at: Position) {
             }
         }
         CatalogEvent::ShapesChanged(version) => catalog.change_shapes(version),
+        CatalogEvent::ZoneChanged(zone) => catalog.zone = zone,
         CatalogEvent::SigningBegan => _ = catalog.signed_from.get_or_insert(at),
         CatalogEvent::ShapeDeleted(id, Some(query)) => {
             let Some(table) = catalog.tables.get_mut(&id).map(Arc::make_mut) else { return };

@@ -26,6 +26,9 @@ pub struct Catalog {
     /// this. It is `None` until the first table joins, or until that build's leader has been replaced.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub signed_from: Option<Position>,
+    /// The database's time zone, unless that is UTC. The engine computes in UTC, so it then refuses what depends on the zone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     /// The files of named shapes that have replaced others, or have a revision or a pool, the latest change first.
     #[serde(rename = "!named_shapes", default, skip_serializing_if = "Vec::is_empty")]
     pub named_shapes: Vec<Arc<ShapesVersion>>,

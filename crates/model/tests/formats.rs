@@ -25,6 +25,10 @@ fn other_builds_can_read_and_extend_a_batch() {
         &golden::open_batch(&batch_with_wide_values().encode()),
         recode,
     );
+    let mut zoned = sample::batch();
+    let zone = Some("Asia/Tokyo".into());
+    zoned.transactions[0].catalog = Some(Arc::new(Catalog { zone, ..Catalog::clone(&sample::catalog()) }));
+    golden::check_encoded("batch-with-a-time-zone", &golden::open_batch(&zoned.encode()), recode);
     let sealed = golden::bytes("batch-sealed", &sample::batch().encode());
     assert_eq!(Batch::decode(&sealed), Ok(sample::batch()));
 }

@@ -38,6 +38,8 @@ pub enum CatalogEvent {
     /// Sets [`sv_model::Catalog::signed_from`] in a catalog that an earlier build began.
     SigningBegan,
     ShapesChanged(ShapesVersion),
+    /// Sets [`sv_model::Catalog::zone`].
+    ZoneChanged(Option<String>),
 }
 
 /// What a migration changed without streaming it.

@@ -332,8 +332,9 @@ END $$;
 -- Readies this session to read the table. Returns whether the reads are isolated, and the call that makes them.
 CREATE OR REPLACE FUNCTION @name@.open_reader(root oid) RETURNS json LANGUAGE plpgsql AS $$
 DECLARE
+  -- A reload of the configuration can change the zone to which a session is reset.
   settings json := (SELECT json_object_agg(name, setting) FROM pg_settings
-    WHERE source = 'session' AND context = 'user' AND setting <> reset_val);
+    WHERE source = 'session' AND context = 'user' AND (setting <> reset_val OR name = 'TimeZone'));
   copy text;
 BEGIN
   PERFORM @name@.check_readable(root);

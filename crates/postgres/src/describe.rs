@@ -89,6 +89,11 @@ impl Describer {
         })
     }
 
+    /// See [`sv_model::Catalog::zone`].
+    pub async fn zone(&mut self) -> Result<Option<String>, IngestError> {
+        Ok(crate::zone::find(&mut self.0).await?)
+    }
+
     pub async fn collation(&mut self, id: &CollationId) -> Result<CollationReport, IngestError> {
         collations::report(&mut self.0, "pg_temp", id).await
     }

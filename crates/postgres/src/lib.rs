@@ -72,6 +72,7 @@ mod unfit_tables;
 mod unsent;
 mod visibility;
 mod wal_cost;
+mod zone;
 
 pub use config::{Config, SlotPolicy};
 pub use describe::Describer;

@@ -303,6 +303,7 @@ impl SessionState {
 
     /// It keeps `is_locked` saying whether another transaction is in its way, for a caller that gives it up.
     async fn join(self: &Arc<Self>, table: &TableName, is_locked: &mut bool) -> Result<()> {
+        crate::zone::announce_before_join(self).await?;
         for patience in PATIENCE.into_iter().chain(std::iter::repeat(PATIENCE[PATIENCE.len() - 1])) {
             match self.try_join(table, patience, is_locked).await {
                 Ok(true) => break,

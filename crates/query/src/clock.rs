@@ -23,7 +23,7 @@ const MAX_CONDITIONS: usize = 16;
 const INDEXED: i32 = 24;
 const UNINDEXED: i32 = 30;
 const DAILY: i32 = 36;
-const ADVICE: &str = "now() must be compared with one column, as in `due_at < now() + interval '1 month'`, so that the engine \
+const ADVICE: &str = "now() must be compared with one column, as in `due_at < now() + interval '1 hour'`, so that the engine \
     can find the rows that each second moves. Move any other arithmetic to the side of now(), or store its result in a column. \
     date_trunc('hour', now() AT TIME ZONE 'UTC') can be used anywhere";
 

@@ -11,6 +11,8 @@ use std::sync::Arc;
 
 use sv_model::{Catalog, Column, ColumnId, Position, Slot, Table, TableId, TypeKind};
 
+use crate::bind::ZoneUse;
+
 /// One entry for each table that the query names.
 #[derive(Debug)]
 pub struct Dependencies(BTreeMap<TableId, Dependency>);
@@ -34,8 +36,8 @@ pub struct Dependency {
     pub ordered: BTreeSet<Slot>,
     /// The columns whose enum type a cast names.
     pub cast_to: BTreeSet<Slot>,
-    /// See [`Plan::may_use_zone`](crate::Plan::may_use_zone). Only the outer table's entry says so.
-    pub may_use_zone: bool,
+    /// How the query depends on the time zone. Only the outer table's entry says so.
+    pub zone_use: Option<ZoneUse>,
 }
 
 impl Dependencies {
@@ -52,8 +54,8 @@ impl Dependencies {
         self.0.get_mut(&table).expect("a plan uses only the tables that its query names")
     }
 
-    pub fn may_use_zone(&self) -> bool {
-        self.0.values().any(|it| it.may_use_zone)
+    pub fn zone_use(&self) -> Option<ZoneUse> {
+        self.0.values().find_map(|it| it.zone_use)
     }
 
     pub fn note_enum_name(&mut self, name: &str) {
@@ -142,7 +144,7 @@ impl Dependency {
             column_names,
             enum_names,
             returns_all: false,
-            may_use_zone: false,
+            zone_use: None,
             returned,
             read,
             ordered,

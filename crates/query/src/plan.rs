@@ -128,7 +128,7 @@ impl Plan {
 
     /// Whether it may mean something else to a session whose time zone is not UTC.
     pub fn may_use_zone(&self) -> bool {
-        self.with_relations().any(|plan| plan.dependencies.may_use_zone())
+        self.with_relations().any(|plan| plan.dependencies.zone_use().is_some())
     }
 
     /// Whether planning the query against `catalog` would give this plan again, and the log has all the columns that

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use sv_model::{Catalog, Clock, Order, Position, Revision, Slot, Table, TableName};
 
+use crate::bind::ZoneUse;
 use crate::dependencies::Dependencies;
 use crate::parse::{self, AggregateSyntax, Node};
 use crate::value::Allowance;
@@ -371,6 +372,13 @@ impl Query {
                         "the filter is too large: pass a long list as an array, as in id = ANY($1)".into()
                     );
                 }
+                if let Some((zone, advice)) =
+                    catalog.zone.as_ref().zip(dependencies.zone_use().and_then(ZoneUse::advice))
+                {
+                    return Err(format!(
+                        "the database's time zone is {zone}, the engine's is UTC, and {advice}"
+                    ));
+                }
                 let (table, used_report) = (tables[0].clone(), collations.used_report());
                 planner::plan(
                     self,
@@ -437,7 +445,10 @@ impl Query {
             }
             (id, Arc::new(table))
         });
-        self.plan(&Catalog { tables: tables.collect(), ..Catalog::default() }, collations)
+        self.plan(
+            &Catalog { tables: tables.collect(), zone: catalog.zone.clone(), ..Catalog::default() },
+            collations,
+        )
     }
 
     fn returned(&self, table: &Table) -> Result<Vec<Slot>, String> {

@@ -45,7 +45,11 @@ impl Subset {
         let table =
             Arc::new(narrowing::visible_part(table, &shape.columns, self.queryable_columns.as_deref())?);
         let query = Query::without_subqueries(&table, self.filter.as_deref(), &self.params)?;
-        let catalog = Catalog { tables: [(table.id, table.clone())].into(), ..Catalog::default() };
+        let catalog = Catalog {
+            tables: [(table.id, table.clone())].into(),
+            zone: catalog.zone.clone(),
+            ..Catalog::default()
+        };
         let (mut plan, params) = query.plan_before(None, keys, &catalog, collations)?;
         let bind = |text| OrderBy::parse(text)?.bind_noting(&table, collations, &mut plan.dependencies);
         let order = self.order_by.as_deref().map(bind).transpose()?;

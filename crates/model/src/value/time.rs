@@ -251,6 +251,13 @@ fn parse_written(ty: &Ty, text: &str) -> Evaluated<i128> {
     }
 }
 
+/// Whether valid input for a `timestamptz` has an offset, or is a word such as `infinity` that needs none.
+pub fn is_absolute(text: &str) -> bool {
+    let text = text.trim_ascii();
+    let time = text.split_once(['T', ' ']).map_or("", |(_, time)| time);
+    !text.contains(|it: char| it.is_ascii_digit()) || time.contains(['+', '-', 'Z', 'U', 'G'])
+}
+
 pub fn parse_time(text: &str) -> Evaluated<i128> {
     let mut scanner = Scanner(text.trim_ascii());
     let (time, _) = scanner.time().zip(scanner.offset()).ok_or(INVALID)?;

@@ -10,7 +10,6 @@ pub const AT_STARTUP: &[(&str, &str)] = &[
     ("client_encoding", "UTF8"),
     ("bytea_output", "hex"),
     ("DateStyle", "ISO, DMY"),
-    ("TimeZone", "UTC"),
     ("extra_float_digits", "1"),
     ("IntervalStyle", "iso_8601"),
     ("quote_all_identifiers", "off"),
@@ -60,8 +59,11 @@ const IN_NEWER_RELEASES: &[(&str, &str)] = &[
     ("debug_logical_replication_streaming", "buffered"),
 ];
 
+/// In the startup message this would hide [the database's own zone](crate::zone) from the session.
+const ZONE: (&str, &str) = ("TimeZone", "UTC");
+
 pub fn all() -> impl Iterator<Item = (&'static str, &'static str)> {
-    IN_NEWER_RELEASES.iter().chain(AT_STARTUP).copied()
+    IN_NEWER_RELEASES.iter().chain(AT_STARTUP).copied().chain([ZONE])
 }
 
 /// A session's first statement. It sets everything that this server knows again, since a login trigger runs after

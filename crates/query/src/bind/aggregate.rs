@@ -7,7 +7,7 @@ use std::sync::Arc;
 use sv_expr::{Expr, Function, Op};
 use sv_model::{Order, SortColumn, SortType, Table, TypeKind};
 
-use super::{Binder, Typed};
+use super::{Binder, Binding, Typed};
 use crate::aggregate::{Formula, Measure};
 use crate::dependencies::Dependencies;
 use crate::narrowing::MAX_NODES;
@@ -23,8 +23,10 @@ pub fn aggregate(
     dependencies: &mut Dependencies,
     allowance: Rc<Allowance>,
 ) -> Result<Aggregate, QueryError> {
-    let mut binder =
-        Binder { allowance, ..Binder::new(std::slice::from_ref(table), collations, dependencies) };
+    let mut binder = Binder {
+        binding: Binding::new(allowance),
+        ..Binder::new(std::slice::from_ref(table), collations, dependencies)
+    };
     let (columns, by, measures, reads) = Default::default();
     let order = Order { columns: Vec::new() };
     let mut aggregate = Aggregate { columns, spare: syntax.spare, by, order, measures, reads };

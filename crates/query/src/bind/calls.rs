@@ -275,8 +275,11 @@ fn arithmetic(operator: Arithmetic, left: Typed, right: Typed) -> Found {
         }
         _ => return Ok(None),
     };
-    Typed::call(Function::Arithmetic(operator, result.clone()), [left.widen(&a)?, right.widen(&b)?], result)
-        .map(Some)
+    let operands = [left.widen(&a)?, right.widen(&b)?];
+    if result == Timestamptz {
+        operands[1].note_shift();
+    }
+    Typed::call(Function::Arithmetic(operator, result.clone()), operands, result).map(Some)
 }
 
 /// Binds `AT TIME ZONE` for UTC. Any other zone would need the same zone files as the Postgres server has.
@@ -284,15 +287,13 @@ fn at_time_zone(instant: Typed, zone: &Typed) -> Found {
     if !zone.literal().flatten().is_some_and(|zone| zone.eq_ignore_ascii_case("utc")) {
         return Err("the only time zone that is supported is 'UTC'".into());
     }
-    match instant.ty {
-        Ty::Timestamp => instant.cast(&Ty::Timestamptz).map(Some),
-        // A plain cast names no zone, and so would refuse `now()`.
-        Ty::Timestamptz => {
-            let cast = Function::Cast { from: Ty::Timestamptz, to: Ty::Timestamp };
-            Typed::call(cast, [instant], Ty::Timestamp).map(Some)
-        }
-        _ => Ok(None),
-    }
+    let to = match instant.ty {
+        Ty::Timestamp => Ty::Timestamptz,
+        Ty::Timestamptz => Ty::Timestamp,
+        _ => return Ok(None),
+    };
+    // A plain cast names no zone, and so might be refused.
+    Typed::call(Function::Cast { from: instant.ty.clone(), to: to.clone() }, [instant], to).map(Some)
 }
 
 fn json(name: &str, value: Typed, place: Typed) -> Found {

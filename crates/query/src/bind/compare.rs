@@ -223,6 +223,7 @@ impl<'a> Binder<'a> {
 /// Makes `operand IN (values)`, compared as `ty`. Where widening the operand would lose nothing, the values
 /// are narrowed instead. The operand then stays a plain column, and the keys are valid input for its type.
 fn list(operand: Typed, ty: &Ty, values: &[Value<'_>], origin: Origin) -> Checked<Expr> {
+    operand.note_conversion(ty);
     let narrows = (operand.ty.is_integer() && ty.is_exact()) || operand.ty.is_instant();
     let operand = if narrows { operand } else { operand.cast(ty)? };
     let own = match &operand.expr.op {

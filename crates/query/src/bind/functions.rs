@@ -139,6 +139,7 @@ fn calendar(name: &str, field: &Typed, instant: Typed) -> Checked<Typed> {
         ("EXTRACT", Field::Hour | Field::Minute | Field::Second) if instant.ty == Ty::Date => Err(unsupported()),
         ("date_trunc()", _) => {
             let instant = as_timestamp(&Ty::Timestamptz)?;
+            instant.note_field(field, true);
             let ty = instant.ty.clone();
             Typed::call(Function::Truncate(field), [instant], ty)
         }
@@ -148,5 +149,6 @@ fn calendar(name: &str, field: &Typed, instant: Typed) -> Checked<Typed> {
 }
 
 fn extract(field: Field, instant: Typed) -> Checked<Typed> {
+    instant.note_field(field, false);
     Typed::apply(Op::Call(Function::Extract(field, instant.ty.clone())), [instant], Ty::Numeric)
 }

@@ -21,7 +21,8 @@ pub use aggregate::aggregate;
 pub use subquery::has_own_form;
 use sv_expr::{Comparison, Expr, Op};
 use sv_model::{Column, Order, Table, TypeKind};
-use typed::Typed;
+use typed::{Binding, Typed};
+pub use zone::ZoneUse;
 
 use crate::dependencies::Dependencies;
 use crate::parse::{Checked, Node, SortItem, TypeName};
@@ -41,7 +42,7 @@ pub fn filter(
     dependencies: &mut Dependencies,
     allowance: Rc<Allowance>,
 ) -> Checked<Expr> {
-    Binder { allowance, ..Binder::new(tables, collations, dependencies) }.filter(node)
+    Binder { binding: Binding::new(allowance), ..Binder::new(tables, collations, dependencies) }.filter(node)
 }
 
 pub fn order(
@@ -92,10 +93,9 @@ struct Binder<'a> {
     /// The relations of each enclosing select, the innermost last.
     scopes: Vec<std::ops::Range<usize>>,
     weight: usize,
-    allowance: Rc<Allowance>,
+    binding: Rc<Binding>,
     /// Who chose the parameters that have been seen so far under the node that is being bound.
     origin: Origin,
-    mixture: zone::Mixture,
 }
 
 impl<'a> Binder<'a> {
@@ -111,9 +111,8 @@ impl<'a> Binder<'a> {
             relations: vec![Relation { table: &tables[0], alias: None }],
             scopes: std::iter::once(0..1).collect(),
             weight: 0,
-            allowance: Allowance::new(0).into(),
+            binding: Binding::new(Allowance::new(0).into()),
             origin: Origin::Author,
-            mixture: zone::Mixture::default(),
         }
     }
 
@@ -132,19 +131,18 @@ impl<'a> Binder<'a> {
     /// The result has the origin of the parameters under the node, even if they were folded into one constant.
     fn bind_in(&mut self, node: &'a Node, context: Context) -> Checked<Typed> {
         let siblings = std::mem::take(&mut self.origin);
-        let typed = self.noting_zone(|binder| {
-            binder.bind_node(node, context).inspect(|it| binder.mixture.add_result(node, &it.ty))
-        })?;
-        self.mixture.add_operand(&typed);
+        let typed = self.bind_node(node, context)?;
+        let noted = &mut self.dependencies.on(self.tables[0].id).zone_use;
+        *noted = self.binding.zone_use.get().max(*noted);
         let origin = self.origin;
         self.origin = origin.max(siblings);
-        Ok(Typed { origin, allowance: Some(self.allowance.clone()), ..typed }.chosen_by(origin))
+        Ok(Typed { origin, binding: Some(self.binding.clone()), ..typed }.chosen_by(origin))
     }
 
     fn bind_node(&mut self, node: &'a Node, context: Context) -> Checked<Typed> {
         let typed = match node {
             Node::Column(names) => self.column(names)?,
-            Node::Number(digits) => number(digits, &self.allowance)?,
+            Node::Number(digits) => number(digits, &self.binding.allowance)?,
             Node::Untyped(text) => {
                 Typed::new(Expr::new(Op::Literal(Ty::Unknown, text.clone()), []), Ty::Unknown)
             }

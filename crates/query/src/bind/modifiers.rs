@@ -27,7 +27,7 @@ impl Binder<'_> {
             for text in
                 operands.into_iter().filter(|it| it.ty == Ty::Unknown).filter_map(|it| it.literal()?)
             {
-                if let Ok(Value::Array(list)) = Value::input(&ty, text, &self.allowance)
+                if let Ok(Value::Array(list)) = Value::input(&ty, text, &self.binding.allowance)
                     && list.items.iter().any(|item| may_change(item, ty.element(), modifier))
                 {
                     return Err(format!(

@@ -167,7 +167,7 @@ impl<'a> Binder<'a> {
                 if name == "="
                     && !sides.iter().any(|side| matches!(side, Node::Row(_) | Node::Scalar(_))) =>
             {
-                let (left, right) = self.noting_zone(|it| Ok((it.bind(&sides[0])?, it.bind(&sides[1])?)))?;
+                let (left, right) = (self.bind(&sides[0])?, self.bind(&sides[1])?);
                 let (a, b) = (relations(&left.expr), relations(&right.expr));
                 if !a.is_empty() && !b.is_empty() && a != b {
                     conditions.links.push([left, right]);
@@ -241,6 +241,7 @@ fn add_column(subquery: &mut Subquery, [left, output]: [Typed; 2]) -> Checked<Ex
         });
     };
     let ty = operand_type(&left.ty, &output.ty)?;
+    [&left, &output].iter().for_each(|side| side.note_conversion(&ty));
     if ty == Ty::Char {
         // Against a `char(n)`, Postgres ignores the trailing spaces of a `varchar` too.
         column.1 = KeyForm::Padded;

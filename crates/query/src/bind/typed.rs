@@ -1,5 +1,6 @@
 //! An expression with its type, and conversions to other types.
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use sv_expr::{Evaluator, Expr, Function, Op};
@@ -7,11 +8,27 @@ use sv_model::{Column, Row, TypeKind};
 
 use super::by_text::is_citext;
 use super::collation::Derivation;
+use super::zone::ZoneUse;
 use crate::Origin;
 use crate::examples::{NO_VALUE, UNGIVEN, example};
 use crate::local_time::{NEEDS_ZONE, has_bare_now};
 use crate::parse::Checked;
 use crate::value::{Allowance, Ty, Value, cast};
+
+/// What all the expressions of one filter share.
+pub struct Binding {
+    /// What is left for working out the query's constants.
+    pub allowance: Rc<Allowance>,
+    pub zone_use: Cell<Option<ZoneUse>>,
+    /// Whether an [example](crate::examples) stands for an interval, so that a constant's days may not be real.
+    pub has_example_interval: Cell<bool>,
+}
+
+impl Binding {
+    pub fn new(allowance: Rc<Allowance>) -> Rc<Binding> {
+        Rc::new(Binding { allowance, zone_use: Cell::new(None), has_example_interval: Cell::new(false) })
+    }
+}
 
 #[derive(Clone)]
 pub struct Typed {
@@ -19,14 +36,13 @@ pub struct Typed {
     pub ty: Ty,
     pub collation: Derivation,
     pub origin: Origin,
-    /// What is left for working out the query's constants. It passes from operands to results. A constant that binding
-    /// itself has made up has none, and is small.
-    pub allowance: Option<Rc<Allowance>>,
+    /// It passes from operands to results. A constant that binding itself has made up has none, and is small.
+    pub binding: Option<Rc<Binding>>,
 }
 
 impl Typed {
     pub fn new(expr: Expr, ty: Ty) -> Typed {
-        Typed { expr, ty, collation: Derivation::default(), origin: Origin::Author, allowance: None }
+        Typed { expr, ty, collation: Derivation::default(), origin: Origin::Author, binding: None }
     }
 
     pub fn boolean(expr: Expr) -> Typed {
@@ -58,7 +74,7 @@ impl Typed {
             ty,
             collation,
             origin: Origin::Author,
-            allowance: None,
+            binding: None,
         };
         // The source looks a key up in the column's own collation, whatever `COLLATE` the filter has.
         Ok(if column.collation.deterministic { typed } else { typed.computed() })
@@ -84,15 +100,15 @@ impl Typed {
             if ty.element().is_text() { Derivation::among(&arguments) } else { Derivation::default() };
         let is_constant = arguments.iter().all(|argument| argument.literal().is_some());
         let origin = arguments.iter().map(|argument| argument.expr.origin).max().unwrap_or_default();
-        let allowance = arguments.iter().find_map(|argument| argument.allowance.clone());
+        let binding = arguments.iter().find_map(|argument| argument.binding.clone());
         let expr = Expr::new(op, arguments.into_iter().map(|argument| argument.expr));
-        let typed = Typed { allowance: allowance.clone(), ..Typed::new(expr, ty) };
+        let typed = Typed { binding: binding.clone(), ..Typed::new(expr, ty) };
         let typed = if is_constant {
             typed.with_value(|value| Typed::constant(&value, typed.ty.clone()))?
         } else {
             typed
         };
-        Ok(Typed { collation, allowance, ..typed }.chosen_by(origin))
+        Ok(Typed { collation, binding, ..typed }.chosen_by(origin))
     }
 
     pub fn call(function: Function, arguments: impl IntoIterator<Item = Typed>, ty: Ty) -> Checked<Typed> {
@@ -112,7 +128,7 @@ impl Typed {
     }
 
     fn allowance(&self) -> Rc<Allowance> {
-        self.allowance.clone().unwrap_or_else(|| Allowance::unlimited().into())
+        self.binding.as_ref().map_or_else(|| Allowance::unlimited().into(), |it| it.allowance.clone())
     }
 
     /// Makes a quoted constant or a parameter text, as Postgres does where nothing else gives it a type.
@@ -142,10 +158,12 @@ impl Typed {
     /// Converts an operand to the type in which it is compared. Dates and timestamps share one scale here, so
     /// they need no cast, and a date that does not fit in a timestamp can still be compared with one.
     pub fn widen(self, to: &Ty) -> Checked<Typed> {
+        self.note_conversion(to);
         if self.ty.element().is_instant() && to.element().is_instant() { Ok(self) } else { self.cast(to) }
     }
 
     pub fn cast(self, to: &Ty) -> Checked<Typed> {
+        self.note_conversion(to);
         let from = self.ty.clone();
         if let (Ty::Unknown, Some(text)) = (&from, self.literal()) {
             match (self.origin, to.is_array()) {
@@ -162,7 +180,7 @@ impl Typed {
             });
             let constant = Typed::constant(&value?, to.clone()).chosen_by(self.expr.origin);
             let collation = if to.element().is_text() { self.collation } else { Derivation::default() };
-            return Ok(Typed { collation, allowance: self.allowance, ..constant });
+            return Ok(Typed { collation, binding: self.binding, ..constant });
         }
         // These change neither the value nor its key, so a column stays a plain column.
         let is_text = |ty: &Ty| matches!(ty, Ty::Text | Ty::Varchar);

@@ -1,57 +1,107 @@
-//! Finds the filters that may mean something else to a session whose time zone is not UTC. Postgres uses the zone wherever
-//! an instant meets a date, a local time, a number of days, a field or text.
+//! Notes each operation whose result in Postgres depends on the session's time zone. The engine does them all in UTC, so
+//! a query that has one is refused if the database has another zone.
 
-use super::Binder;
+use std::cell::Cell;
+
 use super::typed::Typed;
-use crate::parse::{Checked, Node};
+use crate::examples::UNGIVEN;
+use crate::local_time::has_bare_now;
+use crate::value::array::Array;
+use crate::value::time::{Field, is_absolute};
 use crate::value::{Ty, Value};
 
-/// What the operands and the result of one operation include.
-#[derive(Default)]
-pub struct Mixture {
-    has_instant: bool,
-    has_other: bool,
+/// A way in which a query depends on the zone. Of several, the last in this order is reported.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ZoneUse {
+    /// It depends on a parameter that has no value yet.
+    Ungiven,
+    Constant,
+    Text,
+    LocalTime,
+    Days,
 }
 
-impl Mixture {
-    pub fn add_operand(&mut self, operand: &Typed) {
-        let is_absolute = |text: &str| match operand.ty {
-            Ty::Unknown => text.ends_with("infinity") || text.ends_with("+00"),
-            Ty::Interval => {
-                matches!(Value::read(&operand.ty, text), Ok(Value::Interval(it)) if it.months == 0 && it.days == 0)
+impl ZoneUse {
+    /// What the query does and what to write instead, unless it may not depend on the zone after all.
+    pub fn advice(self) -> Option<&'static str> {
+        Some(match self {
+            ZoneUse::Ungiven => return None,
+            ZoneUse::Constant => {
+                "a timestamptz is written without an offset. Add one, as in '2027-01-05 00:00+11'"
             }
+            ZoneUse::Text => {
+                "text is cast to timestamptz, and may have no offset. If it is in UTC, write \
+                (data ->> 'at')::timestamp AT TIME ZONE 'UTC'"
+            }
+            ZoneUse::LocalTime => {
+                "a timestamptz is converted to or from a date, a local time, a field or text. Compare it with times that \
+                have an offset, or write `at AT TIME ZONE 'UTC'` and add any offset, as in `+ interval '11 hours'`"
+            }
+            ZoneUse::Days => {
+                "an interval that may have days or months is added to a timestamptz. Write it in hours, as in \
+                interval '168 hours', or write (at AT TIME ZONE 'UTC' + interval '1 month') AT TIME ZONE 'UTC'"
+            }
+        })
+    }
+}
+
+impl Typed {
+    fn note(&self, zone_use: ZoneUse) {
+        if let Some(binding) = self.binding.as_ref().filter(|_| self.literal() != Some(None)) {
+            binding.zone_use.update(|noted| noted.max(Some(zone_use)));
+        }
+    }
+
+    /// Must be called wherever a value is cast to another type, or is compared as one.
+    pub(super) fn note_conversion(&self, to: &Ty) {
+        match (self.ty.element(), to.element(), self.literal().flatten()) {
+            (Ty::Timestamptz, Ty::Timestamptz, _) => {}
+            (Ty::Timestamptz, ..) | (Ty::Date | Ty::Timestamp, Ty::Timestamptz, _) => {
+                self.note(ZoneUse::LocalTime)
+            }
+            (_, Ty::Timestamptz, None) => self.note(ZoneUse::Text),
+            (_, Ty::Timestamptz, Some(UNGIVEN)) => self.note(ZoneUse::Ungiven),
+            (_, Ty::Timestamptz, Some(text)) if !has_offsets(text, to) => self.note(ZoneUse::Constant),
+            (_, Ty::Interval, Some(UNGIVEN)) => {
+                self.binding.iter().for_each(|it| it.has_example_interval.set(true))
+            }
+            _ => {}
+        }
+    }
+
+    /// Must be called for an interval that is added to a `timestamptz`. A day has 23 or 25 hours when the clocks change.
+    pub(super) fn note_shift(&self) {
+        let interval = self.literal().flatten().map(|text| Value::read(&Ty::Interval, text));
+        if !matches!(interval, Some(Ok(Value::Interval(it))) if (it.months, it.days) == (0, 0)) {
+            let has_example = self.binding.as_ref().is_some_and(|it| it.has_example_interval.get());
+            self.note(if has_example && interval.is_some() { ZoneUse::Ungiven } else { ZoneUse::Days });
+        }
+    }
+
+    /// Must be called for an instant that is truncated to the field, or from which the field is extracted. Until 1972
+    /// some zones' offsets had seconds.
+    pub(super) fn note_field(&self, field: Field, truncates: bool) {
+        let is_same_everywhere = match field {
+            Field::Epoch => true,
+            Field::Second => truncates,
+            Field::Minute => truncates && has_bare_now(&self.expr) && self.expr.columns().is_empty(),
             _ => false,
         };
-        if !operand.literal().is_some_and(|text| text.is_none_or(is_absolute)) {
-            self.add_type(&operand.ty);
-        }
-    }
-
-    pub fn add_result(&mut self, node: &Node, ty: &Ty) {
-        match node {
-            Node::Call(name, _) if name == "AT TIME ZONE" || name == "timezone()" => {
-                *self = Mixture::default();
-            }
-            _ => self.add_type(ty),
-        }
-    }
-
-    fn add_type(&mut self, ty: &Ty) {
-        match ty.element() {
-            Ty::Bool => {}
-            Ty::Timestamptz => self.has_instant = true,
-            _ => self.has_other = true,
+        if self.ty == Ty::Timestamptz && !is_same_everywhere {
+            self.note(ZoneUse::LocalTime);
         }
     }
 }
 
-impl Binder<'_> {
-    /// Binds one operation, and notes if that may use the time zone.
-    pub fn noting_zone<T>(&mut self, bind: impl FnOnce(&mut Self) -> Checked<T>) -> Checked<T> {
-        let siblings = std::mem::take(&mut self.mixture);
-        let bound = bind(self);
-        let Mixture { has_instant, has_other } = std::mem::replace(&mut self.mixture, siblings);
-        self.dependencies.on(self.tables[0].id).may_use_zone |= has_instant && has_other;
-        bound
+/// Whether the text of a `timestamptz`, or of an array of them, means the same in every zone.
+fn has_offsets(text: &str, ty: &Ty) -> bool {
+    if !ty.is_array() {
+        return is_absolute(text);
     }
+    let lacks_one = Cell::new(false);
+    _ = Array::parse(text, |item| {
+        lacks_one.update(|it| it || !is_absolute(item));
+        Ok(Value::Null)
+    });
+    !lacks_one.get()
 }

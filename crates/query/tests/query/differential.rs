@@ -231,6 +231,9 @@ impl<'a> Round<'a> {
             Ok(verdicts) => {
                 self.compare(&sql, &model.answers, &verdicts);
                 self.check_narrowed(&sql, shape.clone(), &verdicts);
+                if sql.contains("tz") || sql.to_lowercase().contains("time") || sql.contains("date") {
+                    self.check_zone(&sql, &plan, &verdicts).await;
+                }
             }
             Err(error) if error.ends_with("near \"COLLATE\"") => {
                 self.findings.count("filters with COLLATE inside BETWEEN")
@@ -243,6 +246,21 @@ impl<'a> Round<'a> {
             }
         }
         self.check_keys(&sql, &plan, &model).await;
+    }
+
+    /// If Postgres answers differently in another time zone, the plan must say that it may.
+    async fn check_zone(&mut self, sql: &str, plan: &Plan, in_utc: &[Result<bool, String>]) {
+        self.oracle.ask("SET TimeZone = 'AAA-10:30BBB,M2.1.0,M12.1.0'").await.unwrap();
+        let elsewhere = self.oracle.verdicts(sql).await.unwrap_or_default();
+        self.oracle.ask("SET TimeZone = UTC").await.unwrap();
+        let differs = in_utc.iter().zip(&elsewhere).any(|pair| matches!(pair, (Ok(a), Ok(b)) if a != b));
+        if differs && plan.may_use_zone() {
+            self.findings.count("filters that depend on the zone");
+        } else if differs {
+            self.findings
+                .failures
+                .push(format!("{sql}\n    depends on the time zone, and its plan does not say so"));
+        }
     }
 
     /// The filter is a client's, on a shape that hides some rows. If it has a subquery, the two change places. A hidden row
@@ -411,6 +429,7 @@ async fn accepted_filters_agree_with_postgres_row_for_row() {
         "selects that are keyed",
         "selects with several paths",
         "negative terms",
+        "filters that depend on the zone",
         "filters whose paths depend on statistics",
         "keys looked up",
     ]);

@@ -19,6 +19,7 @@ mod seeks;
 mod sharing;
 mod spellings;
 mod sweeps;
+mod zones;
 
 /// A number from the environment, for longer rounds than `make test` has time for.
 fn setting(name: &str, default: u64) -> u64 {

@@ -18,6 +18,7 @@ pub trait Database: Send {
         &mut self,
         id: &CollationId,
     ) -> impl Future<Output = Result<CollationReport, IngestError>> + Send;
+    fn zone(&mut self) -> impl Future<Output = Result<Option<String>, IngestError>> + Send;
 }
 
 impl Database for Describer {
@@ -27,6 +28,10 @@ impl Database for Describer {
 
     async fn collation(&mut self, id: &CollationId) -> Result<CollationReport, IngestError> {
         Describer::collation(self, id).await
+    }
+
+    async fn zone(&mut self) -> Result<Option<String>, IngestError> {
+        Describer::zone(self).await
     }
 }
 
@@ -44,6 +49,10 @@ impl Database for (Serve, Arc<dyn Ingest + '_>) {
     async fn collation(&mut self, id: &CollationId) -> Result<CollationReport, IngestError> {
         let (epoch, incarnation) = (self.0.epoch().unwrap_or_default(), self.0.catalog().lineage.current());
         self.1.collation(SourceHistory { epoch, incarnation }, id.clone()).await
+    }
+
+    async fn zone(&mut self) -> Result<Option<String>, IngestError> {
+        Ok(self.0.catalog().zone.clone())
     }
 }
 
@@ -80,6 +89,7 @@ impl<D: Database> Schema<D> {
                 );
             }
         }
+        self.catalog.zone = self.database.zone().await?;
         loop {
             let id = {
                 let collations = Collations::new(self.collations.clone());

@@ -4,6 +4,7 @@ use anyhow::ensure;
 use sv_testbed::{Engine, Postgres, PostgresOptions, eventually};
 
 use crate::client::{Client, PATIENCE};
+use crate::unusual_values::encoded;
 use crate::{TASKS, World, ids, options};
 
 const SHARES: &str =
@@ -47,7 +48,7 @@ async fn the_local_time_is_refused_unless_its_zone_is_named() {
     let engine = Engine::start_with(options(&["--database-url", &postgres.url()])).await.unwrap();
     let world = World { client: Client::new(engine.port()), engine, postgres };
     let get = async |filter: &str| {
-        let filter = String::from_iter(filter.bytes().map(|it| format!("%{it:02X}")));
+        let filter = encoded(filter);
         world.shape(&format!("table=passes&offset=-1&where={filter}")).await
     };
     for filter in [
@@ -67,5 +68,44 @@ async fn the_local_time_is_refused_unless_its_zone_is_named() {
     }
     for filter in ["at > now()", "ends > now() AT TIME ZONE 'UTC' + interval '9 hours'"] {
         assert_eq!(ids(&get(filter).await.messages()), [2], "{filter}");
+    }
+}
+
+#[tokio::test]
+async fn a_filter_that_depends_on_the_zone_is_refused_for_as_long_as_the_database_is_not_in_utc() {
+    let postgres = Postgres::start_with(PostgresOptions::default().set("timezone", "AEST-10")).await.unwrap();
+    postgres.execute(&format!("{SHARES}; INSERT INTO shares VALUES (1, '2027-01-05 00:00Z')")).await.unwrap();
+    let engine = Engine::start_with(options(&["--database-url", &postgres.url()])).await.unwrap();
+    let mut world = World { client: Client::new(engine.port()), engine, postgres };
+    // The two have one plan.
+    let [local, absolute] = ["2027-01-05", "2027-01-05 00:00Z"]
+        .map(|time| format!("table=shares&where={}", encoded(&format!("ends >= '{time}'"))));
+    let first = world.shape(&format!("{local}&offset=-1")).await;
+    assert!(first.status == 400 && first.text().contains("AEST-10"), "{first:?}");
+    let kept = world.shape(&format!("{absolute}&offset=-1")).await;
+    assert_eq!(kept.messages()[0]["value"]["ends"], "2027-01-05 00:00:00+00");
+
+    for (utc, other) in [
+        ("'UTC'", "ALTER DATABASE postgres SET timezone = 'JST-9'"),
+        ("0", "ALTER DATABASE postgres RESET timezone"),
+        ("'GMT'", "ALTER ROLE postgres SET timezone = 'JST-9'"),
+    ] {
+        world.sql(&format!("ALTER DATABASE postgres SET timezone = {utc}")).await;
+        // The engine's sessions then begin under that setting, which hides the server's from them.
+        if other.contains("RESET") {
+            world.engine.restart().await.unwrap();
+        }
+        let served = async || {
+            let page = world.shape(&format!("{local}&offset=-1")).await;
+            ensure!(page.status == 200 && ids(&page.messages()) == [1], "{page:?}");
+            Ok(page)
+        };
+        let page = eventually("an answer", PATIENCE, served).await.unwrap();
+        let mut events = world.client.events(&format!("/v1/shape?{local}"), &page).await;
+        events.may_keep_alive = true;
+        world.sql(other).await;
+        events.rest().await;
+        assert_eq!(world.poll(&local, &page).await.status, 400);
+        assert_eq!(world.shape(&format!("{absolute}&{}", kept.place())).await.status, 200);
     }
 }

@@ -1,0 +1,29 @@
+# Filters ignored the database's time zone
+
+## How it showed
+
+A model's review of the admitted limits at `e2cbe868` showed it. Its script is `admitted/filters-ignore-the-databases-time-zone`. On a server in Sydney's zone, `placed_at >= '2027-01-05' AND placed_at < '2027-01-06'` lacked that morning's orders and had the next morning's. Casts to `date`, `extract(hour …)` and `now() + interval '7 days'` differed from Postgres too.
+
+## Cause
+
+The engine computes in UTC, and never asked which zone the database has. It could not have seen it either, since the zone in its startup message hid the server's.
+
+## Fix
+
+A query that depends on the zone gets a 400 if the database's is not UTC, and the message says what to write instead. To compute in that zone, every node would need the same zone files as Postgres.
+
+**Which queries.** The binder notes each operation in which Postgres uses the zone, at the place where it binds that operation. This covers a shape's filter, a client's, a subset, a relation and an aggregate. `import-rls` had a note for this, which fired whenever a `timestamptz` met any other type. That would have refused `(updated_at, id) < ($1, $2)` and every time that ends in `Z`, so the new note replaces it.
+
+**Which zone.** Sessions now set UTC with their first statement, so `pg_settings.reset_val` has the server's zone and follows a reload. The settings of the database and of the engine's role are read too. The leader's monitor looks once a second, and commits a catalog event if the answer has changed. So all nodes refuse from the same position, and open streams are planned again there. The first join announces the zone itself, so that no query comes before it.
+
+Other roles' settings do not count. Any role may change its own, and an analyst's preference must not take an application's shapes away. A zone that a connection sets for itself cannot be seen.
+
+## Cost
+
+Such queries stop working at the upgrade where the database is not in UTC, even if the application's sessions set UTC for themselves. A cast of a text column to `timestamptz` is refused there too, although its values may all have offsets.
+
+The monitor makes one more small query each second. For about that long after the zone changes, or after the first start of an upgraded leader, such queries are still answered in UTC. When a database leaves UTC, every open stream reconnects once and keeps its rows.
+
+## Tests
+
+`zones.rs` in `sv-query` lists what is refused and what is not. The differential test now also runs its random filters in another zone, and fails if Postgres's answer changes for one that was not noted. `a_filter_that_depends_on_the_zone_is_refused_for_as_long_as_the_database_is_not_in_utc` in the protocol tests changes the zone under open streams.
