@@ -66,16 +66,21 @@ story("the app can name a claim that would not count, at any depth", async (api)
   await goOnline(api, [])
 })
 
-story("tokens with no `sub` name two users if any claim differs", async (api, world) => {
-  const open = (role: string) => api.open(ADA, { token: sign("key", { role }) })
-  ;(await writeOffline(api, open("ada"))).crash()
-  const pages = ["ada", "ben"].map(open)
-  await world.run()
-  assert.deepEqual(
-    pages.map(({ pending }) => pending),
-    [[1], []],
-  )
-})
+for (const [kind, tokenOf] of Object.entries({
+  "with no `sub`": (role: string) => sign("key", { role }),
+  "that cannot be read": String,
+})) {
+  story(`two tokens ${kind} name two users if they differ`, async (api, world) => {
+    const open = (name: string) => api.open(ADA, { token: tokenOf(name), fetch: offline, transport: "sse" })
+    ;(await writeOffline(api, open("ada"))).crash()
+    const pages = ["ada", "ben"].map(open)
+    await world.run()
+    assert.deepEqual(
+      pages.map(({ pending }) => pending),
+      [[1], []],
+    )
+  })
+}
 
 story("a write that is made while the organization changes is not filed in the new one", async (api, world) => {
   let session = { ...ADA, company: "acme" }

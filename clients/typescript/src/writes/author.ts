@@ -1,5 +1,6 @@
 // Who made a write, and in which organization. That is fixed when the write is made, and compared with each later token.
 
+import { checksum } from "../checksum.js"
 import { claimsOf, isVolatile } from "../identity.js"
 
 /** By path, such as `/app_metadata/org_id`. */
@@ -36,10 +37,11 @@ const inWords = (path: string) => path.replace(/([a-z])([A-Z])/g, "$1_$2").toLow
 const isIncidental = (path: string) =>
   isVolatile(path.slice(1)) || [SESSION, PROFILE].some((it) => it.test(inWords(path)))
 
+/** A token that cannot be read may be anybody's, so its checksum stands for its claims. */
 export const authorOf = (token: string | undefined, verdicts?: Verdicts): Author =>
-  token ? authorWith(claimsOf(token) ?? {}, verdicts) : {}
+  token ? authorWith(claimsOf(token) ?? { opaque: checksum(token, 0) }, verdicts) : {}
 
-export function authorWith({ sub, ...others }: { sub?: unknown }, verdicts?: Verdicts): Author {
+export function authorWith({ sub, ...others }: Record<string, unknown>, verdicts?: Verdicts): Author {
   const subject = utf8(sub?.toString())
   const find = (value: unknown, path: string): [string, Claims[string]][] => {
     // Without a `sub`, an address or a role may be all that tells two users apart.

@@ -93,7 +93,11 @@ function fromFormat1(owner: string, { writes, position }: Format1): Saved {
 }
 
 function authorInFormat1(identity: string, named = identity, tenant = ""): Author {
-  if (identity.startsWith("{")) return authorWith(JSON.parse(identity))
+  if (identity.startsWith("{")) {
+    const author = authorWith(JSON.parse(identity))
+    // Nothing was recorded of a token that could not be read, so any other such token carries the write.
+    return Object.keys(author.claims!).length > 0 ? author : { ...author, recorded: "^(?!/opaque$)" }
+  }
   const pair = lenientJson(named)
   if (!Array.isArray(pair)) return {}
   const token = { iss: pair[0], sub: pair[1] }
