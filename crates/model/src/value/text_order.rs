@@ -95,6 +95,11 @@ impl TextOrder {
         self.0.is_none()
     }
 
+    /// Whether a client can be sent bytes that are in this order.
+    pub fn has_sort_keys(&self) -> bool {
+        self.collator().is_none_or(|collator| collator.sort_key("").is_some())
+    }
+
     pub fn is_open(&self) -> bool {
         self.0.as_ref().is_none_or(|library| library.collator.is_some())
     }

@@ -10,7 +10,7 @@ mod formula;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use sv_expr::Op;
-use sv_model::{EvalError, Key, Order, Row, Slot, SortKey};
+use sv_model::{EvalError, Key, Order, Row, Slot, SortKey, SortType};
 
 pub use self::fold::{Difference, Fold, Part};
 pub(crate) use self::formula::Formula;
@@ -129,8 +129,13 @@ impl Aggregate {
         let steps = STEPS_PER_ROW + STEPS_PER_BYTE * bytes;
         let allowance = &Allowance::new(steps);
         let mut cells = SmallVec::<[_; 8]>::new();
-        for formula in &self.by {
-            cells.push(formula.text(row, allowance)?);
+        for (formula, column) in self.by.iter().zip(&self.order.columns) {
+            let text = formula.text(row, allowance)?;
+            // The group's sort key is made as it is sent, where no error can be reported.
+            if let (SortType::Collated { order, .. }, Some(text)) = (&column.ty, &text) {
+                order.check(&String::from_utf8_lossy(text))?;
+            }
+            cells.push(text);
         }
         let group = Key::new(cells.iter().map(Option::as_deref));
         cells.clear();

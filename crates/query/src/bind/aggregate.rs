@@ -75,11 +75,29 @@ impl<'a> Binder<'a> {
             (Ty::Numeric, _) if !has_one_form => "give its values one scale, as with round(price, 2)",
             (Ty::Char, _) if !has_one_form => "cast it to text",
             (Ty::Float4 | Ty::Float8, _) => "cast it to an integer, as with floor(score)::int",
-            (ty, Some(order)) if ty.prints_exactly() => return Ok((typed, order)),
+            (ty, Some(order)) if ty.prints_exactly() => {
+                // Groups are right in any order, so a collation that this node lacks refuses only a query that names it.
+                let order = match node {
+                    Node::Collate(..) => self.group_order(&typed)?,
+                    _ => self.collations.optionally(|| self.group_order(&typed)).unwrap_or(order),
+                };
+                return Ok((typed, order));
+            }
             (Ty::Jsonb, _) => "take text from it, as with data ->> 'kind'",
             _ => "group by text, a number, a boolean, an enum, a uuid, a date or a time",
         };
         Err(format!("grouping by this {} is not supported: {advice}", typed.ty))
+    }
+
+    /// Clients put the groups in order, so the collation must have sort keys.
+    fn group_order(&self, typed: &Typed) -> Checked<SortType> {
+        let order = self.sort_type(typed)?;
+        if !order.text_order().has_sort_keys() {
+            return Err(
+                "that collation has no exact sort keys: use COLLATE \"C\" or sharedview.unicode".into()
+            );
+        }
+        Ok(order)
     }
 
     /// Returns the type of its result too.

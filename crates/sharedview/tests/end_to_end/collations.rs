@@ -344,3 +344,27 @@ async fn what_many_clients_share_of_a_filter_gives_each_the_answers_of_postgres(
     assert_eq!(scene.judge().await?.refetches, 0);
     Ok(())
 }
+
+#[tokio::test]
+async fn groups_are_ordered_by_their_collation_where_the_node_has_it() -> Result<()> {
+    let postgres = source(18).await?;
+    let engine =
+        Engine::start_with(having(libraries::environment()?).flag("--database-url", postgres.url())).await?;
+    for (by, order) in
+        ["word", "word COLLATE \"sv-x-icu\"", "word COLLATE \"C\""].map(|it| (format!("{it} AS word"), it))
+    {
+        let answer = ask(&engine, &[("group_by", &by)], None).await?;
+        let mut groups: Vec<Value> = serde_json::from_str(&answer.body)?;
+        groups.sort_by_key(|it| it["headers"]["sort_key"].as_str().map(String::from));
+        let words = Vec::from_iter(groups.iter().filter_map(|it| it["value"]["word"].as_str()));
+        assert_eq!(words, select(&postgres, &format!("ORDER BY {order}")).await?, "{by}");
+    }
+    let without_keys = "CREATE COLLATION identic (provider = icu, locale = 'en-u-ks-identic');
+        ALTER TABLE words ADD other text COLLATE identic DEFAULT 'a'; INSERT INTO words VALUES ('long', 1, repeat('😀', 1000))";
+    postgres.execute(without_keys).await?;
+    answers(&engine, "id = 'long'", None, (200, "😀")).await?;
+    assert_eq!(ask(&engine, &[("group_by", "other AS word")], None).await?.words()?, ["a"]);
+    let Answer { status, body, .. } = ask(&engine, &[("group_by", "word")], None).await?;
+    assert!(status == 400 && body.contains("too costly"), "{body}");
+    Ok(())
+}

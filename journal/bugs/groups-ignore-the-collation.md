@@ -1,0 +1,21 @@
+# An aggregate's groups ignored their collation
+
+## How it showed
+
+A model's test of the core at `e2cbe868` found it. Its script is `core/groups-ignore-the-collation`. Groups came as Zoe, adam, bea and Émile, where Postgres and a window had Zoe last. A `COLLATE` in `groupBy` was accepted and ignored.
+
+## Cause
+
+A group's sort key was made from its type alone, so text was in the order of its bytes.
+
+## Fix
+
+The key is made in the expression's collation, as for a window. If the node cannot reproduce that collation, or it has no sort keys, a `groupBy` that names it with `COLLATE` is refused. Any other keeps the order of code points, as the manual now says. SQL promises no order for groups, and to refuse them would break every count by status on a managed Postgres.
+
+## Cost
+
+These aggregates refetch once at the upgrade. Like windows, they need the collation's library on an edge, and Postgres must be reachable when a node first uses that collation. A group whose text has over 2 KiB of symbols in a row now gets a 400, unless it has `COLLATE "C"`.
+
+## Tests
+
+`groups_are_ordered_by_their_collation_where_the_node_has_it` in the end-to-end tests.
