@@ -33,10 +33,10 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
 /// While a node catches up, it asks for the source's head this often, and sooner after a failure.
 const HEAD_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(50);
-/// An offset this far beyond the source's log is put down to a restore that nobody has noticed, and not to a mistake.
-const UNDONE_BYTES: u64 = 1 << 30;
 /// A change is promised within this long. A client that lacks an older one is not told that it is current.
 const PROMISED_DELAY: Duration = Duration::from_secs(2);
+/// The engine's SQL keeps positions as `int8`, so no node has ever given out a greater one.
+const LAST_POSITION: Position = Position(i64::MAX as u64);
 /// How many responses may be encoding a long run of rows at once.
 const CONCURRENT_ENCODERS: usize = 16;
 /// Nobody is waiting for these, and each may have the source fill new groups.
@@ -288,8 +288,9 @@ impl Front {
         }
         let head = self.ingest.confirmed_head().await;
         self.confirm(epoch).await?;
-        if let Some(head) = head.ok().filter(|head| *head < position) {
-            if position.0 - head.0 <= UNDONE_BYTES {
+        if head.is_ok_and(|head| head < position) {
+            // A restore can undo any amount of the log.
+            if position <= LAST_POSITION {
                 return Err(Refusal::Refetch("restored"));
             }
             let message = "this offset lies beyond the end of the database's log: start again from offset=-1";

@@ -292,12 +292,14 @@ async fn a_client_may_keep_its_first_handle_through_kills() -> Result<()> {
 
 /// A 400 stops a client for good, so it is kept for offsets that no restore explains.
 #[tokio::test]
-async fn an_offset_a_little_beyond_the_log_is_a_refetch_and_one_far_beyond_is_a_mistake() -> Result<()> {
+async fn an_offset_however_far_beyond_the_log_is_a_refetch_unless_no_log_has_it() -> Result<()> {
     let scene = Scene::start(TEAMS).await?;
     let ((handle, _), head) = (scene.place(&visible_to(1)).await?, scene.commit("").await?);
-    let [near, far] = [512 << 20, 2 << 30].map(|bytes| format!("{}_0", head + bytes));
-    let response = scene.ask("GET", &visible_to(1), &[("handle", &handle), ("offset", &far)]).await?;
-    assert_eq!(response.status(), 400);
-    assert_eq!(refetch_reason(&scene, &(handle, near)).await?, "restored");
+    let beyond = |bytes: u64| format!("{}_0", head + bytes);
+    let place = [("handle", &*handle), ("offset", &beyond(1 << 63))];
+    assert_eq!(scene.ask("GET", &visible_to(1), &place).await?.status(), 400);
+    for undone in [512 << 20, 2 << 30, 1 << 50] {
+        assert_eq!(refetch_reason(&scene, &(handle.clone(), beyond(undone))).await?, "restored");
+    }
     Ok(())
 }
