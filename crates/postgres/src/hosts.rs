@@ -21,6 +21,9 @@ use crate::source::{first_row, number};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const POLL_TIMEOUT: Duration = Duration::from_secs(3);
+/// A host's name can move while the machine that had it keeps its connections. Only a new connection shows that, so one
+/// is made this often.
+pub const ADDRESS_INTERVAL: Duration = Duration::from_secs(5);
 /// At first, every host has this long to answer before one is chosen without it.
 const FIRST_ANSWER: Duration = Duration::from_secs(1);
 /// While no host is a primary, a caller waits this long for a promotion. Otherwise it would be in the pause between
@@ -222,14 +225,14 @@ async fn poll(hosts: watch::Sender<Vec<Host>>, sightings: Sightings, index: usiz
     let (address, mut kept) = (hosts.borrow()[index].address.clone(), None);
     loop {
         let ask = async {
-            let mut connection = match kept.take() {
-                Some(connection) => connection,
-                None => Connection::open(&address).await?,
+            let (mut connection, expiry) = match kept.take().filter(|(_, expiry)| Instant::now() < *expiry) {
+                Some(kept) => kept,
+                None => (Connection::open(&address).await?, Instant::now() + ADDRESS_INTERVAL),
             };
             let answer = timeout(POLL_TIMEOUT, connection.json(&question, &[])).await;
             let answer: Answer = answer.map_err(|_| Error::Timeout)??;
             sightings.note(answer.started_at, &address);
-            kept = Some(connection);
+            kept = Some((connection, expiry));
             Ok(answer)
         };
         let answer = ask.await.map_err(Error::into_outage);

@@ -17,15 +17,13 @@ use crate::client::{Connection, answered};
 use crate::config::Target;
 use crate::doctor::{Finding, Severity};
 use crate::error::{Error, Result};
-use crate::hosts::{Host, Primary};
+use crate::hosts::{ADDRESS_INTERVAL, Host, Primary};
 use crate::session::SessionState;
 
 pub const REPLICATION: &str = include_str!("../sql/replication.sql");
 pub const FAILOVER_SLOTS_VERSION: u32 = 170_000;
 
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
-/// How often a new connection checks that the primary's address still leads to it.
-const ADDRESS_INTERVAL: Duration = Duration::from_secs(5);
 const DROP_ORIGINAL: &str = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots \
     WHERE slot_name = $1 AND failover AND NOT synced AND pg_is_in_recovery()";
 const STANDBY_SETTINGS: &str = "hot_standby_feedback = on, sync_replication_slots = on, a primary_slot_name, \

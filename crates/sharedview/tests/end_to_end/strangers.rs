@@ -92,6 +92,19 @@ async fn an_old_primary_that_goes_on_streaming_is_left_when_its_address_has_move
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_server_that_takes_the_name_of_a_standby_that_is_still_running_is_seen() -> Result<()> {
+    let old = primary().await?;
+    let (standby, restored) = (old.standby(free_port()?, &[]).await?, old.standby(free_port()?, &[]).await?);
+    let name = Proxy::start(standby.port())?;
+    let engine = Engine::start(&Postgres::url_of_ports(&[old.port(), name.port()])).await?;
+    let mut notes = Mirror::synced(&Query::all("notes"), &old, &engine).await?;
+    name.redirect(restored.port());
+    restored.promote().await?;
+    leads_again(&engine).await?;
+    follows(&mut notes, &restored, &engine).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn of_two_primaries_on_one_timeline_the_first_in_the_url_is_followed() -> Result<()> {
     let mut old = primary().await?;
     let (first, second) = (old.standby(free_port()?, &[]).await?, old.standby(free_port()?, &[]).await?);
