@@ -23,8 +23,8 @@ const MAX_ADDRESSES: usize = 64;
 const RIVAL_FILE: &str = "rival";
 
 const UNKNOWN_ADDRESS: &str = "the log was written from a server at another address, of which this one may be a \
-    copy. Fix: give a copy a --name of its own. If this server replaces that one, stop every ingest node and delete \
-    the JetStream stream <name>_log";
+    copy. Fix: give a copy a --name of its own. If this server replaces that one, add that one's host to the end of \
+    the database URL, or stop every ingest node and delete the JetStream stream <name>_log";
 
 pub struct Claim {
     /// They include those of earlier runs, so that an operator can move the database by changing the URL.
@@ -108,7 +108,14 @@ impl Claim {
     ) -> Result<(), StepDown> {
         let Some((identity, last)) = &tail.followed else { return Ok(()) };
         let is_same_database = opened.is_same_database(identity);
-        let kinship = if is_same_database { source.kinship(*last) } else { Kinship::Unknown };
+        let shares_address =
+            tail.addresses.is_empty() || tail.addresses.iter().any(|it| self.addresses.contains(it));
+        let kinship = match source.kinship(*last) {
+            _ if !is_same_database => Kinship::Unknown,
+            Kinship::Promoted if shares_address => Kinship::Replica,
+            Kinship::Promoted => Kinship::Unknown,
+            seen => seen,
+        };
         let order = opened.server.timeline.cmp(&last.timeline);
         let is_successor = matches!(
             (kinship, order),
@@ -133,8 +140,6 @@ impl Claim {
         if kinship == Kinship::Unknown && is_rival_at_work {
             self.write(RIVAL_FILE, &rival);
         }
-        let shares_address =
-            tail.addresses.is_empty() || tail.addresses.iter().any(|it| self.addresses.contains(it));
         let is_unknown = kinship == Kinship::Unknown;
         let is_rival = is_unknown && (is_rival_at_work || self.read(RIVAL_FILE) == rival);
         if !is_rival && !has_leader && (shares_address || !is_unknown) {

@@ -115,8 +115,10 @@ pub struct SourceServer {
 pub enum Kinship {
     /// The address that led to the other server now leads to this one, as after a restart or a change of DNS.
     SameAddress,
-    /// The source's addresses include both, or this one was a standby that copied the slot, which is still unused.
+    /// The source's addresses include both.
     Replica,
+    /// This one was a standby that copied the slot, which is still unused. It may have been promoted to serve as a copy.
+    Promoted,
     Unknown,
 }
 

@@ -367,7 +367,7 @@ impl Source for PostgresSource {
     fn kinship(&self, other: SourceServer) -> Kinship {
         let Some((address, has_copied_slot)) = &*self.reached.lock() else { return Kinship::Unknown };
         match self.target.hosts.kinship(address, other) {
-            Kinship::Unknown if *has_copied_slot => Kinship::Replica,
+            Kinship::Unknown if *has_copied_slot => Kinship::Promoted,
             seen => seen,
         }
     }

@@ -108,3 +108,18 @@ async fn a_promoted_standby_takes_the_log_from_a_leader_and_a_second_one_waits()
     drop(first);
     assert!(comes_to_lead(&second).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_that_is_promoted_at_an_address_that_no_leader_was_given_is_a_copy() {
+    let (world, leader, reader) = production().await;
+    let staging = copy_of(&world, 3, Kinship::Promoted, ELSEWHERE);
+    assert!(!comes_to_lead(&start(&world, &staging, None)).await && leader.is_leader());
+    drop(leader);
+    assert!(!comes_to_lead(&start(&world, &staging, None)).await);
+    let _leader = world.ingester();
+    reader.transaction(world.database.commit([])).await;
+    assert_eq!(reader.epochs(), 1);
+
+    let successor = copy_of(&world, 3, Kinship::Promoted, PRODUCTION);
+    assert!(comes_to_lead(&start(&world, &successor, None)).await);
+}

@@ -116,7 +116,7 @@ async fn lead(postgres: &Postgres, other: SourceServer) -> Result<(SourceServer,
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_copied_slot_shows_a_promotion_only_until_a_leader_has_used_it() -> Result<()> {
     let (standby, old) = promoted_standby().await?;
-    for expected in [Kinship::Replica, Kinship::Unknown] {
+    for expected in [Kinship::Promoted, Kinship::Unknown] {
         assert_eq!(lead(&standby, old).await?.1, expected);
     }
     Ok(())

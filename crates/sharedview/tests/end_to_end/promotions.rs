@@ -322,6 +322,8 @@ async fn a_leader_on_the_old_primary_gives_way_to_one_on_the_new() -> Result<()>
         let cluster = Cluster::start(&postgres.url(), options).await?;
         let mut scene = Scene::around(cluster.serve_urls(), cluster, postgres, capture)?;
         let mut second = scene.engine.spawn("ingest")?;
+        // A node that had never been given the old address would be taken for a copy's.
+        second.wait_until_healthy().await?;
         second
             .options
             .arguments
