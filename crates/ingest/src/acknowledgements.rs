@@ -4,6 +4,9 @@
 //! that no trigger announced. It does that again for the next leader only if the slot has not passed it. So the slot
 //! moves only to positions that the source itself has reported, and never to one just before a commit.
 //!
+//! It stays behind the source's last own commit, from which the next leader computes the [times](crate::replicated) of
+//! the replicated transactions after it.
+//!
 //! In a cluster the slot also stays behind the end of the saved log as the standbys last read it, since one of them may
 //! have to take over from there.
 
@@ -14,13 +17,15 @@ use sv_model::Position;
 use sv_ports::TAIL_REFRESH_INTERVAL;
 use tokio::time::Instant;
 
+use crate::replicated::Origin;
+
 /// By this long after something was saved, every standby has read that, if the saved log has kept answering.
 const READ_BY_STANDBYS: Duration = TAIL_REFRESH_INTERVAL.saturating_add(Duration::from_millis(300));
 
 pub struct Acknowledgements {
     /// The position of the source's last transaction, or of later progress.
     reported: Position,
-    /// What had been reported when that transaction began.
+    /// What had been reported when the last local transaction began.
     before_last: Position,
     /// `before_last` as it was at each batch, until the log has released it.
     waiting: VecDeque<Position>,
@@ -37,8 +42,10 @@ impl Acknowledgements {
         Acknowledgements { reported: start, before_last: start, waiting, released, delay }
     }
 
-    pub fn begin(&mut self, position: Position) {
-        self.before_last = self.reported;
+    pub fn begin(&mut self, position: Position, origin: Origin) {
+        if origin == Origin::Local {
+            self.before_last = self.reported;
+        }
         self.progress(position);
     }
 

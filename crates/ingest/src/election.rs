@@ -426,10 +426,13 @@ impl Election {
         }
         let head = session.head().await?;
         session.emit(None).await?;
+        let mut is_replicated = false;
         loop {
             let mut events = next_events(opened).await?.into_iter();
             while let Some(event) = events.next() {
+                is_replicated |= matches!(event, SourceEvent::Replicated);
                 if let SourceEvent::Begin(anchor) = event
+                    && !std::mem::take(&mut is_replicated)
                     && anchor.position > head
                 {
                     let identity = opened.identity.clone();

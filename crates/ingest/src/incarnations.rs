@@ -16,6 +16,8 @@ use sv_model::{Checkpoint, Epoch, Position, planted};
 use sv_ports::{Anchor, IncarnationStart, IngestError, RestartRecord, SavedLog, SourceSession};
 use tokio::time::Instant;
 
+use crate::replicated::Origin;
+
 /// This many of an idle leader's anchors must be missing before the log counts as having a gap.
 pub const MISSING_ANCHORS: u32 = 6;
 
@@ -26,7 +28,7 @@ const LONGEST_STEP_MICROS: i64 = 2_000_000;
 /// a jump of the source's clock under a leader that was restored with it. Each ends the incarnation. If nothing was
 /// undone, no client is past the end, so a wrong clock costs no more than a new handle.
 pub struct Timekeeper {
-    /// The newest transaction, with the latest time of any. Those that a subscriber applies have their origin's.
+    /// The newest transaction, with the latest time of any.
     latest: Anchor,
     /// How far earlier leaders had broadcast.
     broadcast: Position,
@@ -36,6 +38,7 @@ pub struct Timekeeper {
     longest_gap: Duration,
     /// The latest stretch of the source's time in which its clock has been heard with no gap.
     heard: Range<i64>,
+    last_reading: Option<i64>,
     /// An instant, and the latest time that the source's clock can then have shown if it has not jumped since. A reading
     /// that is delayed only seems earlier, so no pause or backlog looks like a jump.
     compared: Option<(Instant, i64)>,
@@ -51,6 +54,7 @@ impl Timekeeper {
             settled: Position::default(),
             longest_gap: MISSING_ANCHORS * anchor_interval,
             heard: saved.anchor.committed_at..saved.anchor.committed_at,
+            last_reading: None,
             compared: None,
             has_jumped: false,
         }
@@ -65,6 +69,7 @@ impl Timekeeper {
     /// Notes a reading of the source's clock. Returns whether progress must wait for a transaction from now on.
     pub fn note_clock(&mut self, time: i64) -> bool {
         let was_in_doubt = self.is_in_doubt();
+        self.last_reading = Some(time);
         if self.is_gap(self.heard.end, time) {
             self.heard.start = time;
         }
@@ -91,7 +96,15 @@ impl Timekeeper {
     }
 
     /// Notes the next transaction. If a gap precedes it, returns the last position that was broadcast before that.
-    pub fn gap_before(&mut self, next: Anchor, frontier: Position) -> Option<Position> {
+    pub fn gap_before(&mut self, mut next: Anchor, origin: Origin, frontier: Position) -> Option<Position> {
+        // A publisher's time says nothing of the source's clock, even if the saved log ended with it.
+        if let Origin::Replicated(last_local) = origin {
+            next.committed_at = self.last_reading.or(last_local).unwrap_or(self.latest.committed_at);
+            if next.position == self.latest.position {
+                self.latest.committed_at = last_local.unwrap_or(self.latest.committed_at);
+                self.heard = next.committed_at..next.committed_at;
+            }
+        }
         if next.position <= self.latest.position {
             return None;
         }

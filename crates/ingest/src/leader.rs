@@ -17,13 +17,14 @@ use tokio::time::{Instant, sleep_until};
 use crate::Config;
 use crate::acknowledgements::Acknowledgements;
 use crate::batcher::Batcher;
-use crate::continuity::Proof;
+use crate::continuity::{Discontinuity, Proof};
 use crate::election::{StepDown, next_events};
 use crate::incarnations::{self, Timekeeper};
 use crate::ingester::Phase;
 use crate::leadership::Leadership;
 use crate::netting::{Changes, Netting};
 use crate::published::Published;
+use crate::replicated::{Origin, ReplicatedTimes};
 
 /// The least time between batches that have no transactions, and only advance the position.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
@@ -49,13 +50,14 @@ pub struct Leader {
     /// one comes, since only a transaction can carry the new incarnation to readers.
     starts: Vec<IncarnationStart>,
     timekeeper: Timekeeper,
+    replicated_times: ReplicatedTimes,
     clock: Clock,
     netting: Netting,
     batcher: Batcher,
     acknowledgements: Acknowledgements,
     /// The transaction that is being received. It is `None` between transactions, and during one that the log
     /// already has.
-    open: Option<Anchor>,
+    open: Option<(Anchor, Origin)>,
     last_batch: Instant,
     /// Whether the source has shown since the last batch that it is alive.
     alive: bool,
@@ -78,6 +80,10 @@ impl Leader {
         let previous_incarnation_end = starts.last().map(|start| start.after);
         // An epoch that has just begun needs nothing from before its anchor.
         let needless = if proof.is_none() { position.before() } else { Position::default() };
+        let mut replicated_times = ReplicatedTimes::default();
+        if proof.is_none() {
+            replicated_times.next(saved.anchor);
+        }
         Leader {
             leadership: Leadership::new(
                 config.clone(),
@@ -90,6 +96,7 @@ impl Leader {
             batcher: Batcher::new(epoch, position, config.batch_bytes),
             acknowledgements: Acknowledgements::new(needless, config.majority.is_some()),
             timekeeper: Timekeeper::new(saved, config.anchor_interval),
+            replicated_times,
             clock: saved.clock,
             open: None,
             last_batch: Instant::now(),
@@ -163,13 +170,20 @@ impl Leader {
     async fn take(&mut self, events: Vec<SourceEvent>) -> Result<(), StepDown> {
         self.alive = true;
         for event in events {
-            if self.proves(&event)? {
-                self.start_leading().await?;
+            if let SourceEvent::Progress(position) = event {
+                self.prove(|proof| proof.progress(position)).await?;
             }
             match event {
+                SourceEvent::Replicated => {
+                    if self.replicated_times.announce() {
+                        self.commit_anchor();
+                    }
+                }
                 SourceEvent::Begin(anchor) => {
-                    self.end_incarnation_at_gap(anchor).await?;
-                    self.begin(anchor);
+                    let (anchor, origin) = self.replicated_times.next(anchor);
+                    self.prove(|proof| proof.transaction(anchor)).await?;
+                    self.end_incarnation_at_gap(anchor, origin).await?;
+                    self.begin(anchor, origin);
                 }
                 SourceEvent::Change(change, written_at) if self.open.is_some() => {
                     self.netting.change(change, written_at)?
@@ -198,14 +212,17 @@ impl Leader {
         Ok(())
     }
 
-    /// Feeds the event to the proof of continuity, and returns whether that has just become complete.
-    fn proves(&mut self, event: &SourceEvent) -> Result<bool, StepDown> {
-        let verdict = match (&mut self.unproven, event) {
-            (Some(unproven), SourceEvent::Begin(anchor)) => unproven.proof.transaction(*anchor),
-            (Some(unproven), SourceEvent::Progress(position)) => unproven.proof.progress(*position),
-            _ => Ok(false),
-        };
-        verdict.map_err(StepDown::Discontinuous)
+    /// Takes a step in the proof of continuity, and starts to lead if that completes it.
+    async fn prove(
+        &mut self,
+        step: impl FnOnce(&mut Proof) -> Result<bool, Discontinuity>,
+    ) -> Result<(), StepDown> {
+        if let Some(unproven) = &mut self.unproven
+            && step(&mut unproven.proof).map_err(StepDown::Discontinuous)?
+        {
+            self.start_leading().await?;
+        }
+        Ok(())
     }
 
     /// Publishes what was kept back during the proof, and starts to answer requests.
@@ -237,13 +254,18 @@ impl Leader {
 
     fn note_clock(&mut self, time: i64) {
         if self.timekeeper.note_clock(time) {
-            let session = self.leadership.session.clone();
-            self.background_tasks.spawn(async move { _ = session.emit(None).await });
+            self.commit_anchor();
         }
     }
 
-    async fn end_incarnation_at_gap(&mut self, next: Anchor) -> Result<(), StepDown> {
-        let gap = self.timekeeper.gap_before(next, self.batcher.frontier());
+    fn commit_anchor(&mut self) {
+        while self.background_tasks.try_join_next().is_some() {}
+        let session = self.leadership.session.clone();
+        self.background_tasks.spawn(async move { _ = session.emit(None).await });
+    }
+
+    async fn end_incarnation_at_gap(&mut self, next: Anchor, origin: Origin) -> Result<(), StepDown> {
+        let gap = self.timekeeper.gap_before(next, origin, self.batcher.frontier());
         if let Some(after) = gap.filter(|_| self.starts.is_empty()) {
             tracing::info!(%after, "the source's time has a gap, which a restore could explain");
             let Leadership { session, epoch, .. } = &*self.leadership;
@@ -255,9 +277,9 @@ impl Leader {
         Ok(())
     }
 
-    fn begin(&mut self, anchor: Anchor) {
-        self.open = Some(anchor).filter(|anchor| anchor.position > self.batcher.frontier());
-        self.acknowledgements.begin(anchor.position);
+    fn begin(&mut self, anchor: Anchor, origin: Origin) {
+        self.open = (anchor.position > self.batcher.frontier()).then_some((anchor, origin));
+        self.acknowledgements.begin(anchor.position, origin);
         self.netting.begin(anchor.position);
         let passed = self.starts.partition_point(|start| start.after < anchor.position);
         // No client can know of an incarnation that had no transaction, so all but the last are skipped.
@@ -268,13 +290,16 @@ impl Leader {
     }
 
     async fn commit(&mut self) -> Result<(), StepDown> {
-        let Some(anchor) = self.open.take() else { return Ok(()) };
+        let Some((anchor, origin)) = self.open.take() else { return Ok(()) };
         let netted = self.netting.commit()?;
         if let Some(catalog) = &netted.catalog {
             self.leadership.session.follow(catalog.clone());
         }
         self.batcher.begin(anchor, netted.catalog);
-        if let Some(tick) = self.clock.advance(self.netting.catalog(), anchor.position, anchor.committed_at) {
+        if origin == Origin::Local
+            && let Some(tick) =
+                self.clock.advance(self.netting.catalog(), anchor.position, anchor.committed_at)
+        {
             self.push([tick]).await?;
         }
         match netted.changes {

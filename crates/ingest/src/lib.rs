@@ -32,6 +32,7 @@ mod netting;
 mod omissions;
 mod policy;
 mod published;
+mod replicated;
 mod slow_leader;
 
 pub use config::Config;

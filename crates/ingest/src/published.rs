@@ -17,6 +17,8 @@ pub struct Published {
     /// As it is at the frontier, and when a commit would make it tick again.
     pub clock: Clock,
     pub tick_due: Option<Instant>,
+    /// The clock after a transaction that has been broadcast only in part.
+    coming_clock: Clock,
     /// The furthest that this leader or an earlier one is known to have broadcast.
     furthest: Position,
     /// When this leader last got further than that, and when it last published anything.
@@ -38,6 +40,7 @@ impl Published {
             last_transaction: frontier,
             clock: saved.clock,
             tick_due: None,
+            coming_clock: saved.clock,
             furthest: saved.broadcast,
             advanced_at: None,
             published_at: None,
@@ -58,7 +61,8 @@ impl Published {
             if let Some(catalog) = &transaction.catalog {
                 (self.catalog, self.catalog_at) = (catalog.clone(), transaction.position);
             }
-            let clock = self.clock.after(&self.catalog, transaction.position, transaction.committed_at);
+            let clock = self.coming_clock.after_logged(&self.catalog, transaction);
+            self.coming_clock = clock;
             if clock != self.clock && transaction.position <= self.frontier {
                 let rest = Clock::STEP_MICROS - transaction.committed_at.rem_euclid(Clock::STEP_MICROS);
                 (self.clock, self.tick_due) =

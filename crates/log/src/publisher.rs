@@ -41,8 +41,9 @@ pub struct BatchPublisher {
     /// Both are as of the last transaction that has been published in full.
     catalog: Arc<Catalog>,
     clock: Clock,
-    /// The catalog of a transaction that has been published only in part.
+    /// The catalog of a transaction that has been published only in part, and the clock after it.
     coming_catalog: Option<Arc<Catalog>>,
+    coming_clock: Clock,
     _tasks: JoinSet<()>,
 }
 
@@ -80,6 +81,7 @@ impl BatchPublisher {
             clock: saved.clock,
             source_head,
             coming_catalog: None,
+            coming_clock: saved.clock,
             _tasks: tasks,
         }
     }
@@ -102,8 +104,10 @@ impl BatchPublisher {
             if let Some(catalog) = self.coming_catalog.take_if(|_| position <= batch.to.frontier()) {
                 self.catalog = catalog;
             }
+            let catalog = self.coming_catalog.as_ref().unwrap_or(&self.catalog);
+            self.coming_clock = self.coming_clock.after_logged(catalog, transaction);
             if position <= batch.to.frontier() {
-                self.clock = self.clock.after(&self.catalog, position, transaction.committed_at);
+                self.clock = self.coming_clock;
             }
         }
     }

@@ -54,6 +54,8 @@ pub enum Rewritten {
 pub enum SourceEvent {
     /// Every transaction that the source streams is reported, even one that holds only a watermark.
     Begin(Anchor),
+    /// It comes just before the `Begin` of a transaction that was applied from another database, and has that one's time.
+    Replicated,
     /// As it happened, with whole rows: not netted, and an update may change the primary key. The position is
     /// where in the log it was written, which can be long before its transaction commits.
     Change(Change, Position),

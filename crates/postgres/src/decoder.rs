@@ -28,6 +28,8 @@ pub struct Decoder {
     event_table: EventTable,
     relations: HashMap<TableId, Relation>,
     transaction: Option<Anchor>,
+    /// The same, until the next message has shown whether it is replicated. It has no event before that.
+    opening: Option<Anchor>,
     /// The definitions that the decoder started with are the result of every transaction up to here.
     catalog_at: Position,
     definitions: Definitions,
@@ -135,6 +137,7 @@ impl Decoder {
             event_table,
             relations,
             transaction: None,
+            opening: None,
             catalog_at,
             definitions: Definitions { altered_at: catalog_at, delayed_at: catalog_at },
             last_commit: start,
@@ -169,8 +172,9 @@ impl Decoder {
         self.transaction.is_some_and(|anchor| self.is_in_catalog(anchor))
     }
 
-    pub fn begin(&mut self, anchor: Anchor, events: &mut Vec<SourceEvent>) {
+    pub fn begin(&mut self, anchor: Anchor, is_replicated: bool, events: &mut Vec<SourceEvent>) {
         self.transaction = Some(anchor);
+        events.extend(is_replicated.then_some(SourceEvent::Replicated));
         events.push(SourceEvent::Begin(anchor));
         let places = self.inferred.iter().map(|migration| migration.after);
         let first_due = places.filter(|after| (self.last_commit..anchor.position).contains(after)).min();
@@ -279,13 +283,16 @@ impl Decoder {
 
     /// `lsn` is the place in the log of the record that the message came from.
     pub fn decode(&mut self, output: Output<'_>, lsn: Position, events: &mut Vec<SourceEvent>) -> Result<()> {
+        if let Some(anchor) = self.opening.take() {
+            self.begin(anchor, matches!(output, Output::Origin), events);
+        }
         if matches!(output, Output::Other) {
             return Ok(());
         }
         let (is_unprepared, last_announced) =
             (std::mem::take(&mut self.is_unprepared), self.last_announced.take());
         match output {
-            Output::Begin(anchor) => self.begin(anchor, events),
+            Output::Begin(anchor) => (self.transaction, self.opening) = (Some(anchor), Some(anchor)),
             Output::Commit => self.commit(events),
             Output::Relation(Announcement { table, columns, has_whole_old_rows }) => {
                 self.is_unprepared = is_unprepared || !has_whole_old_rows;
@@ -311,7 +318,7 @@ impl Decoder {
             Output::Truncate(tables) => {
                 tables.into_iter().for_each(|table| self.state(CatalogEvent::Truncated(table), events));
             }
-            Output::Change(..) | Output::Other => {}
+            Output::Change(..) | Output::Origin | Output::Other => {}
         }
         Ok(())
     }

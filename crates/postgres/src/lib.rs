@@ -49,6 +49,7 @@ mod message;
 mod money;
 mod monitor;
 mod neighbours;
+mod origins;
 mod own_objects;
 mod pgoutput;
 mod pool;

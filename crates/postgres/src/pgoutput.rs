@@ -12,6 +12,8 @@ pub const POSTGRES_EPOCH_MICROS: i64 = 946_684_800_000_000;
 
 pub enum Output<'a> {
     Begin(Anchor),
+    /// It follows the `Begin`, or the start of the first block, of a transaction that has a replication origin.
+    Origin,
     Commit,
     /// A partition's follows its root's, just before the change that it is sent for.
     Relation(Announcement),
@@ -46,8 +48,9 @@ impl Frame<'_> {
             (kind @ (b'R' | b'I' | b'U' | b'D' | b'T' | b'M'), true) => {
                 Frame::InBlock { writer: reader.u32()?, kind, rest: reader.0 }
             }
-            // A type's name, or a replication origin.
-            (b'Y' | b'O', _) => Frame::Whole(Output::Other),
+            (b'O', _) => Frame::Whole(Output::Origin),
+            // A type's name.
+            (b'Y', _) => Frame::Whole(Output::Other),
             (kind, true) => return Err(Error::Protocol(format!("a message of kind {kind} inside a block"))),
             (b'c', false) => {
                 let (xid, _flags, position, _end) =

@@ -63,6 +63,7 @@ pub struct RolledBackWrites {
 /// A transaction's changes, and what its outline has shown about them.
 pub struct Replay {
     anchor: Anchor,
+    is_replicated: bool,
     spooled: Sorted,
     /// A bit for each change, which is set if it was rolled back or its table is not followed. It ends at the last
     /// such change.
@@ -80,10 +81,17 @@ pub struct Replay {
 }
 
 impl Replay {
-    pub fn new(anchor: Anchor, spooled: Sorted, directory: PathBuf, turn: OwnedSemaphorePermit) -> Replay {
+    pub fn new(
+        anchor: Anchor,
+        is_replicated: bool,
+        spooled: Sorted,
+        directory: PathBuf,
+        turn: OwnedSemaphorePermit,
+    ) -> Replay {
         let (dropped, layouts, first_writes, rolled_back) = Default::default();
         Replay {
             anchor,
+            is_replicated,
             spooled,
             dropped,
             layouts,
@@ -115,7 +123,7 @@ impl Replay {
             self.note_rolled_back(&content, decoder)?;
             decoder.skip_change();
         } else if decoder.transaction().is_none() {
-            decoder.begin(self.anchor, events);
+            decoder.begin(self.anchor, self.is_replicated, events);
         }
         match content {
             Content::Message(_) if is_rolled_back => {}

@@ -23,6 +23,7 @@ use crate::decoder::Decoder;
 use crate::error::{Error, Result};
 use crate::gate::{self, Decoded};
 use crate::message::EventTable;
+use crate::origins::{self, StreamedOrigins};
 use crate::pgoutput::{Announcement, Frame, Output, POSTGRES_EPOCH_MICROS};
 use crate::replay::{Outline, Replay, RolledBackWrites};
 use crate::savepoints::Savepoints;
@@ -75,6 +76,7 @@ pub fn spawn(
             told_micros: 0,
             spools,
             cut_blocks: CutBlocks::default(),
+            origins: StreamedOrigins::default(),
             replay_turn: Arc::new(Semaphore::new(1)),
             announced: HashMap::default(),
             decoded: Decoded::default(),
@@ -116,6 +118,7 @@ struct Stream<'a> {
     unsent_micros: i64,
     spools: Spools,
     cut_blocks: CutBlocks,
+    origins: StreamedOrigins,
     replay_turn: Arc<Semaphore>,
     /// The last announcement of each table to arrive, in a block or not. It is the one that Postgres thinks we have.
     announced: HashMap<TableId, Announcement>,
@@ -319,6 +322,9 @@ impl Stream<'_> {
                         tell_time(sent, events);
                     }
                     match frame {
+                        Frame::Whole(Output::Origin) if self.spools.is_in_block() => {
+                            self.origins.note_origin()
+                        }
                         Frame::Whole(output) => {
                             if let (Output::Commit, Some(begun)) = (&output, decoder.transaction()) {
                                 self.commits.push((begun.position, begun.xid));
@@ -328,10 +334,17 @@ impl Stream<'_> {
                             }
                             decoder.decode(output, lsn, events)?;
                         }
-                        Frame::BlockStart(xid) => self.spools.start_block(xid),
+                        Frame::BlockStart(xid) => {
+                            self.origins.note_block(xid, lsn);
+                            self.spools.start_block(xid);
+                        }
                         Frame::InBlock { writer, kind, rest } => {
                             let origin = Origin { lsn, writer };
-                            match Output::parse_body(kind, Reader(rest))? {
+                            let output = Output::parse_body(kind, Reader(rest))?;
+                            if matches!(output, Output::Change(..)) {
+                                self.origins.note_row(lsn);
+                            }
+                            match output {
                                 Output::Change(table, change)
                                     if !decoder.is_event_table(table)
                                         && let Some(tuples) = change.tuples()? =>
@@ -355,6 +368,7 @@ impl Stream<'_> {
                         }
                         Frame::StreamAbort(xid) => {
                             self.cut_blocks.remove(xid);
+                            self.origins.remove(xid);
                             self.spools.abort(xid);
                         }
                         Frame::StreamCommit(anchor) => return Ok(Some(Stop::StreamedCommit(anchor))),
@@ -380,17 +394,22 @@ impl Stream<'_> {
     /// Makes the events that this transaction would have made if Postgres had sent it whole, but with its changes
     /// sorted. One that has nothing left but what was rolled back would not have been sent at all.
     async fn replay(&mut self, anchor: Anchor, decoder: &mut Decoder) -> Result<()> {
+        let is_replicated = self.origins.remove(anchor.xid);
         let Some(blocks) = self.cut_blocks.remove(anchor.xid) else { return Ok(()) };
         // The changes of a transaction that is in the catalog are not used.
         if !decoder.is_in_catalog(anchor) {
             self.keeping_alive(blocks.check(self.session, anchor.xid, decoder.definitions())).await??;
         }
         let Some(spooled) = self.spools.commit(anchor.xid) else { return Ok(()) };
+        if is_replicated.is_none() && self.checking(origins::server_has_any(self.session)).await? {
+            return Err(Error::BlocksInDoubt("it may have been replicated from another database"));
+        }
         counter!("sharedview_source_streamed_transactions_total").increment(1);
         let turn =
             self.keeping_alive(self.replay_turn.clone().acquire_owned()).await?.expect("it is never closed");
         let mut outline = Outline::of(&spooled)?;
-        let mut replay = Replay::new(anchor, spooled, self.spools.directory.clone(), turn);
+        let mut replay =
+            Replay::new(anchor, is_replicated == Some(true), spooled, self.spools.directory.clone(), turn);
         let (mut savepoints, mut tables, session) = (Savepoints::default(), BTreeSet::new(), self.session);
         while let Some(records) = outline.next_part()? {
             self.hand_on(decoder).await?;

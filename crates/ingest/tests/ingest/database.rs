@@ -167,6 +167,18 @@ impl Database {
         position
     }
 
+    /// Commits a transaction of a publisher's, which keeps its time.
+    pub fn apply(&self, time: Duration, events: impl IntoIterator<Item = SourceEvent>) -> Position {
+        let position = Position(self.state().head.0 + 10);
+        let anchor = Anchor { position, xid: position.0 as u32, committed_at: time.as_micros() as i64 };
+        let events = [SourceEvent::Replicated, SourceEvent::Begin(anchor)].into_iter().chain(events);
+        self.set(|state| {
+            state.log.extend(events.chain([SourceEvent::Commit]).map(|event| (position, event)));
+            state.head = Position(position.0 + 5);
+        });
+        position
+    }
+
     /// Goes back to an earlier state, slot and all, and ends every stream.
     pub fn restore(&self, backup: State) {
         self.set(|state| *state = State { calls: std::mem::take(&mut state.calls), holder: None, ..backup });
@@ -295,7 +307,8 @@ impl Sender {
         (self.next, self.delay) = (self.next + events.len(), state.stream_delay);
         self.delay += state.slow_links.get(&self.connection.process).copied().unwrap_or_default();
         let events = if events.is_empty() { vec![SourceEvent::Progress(state.head)] } else { events };
-        let is_between = matches!(events[0], SourceEvent::Begin(_) | SourceEvent::Progress(_));
+        let is_between =
+            matches!(events[0], SourceEvent::Replicated | SourceEvent::Begin(_) | SourceEvent::Progress(_));
         Ok(is_between.then(|| SourceEvent::Clock(state.time())).into_iter().chain(events).collect())
     }
 }

@@ -16,4 +16,5 @@ mod isolation;
 mod netting;
 mod omissions;
 mod requests;
+mod subscribers;
 mod world;

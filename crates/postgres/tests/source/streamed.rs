@@ -25,6 +25,7 @@ on_each_version!(
     a_table_that_joins_during_a_rolled_back_savepoint_loses_no_change,
     a_label_that_is_renamed_during_a_rolled_back_savepoint_is_not_printed,
     a_file_that_is_made_during_a_rolled_back_savepoint_does_not_cost_the_slot,
+    a_replicated_transaction_is_marked_however_it_comes,
     random_interleavings,
     postgres_keeps_what_the_spool_cannot
 );
@@ -88,6 +89,7 @@ async fn events(source: &PostgresSource, catalog: &Catalog, end: Position) -> Re
         for event in opened.events.next().await.unwrap()? {
             match event {
                 SourceEvent::Progress(_) | SourceEvent::Clock(_) => {}
+                SourceEvent::Replicated => seen.push("replicated".into()),
                 SourceEvent::Begin(anchor) => {
                     position = anchor.position;
                     seen.push(format!("{anchor:?}"));
@@ -451,5 +453,35 @@ async fn postgres_keeps_what_the_spool_cannot(options: PostgresOptions) -> Resul
     assert!(follower.end().await?.contains("over 100000 bytes"));
     drop(follower);
     assert!(Follower::take(&source, catalog).await?.news().await? == inserted(1..=10_000));
+    Ok(())
+}
+
+async fn a_replicated_transaction_is_marked_however_it_comes(options: PostgresOptions) -> Result<()> {
+    let (postgres, mut follower) = start(options).await?;
+    let applier = postgres.connect().await?;
+    applier.batch_execute("SELECT pg_replication_origin_create('publisher')").await?;
+    applier.batch_execute("SELECT pg_replication_origin_session_setup('publisher')").await?;
+    for (first, last) in [(1, 1), (1001, 3000)] {
+        applier.batch_execute(&insert(first, last)).await?;
+        postgres.execute(&insert(-last, -first)).await?;
+    }
+    follower.news().await?;
+    let before_reload = follower.opened.session.head().await?;
+    follower.news().await?;
+    follower.stop(&postgres).await?;
+    let source = PostgresSource::new(source_config(postgres.url()))?;
+    let marked = async |end| {
+        let (seen, sorted_count) = events(&source, &Catalog::default(), end).await?;
+        anyhow::Ok((seen.iter().filter(|event| *event == "replicated").count(), sorted_count))
+    };
+    assert_eq!(marked(before_reload).await?, (2, 2));
+
+    // The first block of this one names no origin, since it begins with a change to the catalog.
+    applier.batch_execute(&format!("TRUNCATE unsynced; {}", insert(4001, 6000))).await?;
+    let end = Position(postgres.end_of_log().await?);
+    postgres.execute(&insert(2, 2)).await?;
+    let error = marked(end).await.unwrap_err().to_string();
+    assert!(error.contains("may have been replicated"), "{error}");
+    assert_eq!(marked(end).await?, (3, 0));
     Ok(())
 }

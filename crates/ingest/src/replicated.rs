@@ -1,0 +1,61 @@
+//! The times of transactions that the source has applied from another database, as a logical subscriber does.
+//!
+//! A commit's time is what tells two histories apart, in the proof of continuity and in a client's witness. But a
+//! replicated transaction keeps its publisher's time, and has it again when it is applied after a restore. So the log gives
+//! it a time whose lowest bits are a hash of all the commits from the source's last own one on. Every leader computes the
+//! same, since the slot stays behind that commit.
+
+use std::time::Duration;
+
+use sv_ports::Anchor;
+use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// A time is put back by fewer microseconds than this, which only the metrics of delay show.
+const HASH_RANGE: i64 = 1 << 18;
+/// The next leader reads a run of replicated transactions again, so a commit of the leader's ends one after this long.
+const LONGEST_RUN: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Origin {
+    Local,
+    /// It has the time of the source's last own commit, if the stream has had one.
+    Replicated(Option<i64>),
+}
+
+#[derive(Default)]
+pub struct ReplicatedTimes {
+    is_next_replicated: bool,
+    /// The times of the last local transaction, and of the last of all. They are unknown only if an earlier release left
+    /// the slot among replicated transactions, which it logged with their publisher's times.
+    latest: Option<(i64, i64)>,
+    run_began: Option<Instant>,
+}
+
+impl ReplicatedTimes {
+    /// Notes that the next transaction is replicated. Returns whether the leader should now commit one of its own.
+    pub fn announce(&mut self) -> bool {
+        self.is_next_replicated = true;
+        let is_due = self.run_began.take_if(|began| began.elapsed() >= LONGEST_RUN).is_some();
+        self.run_began.get_or_insert_with(Instant::now);
+        is_due
+    }
+
+    /// Takes the stream's next transaction, and returns it as the log has it.
+    pub fn next(&mut self, mut anchor: Anchor) -> (Anchor, Origin) {
+        let Anchor { position, xid, committed_at } = anchor;
+        if !std::mem::take(&mut self.is_next_replicated) {
+            (self.latest, self.run_began) = (Some((committed_at, committed_at)), None);
+            return (anchor, Origin::Local);
+        }
+        if let Some((_, previous)) = &mut self.latest {
+            let own =
+                xxh3_64([position.0, xid.into(), committed_at as u64].map(u64::to_le_bytes).as_flattened());
+            // With a sum, two histories that differ never come to agree through transactions that they share.
+            let hash = previous.wrapping_add(own as i64);
+            *previous = committed_at.wrapping_sub(committed_at.wrapping_sub(hash).rem_euclid(HASH_RANGE));
+            anchor.committed_at = *previous;
+        }
+        (anchor, Origin::Replicated(self.latest.map(|(local, _)| local)))
+    }
+}

@@ -1,0 +1,85 @@
+//! A source that applies another database's transactions, which keep their times.
+
+use sv_model::{Arrangement, Clock, CommitTime, Position};
+use sv_ports::Ingest;
+use tokio::time::{Instant, sleep};
+
+use crate::database::*;
+use crate::world::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_is_noticed_although_the_last_transactions_are_applied_again_alike() {
+    for is_difference_local in [true, false] {
+        let (world, _leader, reader) = World::running(config()).await;
+        let backup = world.database.state().clone();
+        let future = |row: &str, time| {
+            match is_difference_local {
+                true => world.database.commit([write("", row)]),
+                false => world.database.apply(millis(time), [write("", row)]),
+            };
+            ["2 a", "3 a"].map(|row| world.database.apply(seconds(5), [write("", row)]))[1]
+        };
+        let last = future("1 undone", 1);
+        reader.reach(last).await;
+        world.database.restore(backup);
+        assert_eq!(future("1 kept", 2), last);
+        reader.until(|seen| seen.starts.len() == 2).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replicated_transactions_witness_depends_on_the_commits_before_it() {
+    let witness_after_a_commit_at = async |time| {
+        let (world, _leader, reader) = World::running(config()).await;
+        world.database.set(|state| state.clock = millis(time));
+        world.database.commit([write("", "1 a")]);
+        let applied = reader.transaction(world.database.apply(seconds(5), [write("", "2 a")])).await;
+        (applied.position, CommitTime::of(&applied).witness())
+    };
+    let (one, other) = (witness_after_a_commit_at(1).await, witness_after_a_commit_at(2).await);
+    assert!(one.0 == other.0 && one.1 != other.1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaders_agree_on_replicated_transactions_and_take_no_time_from_them() {
+    for publishers_time in [0, 20_000].map(seconds) {
+        let (world, mut leader, reader) = World::running(tiny()).await;
+        let mut standby = world.ingester();
+        let (began, start) = (Instant::now(), seconds(10_000));
+        world.database.set(|state| (state.clock, state.clock_runs_from) = (start, Some(began)));
+        leader.join(Clock::name()).await.unwrap();
+        let arranged = leader.arrange(vec![Arrangement { table: Clock::TABLE, ..by(&[Clock::ID]) }]).await;
+        reader.reach(arranged.unwrap()).await;
+        let incarnation = reader.seen().catalog.lineage.current();
+        for round in 0..100 {
+            let rows = (0..round % 7 * 10).map(|key| write("", &format!("{round}-{key} a")));
+            reader.reach(world.database.apply(publishers_time + began.elapsed(), rows)).await;
+            if round % 9 == 8 {
+                drop(leader);
+                until_leading(&standby).await;
+                leader = std::mem::replace(&mut standby, world.ingester());
+            }
+            sleep(millis(170)).await;
+        }
+        let seen = reader.seen();
+        assert_eq!((seen.starts.len(), seen.catalog.lineage.current()), (1, incarnation));
+        let changes = seen.transactions.iter().flat_map(|it| &it.changes);
+        let ticks = Vec::from_iter(changes.filter(|change| change.table == Clock::TABLE));
+        assert!(ticks.len() >= 16);
+        for (tick, second) in ticks.iter().zip(start.as_secs() as i64..) {
+            let [old, new] = [second, second + 1].map(|it| Clock(Some(it * Clock::STEP_MICROS)).row());
+            assert_eq!((&tick.old, &tick.new), (&old, &new));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_slot_keeps_up_with_a_source_that_commits_nothing_of_its_own() {
+    let (world, _leader, _reader) = World::running(config()).await;
+    let mut applied: Vec<Position> = Vec::new();
+    for _ in 0..100 {
+        applied.push(world.database.apply(seconds(5), []));
+        sleep(millis(100)).await;
+    }
+    assert!(world.database.state().slot > applied[70]);
+}
