@@ -18,7 +18,7 @@ pub struct Witness(u64);
 
 impl Witness {
     /// A JSON number is exact up to this many bits.
-    const BITS: u32 = 53;
+    pub const BITS: u32 = 53;
     /// Smaller numbers are the zero of a bare offset, and the sampled check values that clients may have saved.
     const LEAST: u64 = 1 << 16;
 

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use sv_engine::{LATEST, SubsetRead};
-use sv_model::{ArrangementId, Cursor, Group, Key, Position, SourceHistory};
+use sv_model::{ArrangementId, Cursor, Group, Key, Position, SourceHistory, Witness};
 use sv_ports::Tab;
 use sv_query::Charge;
 use tokio::sync::oneshot;
@@ -15,6 +15,7 @@ use crate::front::Front;
 use crate::refusal::Refusal;
 use crate::requests::{Answer, PageWanted, Reply, Request, SyncPage};
 use crate::shared::Shared;
+use crate::witnesses::Purpose;
 
 /// An aggregate whose first sync takes longer than this is not made to repeat it.
 const QUICK_SYNC: Duration = Duration::from_millis(250);
@@ -33,6 +34,23 @@ impl Client {
         shared.clients.fetch_add(1, Relaxed);
         shared.was_used.store(true, Relaxed);
         Client { front, shared, tab: None, user: 0 }
+    }
+
+    pub async fn find_witness(
+        &self,
+        position: Position,
+        purpose: Purpose,
+    ) -> Result<Option<Witness>, Refusal> {
+        let Client { front, shared, .. } = self;
+        let witness = match front.witnesses.in_memory(position) {
+            None => {
+                Box::pin(front.hearing.unless_let_go(front.witnesses.find(self.history(), position, purpose)))
+                    .await?
+            }
+            known => known,
+        };
+        // Otherwise the node may have started afresh, in another future than the one that the client's rows are from.
+        shared.is_open().map(|()| witness)
     }
 
     /// The node's frontier, or the subscription's first position if that is later.

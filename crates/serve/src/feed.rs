@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use sv_engine::{Event, Progress};
-use sv_model::Position;
+use sv_model::{Position, Witness};
 use sv_query::Plan;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -17,6 +17,7 @@ use crate::refusal::Refusal;
 use crate::requests::{Answer, CaughtUp, Request};
 use crate::shared::{Listener, Wakeup};
 use crate::tail::{Chunk, Found, Tail};
+use crate::witnesses::Purpose;
 
 /// [`Feed::top_up`] adds pages until a chunk has this many bytes of rows, or for this long.
 const TOP_UP_BYTES: usize = 64 << 10;
@@ -130,6 +131,11 @@ impl Feed {
     /// A pause between the slices of a long response, during which other clients' changes go first.
     pub async fn give_way(&self) {
         self.client.front.give_way().await;
+    }
+
+    /// What its client must be given with the position, and bring back.
+    pub async fn witness(&self, position: Position) -> Result<Option<Witness>, Refusal> {
+        self.client.find_witness(position, Purpose::Give).await
     }
 
     pub(crate) fn client(&self) -> &Client {

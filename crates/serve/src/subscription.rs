@@ -92,20 +92,7 @@ impl Subscription {
     /// What a client must be given with a position, and bring back. It is `None` for history from before the commits'
     /// times were kept. It waits for the store if the position is older than this node remembers.
     pub async fn witness(&self, position: Position) -> Result<Option<Witness>, Refusal> {
-        self.find_witness(position, Purpose::Give).await
-    }
-
-    async fn find_witness(&self, position: Position, purpose: Purpose) -> Result<Option<Witness>, Refusal> {
-        let Client { front, shared, .. } = &self.0;
-        let witness = match front.witnesses.in_memory(position) {
-            None => {
-                Box::pin(front.hearing.unless_let_go(front.witnesses.find(self.history(), position, purpose)))
-                    .await?
-            }
-            known => known,
-        };
-        // Otherwise the node may have started afresh, in another future than the one that the client's rows are from.
-        shared.is_open().map(|()| witness)
+        self.0.find_witness(position, Purpose::Give).await
     }
 
     /// [`Subscription::witness`], if that needs no read.
@@ -116,7 +103,7 @@ impl Subscription {
     /// Orders a refetch unless this history has the witness that the client brought with its offset, if it brought one.
     pub async fn confirm(&self, offset: Position, brought: Option<Witness>) -> Result<(), Refusal> {
         let Some(brought) = brought.filter(|_| !planted!("witness-not-compared")) else { return Ok(()) };
-        match self.find_witness(offset, Purpose::Compare).await? {
+        match self.0.find_witness(offset, Purpose::Compare).await? {
             Some(own) if own == brought => Ok(()),
             Some(_) => Err(Refusal::Refetch("restored")),
             None => Err(Refusal::Refetch("retention")),

@@ -63,7 +63,7 @@ pub fn events(
             if through.is_some() && !framer.is_open() && feed.is_stalled() {
                 yield encode(&mut gzip, KEEP_ALIVE);
             } else if let Some(through) = through {
-                framer.up_to_date(through);
+                framer.up_to_date_with(&feed, through).await?;
                 yield encode(&mut gzip, framer.take());
                 (sent, owes_heartbeat) = (Instant::now(), false);
             }

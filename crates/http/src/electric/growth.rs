@@ -55,7 +55,7 @@ impl SmallerWindow {
             if handle.seal.is_some() && continuation.handle.is_some_and(|given| given.seal.is_none()) {
                 return Err(Refusal::Refetch("unknown_handle"));
             }
-            subscription.confirm(at, continuation.witness).await.map(|()| handle)
+            continuation.confirm(&subscription).await.map(|()| handle)
         };
         let handle = admit(&admission.serve, &smaller, &continuation.resumption(), check).await?;
         Ok(SmallerWindow { limit, at, handle })

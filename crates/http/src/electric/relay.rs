@@ -161,7 +161,7 @@ async fn relay(mut feed: Feed, framer: Framer, audience: Arc<Mutex<Audience>>) {
         && let Some(through) = chunk.through
     {
         let (Some(first), Some(last)) = (chunk.events.first(), chunk.events.last()) else { continue };
-        let Some(text) = frame(&chunk, through, framer.fork()) else { break };
+        let Some(text) = frame(&feed, &chunk, through, framer.fork()).await else { break };
         audience.lock().write(&text, [first.candidate.position, last.candidate.position, through]);
         drop((chunk, text));
         tokio::task::consume_budget().await;
@@ -172,14 +172,14 @@ async fn relay(mut feed: Feed, framer: Framer, audience: Arc<Mutex<Audience>>) {
 }
 
 /// `None` if it does not fit in a piece.
-fn frame(chunk: &Chunk, through: Position, mut framer: Framer) -> Option<Bytes> {
+async fn frame(feed: &Feed, chunk: &Chunk, through: Position, mut framer: Framer) -> Option<Bytes> {
     for event in chunk.events.iter() {
         framer.change(event);
         if framer.is_full() {
             return None;
         }
     }
-    framer.up_to_date(through);
+    framer.up_to_date_with(feed, through).await.ok()?;
     Some(framer.take())
 }
 

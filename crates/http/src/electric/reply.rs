@@ -113,10 +113,13 @@ impl Reply {
     /// An event stream gives back the offset that it was asked with, which must stay provisional if it was.
     fn offset_header(&self, continuation: &Continuation) -> HeaderValue {
         match (continuation.mode, &self.offset, continuation.ahead.as_deref()) {
-            (Mode::Events, &Offset::Through(through), Some(&ahead)) => {
-                value(SubsetOffset::new(through, Some(ahead), continuation.nonce))
+            (Mode::Events, &Offset::Through(through), Some(&ahead)) => value(
+                SubsetOffset::new(through, Some(ahead), continuation.nonce)
+                    .with_witness(continuation.witness),
+            ),
+            (Mode::Events, ..) => {
+                value(shown(&self.offset, continuation).text(continuation.witness.and(self.witness)))
             }
-            (Mode::Events, ..) => value(shown(&self.offset, continuation).text(continuation.witness)),
             _ => value(shown(&self.offset, continuation).text(self.witness)),
         }
     }

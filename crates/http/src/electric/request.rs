@@ -3,7 +3,7 @@
 use hyper::header::HeaderValue;
 use sv_model::{Position, Witness};
 use sv_query::HOW_TO_PAGE;
-use sv_serve::{Handle, Resumption};
+use sv_serve::{Handle, Refusal, Resumption, Subscription};
 
 use crate::access::holder::Holder;
 use crate::access::parameters::{Parameters, Text};
@@ -42,8 +42,8 @@ pub enum Due {
 #[derive(Debug, PartialEq)]
 pub struct Continuation {
     pub offset: Offset,
-    /// The one that came with the offset.
-    pub witness: Option<Witness>,
+    /// The one that came with the offset, and the position that it is of. A subset's can be ahead of the offset.
+    pub witness: Option<(Position, Witness)>,
     /// Set if the offset is provisional.
     pub ahead: Option<Box<ReadAhead>>,
     pub due: Due,
@@ -61,6 +61,9 @@ pub struct Continuation {
     /// It comes from the body of a POST.
     pub comparison: Option<Box<Comparison>>,
     pub mode: Mode,
+    /// It is an event stream of Electric's own client, which sends `experimental_live_sse`. Others may not be able to
+    /// parse a [padded](offset) position.
+    pub is_padded: bool,
     /// Whether the response may be compressed. It comes from the request's headers.
     pub may_gzip: bool,
     /// That of the request's connection.
@@ -77,7 +80,15 @@ pub struct Continuation {
 impl Continuation {
     pub fn dialect(&self) -> Dialect {
         let takes_upserts = self.handle.is_some_and(|handle| handle.takes_upserts);
-        Dialect { takes_upserts, lift: self.lift }
+        Dialect { takes_upserts, lift: self.lift, is_padded: self.is_padded }
+    }
+
+    /// Orders a refetch if its witness is not this history's.
+    pub async fn confirm(&self, subscription: &Subscription) -> Result<(), Refusal> {
+        match self.witness {
+            Some((at, witness)) => subscription.confirm(at, Some(witness)).await,
+            None => Ok(()),
+        }
     }
 
     pub fn resumption(&self) -> Resumption {
@@ -162,9 +173,15 @@ impl Parameters<'_> {
             false => Due::Irrelevant,
         };
         let has_no_start = given == NO_START || offset == Offset::Now && Start::is_being_chosen(given);
+        let witness = match offset {
+            Offset::Within(at, _) | Offset::Through(at) => {
+                Some(at).zip(self.offset.as_deref().and_then(offset::witness))
+            }
+            _ => None,
+        };
         Ok(Continuation {
             offset,
-            witness: self.offset.as_deref().and_then(offset::witness),
+            witness: of_subset.as_ref().map_or(witness, |it| it.witness),
             ahead,
             due,
             nonce: of_subset.map_or(0, |it| it.nonce),
@@ -181,6 +198,7 @@ impl Parameters<'_> {
                 .filter(|it| Start::parse(it).is_none())
                 .and_then(handle::parse),
             mode,
+            is_padded: mode == Mode::Events && self.experimental_live_sse.is_some(),
             may_gzip: false,
             drain: Drain::default(),
             lift,

@@ -362,9 +362,9 @@ impl Shapes {
     }
 }
 
-/// Orders a refetch if the client is from a future that a restore has undone. The client of an event stream brings only
-/// the witness of where its stream opened. That may be long ago, and is read from the store only for a client that is
-/// behind anyway. Otherwise a failover would make a read for every client.
+/// Orders a refetch if the client is from a future that a restore has undone. Without padding, an event stream's client
+/// brings only the witness of where its stream opened. That may be long ago, and is read from the store only for a client
+/// that is behind anyway. Otherwise a failover would make a read for every client.
 async fn confirm(
     subscription: &Subscription,
     offset: Position,
@@ -373,7 +373,7 @@ async fn confirm(
     let Continuation { witness, cursor, handle, .. } = *continuation;
     let opened_at = handle.filter(|_| witness.is_none()).and_then(|handle| cursor.opened_at(handle));
     let own = match opened_at.filter(|opened_at| *opened_at <= offset) {
-        None => return subscription.confirm(offset, witness).await,
+        None => return continuation.confirm(subscription).await,
         Some(at) if subscription.witness_in_memory(offset).is_some() => subscription.witness_in_memory(at),
         Some(at) => subscription.witness(at).await?,
     };

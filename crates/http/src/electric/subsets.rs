@@ -164,23 +164,26 @@ impl SubsetAnswer<'_> {
         };
         let given = self.reaching_back(given, after);
         admission.check_offset(&subscription, (given, after), ahead, (holder, self.grant)).await?;
+        self.continuation.confirm(&subscription).await?;
         let at = match step {
             Some(Step::ReadAhead(..)) => subscription.head(),
             // The client may yet adopt another start, but none that is later than its first rows.
             _ => ahead.map_or(after, |ahead| ahead.position.max(after)),
         };
         let at = at.max(reader.since());
+        let witness = subscription.witness(at).await?.map(|witness| (at, witness));
         // Any handle or mark in this reply would replace that of a reply which it overtakes.
         if (self.continuation.due, step, at) == (Due::Untold, None, after)
             && given.takes_upserts == self.takes_upserts()
             && Some(given) == client.handle
         {
-            let offset = SubsetOffset::new(after, None, rand::random()).only_under(given);
+            let offset =
+                SubsetOffset::new(after, None, rand::random()).only_under(given).with_witness(witness);
             return self.read(subscription, reader, at, [UNCHANGED, value(offset)]).await;
         }
         // Another reply to the same request may have been read at any time since the handle was issued.
         let ahead = Some(ReadAhead { history: given.history(), position: at });
-        let offset = SubsetOffset::new(after, ahead, rand::random());
+        let offset = SubsetOffset::new(after, ahead, rand::random()).with_witness(witness);
         self.read(subscription, reader, at, [self.handle_to_adopt(given), value(offset)]).await
     }
 
@@ -256,7 +259,9 @@ impl SubsetAnswer<'_> {
                 let history = history.unwrap_or(subscription.history());
                 let position = ahead.map_or(head, |ahead| ahead.position.max(head));
                 let ahead = Some(ReadAhead { history, position });
-                value(SubsetOffset::new(through, ahead, rand::random()))
+                // Its own witness may be the only sign that it is stale.
+                let witness = self.continuation.witness.or(Some(head).zip(subscription.witness(head).await?));
+                value(SubsetOffset::new(through, ahead, rand::random()).with_witness(witness))
             }
             // The read at the head was refused, so there is nothing else to try.
             Received::Nothing => return Err(Refusal::overtaken().into()),

@@ -3,16 +3,16 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sv_model::{Position, Row};
+use sv_model::{Position, Row, Witness};
 use sv_query::Plan;
-use sv_serve::{Event, Operation, Snapshot};
+use sv_serve::{Event, Feed, Operation, Refusal, Snapshot};
 
 use crate::stream::differences::{self, Differences};
 use crate::stream::lift::Lift;
-use crate::stream::message;
 use crate::stream::schema::relations;
 pub use crate::stream::text::PIECE_BYTES;
 use crate::stream::text::Text;
+use crate::stream::{message, offset};
 
 /// A change of more than this is not copied, apart from its first piece and the end, which has its `lsn`.
 const LONG_CHANGE_BYTES: usize = 4 * PIECE_BYTES;
@@ -35,6 +35,8 @@ pub struct Dialect {
     /// [`sv_serve::Handle::takes_upserts`].
     pub takes_upserts: bool,
     pub lift: Lift,
+    /// Whether an `up-to-date` has its witness as [padding](offset).
+    pub is_padded: bool,
 }
 
 pub struct Framer {
@@ -189,12 +191,22 @@ impl Framer {
     }
 
     /// Says that the client's rows are now exactly the query's at `position`.
-    pub fn up_to_date(&mut self, position: Position) {
+    fn up_to_date(&mut self, position: Position, padding: Option<Witness>) {
         self.end_transaction();
         self.begin_message();
         self.piece.extend_from_slice(br#"{"headers":{"control":"up-to-date","global_last_seen_lsn":""#);
         message::write_number(&mut self.piece, self.dialect.lift.shown(position).0);
+        if let Some(witness) = padding {
+            offset::write_padding(&mut self.piece, witness);
+        }
         self.end_message(b"\"}}");
+    }
+
+    /// The same on an event stream of this feed.
+    pub async fn up_to_date_with(&mut self, feed: &Feed, position: Position) -> Result<(), Refusal> {
+        let padding = if self.dialect.is_padded { Box::pin(feed.witness(position)).await? } else { None };
+        self.up_to_date(position, padding);
+        Ok(())
     }
 
     /// Writes the transaction ids that the first sync includes. A client uses them to confirm its own writes,
@@ -242,7 +254,7 @@ impl Framer {
     /// Closes the JSON array, and returns the last piece.
     pub fn finish(mut self, up_to_date: Option<Position>) -> Bytes {
         match up_to_date {
-            Some(position) => self.up_to_date(position),
+            Some(position) => self.up_to_date(position, None),
             None => self.end_transaction(),
         }
         self.piece.extend_from_slice(if self.started { b"]" } else { b"[]" });

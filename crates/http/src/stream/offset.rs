@@ -3,6 +3,9 @@
 //!
 //! The text of an offset also has the [`Witness`] of its position: in place of the zero of `<lsn>_0`, or with a dot
 //! before a page's token. [`Offset`] leaves it out, and [`witness`] reads it.
+//!
+//! On an event stream, Electric's client makes its own offset by adding `_0` to the text of a position, which it must also be
+//! able to parse. So there the witness follows the digits as *padding*: a space or a tab for each of its bits.
 
 use std::fmt;
 
@@ -50,6 +53,8 @@ pub struct SubsetOffset {
     /// A hash of the handle that the rows were read under, if the reply did not repeat it. A 409 may have given the client
     /// another meanwhile.
     read_under: Option<u64>,
+    /// A position that the client has rows from, and the witness there.
+    pub witness: Option<(Position, Witness)>,
 }
 
 /// Where a subset's rows were read, which can be ahead of the client's offset.
@@ -62,7 +67,11 @@ pub struct ReadAhead {
 
 impl SubsetOffset {
     pub fn new(through: Position, ahead: Option<ReadAhead>, nonce: u32) -> SubsetOffset {
-        SubsetOffset { through, ahead, nonce, read_under: None }
+        SubsetOffset { through, ahead, nonce, read_under: None, witness: None }
+    }
+
+    pub fn with_witness(self, witness: Option<(Position, Witness)>) -> SubsetOffset {
+        SubsetOffset { witness, ..self }
     }
 
     pub fn only_under(self, handle: Handle) -> SubsetOffset {
@@ -77,10 +86,12 @@ impl SubsetOffset {
         let (position, token) = text.split_once('_')?;
         let through = Position(number(position)?);
         let token = token.strip_prefix('s')?;
-        // An earlier build writes only the first two fields, and reads no further.
-        let (ahead, nonce, read_under) = read_token(through, token)
-            .or_else(|| read_token(through, token).map(|(ahead, nonce)| (ahead, nonce, None)))?;
-        Some(SubsetOffset { through, ahead, nonce, read_under })
+        // An earlier build writes only the first two or three fields, and reads no further.
+        let ((ahead, nonce), read_under, witness): (_, _, Option<_>) = read_token(through, token)
+            .or_else(|| read_token(through, token).map(|(first, read_under)| (first, read_under, None)))
+            .or_else(|| read_token(through, token).map(|first| (first, None, None)))?;
+        let witness = witness.and_then(|(at, number)| Some((at, Witness::from_number(number)?)));
+        Some(SubsetOffset { through, ahead, nonce, read_under, witness })
     }
 }
 
@@ -91,7 +102,8 @@ pub fn hash(handle: Handle) -> u64 {
 
 impl fmt::Display for SubsetOffset {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let token = write_token(self.through, &(self.ahead, self.nonce, self.read_under));
+        let witness = self.witness.map(|(at, witness)| (at, witness.number()));
+        let token = write_token(self.through, &(self.ahead, self.nonce, self.read_under, witness));
         write!(f, "{}_s{token}", self.through)
     }
 }
@@ -121,9 +133,26 @@ fn number(text: &str) -> Option<u64> {
     text.parse().ok().filter(|_| !text.starts_with('+'))
 }
 
+/// Writes the witness as padding, inside a JSON string.
+pub fn write_padding(json: &mut Vec<u8>, witness: Witness) {
+    for bit in (0..Witness::BITS).rev() {
+        json.extend_from_slice(if witness.number() >> bit & 1 == 1 { br"\t" } else { b" " });
+    }
+}
+
+/// Splits an offset into its position, its padding and the rest. A proxy may fail to decode a `+` as a space.
+fn parts(text: &str) -> Option<[&str; 3]> {
+    let (padded, rest) = text.split_once('_')?;
+    let (position, padding) = padded.split_at(padded.trim_end_matches([' ', '+', '\t']).len());
+    Some([position, padding, rest])
+}
+
 /// The witness in the text of an offset.
 pub fn witness(text: &str) -> Option<Witness> {
-    let (_, rest) = text.split_once('_')?;
+    let [_, padding, rest] = parts(text)?;
+    if padding.len() == Witness::BITS as usize {
+        return Witness::from_number(padding.bytes().fold(0, |bits, it| bits << 1 | u64::from(it == b'\t')));
+    }
     let of_page = rest.strip_prefix('p').and_then(|page| page.split_once('.'));
     Witness::from_number(number(of_page.map_or(rest, |(witness, _)| witness))?)
 }
@@ -140,7 +169,7 @@ impl Offset {
     }
 
     pub fn parse(text: &str) -> Option<Offset> {
-        let Some((position, rest)) = text.split_once('_') else {
+        let Some([position, _, rest]) = parts(text) else {
             return match text {
                 "-1" => Some(Offset::Start),
                 "now" => Some(Offset::Now),

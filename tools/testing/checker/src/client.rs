@@ -169,7 +169,7 @@ struct GlanceHeaders {
 impl Glance {
     fn up_to_date(&self) -> Option<Position> {
         self.headers.control.as_ref().filter(|control| *control == "up-to-date")?;
-        self.headers.global_last_seen_lsn.as_ref()?.parse().ok()
+        self.headers.global_last_seen_lsn.as_ref()?.trim_end().parse().ok()
     }
 }
 
@@ -445,10 +445,11 @@ impl Client {
                 }
                 let Some(message) = text.strip_prefix("data:").map(str::trim) else { continue };
                 held.push(message.to_owned());
-                if let Some(position) =
-                    serde_json::from_str::<Glance>(message).ok().and_then(|m| m.up_to_date())
+                if let Ok(glance) = serde_json::from_str::<Glance>(message)
+                    && let Some((position, text)) =
+                        glance.up_to_date().zip(glance.headers.global_last_seen_lsn)
                 {
-                    let place = Place { offset: format!("{position}_0"), ..self.place.clone() };
+                    let place = Place { offset: format!("{text}_0"), ..self.place.clone() };
                     self.deliver(format!("[{}]", std::mem::take(&mut held).join(",")), place, Some(position));
                 }
             }

@@ -173,7 +173,10 @@ fn header(message: &mut Message, name: &[u8], text: &[u8]) {
         (b"operation", b"delete") => message.operation = Some(Operation::Delete),
         (b"control", b"up-to-date") => message.up_to_date = true,
         (b"control", b"must-refetch") => message.must_refetch = true,
-        (b"lsn" | b"global_last_seen_lsn", _) => message.position = parse_number(text),
+        (b"lsn" | b"global_last_seen_lsn", _) => {
+            // On an event stream, white space follows the digits.
+            message.position = text.split(|byte| b" \\".contains(byte)).next().and_then(parse_number)
+        }
         _ => {}
     }
 }

@@ -27,9 +27,7 @@ pub(super) fn check(exchange: &Exchange, up_to_date: bool, was_invalid: bool) ->
             rule(header("electric-cursor").is_some() == *live, "a cursor belongs on live responses alone")?;
             rule(*live || header("electric-schema").is_some(), "no schema")?;
             rule(!(*sse && *gzip) || encoding.is_some(), "a stream is not gzipped")?;
-            // A subset's offset has a token after its position, and a stream spells that position in the plain way.
-            let plain = offset.split_once("_s").map(|(position, _)| format!("{position}_0"));
-            let stays = !moved || plain.is_some() && header("electric-offset") == plain.as_ref();
+            let stays = !moved || header("electric-offset").is_some_and(|it| is_plain_spelling(it, offset));
             rule(!*sse || stays, "a stream must open at the request's offset")?;
             // One that says that changes are due moves its client on by the handle, so the next may not say so again.
             let [was_due, is_due] = [handle.as_ref(), header("electric-handle")]
@@ -48,4 +46,14 @@ pub(super) fn check(exchange: &Exchange, up_to_date: bool, was_invalid: bool) ->
         429 | 500.. => Ok(()),
         _ => rule(false, "a good request got a status that ends the client's stream"),
     }
+}
+
+/// A stream spells its position and witness in the plain way, if they came in a subset's token or with white space for bits.
+fn is_plain_spelling(plain: &str, offset: &str) -> bool {
+    let Some((position, Ok(witness))) = plain.split_once('_').map(|(at, rest)| (at, rest.parse::<u64>()))
+    else {
+        return false;
+    };
+    let padding = format!("{witness:053b}").replace('0', " ").replace('1', "\t");
+    offset.starts_with(&format!("{position}_s")) || offset == format!("{position}{padding}_0")
 }

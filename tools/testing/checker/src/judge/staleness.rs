@@ -129,5 +129,10 @@ fn claims_by_node(record: &Record) -> BTreeMap<&str, Vec<Claim<'_>>> {
 /// That of the `up-to-date` which ends these messages, if one does.
 fn last_position(json: &str) -> Option<Position> {
     let last = &json[json.rfind(r#"{"headers":"#)?..];
-    last.split_once(r#""global_last_seen_lsn":""#)?.1.split('"').next()?.parse().ok()
+    last.split_once(r#""global_last_seen_lsn":""#)?
+        .1
+        .split(|it: char| !it.is_ascii_digit())
+        .next()?
+        .parse()
+        .ok()
 }

@@ -313,6 +313,6 @@ impl<'a> Stream<'a> {
 }
 
 fn parse(lsn: &Option<String>) -> Result<Position, (Kind, String)> {
-    let position = lsn.as_ref().and_then(|text| text.parse().ok());
+    let position = lsn.as_ref().and_then(|text| text.trim_end().parse().ok());
     position.ok_or_else(|| (Kind::Protocol, format!("{lsn:?} is not a position")))
 }
