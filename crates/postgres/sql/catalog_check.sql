@@ -44,9 +44,7 @@ $$;
 CREATE OR REPLACE FUNCTION @name@.silent_rows(OUT object oid, OUT made xid, OUT ended xid) RETURNS SETOF record
 LANGUAGE sql STABLE AS $$
   SELECT conrelid, xmin, xmax FROM pg_constraint WHERE contype = 'p'
-  UNION ALL SELECT member, unnest(ARRAY(SELECT xmin FROM pg_index WHERE indrelid = member AND indisunique ORDER BY indexrelid)),
-    unnest(ARRAY(SELECT xmax FROM pg_index WHERE indrelid = member AND indisunique ORDER BY indexrelid))
-    FROM @name@.followed WHERE key_index IS NOT NULL
+  UNION ALL SELECT indrelid, xmin, xmax FROM pg_index WHERE indisunique
   UNION ALL SELECT inhparent, xmin, xmax FROM pg_inherits
   UNION ALL SELECT tgrelid, xmin, xmax FROM pg_trigger WHERE tgname IN ('@name@_truncated', '@name@_unchecked') OR tgfoid = 'unique_key_recheck'::regproc
   UNION ALL SELECT prrelid, xmin, xmax FROM pg_publication_rel

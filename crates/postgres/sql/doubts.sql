@@ -102,6 +102,7 @@ DECLARE
 BEGIN
   IF roots <> '{}' THEN PERFORM @name@.note_checked_writers(roots); END IF;
   found_now := @name@.tables_in_doubt((SELECT jsonb_agg(w) FROM @name@.watched w WHERE root = ANY (roots) AND xmin = pg_current_xact_id()::xid));
+  found_now := found_now || ARRAY(SELECT @name@.find_unenforced_keys(roots));
   -- The monitor would do this too, but the next rewrite may come sooner.
   UPDATE @name@.followed SET files = @name@.with_file(files, NULL, relfilenode) FROM pg_class c
     WHERE c.oid = member AND relpersistence = 'p' AND member IN (SELECT member FROM @name@.followed JOIN pg_class ON oid = member

@@ -244,6 +244,10 @@ BEGIN
   PERFORM @name@.block_unchecked_writes(root);
   -- No check would find a migration that has committed since the first tests, and is part of what has been remembered.
   IF NOT @name@.is_intact(root) OR @name@.overtaking_versions(root) <> type_versions THEN RAISE lock_not_available; END IF;
+  -- An index enforces the key again, so the next join needs no scan.
+  IF is_scanned AND NOT @name@.has_deferrable_key(root) THEN
+    DELETE FROM @name@.unchecked_writes WHERE written IN (SELECT unnest(@name@.members(root)));
+  END IF;
   -- An unannounced migration may commit before this does, and be checked while the table is not watched yet.
   PERFORM @name@.request_check();
   PERFORM @name@.emit_event('Joined', @name@.describe(root));

@@ -16,6 +16,10 @@ BEGIN
   IF EXISTS (SELECT FROM @name@.deferrable_keys(@name@.members(root)) WHERE NOT is_checked) AND @name@.why_unreadable(root) IS NULL THEN
     RAISE USING ERRCODE = 'SV002', MESSAGE = @name@.why_unsupported(root);
   END IF;
+  IF EXISTS (SELECT FROM @name@.enforcing_indexes(@name@.members(root)) WHERE NOT is_on) AND @name@.why_unreadable(root) IS NULL THEN
+    RAISE USING ERRCODE = 'SV002', MESSAGE = format('the index of the primary key of %1$s has been switched off in pg_index. '
+      'Fix: switch it on again, and run REINDEX TABLE %1$s', root::regclass);
+  END IF;
 END $$;
 
 -- Each transaction with unchecked writes to a table or a partition adds a row, and deletes the earlier ones if it safely can.
@@ -123,13 +127,13 @@ BEGIN
     SELECT relation FROM (TABLE present EXCEPT SELECT words[2], words[5] FROM known) unknown INTERSECT SELECT words[2] FROM known);
 END $$;
 
--- A value that changes whenever the table may have got a duplicate. It is NULL if no part of its key is deferrable.
+-- A value that changes whenever the table may have got a duplicate. It is NULL if an index has always enforced its key.
 CREATE OR REPLACE FUNCTION @name@.key_version(parent oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
 DECLARE
   members oid[] := @name@.members(parent);
   triggers text := (SELECT string_agg(k::text, ' ' ORDER BY relation, key_index) FROM @name@.deferrable_keys(members) k);
 BEGIN
-  IF triggers IS NULL THEN RETURN NULL; END IF;
+  IF triggers IS NULL AND NOT EXISTS (SELECT FROM @name@.unchecked_writes WHERE written IN (SELECT unnest(members))) THEN RETURN NULL; END IF;
   RETURN md5(concat(triggers, ARRAY(SELECT xmin FROM pg_inherits WHERE inhrelid IN (SELECT unnest(members)) ORDER BY inhrelid),
     ARRAY(SELECT writer FROM @name@.unchecked_writes WHERE written IN (SELECT unnest(members)) ORDER BY 1)));
 END $$;
@@ -182,8 +186,10 @@ CREATE OR REPLACE FUNCTION @name@.key_columns(root oid) RETURNS text LANGUAGE sq
 $$;
 
 -- Refuses the table if two of its rows have one key. This is a read as in reads.sql, and `reader` is the call that
--- `open_reader` returned. It raises `lock_not_available` if a migration has got in its way.
-CREATE OR REPLACE FUNCTION @name@.refuse_duplicates(root oid, reader text) RETURNS void LANGUAGE plpgsql AS $$
+-- `open_reader` returned. It raises `lock_not_available` if a migration has got in its way. It uses no index, since one that
+-- was switched off lacks rows.
+CREATE OR REPLACE FUNCTION @name@.refuse_duplicates(root oid, reader text) RETURNS void LANGUAGE plpgsql
+SET enable_indexscan = off SET enable_indexonlyscan = off SET enable_bitmapscan = off SET enable_seqscan = on AS $$
 DECLARE
   name text := root::regclass;
   columns text := @name@.key_columns(root);
@@ -200,4 +206,40 @@ BEGIN
     RAISE USING ERRCODE = 'SV002', MESSAGE = format('%1$s has two rows with one primary key, which were written while Postgres was not checking it. '
       'Fix: remove the duplicates, which this lists: SELECT %2$s FROM %1$s GROUP BY %2$s HAVING count(*) > 1', name, columns);
   END IF;
+END $$;
+
+-- The indexes that enforce the primary key in these tables and partitions. `flags` are those that commands change, and `made`
+-- wrote the index's row. A bulk load may switch an index off by editing that row, which fires no trigger.
+CREATE OR REPLACE FUNCTION @name@.enforcing_indexes(relations oid[])
+RETURNS TABLE (relation oid, key_index oid, is_on bool, flags text, made xid) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN QUERY SELECT indrelid, indexrelid, indisunique AND indisready AND indislive,
+      concat(indisclustered, indisreplident, indcheckxmin, indisvalid), written
+    FROM unnest(relations) member, LATERAL (SELECT *, xmin AS written FROM pg_index WHERE indrelid = member OFFSET 0) i
+    WHERE (SELECT relkind FROM pg_class WHERE oid = indrelid) = 'r'
+      AND (indisprimary OR (SELECT top.indisprimary FROM pg_index top WHERE top.indexrelid = pg_partition_root(i.indexrelid)));
+END $$;
+
+-- In a root's own row, its `enforcing_indexes` at the last check.
+ALTER TABLE @name@.watched ADD IF NOT EXISTS key_indexes jsonb;
+
+-- For the check. Returns those of the tables whose key may have gone unenforced since the last one: an index is off, or was, or
+-- its row has been written and says the same. A table that is seen with an index off is scanned at its next join.
+CREATE OR REPLACE FUNCTION @name@.find_unenforced_keys(roots oid[]) RETURNS SETOF oid LANGUAGE plpgsql AS $$
+DECLARE
+  parent oid;
+  earlier jsonb;
+BEGIN
+  FOREACH parent IN ARRAY roots LOOP
+    -- The concatenation decompresses the value once, and not for each partition.
+    earlier := (SELECT key_indexes || '{}' FROM @name@.watched WHERE root = parent AND object = parent);
+    RETURN QUERY WITH now AS MATERIALIZED (
+        SELECT *, earlier -> key_index::text AS old FROM @name@.enforcing_indexes(@name@.members(parent))
+      ), remembered AS (
+        UPDATE @name@.watched SET key_indexes = (SELECT jsonb_object_agg(key_index, jsonb_build_array(is_on, flags, made::text)) FROM now)
+          WHERE root = parent AND object = parent
+      ), unchecked AS (
+        INSERT INTO @name@.unchecked_writes SELECT relation, pg_current_xact_id() FROM now WHERE NOT is_on)
+    SELECT parent FROM now WHERE NOT is_on OR NOT (old ->> 0)::bool OR old ->> 1 = flags AND old ->> 2 <> made::text LIMIT 1;
+  END LOOP;
 END $$;

@@ -85,7 +85,10 @@ BEGIN
     UNION ALL SELECT 'in ' || enumtypid, concat_ws(' ', oid, xmin), xmin FROM pg_enum WHERE enumtypid = ANY (types)
     UNION ALL SELECT 'in ' || t.oid, concat_ws(' ', attnum, a.xmin), a.xmin
       FROM pg_type t JOIN pg_attribute a ON attrelid = typrelid WHERE t.oid = ANY (types)
-    UNION ALL SELECT 'printer ' || object, content, printer.made FROM @name@.printers(types) printer;
+    UNION ALL SELECT 'printer ' || object, content, printer.made FROM @name@.printers(types) printer
+    -- An output function that has been replaced and put back, by the rule for the pairs below.
+    UNION ALL SELECT format('output %s of %s', p.oid, proowner), p.xmin::text, p.xmin FROM @name@.printers(types) JOIN pg_proc p ON p.oid = object
+      WHERE proacl IS NULL;
   END IF;
   -- In the pairs below whose state is an `xmin`, the subject is what the row says. A row that says the same under a
   -- new `xmin` has been changed and changed back. A repeated GRANT does that too, so types with privileges are exempt.
@@ -120,6 +123,11 @@ BEGIN
   RETURN ARRAY(SELECT DISTINCT unnest(ARRAY[subject, concat_ws(' ', subject, state)]) COLLATE "C"
     FROM @name@.catalog_state(root) ORDER BY 1);
 END $$;
+
+-- Before version 36 a baseline lacked the versions of output functions.
+UPDATE @name@.followed SET premises = premises || ARRAY(SELECT premise FROM unnest(@name@.current_baseline(member)) premise WHERE premise LIKE 'output %')
+  WHERE EXISTS (SELECT FROM unnest(premises) premise WHERE premise LIKE 'printer %')
+    AND NOT EXISTS (SELECT FROM unnest(premises) premise WHERE premise LIKE 'output %');
 
 -- The subjects that the baseline has, but not in their current state.
 CREATE OR REPLACE FUNCTION @name@.deviations(root oid, premises text[]) RETURNS TABLE (subject text, made xid)

@@ -25,13 +25,14 @@ pub fn versions() -> Vec<u32> {
 /// The version of each run of a module's tests, and whether it polls the catalog. Every version has the default. The tests of
 /// the catalog's check run again with polling on the last version, and with `SV_POLL_CATALOG` set all tests do on every version.
 pub fn runs(module: &str) -> Vec<(u32, bool)> {
-    const OF_THE_CHECK: [&str; 8] = [
+    const OF_THE_CHECK: [&str; 9] = [
         "covered_up",
         "ordinary_commands",
         "passing",
         "switched_off",
         "truncations",
         "unchecked",
+        "undone_edits",
         "unique_keys",
         "vacuums",
     ];

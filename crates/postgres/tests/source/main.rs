@@ -73,6 +73,7 @@ mod subscribers;
 mod switched_off;
 mod truncations;
 mod unchecked;
+mod undone_edits;
 mod unique_keys;
 mod unprintable;
 mod unseen;

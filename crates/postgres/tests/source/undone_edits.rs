@@ -1,0 +1,82 @@
+//! A superuser changes the catalog with no trigger seeing it, writes, and changes it back.
+
+use anyhow::Result;
+use sv_model::Catalog;
+use sv_testbed::{Postgres, PostgresOptions};
+
+use crate::follower::{Follower, ROLES, Role, is_end_of_history, name, set_up, start};
+
+on_each_version!(
+    no_duplicate_is_passed_on_while_a_primary_keys_index_is_off,
+    an_output_function_that_is_put_back_is_noticed
+);
+
+fn switch(table: &str, is_on: bool) -> String {
+    format!("UPDATE pg_index SET indisready = {is_on} WHERE indrelid = '{table}'::regclass")
+}
+
+async fn no_duplicate_is_passed_on_while_a_primary_keys_index_is_off(options: PostgresOptions) -> Result<()> {
+    futures::future::try_join_all(ROLES.map(|role| load_in_bulk(options.clone(), role))).await.map(drop)
+}
+
+async fn load_in_bulk(options: PostgresOptions, role: Role) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    let tables = "SET ROLE app; CREATE TABLE t (id int PRIMARY KEY, n int);
+        CREATE TABLE p (id int PRIMARY KEY, n int) PARTITION BY LIST (id); CREATE TABLE p1 PARTITION OF p DEFAULT;
+        INSERT INTO t VALUES (1, 1); INSERT INTO p VALUES (1, 1)";
+    let mut follower = Follower::open(&set_up(&postgres, role, tables).await?, Catalog::default()).await?;
+    for (table, leaf) in [("t", "t"), ("p", "p1")] {
+        follower.join(table).await?;
+        for harmless in ["REINDEX TABLE #", "REINDEX TABLE CONCURRENTLY #", "CREATE INDEX ON # (n)"] {
+            postgres.execute(&harmless.replace('#', leaf)).await?;
+            assert_eq!(follower.news().await?, [""; 0], "{harmless}");
+        }
+        let (off, on) = (switch(leaf, false), switch(leaf, true));
+        let (load, clean) =
+            (format!("INSERT INTO {leaf} VALUES (1, 2)"), format!("DELETE FROM {leaf} WHERE n + 0 = 2"));
+        postgres.execute(&format!("{off}; {load}; {clean}; {on}")).await?;
+        assert_eq!(follower.news().await?.first().map(String::as_str), Some("left"));
+
+        follower.join(table).await?;
+        postgres.execute(&format!("{off}; {load}")).await?;
+        for (problem, remedy) in [("switched off", &on), ("two rows with one primary key", &clean)] {
+            follower.news().await?;
+            assert!(follower.catalog.table_named(&name(table)).is_none());
+            let error = follower.opened.session.join(name(table)).await.unwrap_err().to_string();
+            assert!(error.contains(problem), "{error}");
+            postgres.execute(remedy).await?;
+        }
+        follower.join(table).await?;
+    }
+    Ok(())
+}
+
+async fn an_output_function_that_is_put_back_is_noticed(options: PostgresOptions) -> Result<()> {
+    let output = |code| {
+        format!(
+            "CREATE OR REPLACE FUNCTION word_out(word) RETURNS cstring LANGUAGE internal IMMUTABLE STRICT AS '{code}'"
+        )
+    };
+    let [plain, hex] = ["textout", "byteaout"].map(output);
+    let schema = format!(
+        "CREATE TYPE word; CREATE FUNCTION word_in(cstring) RETURNS word LANGUAGE internal IMMUTABLE STRICT AS 'textin';
+        {plain}; CREATE TYPE word (INPUT = word_in, OUTPUT = word_out, LIKE = text); CREATE TABLE t (id int PRIMARY KEY, w word)"
+    );
+    // The setting came with Postgres 17.
+    let by_hand = |code| format!("UPDATE pg_proc SET prosrc = '{code}' WHERE proname = 'word_out'");
+    let [edit, undo] = match options.version >= 17 {
+        true => [format!("SET LOCAL event_triggers = off; {hex}"), plain.clone()],
+        false => ["byteaout", "textout"].map(by_hand),
+    };
+    let (postgres, mut follower) = start(options, &schema).await?;
+    for announced in [&plain, "ALTER FUNCTION word_out IMMUTABLE", "ALTER FUNCTION word_out COST 2"] {
+        follower.join("t").await?;
+        postgres.execute(announced).await?;
+        follower.news().await?;
+    }
+    follower.join("t").await?;
+    postgres.execute(&format!("{edit}; INSERT INTO t VALUES (1, 'a'); {undo}")).await?;
+    let reason = follower.news().await.expect_err("the edit went unnoticed").to_string();
+    assert!(is_end_of_history(&reason) && follower.changes.is_empty(), "{reason}");
+    Ok(())
+}
