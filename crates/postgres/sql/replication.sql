@@ -6,7 +6,7 @@ SELECT json_build_object(
     FROM pg_replication_slots WHERE slot_type = 'physical' AND NOT temporary ORDER BY slot_name),
   'awaited_slots', ARRAY(SELECT lower(name[1])
     FROM regexp_matches(current_setting('synchronized_standby_slots', true), '\w+', 'g') name),
-  'has_other_walsenders', EXISTS (SELECT FROM pg_stat_replication WHERE application_name <> 'sharedview'
+  'other_walsenders', (SELECT count(*) FROM pg_stat_replication WHERE application_name <> 'sharedview'
     AND pid NOT IN (SELECT active_pid FROM pg_replication_slots WHERE slot_type = 'logical' AND active)),
   'primary_slot_name', current_setting('primary_slot_name'),
   -- Some providers' primaries refuse to read this view.

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use sv_ports::{Kinship, Outage, SourceServer, watch};
@@ -182,14 +183,25 @@ impl Hosts {
     /// Waits until some host should be followed in place of this primary, and returns it. That is the primary of a later
     /// timeline, or of the same one if it comes earlier in the URL.
     pub async fn promoted(&self, address: &Arc<Address>, timeline: u32) -> Arc<Address> {
-        let successor = |hosts: &Vec<Host>| {
-            let own = hosts.iter().position(|host| Arc::ptr_eq(&host.address, address))?;
-            let is_twin =
-                |host: &Host| host.timeline() == Some(timeline) && !host.is_same_server(&hosts[own]);
-            let later = hosts.iter().find(|host| host.timeline() > Some(timeline));
-            later.or(hosts[..own].iter().find(|host| is_twin(host))).map(|host| host.address.clone())
+        self.hosts.until(|hosts| successor(hosts, address, timeline)).await
+    }
+
+    /// The same, if there is one now.
+    pub fn successor(&self, address: &Arc<Address>, timeline: u32) -> Option<Arc<Address>> {
+        successor(&self.hosts.borrow(), address, timeline)
+    }
+
+    /// Asks each of the other hosts that is up what it is now, on a new connection.
+    pub async fn ask_others_afresh(&self, address: &Arc<Address>) {
+        let ask = |(index, host): (usize, Host)| async move {
+            let answer = Connection::open(&host.address).await?.json(&self.question, &[]).await?;
+            self.hosts.send_modify(|hosts| hosts[index].answer = Some(Ok(answer)));
+            Ok::<_, Error>(())
         };
-        self.hosts.until(successor).await
+        let hosts = self.hosts.borrow().clone().into_iter().enumerate();
+        let others =
+            hosts.filter(|(_, host)| !Arc::ptr_eq(&host.address, address) && host.failure().is_none());
+        join_all(others.map(ask)).await;
     }
 
     pub fn others(&self, address: &Arc<Address>) -> Vec<Host> {
@@ -202,6 +214,13 @@ impl Hosts {
             .map(|index| poll(self.hosts.clone(), self.sightings.clone(), index, self.question.clone()))
             .collect()
     }
+}
+
+fn successor(hosts: &[Host], address: &Arc<Address>, timeline: u32) -> Option<Arc<Address>> {
+    let own = hosts.iter().position(|host| Arc::ptr_eq(&host.address, address))?;
+    let is_twin = |host: &Host| host.timeline() == Some(timeline) && !host.is_same_server(&hosts[own]);
+    let later = hosts.iter().find(|host| host.timeline() > Some(timeline));
+    later.or(hosts[..own].iter().find(|host| is_twin(host))).map(|host| host.address.clone())
 }
 
 /// The primary on the latest timeline. If two standbys were promoted to the same one, it is the first in the URL.

@@ -244,7 +244,8 @@ impl Monitor<'_> {
     }
 
     fn note_standbys(&mut self, survey: &Survey) {
-        let SessionState { target, acquired, symptoms, .. } = self.session;
+        let SessionState { target, acquired, symptoms, standbys, .. } = self.session;
+        standbys.lock().note(&survey.replication);
         let awaited = survey.replication.standby_behind(std::mem::replace(&mut self.last_head, survey.head));
         let obstacles =
             promotion::obstacles(&survey.replication, &target.hosts.others(&acquired.primary.address));

@@ -1,7 +1,7 @@
 //! Whether the promotion of a standby would cost a refetch, and what to set so that it does not.
 //!
 //! It costs none if the standby has a copy of the slot, and all the WAL that the engine has been sent. Postgres 17 and
-//! later can ensure both. Nothing here affects an answer: after any promotion, ingest proves for itself that the new
+//! later can ensure both. After any promotion, ingest proves for itself that the new
 //! primary continues the log.
 
 use std::convert::Infallible;
@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::Deserialize;
 use sv_model::Position;
 use sv_ports::Priority;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::{Connection, answered};
 use crate::config::Target;
@@ -24,6 +24,12 @@ pub const REPLICATION: &str = include_str!("../sql/replication.sql");
 pub const FAILOVER_SLOTS_VERSION: u32 = 170_000;
 
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
+/// A standby that has stopped streaming may be promoted within this time.
+const PROMOTION_WINDOW: Duration = Duration::from_secs(600);
+/// Meanwhile new streams wait this long for a new connection to each host, which bounds the rate of those connections.
+const LOOK_PAUSE: Duration = Duration::from_millis(50);
+/// A host that takes longer counts as down.
+const LOOK_TIMEOUT: Duration = Duration::from_secs(1);
 const DROP_ORIGINAL: &str = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots \
     WHERE slot_name = $1 AND failover AND NOT synced AND pg_is_in_recovery()";
 const STANDBY_SETTINGS: &str = "hot_standby_feedback = on, sync_replication_slots = on, a primary_slot_name, \
@@ -37,8 +43,8 @@ pub struct Replication {
     physical_slots: Vec<PhysicalSlot>,
     /// `synchronized_standby_slots`: a primary sends us only the WAL that the standbys on these slots have received.
     awaited_slots: Vec<String>,
-    /// Whether it sends WAL to something that may be a standby.
-    has_other_walsenders: bool,
+    /// How many of those that it sends WAL to may be standbys.
+    other_walsenders: u32,
     // The rest matters only on a standby.
     primary_slot_name: String,
     is_receiving: bool,
@@ -185,7 +191,7 @@ pub async fn examine(primary: &mut Connection, target: &Target) -> Result<Vec<Fi
     };
     let awaited = replication.standby_behind(Position::default()).filter(|_| !replication.is_standby);
     let mut findings = Vec::from_iter(awaited.map(|found| finding(Severity::Warning, "", found)));
-    if !others.is_empty() || replication.has_other_walsenders || !replication.awaited_slots.is_empty() {
+    if !others.is_empty() || replication.other_walsenders > 0 || !replication.awaited_slots.is_empty() {
         let is_wanted = !others.is_empty() && replication.version >= FAILOVER_SLOTS_VERSION;
         let severity = if is_wanted { Severity::Warning } else { Severity::Note };
         let context = "a promotion may make every client refetch: ";
@@ -208,6 +214,45 @@ pub async fn wait_for_standbys(session: &SessionState, position: Position) -> Re
         pause = (pause * 2).min(Duration::from_millis(200));
     }
     Ok(())
+}
+
+/// The most standbys that the primary has lately had, and when it last had them all.
+#[derive(Default)]
+pub struct StandbyCount(Option<(u32, Instant)>);
+
+impl StandbyCount {
+    /// Takes the primary's latest answer, and returns whether a standby has lately gone.
+    pub fn note(&mut self, Replication { other_walsenders: count, .. }: &Replication) -> bool {
+        let has_gone = self.0.is_some_and(|(most, at)| *count < most && at.elapsed() < PROMOTION_WINDOW);
+        if !has_gone {
+            self.0 = (*count > 0).then(|| (*count, Instant::now()));
+        }
+        has_gone
+    }
+}
+
+/// Ends the session if its primary has just been replaced. A new stream must not begin before what the application has
+/// committed on the new one, so it cannot wait for [`spawn`] to notice. A standby stops streaming before it is promoted.
+pub async fn confirm_primary(session: &SessionState) -> Result<()> {
+    if session.standbys.lock().0.is_none() {
+        return Ok(());
+    }
+    let replication = session.call(Priority::Move, REPLICATION, &[]).await?;
+    if !session.standbys.lock().note(&replication) {
+        return Ok(());
+    }
+    sleep(LOOK_PAUSE).await;
+    let (hosts, primary) = (&session.target.hosts, &session.acquired.primary);
+    let others = timeout(LOOK_TIMEOUT, hosts.ask_others_afresh(&primary.address));
+    let error = match tokio::join!(timeout(LOOK_TIMEOUT, primary.connect()), others).0 {
+        Ok(Err(Error::WrongServer)) => Error::WrongServer,
+        _ => match hosts.successor(&primary.address, primary.server.timeline) {
+            Some(successor) => Error::NewPrimary(successor.to_string()),
+            None => return Ok(()),
+        },
+    };
+    session.end(error);
+    Err(Error::SessionEnded(session.reason_ended()))
 }
 
 /// Ends the session when another host becomes the primary, since the old one may fall silent, or go on streaming.

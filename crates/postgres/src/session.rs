@@ -32,6 +32,7 @@ use crate::installation::Installation;
 use crate::locks::LockedTables;
 use crate::money::MoneyLocale;
 use crate::pool::Pool;
+use crate::promotion::{self, StandbyCount};
 use crate::symptoms::Symptoms;
 use crate::visibility::{PendingCommits, Snapshot};
 use crate::{collations, incarnations, read};
@@ -97,6 +98,7 @@ pub struct SessionState {
     pub locked: Mutex<LockedTables>,
     pub symptoms: Mutex<Symptoms>,
     pub key_scans: Scans,
+    pub standbys: Mutex<StandbyCount>,
     patient_joins: Semaphore,
     /// It comes with the process id of its backend.
     stream_connection: tokio::sync::Mutex<Option<(Connection, String)>>,
@@ -123,6 +125,7 @@ impl SessionState {
             locked: Mutex::default(),
             symptoms: Mutex::default(),
             key_scans: Scans::default(),
+            standbys: Mutex::default(),
             patient_joins: Semaphore::new(PATIENT_JOINS),
             stream_connection: tokio::sync::Mutex::default(),
             ended: CancellationToken::new(),
@@ -423,6 +426,7 @@ impl SourceSession for Session {
     }
 
     async fn visible_head(&self) -> Result<Position, IngestError> {
+        promotion::confirm_primary(&self.0).await?;
         Ok(self.0.call(Priority::Move, "SELECT @name@.wal_end() - 1", &[]).await?)
     }
 

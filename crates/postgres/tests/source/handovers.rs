@@ -149,3 +149,28 @@ async fn a_promoted_standby_that_will_not_say_whether_it_has_streamed_can_still_
     assert_eq!(lead(&standby, old).await?.1, Kinship::Unknown);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_new_stream_begins_on_a_primary_that_has_just_been_replaced() -> Result<()> {
+    let run = async |lists_both: bool| {
+        let old = Postgres::start().await?;
+        let (standby, name) = (old.standby(free_port()?, &[]).await?, sv_testbed::Proxy::start(old.port())?);
+        let ports = if lists_both { vec![old.port(), standby.port()] } else { vec![name.port()] };
+        let streams = "EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical' AND active)";
+        until(&old, &format!("SELECT {streams}")).await?;
+        let source = PostgresSource::new(source_config(Postgres::url_of_ports(&ports)))?;
+        let follower = Follower::take(&source, Catalog::default()).await?;
+        let is_surveyed = async || {
+            anyhow::ensure!(source.health().head.is_some());
+            Ok(())
+        };
+        sv_testbed::eventually("a survey of the standbys", crate::follower::LIMIT, is_surveyed).await?;
+        follower.opened.session.visible_head().await?;
+        standby.promote().await?;
+        until(&old, &format!("SELECT NOT {streams}")).await?;
+        name.redirect(standby.port());
+        assert!(follower.opened.session.visible_head().await.is_err());
+        anyhow::Ok(())
+    };
+    tokio::try_join!(run(true), run(false)).map(drop)
+}
