@@ -26,6 +26,8 @@ use crate::replicas::{self, ReplicaWatch};
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const CREATION_TIMEOUT: Duration = Duration::from_secs(10);
 const RECONCILE_INTERVAL: Duration = Duration::from_secs(10);
+/// A leader that steps down answers before its successor has taken over.
+const HANDOVER_TIME: Duration = Duration::from_millis(500);
 const REPLICAS: usize = 3;
 
 pub struct StreamRecords {
@@ -102,6 +104,7 @@ impl StreamRecords {
         Ok(())
     }
 
+    /// The leader is last.
     pub async fn replicas(&self) -> Result<Vec<LogReplica>, LogError> {
         let stream = async { self.context.get_stream(&self.config.name).await.map_err(unavailable) };
         let cluster = within(REQUEST_TIMEOUT, stream).await?.cached_info().cluster.clone();
@@ -259,6 +262,20 @@ impl Records for StreamRecords {
         let purge =
             async { self.stream().await?.purge().sequence(sequence.max(1)).await.map_err(unavailable) };
         within(REQUEST_TIMEOUT, purge).await.map(drop)
+    }
+
+    async fn replaceable_leader(&self) -> Result<Option<String>, LogError> {
+        let mut replicas = self.replicas().await?;
+        let leader = replicas.pop().map(|leader| leader.server);
+        Ok(leader.filter(|_| replicas.iter().any(|follower| follower.is_reachable)))
+    }
+
+    async fn replace_leader(&self) -> Result<(), LogError> {
+        let subject = format!("$JS.API.STREAM.LEADER.STEPDOWN.{}", self.config.name);
+        let step_down = async { self.client.request(subject, Bytes::new()).await.map_err(unavailable) };
+        within(REQUEST_TIMEOUT, step_down).await?;
+        sleep(HANDOVER_TIME).await;
+        Ok(())
     }
 }
 

@@ -368,6 +368,32 @@ async fn known_issue_a_replica_that_is_given_a_snapshot_keeps_the_records_which_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_reader_gets_from_another_replica_what_the_leader_lacks() -> Result<()> {
+    let mut servers = sv_testbed::Nats::start(3).await?;
+    let (writer, start) = fork(&mut servers, 200_000).await?;
+    let position = writer.position;
+    drop(writer);
+    let client = Nats::connect(Options::new(servers.url_of(2))).await?.client();
+    eventually("the third server to lead", PATIENCE, || async {
+        if servers.stream_leader().await? != 2 {
+            let request = r#"{"placement":{"preferred":"n2"}}"#;
+            client.request("$JS.API.STREAM.LEADER.STEPDOWN.sharedview_log", request.into()).await?;
+            sleep(Duration::from_secs(1)).await;
+            bail!("another server leads");
+        }
+        Ok(())
+    })
+    .await?;
+    // Without direct reads only the leader answers, so the reader cannot come upon a good replica by chance.
+    let mut config = stream_report(&client).await?.config;
+    config.allow_direct = false;
+    let context = async_nats::jetstream::new(client);
+    eventually("the update", PATIENCE, || async { Ok(context.update_stream(&config).await?) }).await?;
+    Reader::new(&*process(servers.url()).await?, start).reach(position).await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn credentials_and_tls_are_checked() -> Result<()> {
     let directory = tempfile::tempdir()?;
     let (certificate, key) = (directory.path().join("certificate.pem"), directory.path().join("key.pem"));

@@ -26,6 +26,7 @@ use crate::disk::DiskRecords;
 use crate::follower::Follower;
 use crate::format::{Assembler, Broadcast, Envelope, Summary, Tip, seal, unseal};
 use crate::heard::{Arrival, RecentBroadcasts};
+use crate::holes::Hole;
 use crate::last_end::{self, LastEnd, ReadCatalog};
 use crate::publisher::BatchPublisher;
 use crate::vetting::SavedHistory;
@@ -73,6 +74,7 @@ pub struct LogContext {
     pub followed: Mutex<Option<(Epoch, SourceServer)>>,
     /// What the saved log last showed of its history to a follower in this process.
     pub saved_history: Mutex<Option<SavedHistory>>,
+    pub hole: Mutex<Option<Hole>>,
     pub last_end: Mutex<Option<LastEnd>>,
     /// When the network last delivered anything. It also delivers what this process sends.
     pub last_message: Arc<Mutex<Instant>>,
@@ -109,6 +111,7 @@ impl LogContext {
             addresses: Mutex::default(),
             followed: Mutex::default(),
             saved_history: Mutex::default(),
+            hole: Mutex::default(),
             last_end: Mutex::default(),
             last_message,
             outage: Mutex::default(),

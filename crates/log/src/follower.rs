@@ -23,7 +23,7 @@ use crate::repairer::ROUND;
 use crate::repairs::Repairs;
 use crate::replay::{self, Replay, ReplayedRun};
 use crate::vetting::{lost_catalog, vet};
-use crate::{Freshness, Network};
+use crate::{Freshness, Network, holes};
 
 /// After this long without a broadcast, the follower checks whether the saved log has moved on.
 const SILENCE: Duration = Duration::from_secs(1);
@@ -350,7 +350,7 @@ impl RepairAttempt<'_> {
                 Replay::Lost => {}
             }
         }
-        match vet(self.shared, replay::after(records, place, Freshness::Latest).await?).await? {
+        match holes::search(self.shared, place).await? {
             Replay::Found(stretch) => Ok(NextBatches::Replayed(stretch)),
             Replay::NotYet => Ok(NextBatches::Nothing),
             Replay::Lost => self.start().await,

@@ -24,6 +24,7 @@ mod disk;
 mod follower;
 mod format;
 mod heard;
+mod holes;
 mod last_end;
 mod overrun;
 mod publisher;

@@ -90,6 +90,14 @@ pub async fn after(
     Ok(stretch.map_or(Replay::Lost, Replay::Found))
 }
 
+/// Whether the saved log ends in the epoch, and has had nothing after the mark trimmed.
+pub async fn spans(records: &dyn Records, (epoch, mark): (Epoch, Mark)) -> Result<bool, LogError> {
+    let first = records.first_from(1, Freshness::Latest).await?.as_ref().map(open).transpose()?.flatten();
+    let is_early = |tip: Tip| tip.epoch != epoch || tip.to <= mark;
+    Ok(first.is_some_and(|first| is_early(first.summary.tip))
+        && end(records, Freshness::Latest).await?.1.is_some_and(|end| end.tip.epoch == epoch))
+}
+
 /// Searches for the first payload after which the log's tip is far enough, and returns its sequence numbers. `found`
 /// is those of some payload for which that holds.
 async fn first_payload(

@@ -38,6 +38,16 @@ pub trait Records: Send + Sync + 'static {
 
     /// Allows the records before `sequence` to be dropped.
     async fn trim(&self, sequence: u64) -> Result<(), LogError>;
+
+    /// The name of the replica that answers with [`Freshness::Latest`], if another could take its place.
+    async fn replaceable_leader(&self) -> Result<Option<String>, LogError> {
+        Ok(None)
+    }
+
+    /// Has another replica lead.
+    async fn replace_leader(&self) -> Result<(), LogError> {
+        Ok(())
+    }
 }
 
 pub type Answerer = Box<dyn Fn(&[u8]) -> Bytes + Send + Sync>;
