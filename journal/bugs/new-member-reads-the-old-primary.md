@@ -1,0 +1,29 @@
+# A new member read the old primary
+
+A model's review of the known issues at `e2cbe868` found this. Its script is `admitted/new-member-reads-the-old-primary`.
+
+## How it showed
+
+A standby was promoted while the old primary still ran. The application deleted a row on the new primary, and then let a user in. That user was sent the row, for 4.8 s with one host name that moves, and for 10 ms with both hosts listed.
+
+## Cause
+
+A new stream waits for the end of the log of the server that the leader follows. The leader looked at the name only every 5 s, and at other hosts every 0.2 s.
+
+## Fix
+
+A standby stops streaming before it is promoted. So the leader counts the primary's standbys whenever it reads that position. For ten minutes after one has gone, it first connects afresh to its own address and to every other host that is up, and ends its session if it finds a new primary.
+
+We did not connect afresh at all times, since that would be up to a hundred connections a second on every database.
+
+## Cost
+
+A primary with standbys gets one more query for each shared reading of the position. In those ten minutes a new stream waits 50 ms and a connection longer, and each host gets up to 20 connections a second.
+
+## What is left
+
+The old window remains if the old primary still counts the standby, as when the network between them is cut, and if the new primary was never its standby. No engine can do better while it cannot reach the new primary, or while its resolver still gives the old address. So the manual still says to stop the old primary first.
+
+## Tests
+
+`no_new_stream_begins_on_a_primary_that_has_just_been_replaced`, in `handovers.rs` of `postgres`.

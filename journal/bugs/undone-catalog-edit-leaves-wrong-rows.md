@@ -1,0 +1,35 @@
+# An edit of the catalog that was undone left wrong rows
+
+A model's review of migrations at `e2cbe868` found this. Its script is `history/undone-catalog-edit-leaves-wrong-rows`.
+
+## How it showed
+
+A bulk load switched a table's indexes off in `pg_index`, loaded a key twice, deleted the duplicate and switched them on. Every client lost the row that Postgres had kept.
+With `event_triggers = off`, a transaction replaced a type's output function, wrote a row and put the function back. Every client kept that value in hexadecimal.
+
+## Cause
+
+The check of the catalog did not read a primary key's row of `pg_index`. With event triggers, it compared an output function's definition, and not the version of its row.
+
+## Fix
+
+The check now remembers the index that enforces the key in each table and partition. The table is in doubt, and its clients refetch, if that index is off, was off, or has a new row that says the same as the old.
+A table does not join while the index is off. One that was seen so is scanned for duplicates before it joins again, and the scan reads the table itself, since the index may lack rows.
+
+A baseline now has the version of each output function's row, so a change that no trigger announced makes every client refetch, as any other does.
+
+We did not put the index in the baseline. `CLUSTER` and `REINDEX CONCURRENTLY` fire no trigger, so they would have ended the epoch or left the baseline blind.
+
+## Cost
+
+A check of a large schema also reads `pg_index`. A table's clients refetch if it is clustered on another index and then on its key again between two checks.
+
+## What is left
+
+- An index that is switched off and on, and then replaced, all between two checks, goes unnoticed. That takes an engine that is down or behind.
+- If it is switched off and on between two checks, the clients refetch but the table is not scanned. A duplicate that is left in it is then served.
+- An output function that has privileges of its own is exempt, since a repeated `GRANT` writes its row too. So is one whose owner has changed, until the table's next migration.
+
+## Tests
+
+`undone_edits.rs` in `postgres`.
