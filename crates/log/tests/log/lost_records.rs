@@ -149,6 +149,18 @@ async fn nor_if_that_replica_leads_the_stream() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_reader_stops_asking_for_elections_once_they_cannot_help() {
+    for (second, elections) in [("b", 1), ("a", 8)] {
+        let restored = Restored::new().await;
+        drop(restored.go_on(60).await);
+        restored.memory.medium().records.retain(|sequence, _| !(30..40).contains(sequence));
+        restored.memory.medium().leaders = ["a", second].repeat(10);
+        assert_eq!(restored.follow(&*process(&restored.memory, 3), 10).await, (60, true));
+        assert_eq!(20 - restored.memory.medium().leaders.len(), elections);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_writer_releases_nothing_on_the_word_of_a_lost_record_at_the_end() {
     let restored = Restored::new().await;
     let mut writer = restored.go_on(10).await;
