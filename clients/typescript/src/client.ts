@@ -171,7 +171,7 @@ export class LiveClient implements Client {
       this.#guard(() => listener(undefined))
     }
     await this.#restored
-    await Promise.all([detached ?? this.#saver?.close(erase && this.state()), writesClosed])
+    await Promise.all([detached ?? this.#saver?.close(erase), writesClosed])
   }
 
   /** For a device's store, `createWrites` and React. */
@@ -194,7 +194,7 @@ export class LiveClient implements Client {
   }
 
   async #restore(store: Store) {
-    this.#saver = new Saver(store, this.#report)
+    this.#saver = new Saver(store, () => this.state(), this.#report)
     const saved = await this.#saver.load()
     if (saved) {
       await Promise.race([this.#network.token.update().catch(() => {}), sleep(USER_PATIENCE, this.#closed.signal)])

@@ -154,6 +154,8 @@ interface QueryRecord {
 
 /** How often in a row the whole channel resumes for the sake of one member, before the others go on without it. */
 const MAX_RESUMES = 3
+/** The same for a member that waits for a ticket. It outlasts a restart of the app's proxy. */
+const MAX_TICKET_RESUMES = 20
 const UNKNOWN_ORDER = "."
 const NO_SORT_KEYS =
   'this collation has no exact sort keys, so the rows cannot be put in order: add COLLATE "C" or sharedview.unicode'
@@ -496,11 +498,12 @@ export class Core {
   /** A member has ended for a reason that another node or a new token may cure. The cursor has not moved without it. */
   #resumeWithout({ id, query }: Life, status: number) {
     if (status === 401) this.#effects.push({ type: "renew", id })
+    const most = status === 401 ? MAX_TICKET_RESUMES : MAX_RESUMES
     // Each link brings a new token, so this one will not do. A ticket is only ever refused by its proxy.
     if (status === 401 && this.#resumes > 0 && !isProxied(query.key)) {
       this.#withdrawn.add(query.key)
       this.#refetch(query)
-    } else if (this.#resumes < MAX_RESUMES || this.#onChannel().every(({ stage }) => stage === "out")) {
+    } else if (this.#resumes < most || this.#onChannel().every(({ stage }) => stage === "out")) {
       this.#resumes++
       this.#disconnect(false)
       this.#effects.push({ type: "reconnect" })

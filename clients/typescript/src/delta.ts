@@ -120,9 +120,11 @@ export interface Store {
   /**
    * Writes all of the delta in one transaction, or fails and writes none of it. It must fail unless the saved `seq`,
    * which is 0 in an empty store, equals `delta.after`. The client makes one call at a time, merges the deltas that
-   * wait meanwhile, and tries again after a failure.
+   * wait meanwhile, and tries again after a failure. If the error has `mayHaveWritten`, it replaces the whole state.
    */
   write(delta: Delta): Promise<void>
+  /** Loads, and writes what `next` makes of that, in one transaction. Without it, another client can get in between. */
+  replace?(next: (saved: Delta | undefined) => Delta): Promise<void>
 }
 
 /** Adds up consecutive deltas, in time that is in proportion to the one that is added. */

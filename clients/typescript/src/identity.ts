@@ -12,8 +12,8 @@ export const isVolatile = (claim: string): boolean => PER_TOKEN.test(claim) || P
 export function claimsOf(token: Text): { sub?: unknown; iss?: unknown; exp?: number } | undefined {
   try {
     const payload = atob(token!.split(".")[1]!.replace(/-/g, "+").replace(/_/g, "/"))
-    // Parsing rounds a long number, and could make two users' the same.
-    return JSON.parse(payload.replace(/("\s*:\s*)(\d{16,})(?=\s*[,}])/g, '$1"$2"'))
+    // Parsing rounds a long number, and could make two users' the same. Strings are matched so as to be left alone.
+    return JSON.parse(payload.replace(/"(?:[^"\\]|\\.)*"|[\d.eE+-]+/g, (it) => (/^\d{16,}$/.test(it) ? `"${it}"` : it)))
   } catch {
     return undefined
   }

@@ -275,7 +275,7 @@ export class Network {
     if (!this.#hasOwnFetch && !resolve(url)) return refusal(id, 400, `${urlOf(query)} is not a whole URL`)
     const era = this.#era
     const answer = await ask(this.#fetch, { id, query, url, init, patience, signal: ended.signal })
-    if (era !== this.#era && isProxied(query)) return refusal(id, 503, "the user may have changed")
+    if (era !== this.#era && isProxied(query)) return refusal(id, 503, "there is a new token")
     if (answer.hasTimedOut) life.patience *= 2
     life.retryAfter = answer.retryAfter
     if (answer.ticket && isProxied(query)) {

@@ -47,8 +47,8 @@ export class Ownership {
     if (this.#isClosed) return
     const { token, dispatch } = this.#client
     const [former, account] = [this.account, this.#askApp()]
-    const isNewUser = former !== undefined && account !== former
     if (user === undefined && account === former) return
+    const isNewUser = account !== former && former !== undefined
     if (isNewUser || (user ?? this.#user) !== (this.#user ?? user)) {
       this.#claims = undefined
       this.#endDoubt()
@@ -66,7 +66,7 @@ export class Ownership {
     const { token } = this.#client
     this.identify()
     if (account && this.account) return account !== this.account
-    return claims !== undefined && claimsOf(token.text) !== undefined && claims !== token.claims
+    return claimsOf(token.text) !== undefined && claims !== undefined && claims !== token.claims
   }
 
   /** The core is about to go on from these rows, or else from any that it has copied. It drops another user's itself. */
@@ -130,7 +130,11 @@ export class Ownership {
   #askApp(): string | undefined {
     const { options, report } = this.#client
     try {
-      return options.user && `user ${JSON.stringify(options.user() ?? null)}`
+      const user: unknown = options.user?.() ?? null
+      if (!(user instanceof Promise)) return options.user && `user ${JSON.stringify(user)}`
+      // Every promise prints alike, so the client goes on under a name of its own.
+      if (!this.account) report(new TypeError("`user` cannot be async"))
+      return this.account ?? Math.random().toString(36)
     } catch (error) {
       report(error)
       return "user null"

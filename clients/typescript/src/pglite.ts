@@ -3,12 +3,13 @@
 // The app's tables may lack columns, or give them other types, so the client cannot resume from them. The store keeps
 // the client's state in tables of its own, and writes both in one transaction.
 
-import type { PGliteInterface, Transaction } from "@electric-sql/pglite"
+import type { PGliteInterface } from "@electric-sql/pglite"
 import { compareRows } from "./comparison.js"
 import type { Delta, RowChange, Store, Table } from "./delta.js"
 import { Mirror, quote } from "./pglite/mirror.js"
 import { pgliteRecords } from "./pglite/records.js"
 import { SavedState } from "./pglite/saved-state.js"
+import { type Statements, transactionsOf } from "./pglite/transactions.js"
 
 export interface PGliteStoreOptions {
   /**
@@ -29,13 +30,25 @@ export function pgliteStore(
 ): Store {
   const schema = quote(options.schema ?? "sharedview")
   const localName = options.table ?? ((table) => `${quote(table.schema)}.${quote(table.name)}`)
+  const transact = transactionsOf(database)
   let isVacuumDue = false
 
   /** Applies the changes to the app's tables, and fills any that the app has created anew or altered. */
-  async function mirror(transaction: Transaction, saved: SavedState, changes: Iterable<RowChange>): Promise<void> {
+  async function mirror(transaction: Statements, saved: SavedState, changes: Iterable<RowChange>): Promise<void> {
     const tables = new Mirror(transaction, localName)
     const everything = async () => (await saved.read())?.rows.values() ?? []
     await saved.setLayouts(await tables.apply(changes, await saved.layouts(), everything))
+  }
+
+  async function write(deltaFor: (saved: SavedState) => Promise<Delta>): Promise<void> {
+    if (isVacuumDue) await database.exec("VACUUM (ANALYZE)")
+    isVacuumDue = await transact(async (transaction) => {
+      const saved = new SavedState(transaction, schema)
+      const delta = await deltaFor(saved)
+      await saved.add(delta)
+      await mirror(transaction, saved, delta.rows.values())
+      return saved.isVacuumDue(CHANGES_PER_VACUUM)
+    })
   }
 
   return {
@@ -54,14 +67,11 @@ export function pgliteStore(
         return saved.read()
       }),
 
-    async write(delta: Delta) {
-      if (isVacuumDue) await database.exec("VACUUM (ANALYZE)")
-      isVacuumDue = await database.transaction(async (transaction) => {
-        const saved = new SavedState(transaction, schema)
-        await saved.add(delta)
-        await mirror(transaction, saved, delta.rows.values())
-        return saved.isVacuumDue(CHANGES_PER_VACUUM)
-      })
-    },
+    write: (delta) => write(async () => delta),
+    replace: (next) =>
+      write(async (saved) => {
+        await saved.create()
+        return next(await saved.read())
+      }),
   }
 }

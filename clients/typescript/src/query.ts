@@ -6,7 +6,7 @@ import type { Column, QueryKey } from "./delta.js"
 import { limitOf, withLimit } from "./keys.js"
 import { Nest, resultKeys } from "./related.js"
 import type { Results, Rows } from "./results.js"
-import type { Result } from "./state.js"
+import type { Result, SharedRow } from "./state.js"
 
 const NO_ROWS: Rows = { rows: Object.freeze([]), keys: Object.freeze([]), sources: [] }
 
@@ -89,7 +89,7 @@ export class LiveQuery implements Query {
 
   /** What one of its rows would have for this text of Postgres's. */
   parse(column: Column, text: string): unknown {
-    return this.#host.results.readerOf([column], this.#isRaw)({ [column.name]: text })[column.name]
+    return this.#host.results.read({ text: { [column.name]: text } } as SharedRow, [column], this.#isRaw)[column.name]
   }
 
   async grow(limit: number): Promise<void> {
@@ -209,8 +209,10 @@ export class LiveQuery implements Query {
   }
 
   #read(results: [QueryKey, Result][]): Pick<Rows, "rows" | "keys"> {
+    // Patching uses a list up, so none may be kept if a parser throws for another.
+    const formers = this.#lists.splice(0)
     this.#lists = results.map(([, result], number) => {
-      const former = this.#lists[number]
+      const former = formers[number]
       return former?.revision === result.revision ? former : this.#host.results.rowsOf(result, this.#isRaw, former)
     })
     const lists = this.#lists.map((list, at) => this.#host.overlay?.rowsOf(results[at]![0], this.#isRaw, list) ?? list)

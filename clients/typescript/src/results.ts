@@ -45,10 +45,6 @@ export class Results {
     return project(source, this.#projection(columns, isRaw))
   }
 
-  readerOf(columns: readonly Column[], isRaw: boolean): Reader {
-    return this.#projection(columns, isRaw).read
-  }
-
   /** `former` is what it last returned for the query. That spares it most of the work, and its `sources` are used up. */
   rowsOf({ members, saved, revision, patch }: Result, isRaw: boolean, former?: Rows): Rows {
     const projection = this.#projection(saved.columns, isRaw)

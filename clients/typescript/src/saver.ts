@@ -8,33 +8,31 @@ const EMPTY: Delta = new State().whole()
 
 export class Saver {
   readonly #store: Store
+  readonly #state: () => Delta
   readonly #report: (error: unknown) => void
   #waiting?: DeltaSum
   #writing?: Promise<void>
   #retry?: Timer
   #failures = 0
   #isClosed = false
-  /** What the store had when it was read. It is kept only until a write has succeeded. */
-  #loaded?: Delta = EMPTY
-  /** The store could not be read, so whatever it has must be replaced. */
-  #isUnread = false
-  #isErasing = false
+  #hasWritten = false
+  /** It is not known what the store has, so all of that must be replaced. */
+  #isUnknown?: boolean
   /** How far the store's numbers are ahead of the client's. */
   #lead = 0
 
-  constructor(store: Store, report: (error: unknown) => void) {
+  constructor(store: Store, state: () => Delta, report: (error: unknown) => void) {
     this.#store = store
+    this.#state = state
     this.#report = report
   }
 
   /** A store that cannot be read is emptied as soon as it can be, and is then written afresh. */
   async load(): Promise<Delta | undefined> {
     try {
-      const saved = await this.#store.load()
-      if (saved) this.#loaded = saved
-      return saved
+      return await this.#store.load()
     } catch (error) {
-      ;[this.#isUnread, this.#failures] = [true, 1]
+      ;[this.#isUnknown, this.#failures] = [true, 1]
       this.#report(error)
       this.add(EMPTY)
     }
@@ -51,14 +49,11 @@ export class Saver {
     await (this.#writing ?? this.#write())
   }
 
-  /** Given the client's whole state, it erases that, or what was loaded if the client never took that on, or else rejects. */
-  async close(erased: Delta | false) {
+  /** It erases whatever the store has, whichever client wrote that, or else rejects. */
+  async close(erase: boolean) {
     this.#isClosed = true
-    if (!erased) return this.flush().catch(() => {})
-    const whole = erased.seq > 0 ? erased : (this.#loaded ?? EMPTY)
-    if (whole.queries.size > 0 && !this.#isErasing) this.add({ ...erasureOf(whole), seq: whole.seq + 1 })
-    this.#isErasing = true
-    await this.flush()
+    await this.flush().catch(() => {})
+    if (erase) await this.#replace(() => EMPTY)
   }
 
   #write(): Promise<void> | undefined {
@@ -70,7 +65,7 @@ export class Saver {
     this.#writing = writing
     writing.then(
       () => {
-        ;[this.#writing, this.#failures] = [undefined, 0]
+        ;[this.#writing, this.#failures, this.#hasWritten] = [undefined, 0, true]
         this.#write()
       },
       (error) => {
@@ -87,23 +82,31 @@ export class Saver {
    * An earlier client may have written since the store was read, as one does while it closes. The later client then
    * replaces all that the store has, and the earlier one is shut out by the number.
    */
-  async #send(delta: Delta) {
-    if (this.#isUnread) return this.#replace((await this.#store.load()) ?? EMPTY, delta)
+  async #send(delta: DeltaSum) {
+    let failure: unknown
     try {
-      await this.#store.write({ ...delta, after: delta.after + this.#lead, seq: delta.seq + this.#lead })
-      this.#loaded = undefined
+      if (!this.#isUnknown) {
+        return await this.#store.write({ ...delta, after: delta.after + this.#lead, seq: delta.seq + this.#lead })
+      }
     } catch (error) {
-      const saved = this.#loaded && (await this.#store.load().catch(() => undefined))
-      if (!saved || saved.seq === delta.after) throw error
-      await this.#replace(saved, delta)
+      this.#isUnknown = (error as { mayHaveWritten?: boolean } | undefined)?.mayHaveWritten
+      if (this.#isUnknown || this.#hasWritten) throw error
+      failure = error
     }
+    if (this.#isClosed) throw new Error("the client has been closed")
+    await this.#replace((saved) => {
+      if (failure && saved.seq === delta.after) throw failure
+      if (this.#waiting) delta.add(this.#waiting)
+      ;[this.#waiting, this.#lead, this.#isUnknown] = [undefined, saved.seq + 1 - delta.seq, true]
+      return this.#state()
+    })
+    this.#isUnknown = false
   }
 
-  async #replace(saved: Delta, delta: Delta) {
-    if (this.#isClosed && !this.#isErasing) throw new Error("the client has been closed")
-    const whole = new DeltaSum(this.#loaded!).add(delta)
-    await this.#store.write(new DeltaSum(erasureOf(saved)).add({ ...whole, after: saved.seq, seq: saved.seq + 1 }))
-    ;[this.#lead, this.#loaded, this.#isUnread] = [saved.seq + 1 - delta.seq, undefined, false]
+  async #replace(wholeFor: (saved: Delta) => Delta) {
+    const next = (saved = EMPTY) =>
+      new DeltaSum(erasureOf(saved)).add({ ...wholeFor(saved), after: saved.seq, seq: saved.seq + 1 })
+    await (this.#store.replace?.(next) ?? this.#store.write(next(await this.#store.load())))
   }
 }
 

@@ -125,3 +125,34 @@ story("rows are saved under `user` again after a session has lapsed", async (wor
   await world.clock.pass(0)
   assert.equal(query.status, "behind")
 })
+
+story("users are told apart although a claim has JSON with a long number in it", async (world) => {
+  const token = () => tokenOf(world.user, { profile: '{"id":175928472991170631}' })
+  const query = world.start({ token, store: undefined }).query("others")
+  await world.run()
+  world.user = "ben"
+  await world.client.refresh()
+  assert.equal(query.status, "loading")
+})
+
+story("a `user` that returns a promise is reported, and shares no rows", async (world) => {
+  const [store, reports] = [deviceStore(new MemoryRecords()), [] as unknown[]]
+  const options = { store, user: (async () => world.user) as never, onError: (it: unknown) => reports.push(it) }
+  world.start(options).query("others")
+  await world.run()
+  world.user = "ben"
+  const query = world.start({ ...options, token: never }).query("others")
+  await world.clock.pass(1000)
+  assert.deepEqual([query.status, reports.length], ["loading", 2])
+})
+
+story("new claims must be confirmed although a device's store has a `user`", async (world) => {
+  let team = "1"
+  const records = new MemoryRecords()
+  const options = { store: deviceStore(records), user: () => "ada", token: () => tokenOf("ada", { team }) }
+  const query = world.start(options).query("others")
+  await world.run()
+  team = "2"
+  await world.clock.pass(8500)
+  assert.deepEqual([query.status, [...records.only.keys()]], ["loading", ["head"]])
+})

@@ -275,3 +275,30 @@ test("the state of format 1 opens whole", async () => {
   await client.close()
   assert.deepEqual([shown, await rows("b")], [recorded.rows, recorded.table])
 })
+
+test("a write has been copied to the file system when it resolves", async (t) => {
+  const [{ history }, events] = [await open(PAIR), [] as string[]]
+  t.mock.method(db, "syncToFs", async () => void events.push("copy"))
+  await pgliteStore(intercepted(db, () => events.push("statement"))).write(history.to(pairAt(1)))
+  assert.equal(events.at(-1), "copy")
+})
+
+test("a transaction that hangs is given up, and writes nothing when it wakes", async (t) => {
+  const { store, history } = await open(PAIR)
+  t.mock.timers.enable({ apis: ["setTimeout"] })
+  let wake = () => {}
+  const woken = new Promise<void>((resolve) => (wake = resolve))
+  const writing = pgliteStore(intercepted(db, () => woken)).write(history.to(pairAt(1)))
+  t.mock.timers.tick(10_000)
+  t.mock.timers.reset()
+  wake()
+  await assert.rejects(writing, /not answered/)
+  assert.equal(await store.load(), undefined)
+})
+
+test("no other write gets between the reading and the writing of a replacement", async () => {
+  const { store, show } = await open(PAIR)
+  await show(pairAt(1))
+  const replaced = store.replace!((saved) => ({ ...saved!, after: 1, seq: 2 }))
+  await Promise.all([replaced, assert.rejects(show(pairAt(2)), /another client/)])
+})

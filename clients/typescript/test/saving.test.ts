@@ -188,3 +188,46 @@ story(
   },
   ONCE,
 )
+
+story("a saved query keeps its rows while its proxy is down for 8 s", async (world) => {
+  await save(world)
+  let isDown = true
+  const fetch: typeof world.engine.fetch = async (url, init) =>
+    isDown && !url.startsWith(ENGINE) ? new Response("", { status: 502 }) : world.engine.fetch(url, init)
+  world.start({ fetch })
+  world.open("mine")
+  world.open("others", { isProxied: true }).subscribe(({ status }) => assert.notEqual(status, "loading"))
+  await world.run(8000)
+  isDown = false
+  await world.agrees(5000)
+})
+
+story(
+  "a client that has been shut out of its store still erases it",
+  async (world) => {
+    world.open("mine")
+    await world.agrees()
+    world.store.saved!.seq += 7
+    await world.client.close({ erase: true })
+    assert.equal(world.store.saved!.queries.size, 0)
+  },
+  ONCE,
+)
+
+story(
+  "a write that fails although it has been made is made good",
+  async (world) => {
+    world.start({ onError() {} })
+    world.open("numbers")
+    await world.agrees()
+    const { store, client } = world
+    store.after = () => {
+      store.after = () => {}
+      throw Object.assign(new Error("not flushed"), { mayHaveWritten: true })
+    }
+    for (let commits = 0; commits < 3; commits++) await world.agrees()
+    await client.saved()
+    assert.deepEqual(resultsIn(store.saved!), resultsIn(client.state()))
+  },
+  ONCE,
+)

@@ -1,9 +1,9 @@
 // Writes changed rows into the app's own tables.
 
-import type { Transaction } from "@electric-sql/pglite"
 import { NO_NAME } from "../aggregates.js"
 import type { RowChange, Table, TextRow } from "../delta.js"
 import { columnBatches } from "./batches.js"
+import type { Statements } from "./transactions.js"
 
 /**
  * Each table that has had a row, with a value that changes when the app creates, truncates or alters its local table.
@@ -40,7 +40,7 @@ const ACT_AS_A_REPLICA = `
 
 export class Mirror {
   constructor(
-    private readonly transaction: Transaction,
+    private readonly transaction: Statements,
     private readonly localName: (table: Table) => string | null,
   ) {}
 

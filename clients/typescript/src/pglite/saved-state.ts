@@ -1,9 +1,9 @@
 // The store's own tables: one row for the sequence number and the resume token, and one for each item of the state.
 
-import type { Transaction } from "@electric-sql/pglite"
 import type { Delta, QueryKey, RowChange, RowKey, SavedQuery } from "../delta.js"
 import { columnBatches } from "./batches.js"
 import type { Layouts } from "./mirror.js"
+import type { Statements } from "./transactions.js"
 
 const FORMAT = 1
 
@@ -17,7 +17,7 @@ export class SavedState {
   readonly #items: string
 
   constructor(
-    private readonly transaction: Transaction,
+    private readonly transaction: Statements,
     private readonly schema: string,
   ) {
     this.#state = `${schema}.state`

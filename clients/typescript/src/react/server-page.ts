@@ -21,6 +21,8 @@ export class ServerPage {
   #removers?: (() => void)[]
   /** It runs from when the client is known to have other claims than the page. */
   #deadline?: Timer
+  /** It runs while the client is live and older. A dead link is noticed sooner, so a restore has undone the page. */
+  #undone?: Timer
 
   constructor(
     private readonly client: LiveClient,
@@ -79,18 +81,22 @@ export class ServerPage {
 
   readonly #check = () => {
     const { client } = this
-    const isOlder = client.status === "behind" && client.position! < BigInt(this.#state.resume.cursor ?? 0)
+    const isOlder =
+      ["behind", "live"].includes(client.status) && client.position! < BigInt(this.#state.resume.cursor ?? 0)
     const isMissing = (key: string) =>
       this.#rendered.get(key)?.status === "behind" && this.open.get(key)!.query.status === "loading"
     const hasGuesses = client.parts().host.overlay?.pending.length
     if (!this.isShown || !this.#mayBeOwn || hasGuesses || !(isOlder || [...this.open.keys()].some(isMissing)))
       return this.#end()
+    if (isOlder && client.status === "live") this.#undone ??= setTimeout(() => this.#end(), CONFIRMING_TIME)
+    else this.#undone = void clearTimeout(this.#undone)
     const { claims = this.#state.resume.claims } = client.parts().token
     if (claims !== this.#state.resume.claims) this.#deadline ??= setTimeout(() => this.#end(), CONFIRMING_TIME)
   }
 
   #end() {
     clearTimeout(this.#deadline)
+    clearTimeout(this.#undone)
     this.isShown = false
     for (const remove of this.#removers!.splice(0)) remove()
     for (const listener of [...this.#listeners]) listener(undefined)

@@ -182,7 +182,7 @@ test("a page that a server has rendered hydrates, and then fetches only what it 
 })
 
 /** Hydrates a page that was rendered for the first user. `drawn` gets the status and the rows of each render. */
-async function hydrate(t: TestContext) {
+async function hydrate(t: TestContext, options?: Partial<ClientOptions>, alter = (text: string) => text) {
   const drawn: string[] = []
   function Boards() {
     const { status, rows } = useQuery("boards")
@@ -191,13 +191,14 @@ async function hydrate(t: TestContext) {
   }
   const app = (client: Client, initial: string) =>
     createElement(ClientProvider, { client, initial }, createElement(Boards))
-  const [server, { client, page, shows }] = [open(t).client, open(t)]
+  const [server, { client, page, shows }] = [open(t).client, open(t, 0, options)]
   await server.query("boards").ready
-  const initial = dehydrate(server)
+  const initial = alter(dehydrate(server))
   const innerHTML = renderToString(app(server, initial))
   const element = Object.assign(page.element.cloneNode() as HTMLElement, { innerHTML })
   const root = hydrateRoot(element, app(client, initial))
-  await shows("live 0", element)
+  await new Promise<void>((resolve) => client.onStatus((status) => status === "live" && resolve()))
+  flushSync(() => {})
   const render = (client: Client, text = initial) => flushSync(() => root.render(app(client, text)))
   return { client, drawn, render, shows: (text: string) => shows(text, element) }
 }
@@ -219,4 +220,11 @@ test("a newer `initial` leaves the queries live", async (t) => {
   drawn.length = 0
   render(client, dehydrate(client))
   assert.match(drawn.join(), /^(?!.*loading).* 0/)
+})
+
+test("a page outlasts a client that is live at an earlier position, but not for good", async (t) => {
+  const later = (text: string) => text.replace('"cursor":"', '"cursor":"100')
+  const { drawn, shows } = await hydrate(t, { store: deviceStore(new MemoryRecords()) }, later)
+  assert.equal(drawn.at(-1), "behind 0")
+  await shows("live 0")
 })
