@@ -12,12 +12,12 @@ The client [could not read the tokens](json-in-a-claim-makes-all-users-one.md), 
 
 ## Fix
 
-It is the same fix.
+It is the same fix. For any token that still cannot be read, its checksum stands for its claims, so two that differ are two authors.
 
 ## Cost and limits
 
-A write that an earlier build saved under such a token names no author, and nothing can tell whose it was.
+A write that an earlier build saved under such a token names no author, and nothing can tell whose it was. An app whose tokens are not JWTs needs the option `user` for its writes to outlast a renewal.
 
 ## Tests
 
-They are in `clients/typescript/test`. `ownership.test.ts`: "users are told apart although a claim has JSON with a long number in it".
+They are in `clients/typescript/test`. `ownership.test.ts`: "users are told apart although a claim has JSON with a long number in it". `outbox.test.ts`: "two tokens that cannot be read name two users if they differ".

@@ -1,0 +1,23 @@
+# A write was applied as the next user
+
+## How it showed
+
+A model's review of the offline writes found it at `e2cbe868`. Its script is `writes/write-is-applied-as-the-next-user`.
+
+With the option `user`, Ada wrote while her tab had no token. Ben signed in in another tab, and her write was applied as his.
+
+## Cause
+
+The request's `user` came from the token at the time of sending, so the API compared Ben with Ben.
+
+## Fix
+
+A write's author is fixed when it is made, and the store remembers whom each `user`'s last token named. If nothing proves whose a token is, the write waits.
+
+## Cost
+
+On a first visit whose first call of `token` fails, writes wait for a reload, unless `user` has the token's `sub` in it or the app gives an `author`.
+
+## Test
+
+In `clients/typescript/test/outbox.test.ts`: "a write that was made lapsed is not given to the user who signs in in another tab".
