@@ -26,11 +26,12 @@ With `user`, a write can be made with no token. A token is taken to be that user
 
 `test/delivery.test.ts` has up to three tabs, two users and two organizations. Tabs crash, freeze, cancel and sign out. The store and the API fail, and Postgres fails over. Eleven planted faults must each draw the judge's proper verdict, and `e2cbe868` fails it.
 
-The first version of this design passed every script and the test's 24 seeds. Further seeds found four mistakes in it, and are now part of the test:
+The first version of this design passed every script and the test's 24 seeds. Further seeds found five mistakes in it, and are now part of the test:
 
 - A write took the user of a first token that came late (174 and 425).
 - An erasure that failed half way removed a cancellation and left its write (720), also when it had failed to read that write (211).
 - A page's first token outweighed what the store remembered (860).
+- A tab with no token took its user from rows that another tab had fetched with a late token (127).
 - A write's author could change between two attempts to save it (860).
 
 ## Cost

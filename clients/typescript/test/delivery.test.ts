@@ -17,8 +17,8 @@ import {
 import type { World } from "./model/world.js"
 
 const [FIRST, COUNT] = [Number(process.env.SEED ?? 0), Number(process.env.SEEDS ?? 24)]
-// In 174, 425 and 860, a tab's first token is another user's. In 211 and 720, the store fails half way through an erasure.
-const seeds = [...Array.from({ length: COUNT }, (_, index) => FIRST + index), 174, 211, 425, 720, 860]
+// In 127, 174, 425 and 860, a tab's first token is another user's. In 211 and 720, the store fails half way through an erasure.
+const seeds = [...Array.from({ length: COUNT }, (_, index) => FIRST + index), 127, 174, 211, 425, 720, 860]
 const SESSIONS: Session[] = [{ sub: "ada" }, { sub: "ada", company: "acme" }, { sub: "ben" }]
 
 /** Returns a function that says which calls of the store fail from then on. A write may fail after it has been done. */

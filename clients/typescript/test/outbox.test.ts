@@ -147,6 +147,16 @@ story(
   },
 )
 
+story("a write is not given to the user of rows that another tab has fetched with a late token", async (api, world) => {
+  let cookie: Session | undefined
+  api.open(ADA, { user: () => 7, token: async () => (cookie ? tokenFor(cookie) : offline()) })
+  await world.run()
+  cookie = BEN
+  await world.run(3000)
+  await writeOffline(api, api.open(ADA, { user: () => 7, token: offline }))
+  await goOnline(api, [])
+})
+
 story("writes go on if the app names its next user before it has their token", async (api, world) => {
   let user = 1
   const page = api.open(ADA, { user: () => user })

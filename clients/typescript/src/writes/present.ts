@@ -5,8 +5,7 @@
 
 import type { ClientParts } from "../device/attachment.js"
 import { rightsOf } from "../identity.js"
-import { lenientJson } from "../pages.js"
-import { type Author, authorOf, authorWith, differences, isSameUser, type Verdicts } from "./author.js"
+import { type Author, authorOf, differences, isSameUser, type Verdicts } from "./author.js"
 import type { Outbox } from "./outbox.js"
 import { type Entry, ownerOfAuthor, type Saved } from "./saved.js"
 
@@ -72,16 +71,11 @@ export class Present {
   }
 
   update() {
-    const { core, options, token } = this.parts
+    const { options, token } = this.parts
     if (options.user) this.#askForUser()
     else this.identity = !token.user || token.subject !== undefined ? token.user : rightsOf(token.text)
     const text = token.answers > this.#formerAnswers ? token.text : undefined
     if (text !== this.#text) this.#takeToken(text)
-    // Saved rows say whose they are.
-    if (token.answers === 0 && this.#formerAnswers < 0 && this.author.user && !this.#isProven) {
-      const named = lenientJson(core.state.resume.user ?? "")
-      if (Array.isArray(named)) this.#fillIn({ subject: authorWith({ sub: named[1] }).subject })
-    }
   }
 
   owns(author: Author): boolean {

@@ -250,7 +250,9 @@ export class Tab {
       for (const name of ["onopen", "onmessage", "onclose"] as const) {
         inner[name] = (event: unknown) => tab.#soon(() => this[name]?.(event as never), 0)
       }
-      tab.#sockets.add(inner)
+      // The model cannot stop the promises of a tab that has crashed.
+      if (tab.#isGone) inner.close()
+      else tab.#sockets.add(inner)
       this.send = (text) => inner.send(text)
       this.close = () => tab.#sockets.delete(inner) && inner.close()
       Object.defineProperty(this, "readyState", { get: () => inner.readyState })
