@@ -1,6 +1,20 @@
 import assert from "node:assert/strict"
 import { createHmac } from "node:crypto"
+import { type TestContext, test } from "node:test"
 import { type Delta, DeltaSum, type Store } from "../src/index.js"
+
+/** The test of an open bug. It passes only if `body` fails with a message that matches `reason`. */
+export function knownIssue(name: string, reason: RegExp, body: (t: TestContext) => unknown): void {
+  test(`known issue: ${name}`, (t) =>
+    assert.rejects(
+      async () => body(t),
+      (error: Error) => {
+        if (!reason.test(error.message)) throw new Error(`it has failed, but not with ${reason}`, { cause: error })
+        return true
+      },
+      "the bug is gone, so make this an ordinary test",
+    ))
+}
 
 /** A token for a user. It lasts an hour, unless `exp` says otherwise. */
 export function sign(key: string, claims: object): string {
