@@ -37,3 +37,22 @@ With no `revision`, a late deploy of B after A, B and A cannot be told from a se
 ## Tests that changed
 
 Two tests in `shape_changes.rs` expected a node that starts with a replaced file to serve the newer shapes. They now require a 503 for exactly the shapes that differ, and the reason in the health check.
+
+## Second reading
+
+Another model read the change, and ran the real programs against it. Five things broke, and all are fixed:
+
+- [A node that was cut off](bugs/slow-start-undoes-a-later-tightening.md), and [a standby](bugs/standby-brings-back-the-file-of-its-start.md), undid a later tightening.
+- [A seventeenth pool](bugs/many-files-in-one-cluster.md) made the cluster forget the first.
+- [A bad file with the first revision](bugs/bad-first-revision-stops-the-other-nodes.md) stopped the other nodes.
+- [`SIGHUP` killed ingest and store nodes](bugs/sighup-kills-a-node-that-takes-no-clients.md).
+
+These held:
+
+- Forty streams on an edge and three serve nodes got no later row when a shape was tightened while one of those nodes was paused.
+- A tightening by `e2cbe868` outlasted the upgrade, a lost data directory, and a dump restored on another server. A later one outlasted the promotion of a standby that lacked it. The role was no superuser, and the encoding was LATIN1.
+- Rolling upgrades that brought a tighter file worked, with the leader first and with the leader last.
+
+The new tests all fail against `e2cbe868`. Three stop early there, at `pool`, at the large file and at the change of limits. The two changed tests are as strict as before: neither allows a row under the replaced shape, and both require the other shape to be served.
+
+Three things were left. A tool that rolls back to a lower revision gets healthy nodes that serve the higher one, as the manual says. More than sixteen unrelated files with no pool still push each other out of the catalog. A bad file that is the first of its pool passes the health check with a warning.

@@ -19,3 +19,11 @@ The first attempt read through the connection's usual transport, which charged t
 ## Test
 
 `a_request_that_is_refused_before_its_body_is_read_does_not_reset_the_connection`, in [`anonymous.rs`](../../crates/sharedview/tests/protocol/attacks/anonymous.rs).
+
+## Second reading
+
+Another model sent 900 KB to seven routes in six ways each. Plain and chunked bodies, and those with a bad token, all got their answer with no reset. A connection is still reset if it passes the anonymous caller's 256 KiB first, as with 270 KB of headers, or with a 60 KB header on `POST /v1/channel`. So is a WebSocket that sends garbage. That was left, so `max_fails=0` is needed as well as the fix.
+
+The test above fails against `e2cbe868`, and `nginx_uses_a_node_as_soon_as_it_is_back` fails without `max_fails=0`.
+
+The change to `a_connection_that_has_not_authenticated_holds_at_most_256_kib` is accepted. Its bound, its requests and its 60 open connections are the same. It no longer counts what a burst leaves in the allocator. On overloaded cores its turns took 5.3 s, so the first few requests may have stopped waiting for their key, but it measured 177 KiB there against 178 alone.

@@ -12,7 +12,7 @@ use crate::Catalog;
 
 /// How many earlier files a version remembers.
 const MAX_EARLIER_FILES: usize = 1024;
-/// How many unrelated files can have changed. Beyond it, the one that changed longest ago is forgotten.
+/// How many unrelated files with no pool can have changed. Beyond it, the one that changed longest ago is forgotten.
 const MAX_VERSIONS: usize = 16;
 
 /// A hash of a file's text.
@@ -134,7 +134,8 @@ impl Catalog {
             }
             self.named_shapes.retain(|old| !new.stands_for(old));
             self.named_shapes.insert(0, Arc::new(new));
-            self.named_shapes.truncate(MAX_VERSIONS);
+            let mut room = 0..MAX_VERSIONS;
+            self.named_shapes.retain(|it| it.pool.is_some() || room.next().is_some());
         }
     }
 }
@@ -193,6 +194,20 @@ mod tests {
                 pool.is_none()
             );
         }
+    }
+
+    #[test]
+    fn no_pool_is_forgotten_however_many_other_files_there_are() {
+        let file = |pool: Option<u64>, text: &str| ShapesVersion {
+            pool: pool.map(|it| it.to_string()),
+            ..version(1, &[text])
+        };
+        let pools = Vec::from_iter((0..40).map(|it| file(Some(it), &format!("pool {it}"))));
+        let mut catalog = Catalog::default();
+        pools.iter().for_each(|it| catalog.change_shapes(it.clone()));
+        (0..40).for_each(|it| catalog.change_shapes(file(None, &format!("other {it}"))));
+        assert!(pools.iter().all(|it| !catalog.lacks_shapes(it)));
+        assert_eq!(catalog.named_shapes.len(), pools.len() + MAX_VERSIONS);
     }
 
     #[test]

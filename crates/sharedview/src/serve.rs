@@ -179,6 +179,9 @@ fn access(
         Tokens { keys, issuer: arguments.jwt_issuer.clone(), audience: arguments.jwt_audience.clone() };
     let shapes = Arc::new(Keeper::open(path, all)?);
     let takes_clients = all.cluster.has(Role::Serve) || all.cluster.has(Role::Edge);
+    if !takes_clients {
+        keeper::ignore_hangups()?;
+    }
     Ok((access.with_named_shapes(shapes.in_force.clone(), tokens), takes_clients.then_some(shapes)))
 }
 

@@ -35,6 +35,8 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const REPLACED: &str = "it has been replaced, and a start with it may be late or a rollback. Send SIGHUP to go back to \
     it, or bring it up to date";
+const OVERTAKEN: &str =
+    "a later change was made while it waited. Bring it up to date, or send SIGHUP to apply it";
 const LOWER_REVISION: &str = "the file in force has a higher `revision`";
 const IS_INSTALLED: &str = "SELECT to_json(EXISTS (SELECT FROM pg_namespace WHERE nspname = $1::text))";
 
@@ -57,6 +59,11 @@ fn recall(data_dir: &Path) -> Option<Option<Record>> {
     serde_json::from_slice(&fs::read(data_dir.join(RECORD)).ok()?).ok()
 }
 
+/// Keeps a node that takes no clients alive through a reload that is sent to every node.
+pub fn ignore_hangups() -> std::io::Result<()> {
+    signal(SignalKind::hangup()).map(drop)
+}
+
 /// Records that the node has no shapes, so that it will know any to be new.
 pub fn note_absence(data_dir: &Path) {
     _ = save(data_dir, None);
@@ -69,6 +76,28 @@ pub fn load(path: &Path) -> Result<LoadedShapes> {
 
 fn now() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+/// When the operator gave the node a file. A standby, or a node that is cut off, gets to apply it only much later, and
+/// must not then undo a change that was made meanwhile.
+#[derive(Clone, Copy)]
+struct Given {
+    /// The number that its version would have had then.
+    number: u64,
+    /// The file that the node then took to be in force.
+    in_force: FileId,
+}
+
+impl Given {
+    fn now(shapes: &ShapesInForce) -> Result<Given> {
+        let version = shapes.current()?.version.clone();
+        Ok(Given { number: now().max(version.number + 1), in_force: version.files[0] })
+    }
+
+    /// It is no change if the file that was in force has merely been logged.
+    fn is_overtaken_by(&self, version: &ShapesVersion) -> bool {
+        version.number >= self.number && version.files != [self.in_force]
+    }
 }
 
 fn check_limits(file: &ShapesFile, heartbeat: Duration) -> Result<()> {
@@ -93,6 +122,7 @@ pub struct Keeper {
     pub in_force: Arc<ShapesInForce>,
     /// The node's own file, as it was at the start.
     own: Arc<LoadedShapes>,
+    started: Given,
     /// What the data directory had at the start. An empty one cannot tell whether the file is new.
     record: Option<Option<Record>>,
     path: PathBuf,
@@ -135,8 +165,10 @@ impl Keeper {
         let earlier =
             earlier.filter(|it| !is_other_pool(it, &own.version)).and_then(|it| LoadedShapes::of(it).ok());
         let (tables, max_window_rows) = (&arguments.access.tables, arguments.limits.max_window_rows);
+        let in_force = Arc::new(ShapesInForce::new(own.clone(), earlier, arguments.limits.view_bytes));
         Ok(Keeper {
-            in_force: Arc::new(ShapesInForce::new(own.clone(), earlier, arguments.limits.view_bytes)),
+            started: Given::now(&in_force)?,
+            in_force,
             own,
             record,
             path: path.into(),
@@ -325,11 +357,14 @@ impl Keeper {
 
     /// Puts in force the file as it was at the start, or as it is now. While Postgres is down, it waits.
     async fn apply(&self, occasion: Occasion, serving: &Serving) -> Result<Outcome> {
-        let new = if occasion == Occasion::Start { self.own.clone() } else { Arc::new(load(&self.path)?) };
+        let (new, given) = match occasion {
+            Occasion::Start => (self.own.clone(), self.started),
+            Occasion::Request => (Arc::new(load(&self.path)?), Given::now(&self.in_force)?),
+        };
         check_limits(&new.file, self.heartbeat)?;
         let mut has_warned = self.report.lock().start.is_none();
         loop {
-            match self.try_to_apply(&new, occasion, serving).await {
+            match self.try_to_apply(&new, given, occasion, serving).await {
                 Err(error) if error.is::<IngestError>() || error.is::<sv_serve::Refusal>() => {
                     if !std::mem::replace(&mut has_warned, true) {
                         tracing::warn!(%error, "the new shapes are not in force yet");
@@ -344,6 +379,7 @@ impl Keeper {
     async fn try_to_apply(
         &self,
         new: &LoadedShapes,
+        given: Given,
         occasion: Occasion,
         serving: &Serving,
     ) -> Result<Outcome> {
@@ -353,7 +389,8 @@ impl Keeper {
             serve.pass_source(serve.epoch().unwrap_or_default()).await?;
             self.in_force.note_caught_up();
             let (old, catalog) = (self.in_force.current()?, serve.catalog());
-            let (version, is_first) = (new.replacing(&old, now()), old.version.text == new.version.text);
+            let (version, is_first) =
+                (new.replacing(&old, given.number), old.version.text == new.version.text);
             if has_arrived(new, &old) || is_first && !catalog.lacks_shapes(&version) {
                 self.in_force.confirm();
                 return Ok(Outcome::InForce);
@@ -366,14 +403,23 @@ impl Keeper {
                 && (!self.in_force.is_own_file_open() || self.may_be_late(&old.version))
             {
                 return Ok(Outcome::Outdated(REPLACED));
+            } else if !is_first
+                && new.version.revision == old.version.revision
+                && given.is_overtaken_by(&old.version)
+            {
+                return Ok(Outcome::Outdated(OVERTAKEN));
             }
             // Only what changes is checked: a shape that a migration has broken must not keep another from being tightened,
             // and an engine often starts before the migration that makes its tables.
             let lower = catalog.named_shapes.iter().find(|it| is_first && version.may_replace(it));
             let lower = lower.cloned().map(LoadedShapes::of).transpose()?;
-            if let Some(replaced) = if is_first { lower.as_ref() } else { Some(&*old) } {
+            let replaced = if is_first { lower.as_ref() } else { Some(&*old) };
+            // A first revision stops the nodes whose files have none, and the log does not have those files.
+            let may_replace_unknown =
+                version.pool.is_none() && self.is_new() != Some(false) && !catalog.tables.is_empty();
+            if replaced.is_some() || may_replace_unknown {
                 let mut refused = self.refused(&new.file, serving).await?;
-                refused.retain(|it| !new.file.defines_alike(&it.shape, &replaced.file));
+                refused.retain(|it| replaced.is_none_or(|old| !new.file.defines_alike(&it.shape, &old.file)));
                 ensure!(
                     refused.is_empty(),
                     Vec::from_iter(refused.into_iter().map(|it| it.message)).join("; ")

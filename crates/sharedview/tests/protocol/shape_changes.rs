@@ -55,7 +55,7 @@ pub fn change(engine: &Engine, file: &NamedTempFile, shapes: &str) -> Result<()>
     Ok(kill_process(Pid::from_raw(engine.pid().unwrap() as i32).unwrap(), Signal::HUP)?)
 }
 
-async fn logs(engine: &Engine, text: &str) -> Result<()> {
+pub async fn logs(engine: &Engine, text: &str) -> Result<()> {
     eventually(text, PATIENCE, async || {
         ensure!(engine.log().contains(text));
         Ok(())

@@ -3,11 +3,11 @@
 use std::fs;
 
 use anyhow::{Result, ensure};
-use sv_testbed::{Cluster, ClusterOptions, Engine, Node, Postgres, eventually};
+use sv_testbed::{Cluster, ClusterOptions, Engine, Link, Node, Postgres, eventually};
 use tempfile::NamedTempFile;
 
 use crate::client::PATIENCE;
-use crate::shape_changes::{LOOSE, change, file_of, refuses, rows, tight, user, warns};
+use crate::shape_changes::{LOOSE, change, file_of, logs, refuses, rows, tight, user, warns};
 use crate::{TASKS, options};
 
 /// A cluster that has no node with shapes yet.
@@ -15,8 +15,15 @@ async fn cluster() -> Result<(Postgres, Cluster)> {
     let postgres = Postgres::start().await?;
     postgres.execute(TASKS).await?;
     let engine = options(&["--secret", "sixteen-bytes-long", "--peer-secret", "the-secret-of-the-peers"]);
-    let size =
-        ClusterOptions { nats_servers: 1, ingest: 1, store: 1, serve: 0, engine, ..Default::default() };
+    let size = ClusterOptions {
+        nats_servers: 1,
+        ingest: 1,
+        store: 1,
+        serve: 0,
+        engine,
+        proxied: true,
+        ..Default::default()
+    };
     let cluster = Cluster::start(&postgres.url(), size).await?;
     Ok((postgres, cluster))
 }
@@ -193,5 +200,85 @@ async fn the_limits_are_those_of_the_file_in_force() -> Result<()> {
         first_rows(node).await?;
         assert_eq!(rows(node, "kept").await.unwrap_err().to_string(), "429");
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_file_that_waited_out_a_partition_does_not_undo_a_later_change() -> Result<()> {
+    let (_postgres, cluster) = cluster().await?;
+    let first = format!("# The first{LOOSE}");
+    let (restarted_file, mut restarted) = container(&cluster, &first).await?;
+    let (signalled_file, signalled) = container(&cluster, &first).await?;
+    let (file, other) = container(&cluster, &first).await?;
+    stop_once_recorded(&mut restarted).await?;
+    [&restarted, &signalled].iter().for_each(|node| node.set_nats_link(Link::CUT));
+    fs::write(&restarted_file, LOOSE)?;
+    restarted.respawn()?;
+    logs(&restarted, "cannot reach NATS yet").await?;
+    eventually("the partition", PATIENCE, async || {
+        ensure!(signalled.get("/v1/health").await?.1.contains("cut off from the log"));
+        Ok(())
+    })
+    .await?;
+    change(&signalled, &signalled_file, LOOSE)?;
+    logs(&signalled, "the new shapes are not in force yet").await?;
+    change(&other, &file, &tight())?;
+    serves(&other, &[1]).await?;
+
+    for node in [&restarted, &signalled] {
+        node.set_nats_link(Link::default());
+        warns(node, "a later change was made").await?;
+        assert_eq!(first_rows(&other).await?, [1]);
+    }
+    refuses(&restarted, "added, mine, retired").await?;
+    assert_eq!(first_rows(&signalled).await?, [1]);
+    change(&signalled, &signalled_file, LOOSE)?;
+    serves(&restarted, &[1, 2]).await
+}
+
+#[tokio::test]
+async fn a_standby_applies_the_file_of_its_start_unless_a_later_one_was_applied() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    postgres.execute(TASKS).await?;
+    let (file, flags) = file_of(&LOOSE.replace(">=", ">"))?;
+    let mut engine = Engine::start_with(flags.flag("--database-url", postgres.url())).await?;
+    // The first owns the data directory.
+    let mut stopped = Vec::new();
+    for (later, expected) in [(Some(tight()), &[1][..]), (None, &[1, 2])] {
+        fs::write(&file, LOOSE)?;
+        let mut standby = engine.twin()?;
+        logs(&standby, "standing by").await?;
+        if let Some(later) = later {
+            change(&engine, &file, &later)?;
+            serves(&engine, expected).await?;
+        }
+        engine.stop().await?;
+        standby.wait_until_healthy().await?;
+        assert_eq!(first_rows(&standby).await?, expected);
+        stopped.push(std::mem::replace(&mut engine, standby));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_bad_file_with_the_first_revision_does_not_stop_the_nodes_that_have_none() -> Result<()> {
+    let (_postgres, cluster) = cluster().await?;
+    let (_file, running) = container(&cluster, LOOSE).await?;
+    serves(&running, &[1, 2]).await?;
+    let (_file, flags) = file_of(&format!("revision = 1{}", LOOSE.replace("owner", "ownr")))?;
+    is_unhealthy(&*cluster.spawn_with("serve", flags)?, "ownr").await?;
+    assert_eq!(first_rows(&running).await?, [1, 2]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_node_that_takes_no_clients_outlives_a_reload() -> Result<()> {
+    let (_postgres, cluster) = cluster().await?;
+    let (file, flags) = file_of(LOOSE)?;
+    let mut node = cluster.spawn_with("ingest", flags)?;
+    node.wait_until_healthy().await?;
+    change(&node, &file, &tight())?;
+    let status = node.stop().await?;
+    ensure!(status.success(), "{status}");
     Ok(())
 }
