@@ -3,7 +3,7 @@
 //!
 //! The rules read only the query and the present catalog. So they hold on a node that starts after the migration.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -11,6 +11,9 @@ use sv_model::Table;
 
 use crate::QueryError;
 use crate::parse::{Checked, Node, SubquerySyntax};
+
+/// The operators and functions that compare their first operand with the others.
+const COMPARISONS: &str = "=,<>,<,<=,>,>=,IS DISTINCT FROM,BETWEEN,~~,~~*,!~~,!~~*,^@,@>,<@,&&,?,?|,?&,nullif(),starts_with(),jsonb_exists()";
 
 /// Whether a shape is a permission, and who wrote it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -97,8 +100,49 @@ impl<'a> Names<'a> {
                 binding => Ok(Vec::from_iter(binding)),
             },
             Node::Subquery(subquery) | Node::Scalar(subquery) => self.check_subquery(subquery),
+            Node::Call(name, _) if !COMPARISONS.split(',').any(|it| it == name) => {
+                self.check_all(operands(node))
+            }
+            Node::Call(..) | Node::InList(_) | Node::Quantified { .. } => {
+                Ok(self.check_comparison(operands(node))?.concat())
+            }
+            Node::Case(case) if let Some(operand) = &case.operand => {
+                let (tests, results): (Vec<_>, Vec<_>) =
+                    case.arms.iter().map(|(when, then)| (when, then)).unzip();
+                let compared = self.check_comparison([operand].into_iter().chain(tests))?.concat();
+                Ok([compared, self.check_all(results.into_iter().chain([&case.otherwise]))?].concat())
+            }
             _ => self.check_all(operands(node)),
         }
+    }
+
+    /// Returns the columns that each side reads. The first is compared with each of the others.
+    ///
+    /// Whoever writes `m.rank >= rank` or `rank >= rank` in a subquery means one side to be the outer table's.
+    fn check_comparison(
+        &mut self,
+        sides: impl IntoIterator<Item = &'a Node>,
+    ) -> Checked<Vec<Vec<Binding<'a>>>> {
+        let sides = sides.into_iter().map(|side| self.check(side)).collect::<Checked<Vec<_>>>()?;
+        let is_inner = |it: &&Binding<'a>| it.depth > 0 && it.depth + 1 == self.scopes.len();
+        let inner = |sides: &[Vec<Binding<'a>>]| {
+            BTreeSet::from_iter(sides.iter().flatten().filter(is_inner).map(|it| (it.relation, it.names)))
+        };
+        let (first, rest) = sides.split_at(sides.len().min(1));
+        let (first, rest) = (inner(first), inner(rest));
+        for (side, other) in [(&first, &rest), (&rest, &first)] {
+            let qualified = BTreeSet::from_iter(other.iter().filter(|it| it.1.len() > 1).map(|it| it.0));
+            let is_slip = |it: &&(&str, &[String])| {
+                it.1.len() == 1 && (qualified.contains(it.0) || other.contains(*it))
+            };
+            if let Some((relation, [name])) = side.iter().find(is_slip) {
+                return Err(format!(
+                    "qualify \"{name}\" with its table. It means \"{relation}\".\"{name}\" here, and is compared with a \
+                     column of that same table"
+                ));
+            }
+        }
+        Ok(sides)
     }
 
     fn check_all(&mut self, nodes: impl IntoIterator<Item = &'a Node>) -> Checked<Vec<Binding<'a>>> {
@@ -119,9 +163,9 @@ impl<'a> Names<'a> {
             for term in terms(condition) {
                 match term {
                     Node::Call(operator, sides) if let ("=", [a, b]) = (&**operator, &sides[..]) => {
-                        let sides = [self.check(a)?, self.check(b)?];
+                        let sides = self.check_comparison([a, b])?;
                         read.extend(sides.iter().flatten());
-                        equalities.push(sides);
+                        equalities.extend(Equality::try_from(sides));
                     }
                     _ => read.extend(self.check(term)?),
                 }

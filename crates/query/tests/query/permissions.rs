@@ -45,6 +45,29 @@ fn an_outer_column_that_a_new_one_could_capture_is_refused() {
 }
 
 #[test]
+fn any_comparison_that_was_meant_for_the_outer_table_is_refused() {
+    let catalog = catalog(&["project int4", "project_id int4"]);
+    for condition in [
+        "m.project_id = project_id OR m.active",
+        "m.project = project_id OR m.active",
+        "(m.id, m.project_id) = (id, project_id)",
+        "m.project_id >= project_id",
+        "project_id >= project_id",
+        "m.project_id IS NOT DISTINCT FROM project_id",
+        "project_id BETWEEN m.project AND 9",
+        "project_id IN (m.project_id, 9)",
+        "project_id = ANY(ARRAY[m.project_id])",
+        "nullif(m.project_id, project_id) IS NULL",
+        "CASE project_id WHEN m.project_id THEN true END",
+    ] {
+        let filter = format!("EXISTS (SELECT FROM members m WHERE m.member = $1 AND ({condition}))");
+        let refusals = [Permission::None, Permission::ByProxy, Permission::Named]
+            .map(|permission| is_refused(&catalog, permission, &filter, "qualify \""));
+        assert_eq!(refusals, [false, true, true], "{filter}");
+    }
+}
+
+#[test]
 fn a_name_that_can_only_be_the_inner_one_need_not_be_qualified() {
     let catalog = catalog(&["project int4", "project_id int4"]);
     for filter in [
