@@ -32,6 +32,7 @@ pub use access::error::AccessError;
 pub use access::in_force::{LoadedShapes, ShapesInForce, Withheld};
 pub use access::misspellings::nearest as nearest_name;
 pub use access::named::NamedShape;
+pub use access::quota::parse_duration;
 pub use access::rules::Access;
 pub use access::shapes_file::ShapesFile;
 pub use access::tokens::{Keys, Tokens};

@@ -7,7 +7,6 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::builder::BoolishValueParser;
 use clap::{Args, Parser, Subcommand, ValueEnum};
-use humantime::parse_duration;
 use sv_model::TableName;
 use sv_query::{Query, Shape};
 use sv_serve::{ScanPolicy, TextOrderPolicy};
@@ -368,7 +367,7 @@ const LONGEST_TIME: Duration = Duration::from_secs(100 * 365 * 24 * 60 * 60);
 const GREATEST_SIZE: u64 = 1 << 50;
 
 pub fn duration(text: &str) -> Result<Duration, String> {
-    Ok(parse_duration(text).map_err(|error| error.to_string())?.min(LONGEST_TIME))
+    Ok(sv_http::parse_duration(text)?.min(LONGEST_TIME))
 }
 
 /// The engine divides some of these to get the interval of a timer, which must not be zero.

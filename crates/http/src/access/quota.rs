@@ -119,7 +119,16 @@ fn some_size<'de, D: Deserializer<'de>>(from: D) -> Result<Option<usize>, D::Err
 }
 
 fn some_duration<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Duration>, D::Error> {
-    parsed::<D, humantime::Duration>(from).map(|duration| Some(duration.into()))
+    parse_duration(&String::deserialize(from)?).map(Some).map_err(serde::de::Error::custom)
+}
+
+/// Reads a time such as `15m`, in the file of shapes or in a flag.
+pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    // `humantime` takes it for months.
+    if text.split(|it: char| !it.is_alphabetic()).any(|unit| unit == "M") {
+        return Err("the unit `M` is unclear: write `m` for minutes, or `months`".into());
+    }
+    humantime::parse_duration(text).map_err(|error| error.to_string())
 }
 
 pub fn too_many(what: &str) -> Problem {
