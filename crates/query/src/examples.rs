@@ -14,6 +14,8 @@ pub(crate) const NO_VALUE: &str = "a constant in the filter has no value";
 pub(crate) fn example(ty: &Ty) -> String {
     match ty {
         Ty::Uuid => "00000000-0000-0000-0000-000000000001".into(),
+        // Policies often cast a claim's text, and this can be both a number and a `uuid`.
+        Ty::Text => format!("{:032}", 1),
         Ty::Date | Ty::Timestamp | Ty::Timestamptz => "2000-01-01".into(),
         Ty::Time => "00:00:00".into(),
         Ty::Interval => "1 day".into(),

@@ -1,6 +1,7 @@
 //! Who may have which shape. `gate` decides it for every protocol, by the operator's `rules`.
 
 pub mod cipher;
+mod claims;
 pub mod error;
 pub mod gate;
 pub mod holder;

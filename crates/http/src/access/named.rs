@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 use hyper::StatusCode;
 use serde::Deserialize;
 use serde_json::Value;
-use sv_query::{Narrowing, Origin, Permission, Query, QueryError, ReplicaMode, Shape, Window};
+use sv_query::{Lexeme, Narrowing, Origin, Permission, Query, QueryError, ReplicaMode, Shape, Window};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::claims::{self, Param, Unusable};
 use super::error::AccessError;
 use super::parameters::{Parameters, refuse_blank};
 use super::quota::RequestLimit;
-use super::subqueries::{Param, Subqueries, unused_claim};
+use super::subqueries::{Subqueries, unused_claim};
 use crate::transport::problem::Problem;
 
 #[derive(Deserialize)]
@@ -85,8 +86,11 @@ impl NamedShape {
         for (number, param) in (1..).zip(params) {
             let mut without = shape.clone();
             without.origins.remove(&number);
-            if let (Param::Claim(name), Ok(_)) = (param, Query::parse(&without)) {
-                return Err(QueryError { parameter: "params", message: unused_claim("where", number, name) });
+            if let (Param::Claim(claim), Ok(_)) = (param, Query::parse(&without)) {
+                return Err(QueryError {
+                    parameter: "params",
+                    message: unused_claim("where", number, &claim.name),
+                });
             }
         }
         Ok(())
@@ -100,7 +104,7 @@ impl NamedShape {
     /// The shape without its values. It is planned with examples in their place.
     pub fn example(&self) -> Shape {
         let origin = |param: &Param| if let Param::Claim(_) = param { Origin::Claim } else { Origin::Client };
-        let values = self.definition.params.iter().map(|param| (String::new(), origin(param)));
+        let values = self.definition.params.iter().map(|param| Some((String::new(), origin(param))));
         Shape { params: BTreeMap::new(), ..self.with(values.collect(), ReplicaMode::Default) }
     }
 
@@ -115,9 +119,8 @@ impl NamedShape {
             )));
         }
         let values = params.iter().zip(values).map(|(param, text)| match param {
-            Param::Request(_) => (text.clone(), Origin::Client),
-            Param::Claim(_) if text.starts_with('{') => (text.clone(), Origin::ClaimList),
-            Param::Claim(_) => (text.clone(), Origin::Claim),
+            Param::Request(_) => Some((text.clone(), Origin::Client)),
+            Param::Claim(claim) => Some((text.clone(), claim.origin_of(text))),
         });
         let shape = self.with(values.collect(), ReplicaMode::Default);
         self.narrowed(shape, added).map_err(|error| AccessError(error.message))
@@ -158,11 +161,11 @@ impl NamedShape {
         for (name, wanted) in &self.definition.require {
             let holds =
                 |found: &Value| found == wanted || found.as_array().is_some_and(|all| all.contains(wanted));
-            claim(claims, name).filter(|found| holds(found)).ok_or_else(|| forbidden(name))?;
+            claims::find(claims, name).filter(|found| holds(found)).ok_or_else(|| forbidden(name))?;
         }
         let values = self.definition.params.iter().map(|param| match param {
-            Param::Claim(name) => claim(claims, name).and_then(literal).ok_or_else(|| forbidden(name)),
-            Param::Request(name) => Ok((parameters.other(name)?, Origin::Client)),
+            Param::Claim(claim) => claim.read(claims).map_err(|Unusable| forbidden(&claim.name)),
+            Param::Request(name) => Ok(Some((parameters.other(name)?, Origin::Client))),
         });
         Ok(self.with(values.collect::<Result<_, _>>()?, parameters.replica()?))
     }
@@ -199,13 +202,16 @@ impl NamedShape {
         Ok(Shape { narrowing: Some(Box::new(narrowing)), window, grouping, ..shape })
     }
 
-    fn with(&self, values: Vec<(String, Origin)>, replica: ReplicaMode) -> Shape {
+    /// A value is `None` if it is NULL.
+    fn with(&self, values: Vec<Option<(String, Origin)>>, replica: ReplicaMode) -> Shape {
         let Definition { table, filter, columns, queryable_columns, .. } = &self.definition;
+        let filter = filter.as_deref().map(|filter| with_nulls(filter, &values));
+        let numbered = (1..).zip(values).filter_map(|(number, value)| Some((number, value?)));
         let (params, origins) =
-            (1..).zip(values).map(|(number, (value, origin))| ((number, value), (number, origin))).unzip();
+            numbered.map(|(number, (value, origin))| ((number, value), (number, origin))).unzip();
         Shape {
             table: table.clone(),
-            filter: filter.clone(),
+            filter,
             params,
             origins,
             columns: columns.clone().or_else(|| queryable_columns.clone()),
@@ -229,22 +235,17 @@ fn has_own_limit(parameter: &'static str) -> QueryError {
     }
 }
 
-/// Finds a claim by its name, or by a JSON pointer. Names are often URLs, so a dot cannot be the separator.
-fn claim<'a>(claims: &'a Value, name: &str) -> Option<&'a Value> {
-    if name.starts_with('/') { claims.pointer(name) } else { claims.get(name) }
-}
-
-/// Writes a claim as a Postgres literal. A list becomes an array, for `= ANY($1)`.
-fn literal(claim: &Value) -> Option<(String, Origin)> {
-    let scalar = |value: &Value| match value {
-        Value::String(text) => Some(text.clone()),
-        // A float may be a large id that has been rounded to somebody else's.
-        Value::Number(number) if !number.is_f64() => Some(number.to_string()),
-        Value::Bool(flag) => Some(flag.to_string()),
-        _ => None,
-    };
-    let Value::Array(items) = claim else { return Some((scalar(claim)?, Origin::Claim)) };
-    let quoted = |item| Some(format!("\"{}\"", scalar(item)?.replace('\\', "\\\\").replace('"', "\\\"")));
-    let items = items.iter().map(quoted).collect::<Option<Vec<_>>>()?.join(",");
-    Some((format!("{{{items}}}"), Origin::ClaimList))
+/// Writes `NULL` in place of each parameter that has no value, since a shape's parameters are all texts.
+fn with_nulls(filter: &str, values: &[Option<(String, Origin)>]) -> String {
+    let mut written = filter.to_string();
+    if values.contains(&None) {
+        for (place, token) in
+            Lexeme::split(filter).expect("it was split when the file was read").into_iter().rev()
+        {
+            if matches!(token, Lexeme::Param(number) if values[number as usize - 1].is_none()) {
+                written.replace_range(place, " NULL ");
+            }
+        }
+    }
+    written
 }

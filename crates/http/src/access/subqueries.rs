@@ -9,19 +9,11 @@ use std::ops::Range;
 use serde::Deserialize;
 use sv_query::Lexeme;
 
+use super::claims::Param;
 use super::misspellings;
 
 /// Subqueries that each call another twice would double the text at every level.
 const MAX_BYTES: usize = 256 << 10;
-
-/// Where a value comes from.
-#[derive(Clone, PartialEq, Hash, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Param {
-    Claim(String),
-    /// A parameter in the URL, whose value the client is free to choose.
-    Request(String),
-}
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -58,7 +50,7 @@ impl Subqueries {
             if let Param::Claim(claim) = param
                 && !tokens.iter().any(|(_, token)| *token == Lexeme::Param(number))
             {
-                return Err(unused_claim("sql", number, claim));
+                return Err(unused_claim("sql", number, &claim.name));
             }
         }
         self.expand_within(sql, params, &mut Vec::new(), &[name]).map(drop)

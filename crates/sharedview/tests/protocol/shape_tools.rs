@@ -1,5 +1,8 @@
 //! The commands for a file of named shapes, which need only the database.
 
+mod imported;
+mod random_policies;
+
 use sv_testbed::{Postgres, PostgresOptions};
 
 use crate::program::run;
@@ -186,7 +189,8 @@ async fn a_constant_that_depends_on_the_session_or_the_clock_is_not_imported() {
 
 #[tokio::test]
 async fn an_expiry_in_local_time_is_imported_only_from_a_database_in_utc() {
-    let postgres = Postgres::start_with(PostgresOptions::default().set("log_timezone", "UTC")).await.unwrap();
+    let zones = PostgresOptions::default().set("timezone", "UTC").set("log_timezone", "Europe/Paris");
+    let mut postgres = Postgres::start_with(zones).await.unwrap();
     let schema =
         "CREATE ROLE authenticated; CREATE TABLE plain (id int PRIMARY KEY, day timestamp, at timestamptz);
         GRANT SELECT ON plain TO authenticated";
@@ -214,7 +218,8 @@ async fn an_expiry_in_local_time_is_imported_only_from_a_database_in_utc() {
         );
         postgres.execute(&sql).await.unwrap();
     }
-    let import = || run(&["shapes", "import-rls", "--database-url", &postgres.url()]).1;
+    let url = postgres.url();
+    let import = || run(&["shapes", "import-rls", "--database-url", &url]).1;
     let left_out = |said: &str, reason: &str| {
         let lines = said.lines().filter(|it| it.contains(reason));
         Vec::from_iter(lines.filter_map(|it| it.split('"').nth(3))).join(" ")
@@ -227,6 +232,16 @@ async fn an_expiry_in_local_time_is_imported_only_from_a_database_in_utc() {
     assert!(said.contains("for 6 of the 15 tables"), "{said}");
     assert_eq!(left_out(&said, "name the zone"), "by_date local unzoned");
     assert_eq!(left_out(&said, "Asia/Tokyo"), "by_day by_hour by_midnight by_month correlated matched");
+
+    postgres.execute("ALTER ROLE authenticated RESET timezone").await.unwrap();
+    postgres.set("timezone", "Asia/Tokyo");
+    postgres.restart().await.unwrap();
+    let said = import();
+    assert!(said.contains("for 6 of the 15 tables"), "{said}");
+    assert_eq!(
+        left_out(&said, "Asia/Tokyo"),
+        "by_day by_hour by_midnight by_month correlated matched unzoned"
+    );
 }
 
 /// A connection can choose its own `search_path`, and no catalog shows that.
@@ -316,6 +331,18 @@ async fn the_check_names_the_line_of_each_mistake_and_each_scan() {
     for finding in ["mine: misspelt: the shape of", "mine: slow: Postgres scans a table for each new key"] {
         assert!(!succeeded && said.contains(finding) && !said.contains("good"), "{finding}: {said}");
     }
+}
+
+#[tokio::test]
+async fn a_time_with_a_capital_m_is_not_taken_for_months() {
+    let postgres = Postgres::start().await.unwrap();
+    postgres.execute(SCHEMA).await.unwrap();
+    for (age, is_clear) in [("15m", true), ("1month", true), ("1M", false), ("1h 30 M", false)] {
+        let (succeeded, said) =
+            with_file(&postgres, &format!("limits.max_offset_age = '{age}'{GOOD}"), &["shapes", "check"]);
+        assert_eq!((succeeded, said.contains("`m` for minutes")), (is_clear, !is_clear), "{said}");
+    }
+    assert!(run(&["serve", "--retention", "5M"]).1.contains("`m` for minutes"));
 }
 
 /// The client's own tests compile an app against that file.

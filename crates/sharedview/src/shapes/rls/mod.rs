@@ -3,7 +3,10 @@
 
 mod catalog;
 pub mod compare;
+mod function;
+mod reading;
 mod session;
+mod syntax;
 mod translate;
 
 use anyhow::{Result, bail, ensure};
@@ -12,27 +15,21 @@ use sv_http::ShapesFile;
 use sv_model::value::Ty;
 use sv_model::{Clock, TableName, one_line};
 use sv_ports::IngestError;
-use sv_query::{Query, QueryError};
+use sv_query::{Lexeme, Query, QueryError, Shape};
 
-use self::session::Session;
-use self::translate::{Translator, tidied};
+use self::session::{Session, guards_a_cast};
+use self::translate::{Bodies, Translator, tidied};
 use super::arguments::{ImportArguments, RoleArguments};
 use super::schema::Schema;
-use super::sql::{bare, parse, print};
-
-const RESTRICTED_TABLES: &str =
-    "SELECT to_json(ARRAY(SELECT ARRAY[nspname::text, relname::text, quote_ident(relname)]
-    FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace
-    WHERE relrowsecurity AND NOT relispartition ORDER BY nspname <> 'public', nspname, relname))";
+use super::sql::{Item, bare, parse, print};
 
 pub async fn import(arguments: &ImportArguments) -> Result<()> {
     let role = &arguments.policies.role;
     let mut schema = Schema::open(&arguments.source.config()?, arguments.text_order.policy()).await?;
-    let tables: Vec<[String; 3]> = schema.database.json(RESTRICTED_TABLES, &[]).await?;
-    let session = Session::of(&mut schema.database, &arguments.policies).await?;
+    let tables = catalog::restricted_tables(&mut schema.database).await?;
+    let mut bodies = Bodies::new();
     let (mut names, count) = (Vec::new(), tables.len());
-    for [schema_name, name, written] in tables {
-        let table = TableName { schema: schema_name, name };
+    for (table, written) in tables {
         let rights = catalog::rights(&mut schema.database, &table, role).await?;
         let mut name = if table.schema == "public" {
             table.name.clone()
@@ -43,7 +40,7 @@ pub async fn import(arguments: &ImportArguments) -> Result<()> {
         while names.contains(&name) {
             name.push('_');
         }
-        match shape_of(&name, (&table, &written), (&rights, &session), arguments, &mut schema).await {
+        match shape_of(&name, (&table, &written), (&rights, &mut bodies), arguments, &mut schema).await {
             Ok(shape) => {
                 println!("{shape}");
                 names.push(name);
@@ -63,15 +60,21 @@ pub async fn import(arguments: &ImportArguments) -> Result<()> {
 async fn shape_of(
     name: &str,
     (table, written): (&TableName, &str),
-    (rights, session): (&catalog::Rights, &Session),
-    ImportArguments { policies: RoleArguments { role, .. }, role_claim, any_token, .. }: &ImportArguments,
+    (rights, bodies): (&catalog::Rights, &mut Bodies),
+    ImportArguments { policies: RoleArguments { role, setting }, role_claim, any_token, .. }: &ImportArguments,
     schema: &mut Schema,
 ) -> Result<String> {
     ensure!(rights.may_use_schema, "{role} may not use its schema");
     ensure!(rights.is_restricted, "its policies do not apply to {role}, which owns it or may bypass them");
     ensure!(rights.policies.iter().any(|it| it.is_permissive), "no policy lets {role} read it");
-    let mut translator = Translator::new(&mut schema.database, session);
-    let filter = translator.filter(table, parse(written)?.remove(0), role).await?;
+    let filter =
+        Translator::new(&mut schema.database, bodies).filter(table, parse(written)?.remove(0), role).await?;
+    let mut session = Session { settings: setting, claims: Vec::new() };
+    let filter = filter.map(|it| session.bind(bare(&it))).transpose()?.map(|it| tidied(&it));
+    ensure!(
+        !filter.iter().any(|it| (1..=session.claims.len() as u32).any(|number| guards_a_cast(it, number))),
+        "a CASE tests a claim before it is cast, and the engine would cast it first: use NULLIF"
+    );
 
     let policies = Vec::from_iter(rights.policies.iter().map(|it| one_line(&it.name))).join(", ");
     let table_name = if table.schema == "public" { written.into() } else { table.to_string() };
@@ -81,9 +84,8 @@ async fn shape_of(
         format!("table = {}", json!(table_name)),
     ];
     lines.extend(rights.columns.iter().map(|columns| format!("columns = {}", json!(columns.join(",")))));
-    lines.extend(filter.iter().map(|filter| format!("where = {}", json!(print(&tidied(bare(filter)))))));
-    let claims =
-        Vec::from_iter(translator.claims.iter().map(|claim| format!("{{ claim = {} }}", json!(claim))));
+    lines.extend(filter.iter().map(|filter| format!("where = {}", json!(print(filter)))));
+    let claims = Vec::from_iter(session.claims.iter().map(ToString::to_string));
     lines.push(if claims.is_empty() {
         "public = true".into()
     } else {
@@ -100,7 +102,10 @@ async fn shape_of(
     let may_use_zone = match schema.plan(&shape).await {
         Ok((plan, _)) => plan.may_use_zone(),
         Err(error) if error.downcast_ref().is_some_and(QueryError::may_be_due_to_examples) => {
-            // Without a plan, any mention of an instant counts.
+            // NULL can be cast to anything, so this finds what would be refused whatever the token.
+            let filter = filter.as_deref().map(|it| print(&with_nulls(it)));
+            schema.plan(&Shape { filter, origins: Default::default(), ..shape.clone() }).await?;
+            // That plan says nothing about real values, so any mention of an instant counts.
             let tables = Query::parse(&shape)?.tables_with_clock();
             let mut columns =
                 tables.iter().filter_map(|it| schema.catalog.table_named(it)).flat_map(|it| &it.columns);
@@ -116,4 +121,13 @@ async fn shape_of(
         );
     }
     Ok(entry)
+}
+
+fn with_nulls(filter: &[Item]) -> Vec<Item> {
+    let replaced = |item: &Item| match item {
+        Item::Token(token @ Lexeme::Param(_), _) => Item::Token(token.clone(), "NULL".into()),
+        Item::Token(..) => item.clone(),
+        Item::Parentheses(inner) => Item::Parentheses(with_nulls(inner)),
+    };
+    filter.iter().map(replaced).collect()
 }

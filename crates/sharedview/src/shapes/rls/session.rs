@@ -1,141 +1,254 @@
-//! Recognises the expressions by which a policy reads its user's token, in the form in which Postgres prints them.
+//! Replaces what a filter reads from its session's settings with the claims of a token.
+//!
+//! Every function has been written out by then, `auth.uid()` included, so only Postgres's own operations are left. Each rule
+//! here holds for every token, and whatever no rule covers stays in the filter.
 
-use anyhow::Result;
-use sv_postgres::Describer;
+use std::fmt;
 
-use super::super::arguments::RoleArguments;
-use super::super::sql::{Item, bare};
-use super::catalog::{self, Function};
+use anyhow::{Result, bail, ensure};
+use serde_json::json;
+use sv_query::Lexeme;
 
-/// What is known of the sessions in which the policies are applied.
-pub struct Session {
-    pub search_paths: Vec<String>,
-    /// The names of the application's own settings, with their claims.
-    settings: Vec<(String, String)>,
-    /// The functions in `auth` that do what Supabase's do. Any other is written out like the application's own.
-    token_readers: Vec<&'static str>,
+use super::super::sql::{Item, bare, parse, print};
+use super::syntax::{arguments, has_any, selected};
+
+/// One of a shape's `params`.
+#[derive(Clone, PartialEq)]
+pub struct Claim {
+    path: Vec<String>,
+    form: Form,
+    /// Whether Postgres gives NULL, and not an error, if the token lacks it.
+    is_optional: bool,
 }
 
-impl Session {
-    pub async fn of(
-        database: &mut Describer,
-        RoleArguments { role, setting }: &RoleArguments,
-    ) -> Result<Session> {
-        let search_paths = catalog::search_paths(database, role).await?;
-        let mut session = Session { search_paths, settings: setting.clone(), token_readers: Vec::new() };
-        for (name, claim) in [("jwt", ""), ("uid", "sub"), ("role", "role"), ("email", "email")] {
-            let function = Function::find(database, ("auth", name), 0, role).await?;
-            if function.is_some_and(|it| it.body().is_ok_and(|body| session.only_reads(claim, &body))) {
-                session.token_readers.push(name);
-            }
+#[derive(Clone, Copy, PartialEq)]
+enum Form {
+    /// A setting of the application's. We cannot know how that would write a list or an object, unless a cast says.
+    Scalar,
+    Text,
+    Json,
+    Elements,
+    Array,
+}
+
+impl fmt::Display for Claim {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let name: String = match &self.path[..] {
+            [name] => name.clone(),
+            path => path.iter().map(|it| format!("/{}", it.replace('~', "~0").replace('/', "~1"))).collect(),
+        };
+        let form = match self.form {
+            // Every token has it, as a string or an integer.
+            Form::Scalar | Form::Text if name == "sub" => return write!(out, r#"{{ claim = "sub" }}"#),
+            Form::Scalar => "",
+            Form::Text => r#", as = "text""#,
+            Form::Json => r#", as = "json""#,
+            Form::Elements => r#", as = "elements""#,
+            Form::Array => r#", as = "array""#,
+        };
+        let optional = if self.is_optional { ", optional = true" } else { "" };
+        write!(out, "{{ claim = {}{form}{optional} }}", json!(name))
+    }
+}
+
+#[derive(Clone, PartialEq)]
+enum SessionValue {
+    Null,
+    /// The text of all the claims, which is never empty.
+    Token,
+    /// A part of the token by its path, and whether its type is `json` or `jsonb`.
+    Json(Vec<String>, String),
+    Text(Claim),
+    /// The same, but NULL if it is empty.
+    UnlessEmpty(Claim),
+}
+
+pub struct Session<'a> {
+    /// The names of the application's own settings, with their claims.
+    pub settings: &'a [(String, String)],
+    /// The claims of `$1`, `$2` and so on.
+    pub claims: Vec<Claim>,
+}
+
+impl Session<'_> {
+    /// The items, with a parameter in place of each value that comes from the token.
+    pub fn bind(&mut self, items: &[Item]) -> Result<Vec<Item>> {
+        let (mut done, mut rest) = (Vec::new(), items);
+        while let Some(first) = rest.first() {
+            // An operator has its own parentheses, so a value is a call, or is in parentheses, or is all of the items.
+            let lengths = [
+                done.is_empty().then_some(rest.len()),
+                matches!(rest, [Item::Token(..), Item::Parentheses(_), ..]).then_some(2),
+                matches!(rest, [Item::Parentheses(_), cast, ..] if cast.is("::")).then_some(1),
+            ];
+            let found =
+                lengths.into_iter().flatten().find_map(|length| match self.value(&rest[..length])? {
+                    value @ (SessionValue::Text(_) | SessionValue::Json(..)) => Some((length, value)),
+                    _ => None,
+                });
+            let (taken, bound) = match (found, rest) {
+                (Some((length, SessionValue::Text(claim))), _) => (length, self.text(claim, &rest[length..])),
+                (Some((length, SessionValue::Json(path, ty))), _) => {
+                    ensure!(
+                        !path.is_empty(),
+                        "it uses the token other than by `->` or `->>` and a claim's name"
+                    );
+                    (
+                        length,
+                        format!("{}::{ty}", self.param(Claim { path, form: Form::Json, is_optional: true })),
+                    )
+                }
+                (_, [_, Item::Parentheses(select), ..])
+                    if first.is("in")
+                        && let Some(list) = self.list(select) =>
+                {
+                    (2, format!("= ANY (COALESCE({}::text[], '{{}}'))", self.param(list)))
+                }
+                (_, [_, Item::Parentheses(name), ..]) if first.is("current_setting") => {
+                    bail!("current_setting({}) is not one claim: name its claim with --setting", print(name))
+                }
+                _ => {
+                    done.push(match first {
+                        Item::Parentheses(inner) => Item::Parentheses(self.bind(inner)?),
+                        token => token.clone(),
+                    });
+                    (1, String::new())
+                }
+            };
+            done.extend(parse(&bound)?);
+            rest = &rest[taken..];
         }
-        Ok(session)
+        Ok(done)
     }
 
-    /// Whether a function's body has nothing but what it takes to get this claim from PostgREST's settings.
-    fn only_reads(&self, claim: &str, body: &[Item]) -> bool {
-        let texts =
-            ["", claim, "request.jwt.claims", "request.jwt.claim", &format!("request.jwt.claim.{claim}")];
-        body.iter().all(|item| match item {
-            Item::Parentheses(inner) => self.only_reads(claim, inner),
-            _ if let Some(text) = item.text() => texts.contains(&text),
-            _ if item.is_any("auth . jwt") => self.token_readers.contains(&"jwt"),
-            _ => item
-                .is_any("select return coalesce nullif current_setting true , ; :: ->> json jsonb text uuid"),
+    fn param(&mut self, claim: Claim) -> String {
+        let index =
+            self.claims.iter().position(|it| it.to_string() == claim.to_string()).unwrap_or_else(|| {
+                self.claims.push(claim);
+                self.claims.len() - 1
+            });
+        format!("${}", index + 1)
+    }
+
+    /// A claim that is read as text and then cast gets only that cast.
+    fn text(&mut self, claim: Claim, after: &[Item]) -> String {
+        let is_cast = after.first().is_some_and(|it| it.is("::"));
+        // Postgres prints keywords in upper case, and the words of a type in lower case.
+        let is_of_type = |it: &&Item| {
+            it.is_any(":: .") || it.name().is_some_and(|name| print(std::slice::from_ref(it)).contains(name))
+        };
+        let is_array = is_cast && after.iter().find(|it| !is_of_type(it)).is_some_and(|it| it.is("["));
+        match claim.form {
+            Form::Scalar if is_array => self.param(Claim { form: Form::Array, ..claim }),
+            _ if is_array || !is_cast => self.param(claim) + "::text",
+            _ if after[1].is_any("json jsonb numeric real double") => {
+                self.param(Claim { form: Form::Text, ..claim })
+            }
+            _ => self.param(claim),
+        }
+    }
+
+    /// The claim in `SELECT jsonb_array_elements_text(claim)`.
+    fn list(&self, select: &[Item]) -> Option<Claim> {
+        let [function, Item::Parentheses(list)] = selected(select)? else { return None };
+        let SessionValue::Json(path, _) = self.value(list)? else { return None };
+        (function.is_any(ELEMENTS) && !path.is_empty()).then_some(Claim {
+            path,
+            form: Form::Elements,
+            is_optional: true,
         })
     }
-}
 
-/// A part of the token, by its path among the claims.
-#[derive(Debug, PartialEq)]
-pub enum SessionValue {
-    /// The setting in which PostgREST puts all the claims.
-    Setting,
-    Json(Vec<String>),
-    /// A claim, and the type that it is read as.
-    Claim(Vec<String>, &'static str),
-}
-
-pub fn recognise(expression: &[Item], session: &Session) -> Option<SessionValue> {
-    use SessionValue::{Claim, Json, Setting};
-    match bare(expression) {
-        [Item::Parentheses(select)] => {
-            recognise(selected(select)?, session).filter(|it| !matches!(it, Claim(_, "text[]")))
-        }
-        [schema, dot, name, Item::Parentheses(none)]
-            if schema.is("auth") && dot.is(".") && none.is_empty() =>
-        {
-            match name.name().filter(|it| session.token_readers.contains(it))? {
-                "jwt" => Some(Json(Vec::new())),
-                "uid" => Some(Claim(vec!["sub".into()], "uuid")),
-                name @ ("role" | "email") => Some(Claim(vec![name.into()], "text")),
+    fn value(&self, expression: &[Item]) -> Option<SessionValue> {
+        use SessionValue::{Json, Null, Text, Token, UnlessEmpty};
+        match bare(expression) {
+            [function, Item::Parentheses(given)] => match arguments(given)[..] {
+                [name] if function.is("current_setting") => self.setting(constant(name, "text")?, false),
+                [name, [flag]] if function.is("current_setting") && flag.is_any("true false") => {
+                    self.setting(constant(name, "text")?, flag.is("true"))
+                }
+                [value, empty] if function.is("nullif") && constant(empty, "text") == Some("") => {
+                    match self.value(value)? {
+                        Text(claim) => Some(UnlessEmpty(claim)),
+                        Json(..) => None,
+                        never_empty => Some(never_empty),
+                    }
+                }
+                ref values if function.is("coalesce") => {
+                    values.iter().try_fold(Null, |first, next| match (first, self.value(next)) {
+                        (first @ Token, _) | (first, Some(Null)) => Some(first),
+                        (Null, next) => next,
+                        (UnlessEmpty(first), Some(Text(next))) if first == next => Some(Text(next)),
+                        (first, next) => next.filter(|next| *next == first),
+                    })
+                }
                 _ => None,
+            },
+            [value, cast, ty] if cast.is("::") && ty.is_any("json jsonb") => {
+                match self.value(std::slice::from_ref(value))? {
+                    Token => Some(Json(Vec::new(), ty.name()?.into())),
+                    Json(path, _) => Some(Json(path, ty.name()?.into())),
+                    _ => None,
+                }
+            }
+            operation => {
+                let at = operation.iter().position(|it| it.is_any("-> ->> #> #>>"))?;
+                let (operator, key) = (&operation[at], &operation[at + 1..]);
+                let Json(mut path, ty) = self.value(&operation[..at])? else { return None };
+                if operator.is_any("-> ->>") {
+                    path.push(constant(key, "text")?.into());
+                } else {
+                    for key in constant(key, "text[]")?.strip_prefix('{')?.strip_suffix('}')?.split(',') {
+                        let is_bare = !key.is_empty() && key != "NULL" && !key.contains(['"', '{']);
+                        path.push(is_bare.then(|| key.into())?);
+                    }
+                }
+                // In a JSON pointer a number is also an index of a list, and a name that begins with a slash is a pointer.
+                let is_clear =
+                    path.iter().all(|name| name.trim().parse::<i64>().is_err() && !name.starts_with('/'));
+                is_clear.then(|| match operator.is_any("-> #>") {
+                    true => Json(path, ty),
+                    false => Text(Claim { path, form: Form::Text, is_optional: true }),
+                })
             }
         }
-        [function, Item::Parentheses(arguments)] if function.is("current_setting") => {
-            let name = arguments.first()?.text()?;
-            let own = session.settings.iter().find(|(setting, _)| setting == name).map(|(_, claim)| &**claim);
-            match own.or(name.strip_prefix("request.jwt.claim.")) {
-                Some(claim) => Some(Claim(vec![claim.into()], "text")),
-                None => (name == "request.jwt.claims").then_some(Setting),
-            }
+    }
+
+    /// PostgREST puts all the claims in one setting, and its early releases put each in its own.
+    fn setting(&self, name: &str, is_optional: bool) -> Option<SessionValue> {
+        let text =
+            |claim: &str, form| SessionValue::Text(Claim { path: vec![claim.into()], form, is_optional });
+        match self.settings.iter().find(|(setting, _)| setting.eq_ignore_ascii_case(name)) {
+            Some((_, claim)) => Some(text(claim, Form::Scalar)),
+            None if name == "request.jwt.claims" => Some(SessionValue::Token),
+            // Supabase's `auth.jwt()` looks here first, but nothing sets it.
+            None if name == "request.jwt.claim" => is_optional.then_some(SessionValue::Null),
+            None => Some(text(name.strip_prefix("request.jwt.claim.")?, Form::Text)),
         }
-        // The setting is empty between requests.
-        [function, Item::Parentheses(arguments)] if function.is("nullif") => {
-            let [value @ .., _, empty, _, _] = &arguments[..] else { return None };
-            recognise(value, session).filter(|it| *it == Setting && empty.text() == Some(""))
-        }
-        [function, Item::Parentheses(argument)]
-            if function.is_any("jsonb_array_elements_text json_array_elements_text") =>
-        {
-            let Json(path) = recognise(argument, session)? else { return None };
-            Some(Claim(path, "text[]"))
-        }
-        [value @ .., operator, key, cast, _] | [value @ .., operator, key, cast, _, _, _]
-            if operator.is_any("-> ->> #> #>>")
-                && cast.is("::")
-                && bare(expression).last()?.is_any("text ]") =>
-        {
-            let (Json(mut path), key) = (recognise(value, session)?, key.text()?) else { return None };
-            match operator.is_any("#> #>>") {
-                true if key.contains('"') => return None,
-                true => path.extend(key.strip_prefix('{')?.strip_suffix('}')?.split(',').map(String::from)),
-                false => path.push(key.into()),
-            }
-            // In a JSON pointer a number is also an index of a list, and a name that begins with a slash is a pointer.
-            let is_clear = path.iter().all(|name| name.parse::<i64>().is_err() && !name.starts_with('/'));
-            is_clear.then(|| if operator.is_any("-> #>") { Json(path) } else { Claim(path, "text") })
-        }
-        [value, cast, ty] if cast.is("::") && ty.is_any("json jsonb") => {
-            match recognise(std::slice::from_ref(value), session)? {
-                Setting => Some(Json(Vec::new())),
-                Json(path) => Some(Json(path)),
-                Claim(..) => None,
-            }
-        }
-        _ => None,
     }
 }
 
-/// The expression of a `SELECT` that has nothing else.
-pub fn selected(select: &[Item]) -> Option<&[Item]> {
-    match select {
-        _ if select.iter().any(|it| {
-            it.is_any("from where , union except intersect limit offset having fetch distinct")
-        }) =>
-        {
-            None
-        }
-        [first, value @ .., alias, _] if first.is("select") && alias.is("as") => Some(value),
-        [first, value @ ..] if first.is("select") => Some(value),
-        _ => None,
-    }
+/// The functions that make rows of a list in the token.
+pub const ELEMENTS: &str = "jsonb_array_elements_text json_array_elements_text";
+
+/// The text of a constant of this type.
+fn constant<'a>(expression: &'a [Item], wanted: &str) -> Option<&'a str> {
+    let [value, cast, ty @ ..] = bare(expression) else { return None };
+    value.text().filter(|_| cast.is("::") && print(ty) == wanted)
 }
 
-/// The name of a claim in a file of shapes.
-pub fn claim_name(path: &[String]) -> String {
-    match path {
-        [name] => name.clone(),
-        _ => path.iter().map(|name| format!("/{}", name.replace('~', "~0").replace('/', "~1"))).collect(),
-    }
+/// Whether a `CASE` tests this parameter, and casts it in a branch. The engine casts each claim before it tests anything,
+/// so it would refuse the tokens that the test is there to let through.
+pub fn guards_a_cast(filter: &[Item], number: u32) -> bool {
+    let has_claim = |items: &[Item]| {
+        has_any(items, &|it| matches!(it[0], Item::Token(Lexeme::Param(own), _) if own == number))
+    };
+    let casts_claim = |items: &[Item]| matches!(items, [_, cast, ty, ..] if cast.is("::") && !ty.is_any("text jsonb character") && has_claim(&items[..1]));
+    has_any(filter, &|items| {
+        let (test, branches) = items.split_at(items.iter().position(|it| it.is("then")).unwrap_or_default());
+        items[0].is_any("case when")
+            && has_claim(test)
+            && !has_any(test, &casts_claim)
+            && has_any(branches, &casts_claim)
+    })
 }

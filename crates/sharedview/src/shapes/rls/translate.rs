@@ -1,6 +1,6 @@
 //! Turns a table's policies into one filter. Whatever it does not know it leaves as it is, for the planner to refuse.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Context, Result, bail, ensure};
 use sv_model::TableName;
@@ -8,35 +8,46 @@ use sv_postgres::Describer;
 use sv_query::Lexeme;
 
 use super::super::sql::{Item, bare, is_select, parse, print};
-use super::catalog::{self, FUNCTION, Function, Rights, SearchPath};
-use super::session::{self, Session, SessionValue, claim_name, selected};
+use super::catalog::{self, Rights};
+use super::function::{Function, SearchPath};
+use super::reading::{FUNCTION, Reading, Tree};
+use super::session::ELEMENTS;
+use super::syntax::{arguments, selected, selected_from_call};
 
-/// The planner allows far fewer. This bound ends policies and functions that lead back to themselves.
-const MAX_EXPANSIONS: usize = 40;
+/// The planner allows far less. These bounds end policies and functions that lead back to themselves.
+const MAX_DEPTH: usize = 20;
+const MAX_EXPANSIONS: usize = 500;
+
+/// The body of each function that has been read, by its id, its search paths and the role that it runs as.
+pub type Bodies = HashMap<(String, Vec<SearchPath>, String), Reading>;
 
 /// What names mean where an expression stands.
 #[derive(Clone, Default)]
 struct Scope {
+    /// How many policies and functions it is inside.
+    depth: usize,
     /// Whose policies apply.
     role: String,
     /// Each `search_path` that may be in force.
     paths: Vec<SearchPath>,
-    /// Whether Postgres looks up the names of tables as that role.
+    /// Whether Postgres looks up the names of tables and functions as that role.
     resolves_names: bool,
     forbids_policies: bool,
     /// The columns that the role may read, for each table of a subquery where those are not all.
     readable: Vec<(String, Vec<String>)>,
     /// The name that each table had, and the one that it has in the filter. The innermost is last.
     tables: Vec<(String, Item)>,
-    /// The parameters of the function that is being written out, with their translated values.
+    /// The parameters of the function that is being written out, as Postgres prints them, with their translated values.
     arguments: Vec<(String, Item)>,
 }
 
 pub struct Translator<'a> {
     database: &'a mut Describer,
-    session: &'a Session,
-    /// The claims of `$1`, `$2` and so on.
-    pub claims: Vec<String>,
+    bodies: &'a mut Bodies,
+    /// Those of all the policies, bodies and defaults that the filter is made of.
+    trees: Vec<Tree>,
+    /// A function that takes or returns text whose collation is not the database's.
+    changes_collation: Option<String>,
     /// No two tables of the filter have one name, so nothing that is moved into a subquery can be captured there.
     aliases: BTreeSet<String>,
     expansions: usize,
@@ -53,7 +64,7 @@ fn joined(terms: &[Vec<Item>], junction: &str) -> Result<Vec<Item>> {
     parse(&Vec::from_iter(terms.iter().map(|term| print(&[enclosed(term)]))).join(junction))
 }
 
-/// Takes the parentheses off each column and claim. A claim that is read as text and then cast gets only that cast.
+/// Takes the parentheses off each column and claim.
 pub fn tidied(items: &[Item]) -> Vec<Item> {
     let mut done: Vec<Item> = Vec::new();
     for (at, item) in items.iter().enumerate() {
@@ -62,11 +73,7 @@ pub fn tidied(items: &[Item]) -> Vec<Item> {
             continue;
         };
         let are_syntax = done.last().is_some_and(|it| it.name().is_some() && !it.is_any("and or not where"));
-        let is_cast = items.get(at + 1).is_some_and(|it| it.is("::"));
         match &tidied(inner)[..] {
-            [claim @ Item::Token(Lexeme::Param(_), _), _, ty] if !are_syntax && is_cast && ty.is("text") => {
-                done.push(claim.clone())
-            }
             simple @ [Item::Token(..), mark, _]
                 if !are_syntax
                     && mark.is_any(". ::")
@@ -81,24 +88,46 @@ pub fn tidied(items: &[Item]) -> Vec<Item> {
 }
 
 impl<'a> Translator<'a> {
-    pub fn new(database: &'a mut Describer, session: &'a Session) -> Translator<'a> {
-        Translator { database, session, claims: Vec::new(), aliases: BTreeSet::new(), expansions: 0 }
+    pub fn new(database: &'a mut Describer, bodies: &'a mut Bodies) -> Translator<'a> {
+        Translator {
+            database,
+            bodies,
+            trees: Vec::new(),
+            changes_collation: None,
+            aliases: BTreeSet::new(),
+            expansions: 0,
+        }
     }
 
     /// It is `None` if the role may read every row.
-    pub async fn filter(&mut self, table: &TableName, alias: Item, role: &str) -> Result<Option<Vec<Item>>> {
+    pub async fn filter(mut self, table: &TableName, alias: Item, role: &str) -> Result<Option<Vec<Item>>> {
         // PostgREST puts the table's own schema first.
-        let configured = self.session.search_paths.iter().cloned().map(SearchPath::Configured);
-        let paths = configured.chain([SearchPath::Any]).collect();
+        let configured =
+            catalog::search_paths(self.database, role).await?.into_iter().map(SearchPath::Configured);
+        let scope = Scope {
+            role: role.into(),
+            paths: configured.chain([SearchPath::Any]).collect(),
+            ..Scope::default()
+        };
         let rights = catalog::rights(self.database, table, role).await?;
-        self.policies((table, &rights), alias, &Scope { role: role.into(), paths, ..Scope::default() }).await
+        let filter = self.policies((table, &rights), alias, &scope).await?;
+        // A call gives all its parameters and its result one collation. Once it is written out, each has its own.
+        if let Some(function) = &self.changes_collation {
+            for tree in &self.trees {
+                ensure!(
+                    !tree.may_mind_collation(self.database).await?,
+                    "{function}() cannot be written out: that would change the collation of its arguments or its result"
+                );
+            }
+        }
+        Ok(filter)
     }
 
     async fn policies(
         &mut self,
         (table, rights): (&TableName, &Rights),
         alias: Item,
-        Scope { role, paths, resolves_names, forbids_policies, .. }: &Scope,
+        Scope { depth, role, paths, resolves_names, forbids_policies, .. }: &Scope,
     ) -> Result<Option<Vec<Item>>> {
         self.aliases.extend(alias.name().map(String::from));
         ensure!(rights.columns.as_ref().is_none_or(|it| !it.is_empty()), "{role} may not read {table}");
@@ -110,8 +139,8 @@ impl<'a> Translator<'a> {
             !forbids_policies,
             "a function turns row_security off, but {role} cannot bypass it on {table}"
         );
-        self.count_expansion()?;
         let scope = Scope {
+            depth: self.deeper(*depth)?,
             role: role.clone(),
             paths: paths.clone(),
             tables: vec![(table.name.clone(), alias)],
@@ -120,6 +149,7 @@ impl<'a> Translator<'a> {
         let (mut permissive, mut all) = (Vec::new(), Vec::new());
         for policy in &rights.policies {
             let condition = policy.parsed(self.database, table).await?;
+            self.trees.push(policy.tree.clone());
             let terms = if policy.is_permissive { &mut permissive } else { &mut all };
             terms.push(self.expression(&condition, &scope).await?);
         }
@@ -128,22 +158,13 @@ impl<'a> Translator<'a> {
         (!all.is_empty()).then(|| joined(&all, " AND ")).transpose()
     }
 
-    fn count_expansion(&mut self) -> Result<()> {
+    fn deeper(&mut self, depth: usize) -> Result<usize> {
         self.expansions += 1;
         ensure!(
-            self.expansions <= MAX_EXPANSIONS,
+            depth < MAX_DEPTH && self.expansions <= MAX_EXPANSIONS,
             "its policies and functions lead back to themselves, or are too many"
         );
-        Ok(())
-    }
-
-    fn claim(&mut self, path: &[String], ty: &str) -> Result<Vec<Item>> {
-        let name = claim_name(path);
-        let index = self.claims.iter().position(|it| *it == name).unwrap_or_else(|| {
-            self.claims.push(name);
-            self.claims.len() - 1
-        });
-        parse(&format!("${}::{ty}", index + 1))
+        Ok(depth + 1)
     }
 
     async fn expression(&mut self, mut rest: &[Item], scope: &Scope) -> Result<Vec<Item>> {
@@ -159,33 +180,20 @@ impl<'a> Translator<'a> {
     async fn next_part(&mut self, items: &[Item], scope: &Scope, done: &mut Vec<Item>) -> Result<usize> {
         let follows = |words| done.last().is_some_and(|it| it.is_any(words));
         let wants_rows = follows("in any all exists array");
-        // The parentheses of a call or a list must stay, so those are opened before they are looked at.
-        let is_call =
-            |length: &usize| items.get(length - 1).is_some_and(|it| matches!(it, Item::Parentheses(_)));
-        for length in
-            [2, 4].into_iter().filter(is_call).chain([items.len()]).filter(|it| *it > 1 && !follows("."))
-        {
-            if let Some(SessionValue::Claim(path, ty @ ("text" | "uuid"))) =
-                session::recognise(&items[..length], self.session)
-            {
-                done.extend(self.claim(&path, ty)?);
-                return Ok(length);
-            }
-        }
-        let find = |all: &[(String, Item)], name: &Item| {
-            Some(all.iter().rfind(|it| Some(&*it.0) == name.name())?.1.clone())
+        let argument = |name: &Item| {
+            let name = print(std::slice::from_ref(name));
+            Some(scope.arguments.iter().find(|it| it.0 == name)?.1.clone())
         };
         let (taken, translated) = match items {
             [Item::Parentheses(select), ..]
                 if let Some(value) = selected(select).or(selected_from_call(select)) =>
             {
-                match (session::recognise(value, self.session), wants_rows) {
-                    (Some(SessionValue::Claim(path, ty @ "text[]")), _) if follows("in") => {
-                        done.splice(done.len() - 1.., parse("= ANY")?);
-                        (1, Item::Parentheses(self.claim(&path, ty)?))
+                match value {
+                    [function, _] if wants_rows && function.is_any(ELEMENTS) => {
+                        (1, Item::Parentheses(self.expression(select, scope).await?))
                     }
-                    (_, true) if let Some(rows) = self.call(value, scope, true).await? => (1, rows),
-                    (_, true) if !follows("in") => bail!("`({})` is not supported here", print(select)),
+                    _ if wants_rows && let Some(rows) = self.call(value, scope, true).await? => (1, rows),
+                    _ if wants_rows && !follows("in") => bail!("`({})` is not supported here", print(select)),
                     _ => {
                         if wants_rows {
                             done.splice(done.len() - 1.., parse("=")?);
@@ -220,14 +228,15 @@ impl<'a> Translator<'a> {
                 )
             }
             [function, dot, name, ..] if function.is(FUNCTION) && dot.is(".") => {
-                (3, find(&scope.arguments, name).context("a function has an unknown parameter")?)
+                (3, argument(name).context("a function has an unknown parameter")?)
             }
-            [keyword, Item::Parentheses(name), ..] if keyword.is("operator") => match &name[..] {
-                [schema, _, sign] if catalog::is_of_citext(self.database, schema, sign).await? => {
-                    (2, sign.clone())
-                }
-                _ => bail!("the operator {} is not built in: cast its operands to text", print(name)),
-            },
+            // Only `citext`'s get this far, and a filter finds those without their schema.
+            [keyword, Item::Parentheses(name), ..]
+                if keyword.is("operator")
+                    && let [_, _, sign] = &name[..] =>
+            {
+                (2, sign.clone())
+            }
             [Item::Token(Lexeme::Param(number), _), ..] => {
                 (1, scope.arguments[*number as usize - 1].1.clone())
             }
@@ -239,14 +248,15 @@ impl<'a> Translator<'a> {
                     scope.role,
                     print(&items[..3])
                 );
-                (1, find(&scope.tables, table).unwrap_or(table.clone()))
+                let renamed = scope.tables.iter().rfind(|(name, _)| Some(&**name) == table.name());
+                (1, renamed.map_or(table, |(_, new)| new).clone())
             }
             [name, rest @ ..]
                 if scope.tables.is_empty()
                     && !follows(":: collate . as")
                     && !matches!(rest, [Item::Parentheses(_), ..]) =>
             {
-                (1, find(&scope.arguments, name).unwrap_or(name.clone()))
+                (1, argument(name).unwrap_or(name.clone()))
             }
             _ => (1, items[0].clone()),
         };
@@ -256,14 +266,9 @@ impl<'a> Translator<'a> {
 
     /// Writes out a call of the application's function. It is `None` unless that returns rows just if they are wanted.
     async fn call(&mut self, call: &[Item], scope: &Scope, wants_rows: bool) -> Result<Option<Item>> {
-        let [schema, _, name, Item::Parentheses(arguments)] = call else { return Ok(None) };
+        let [schema, _, name, Item::Parentheses(given)] = call else { return Ok(None) };
         let Some((schema, name)) = schema.name().zip(name.name()) else { return Ok(None) };
-        let mut depth = 0;
-        let arguments = arguments.split(|it| {
-            depth += i32::from(it.is("[")) - i32::from(it.is("]"));
-            it.is(",") && depth == 0
-        });
-        let arguments = Vec::from_iter(arguments.filter(|it| !it.is_empty()));
+        let arguments = arguments(given);
         let failed = || format!("{schema}.{name}() cannot be written out");
         let function = Function::find(self.database, (schema, name), arguments.len(), &scope.role).await?;
         let function = function.context("it is overloaded or variadic").with_context(failed)?;
@@ -272,22 +277,51 @@ impl<'a> Translator<'a> {
             return Ok(None);
         }
         ensure!(
-            session::recognise(call, self.session).is_none(),
-            "it uses the token other than by `->>` and a claim's name"
+            function.may_use_schema || !scope.resolves_names,
+            "{} may not use the schema {schema}",
+            scope.role
         );
-        self.count_expansion()?;
         let role = function.definer.as_ref().unwrap_or(&scope.role).clone();
         let paths = function.search_paths(&scope.paths).with_context(failed)?;
-        let select = function.select(self.database, &paths, &role).await.with_context(failed)?;
-        let forbids_policies = scope.forbids_policies || function.forbids_policies();
-        let mut inner =
-            Scope { role, paths, forbids_policies, resolves_names: !function.is_parsed, ..Scope::default() };
-        for (place, (name, _, default)) in function.parameters.into_iter().enumerate() {
-            let default = parse(default.as_deref().unwrap_or_default())?;
-            let argument = arguments.get(place).copied().unwrap_or(&default);
-            ensure!(!argument.iter().any(|it| it.is("=>")), "{}: it has a named argument", failed());
-            inner.arguments.push((name, enclosed(&self.expression(argument, scope).await?)));
+        let key = (function.id.clone(), paths.clone(), role.clone());
+        if !self.bodies.contains_key(&key) {
+            let body = function.select(self.database, &paths, &role).await.with_context(failed)?;
+            self.bodies.insert(key.clone(), body);
         }
+        let Reading { select, tree } = self.bodies[&key].clone();
+        if function.has_text_result && tree.has_own_collation()
+            || self.trees.iter().any(|it| it.passes_collation_to(&function.id))
+        {
+            self.changes_collation = Some(format!("{schema}.{name}"));
+        }
+        self.trees.push(tree);
+        let mut inner = Scope {
+            depth: self.deeper(scope.depth)?,
+            role,
+            paths,
+            forbids_policies: scope.forbids_policies || function.forbids_policies(),
+            resolves_names: function.tree.is_none(),
+            ..Scope::default()
+        };
+        let mut values = Vec::new();
+        for argument in &arguments {
+            ensure!(!argument.iter().any(|it| it.is("=>")), "{}: it has a named argument", failed());
+            values.push(enclosed(&self.expression(argument, scope).await?));
+        }
+        if values.len() < function.parameters.len() {
+            // A default is evaluated by the caller, but its names were resolved when the function was made.
+            let scope = Scope { depth: inner.depth, resolves_names: false, ..scope.clone() };
+            let defaults = function.defaults(self.database).await.with_context(failed)?;
+            for Reading { select, tree } in defaults.into_iter().skip(arguments.len()).flatten() {
+                if tree.has_own_collation() {
+                    self.changes_collation = Some(format!("{schema}.{name}"));
+                }
+                self.trees.push(tree);
+                values
+                    .push(enclosed(&self.expression(selected(&select).with_context(failed)?, &scope).await?));
+            }
+        }
+        inner.arguments = function.parameters.into_iter().map(|it| it.name).zip(values).collect();
         Ok(Some(match selected(&select) {
             Some(value) if !wants_rows => enclosed(&self.expression(value, &inner).await?),
             _ => Item::Parentheses(self.query(&select, &inner).await?),
@@ -381,14 +415,4 @@ impl<'a> Translator<'a> {
         }
         Ok(done)
     }
-}
-
-/// The call in `SELECT * FROM f()`, which Postgres prints as `SELECT f.f FROM schema.f() f(f)`.
-fn selected_from_call(select: &[Item]) -> Option<&[Item]> {
-    let [first, table, _, _, from, call @ .., alias, Item::Parentheses(columns)] = select else {
-        return None;
-    };
-    let is_plain =
-        first.is("select") && from.is("from") && table.name() == alias.name() && columns.len() == 1;
-    (is_plain && matches!(call, [_, _, _, Item::Parentheses(_)])).then_some(call)
 }
