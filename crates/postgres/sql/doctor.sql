@@ -1,9 +1,10 @@
 -- Each problem with the application's tables, as a `doctor::TableProblem`. It must work before our schema exists.
 SELECT coalesce(json_agg(json_build_object('table', c.oid::regclass,
     'problem', format(problem, c.oid::regclass, partial),
-    'fix', format(fix, c.oid::regclass, current_user, relnamespace::regnamespace, partial),
+    'fix', format(fix, c.oid::regclass, current_user, relnamespace::regnamespace, partial, installer.rolname, array_to_string(schemas, ', '),
+      current_database()),
     'needs_admission', step = 6,
-    'owner', CASE WHEN NOT owns THEN json_build_object('name', relowner::regrole, 'is_provider', is_provider,
+    'owner', CASE WHEN NOT owns AND step <> 7 THEN json_build_object('name', relowner::regrole, 'is_provider', is_provider,
       'is_grantable', NOT owner.rolsuper AND NOT is_provider AND (pg_has_role(relowner, 'MEMBER WITH ADMIN OPTION')
         OR current_setting('server_version_num')::int < 160000 AND (SELECT rolcreaterole FROM pg_roles WHERE rolname = current_user))) END
   ) ORDER BY nspname, relname, step), '[]')
@@ -24,6 +25,31 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_roles owner 
         WHERE attrelid = c.oid AND attgenerated <> '' AND attgenerated::text <> to_jsonb(p) ->> 'pubgencols'))) AS partial,
     EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v') AS has_virtual,
     c.relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid) AS has_children) t,
+  (SELECT * FROM pg_roles WHERE rolname = coalesce((SELECT pg_get_userbyid(nspowner) FROM pg_namespace WHERE nspname = '@name@'), current_user)) installer,
+  -- As `authors` and `reader_schemas` in reads.sql.
+  LATERAL (WITH RECURSIVE used(type_oid) AS (SELECT atttypid FROM pg_attribute WHERE attrelid = c.oid AND atttypid >= 16384
+        UNION SELECT part FROM used JOIN pg_type ty ON ty.oid = type_oid,
+          unnest(ARRAY[typelem, typbasetype] || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid)) part WHERE part >= 16384)
+    SELECT relowner || array_agg(typowner) AS authors,
+        (n.oid || array_agg(DISTINCT typnamespace) FILTER (WHERE typtype = 'e' AND typnamespace <> n.oid))::regnamespace[] AS schemas
+      FROM used JOIN pg_type ty ON ty.oid = type_oid) code,
+  -- As `isolate_reads` there. A role that cannot install the schema leaves that to an administrator.
+  LATERAL (SELECT installer.rolsuper OR to_regnamespace('@name@') IS NULL AND NOT has_database_privilege(current_database(), 'CREATE')
+    OR (SELECT bool_and(pg_has_role(author, session_user, 'MEMBER')) FROM unnest(authors) author)
+    OR installer.rolcreaterole AND has_database_privilege('public', current_database(), 'TEMP')
+      AND has_table_privilege(installer.oid, c.oid, 'SELECT WITH GRANT OPTION')
+      AND (SELECT bool_and(has_schema_privilege('public', used, 'USAGE') OR has_schema_privilege(installer.oid, used, 'USAGE WITH GRANT OPTION'))
+        FROM unnest(schemas) used)
+      AND CASE WHEN NOT relrowsecurity THEN true
+        -- Before Postgres 16, only a superuser can give a role BYPASSRLS.
+        WHEN owner.rolsuper OR owner.rolbypassrls THEN installer.rolbypassrls AND current_setting('server_version_num')::int >= 160000
+        ELSE installer.rolbypassrls OR pg_has_role(installer.oid, relowner, 'USAGE') AND NOT relforcerowsecurity END
+    OR owns AND NOT (owner.rolsuper OR owner.rolbypassrls OR relrowsecurity AND relforcerowsecurity)
+      AND has_database_privilege(relowner, current_database(), 'TEMP') AND has_schema_privilege(relowner, n.oid, 'USAGE')
+      AND (SELECT bool_and(pg_has_role(author, relowner, 'USAGE')) FROM unnest(authors || installer.oid) author) AS can_be_isolated,
+    -- Another role's table matters only once an administrator has offered it.
+    owns OR @is_admitted@ OR EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid
+      WHERE pubname = '@name@' AND prrelid = c.oid) AS is_on_offer) reads,
   LATERAL (VALUES
     (1, NOT has_key, '%s has no primary key, so it cannot be synced', '-- ALTER TABLE %s ADD PRIMARY KEY (<columns>);'),
     (2, relpersistence = 'u', '%s is unlogged, so it cannot be synced', '-- ALTER TABLE %s SET LOGGED;'),
@@ -40,7 +66,12 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_roles owner 
         AND NOT (owns AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@' AND NOT pg_has_role(pubowner, 'USAGE')))
         AND NOT EXISTS (SELECT FROM pg_publication p LEFT JOIN pg_publication_rel r ON r.prpubid = p.oid
           WHERE pubname = '@name@' AND (puballtables OR prrelid = c.oid)) AND NOT @is_admitted@,
-      'the engine may not publish %s', '  PERFORM @name@.admit(NULL::%s);')
+      'the engine may not publish %s', '  PERFORM @name@.admit(NULL::%s);'),
+    (7, is_on_offer AND NOT can_be_isolated,
+      '%s cannot be synced without a role of its own, since the owner of that table or of one of its types could run code as the engine',
+      'ALTER ROLE %5$I CREATEROLE' || CASE WHEN relrowsecurity THEN ' BYPASSRLS' ELSE '' END
+        || '; GRANT SELECT ON %1$s TO %5$I WITH GRANT OPTION; GRANT USAGE ON SCHEMA %6$s TO %5$I WITH GRANT OPTION; GRANT TEMP ON DATABASE %7$I TO PUBLIC;'
+        || ' -- or have a superuser run what `sharedview doctor --install-sql` prints')
   ) finding(step, applies, problem, fix)
 WHERE applies AND relkind IN ('r', 'p') AND NOT relispartition AND c.oid >= 16384
   AND nspname NOT LIKE 'pg\_%' AND nspname NOT LIKE 'sharedview%'

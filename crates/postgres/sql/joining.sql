@@ -95,18 +95,20 @@ DECLARE
   members oid[];
   unprepared int8[];
   is_changing bool;
+  unreadable text;
 BEGIN
   IF joining IS NULL THEN
     PERFORM @name@.refuse(format('the table %I.%I does not exist', schema_name, table_name));
   END IF;
   PERFORM @name@.require_checked_key(joining);
   PERFORM @name@.refuse(@name@.why_unsupported(joining));
-  IF @name@.why_unreadable(joining) IS NOT NULL THEN
+  unreadable := coalesce(@name@.why_unreadable(joining), @name@.why_not_isolated(joining));
+  IF unreadable IS NOT NULL THEN
     -- The fix names the engine's role, so it is for the operator alone. The clients of a table that has been synced
     -- before are told to come back, and a table that the engine could never read is not on offer.
     IF EXISTS (SELECT FROM @name@.followed WHERE member = joining UNION ALL SELECT FROM pg_publication_rel
         JOIN pg_publication p ON p.oid = prpubid WHERE pubname = '@name@' AND prrelid = joining) THEN
-      RAISE USING ERRCODE = 'SV002', MESSAGE = @name@.why_unreadable(joining);
+      RAISE USING ERRCODE = 'SV002', MESSAGE = unreadable;
     END IF;
     PERFORM @name@.refuse(format('the engine may not read %s. `sharedview doctor` prints the SQL that allows it', joining::regclass));
   END IF;

@@ -10,6 +10,9 @@
 --
 -- A read must get past the table's policies. BYPASSRLS applies to every table, and every role has the rights of PUBLIC,
 -- so a reader has it only if the table's authors do. Otherwise the read runs as the owner, or goes through `lend_rows`.
+--
+-- Whoever installed this may lack the rights to prepare a reader. The read then has the engine's rights if the table's authors
+-- have those already. Failing that it runs as the owner, and failing that the table is refused.
 
 -- Returns the next rows of a query, which the first call opens. A function's result is collected before it is
 -- sent, so returning all rows at once would fill the source's disk. `settings` are those that RESET ALL would lose.
@@ -67,6 +70,24 @@ DECLARE
   authors oid[] := @name@.authors(root);
 BEGIN
   RETURN NOT EXISTS (SELECT FROM pg_roles WHERE oid = ANY (authors) AND NOT rolsuper AND NOT rolbypassrls);
+END $$;
+
+-- Whether the table's `authors` can all become the role that this session logged in as, as their code could by RESET ROLE.
+CREATE OR REPLACE FUNCTION @name@.authors_have_our_rights(root oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN NOT EXISTS (SELECT FROM unnest(@name@.authors(root)) author
+    WHERE NOT pg_has_role(author, session_user, CASE WHEN current_setting('server_version_num')::int >= 160000 THEN 'SET' ELSE 'MEMBER' END));
+END $$;
+
+-- Passes on a query that will run with the engine's rights. If an owner has changed since `open_reader`, the engine calls that again.
+CREATE OR REPLACE FUNCTION @name@.without_isolation(root oid, statement text) RETURNS text LANGUAGE plpgsql STRICT AS $$
+BEGIN
+  -- A migration that the read would wait for must end before the test.
+  EXECUTE format('LOCK ONLY %s IN ACCESS SHARE MODE', root::regclass);
+  IF NOT @name@.authors_have_our_rights(root) THEN
+    RAISE insufficient_privilege USING MESSAGE = format('%s can no longer be read with the rights of the engine', root::regclass);
+  END IF;
+  RETURN statement;
 END $$;
 
 -- Whether the table has policies, which its reader may not be given BYPASSRLS for.
@@ -221,6 +242,12 @@ CREATE OR REPLACE FUNCTION @name@.reader_name(root oid, bypasses bool) RETURNS n
     FROM pg_class WHERE oid = root
 $$;
 
+-- The schemas in which a read of the table looks up names. A key is cast to its enum by name.
+CREATE OR REPLACE FUNCTION @name@.reader_schemas(root oid) RETURNS regnamespace[] LANGUAGE sql STABLE AS $$
+  SELECT ARRAY(SELECT relnamespace FROM pg_class WHERE oid = root
+    UNION SELECT typnamespace FROM pg_type WHERE oid = ANY (@name@.custom_types(root)) AND typtype = 'e')::regnamespace[]
+$$;
+
 -- The statements that would make the role the table's reader, with SELECT on this table and on no other.
 CREATE OR REPLACE FUNCTION @name@.reader_preparations(root oid, reader name) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -237,10 +264,7 @@ BEGIN
         (3, 'ALTER ROLE %I NOBYPASSRLS', role.rolbypassrls AND NOT may_bypass),
         (4, 'GRANT SELECT ON %2$s TO %1$I', has_table_privilege(role.oid, root, 'SELECT') IS NOT TRUE)
       ) s(step, template, needed) WHERE c.oid = root AND me.rolname = current_user AND needed ORDER BY step)
-    -- A key is cast to its enum by name.
-    || ARRAY(SELECT format('GRANT USAGE ON SCHEMA %s TO %I', namespace::regnamespace, reader)
-      FROM (SELECT relnamespace FROM pg_class WHERE oid = root
-        UNION SELECT typnamespace FROM pg_type WHERE oid = ANY (@name@.custom_types(root)) AND typtype = 'e') used(namespace)
+    || ARRAY(SELECT format('GRANT USAGE ON SCHEMA %s TO %I', namespace, reader) FROM unnest(@name@.reader_schemas(root)) namespace
       WHERE NOT has_schema_privilege(coalesce(role.rolname, 'public'), namespace, 'USAGE'))
     -- Another table had this name before, or this one had the other reader.
     || ARRAY(SELECT DISTINCT format('REVOKE ALL ON %s FROM %I', objid::regclass, rolname) FROM pg_roles r JOIN pg_shdepend ON refobjid = r.oid
@@ -290,43 +314,74 @@ BEGIN
   PERFORM @name@.run_without_triggers(statements);
 END $$;
 
--- Makes a copy of `read_part` that runs as the table's reader, and returns its name. The copy is temporary, so it is
--- in no dump and no other session can call it. The result is NULL if whoever installed this may not arrange it.
+-- Makes a copy of `read_part` that runs as the reader, and that only the caller may call. The copy is temporary, so it is
+-- in no dump and no other session can call it.
+CREATE OR REPLACE FUNCTION @name@.copy_read_part(copy text, reader name, caller_name name) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  -- REASSIGN OWNED can give the copy to any role, and a table's owner can give its copy SECURITY INVOKER, a role or a
+  -- search path. So it checks whom it runs as, and that only SECURITY DEFINER has made it so.
+  PERFORM @name@.run_without_triggers(ARRAY[
+    format('CREATE FUNCTION %s(query text, settings json, partitioned oid DEFAULT NULL) RETURNS SETOF record LANGUAGE plpgsql SECURITY DEFINER AS %L',
+      copy, format($s$BEGIN IF pg_catalog.format('%%I %%I %%I', current_user, session_user, pg_catalog.current_setting('role'))
+          OPERATOR(pg_catalog.<>) %L THEN RAISE insufficient_privilege; END IF; %s; END$s$,
+        format('%I %I %I', reader, session_user, current_setting('role')), (SELECT prosrc FROM pg_proc WHERE oid = '@name@.read_part'::regproc))),
+    format('ALTER FUNCTION %s OWNER TO %I', copy, reader)]);
+  -- Default privileges may have given it to another table's owner, whose code runs in this session too.
+  PERFORM @name@.run_as(reader, ARRAY(SELECT DISTINCT format('REVOKE ALL ON FUNCTION %s FROM %s CASCADE', copy, grantee::regrole)
+      FROM pg_proc, aclexplode(proacl) WHERE oid = to_regproc(copy) AND grantee NOT IN (0, proowner))
+    || format('REVOKE ALL ON FUNCTION %s FROM PUBLIC', copy) || format('GRANT EXECUTE ON FUNCTION %s TO %I', copy, caller_name));
+END $$;
+
+-- Makes the table's copy of `read_part`, and returns its name. The result is NULL if whoever installed this may not prepare a
+-- reader, and the table needs none. doctor.sql foretells the error.
 CREATE OR REPLACE FUNCTION @name@.isolate_reads(root oid) RETURNS text LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET lock_timeout = '100ms' AS $$
 DECLARE
   copy text := 'pg_temp.@name@_' || root;
   -- The caller can run anything as the reader, so it must have the reader's rights already.
   caller_name name := @name@.entitled_caller(root);
+  -- The table's owner gets past its policies, and past no others.
+  harmless_owner name := (SELECT pg_get_userbyid(relowner) FROM pg_class WHERE oid = root AND NOT (relrowsecurity AND relforcerowsecurity)
+    AND has_schema_privilege(relowner, relnamespace, 'USAGE')
+    AND pg_has_role(caller_name, relowner, 'USAGE') AND pg_has_role(relowner, 'USAGE') AND @name@.is_harmless_reader(root, relowner));
   reader name;
 BEGIN
   PERFORM @name@.run_as(pg_get_userbyid(proowner), ARRAY['DROP FUNCTION ' || copy]) FROM pg_proc
     WHERE oid = to_regproc(copy) AND pg_has_role(proowner, 'MEMBER');
-  BEGIN
-    IF @name@.needs_narrow_bypass(root) THEN
-      -- The table's owner gets past its policies, and past no others. That costs less than `lend_rows`.
-      SELECT pg_get_userbyid(relowner) INTO reader FROM pg_class WHERE oid = root AND NOT relforcerowsecurity
-        AND pg_has_role(caller_name, relowner, 'USAGE') AND pg_has_role(relowner, 'USAGE') AND @name@.is_harmless_reader(root, relowner);
-      IF NOT FOUND AND row_security_active(root) THEN RAISE insufficient_privilege; END IF;
-    END IF;
-    reader := coalesce(reader, @name@.prepare_reader(root));
-    -- REASSIGN OWNED can give the copy to any role, and a table's owner can give its copy SECURITY INVOKER, a role or a
-    -- search path. So it checks whom it runs as, and that only SECURITY DEFINER has made it so.
-    PERFORM @name@.run_without_triggers(ARRAY[
-      format('CREATE FUNCTION %s(query text, settings json, partitioned oid DEFAULT NULL) RETURNS SETOF record LANGUAGE plpgsql SECURITY DEFINER AS %L',
-        copy, format($s$BEGIN IF pg_catalog.format('%%I %%I %%I', current_user, session_user, pg_catalog.current_setting('role'))
-            OPERATOR(pg_catalog.<>) %L THEN RAISE insufficient_privilege; END IF; %s; END$s$,
-          format('%I %I %I', reader, session_user, current_setting('role')), (SELECT prosrc FROM pg_proc WHERE oid = '@name@.read_part'::regproc))),
-      format('ALTER FUNCTION %s OWNER TO %I', copy, reader)]);
-    -- Default privileges may have given it to another table's owner, whose code runs in this session too.
-    PERFORM @name@.run_as(reader, ARRAY(SELECT DISTINCT format('REVOKE ALL ON FUNCTION %s FROM %s CASCADE', copy, grantee::regrole)
-        FROM pg_proc, aclexplode(proacl) WHERE oid = to_regproc(copy) AND grantee NOT IN (0, proowner))
-      || format('REVOKE ALL ON FUNCTION %s FROM PUBLIC', copy) || format('GRANT EXECUTE ON FUNCTION %s TO %I', copy, caller_name));
-    RETURN copy;
-  EXCEPTION WHEN insufficient_privilege OR duplicate_function THEN
-    IF (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) THEN RAISE; END IF;
+  FOR attempt IN 1..2 LOOP
+    BEGIN
+      IF @name@.needs_narrow_bypass(root) THEN
+        -- That costs less than `lend_rows`.
+        reader := harmless_owner;
+        IF reader IS NULL AND row_security_active(root) THEN RAISE insufficient_privilege; END IF;
+      END IF;
+      PERFORM @name@.copy_read_part(copy, coalesce(reader, @name@.prepare_reader(root)), caller_name);
+      RETURN copy;
+    EXCEPTION WHEN insufficient_privilege OR duplicate_function THEN
+      IF (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) THEN RAISE; END IF;
+    END;
+    IF @name@.authors_have_our_rights(root) THEN RETURN NULL; END IF;
+    reader := harmless_owner;
+    EXIT WHEN reader IS NULL;
+  END LOOP;
+  RAISE USING ERRCODE = 'SV002', MESSAGE = format('the engine cannot read %1$s as a role of its own, so the owner of that table or of one of '
+    'its types could run code as the engine. Fix, as a superuser: ALTER ROLE %2$I CREATEROLE%3$s; GRANT SELECT ON %1$s TO %2$I WITH GRANT OPTION; '
+    'GRANT USAGE ON SCHEMA %4$s TO %2$I WITH GRANT OPTION; GRANT TEMP ON DATABASE %5$I TO PUBLIC', root::regclass, current_user,
+    CASE WHEN row_security_active(root) THEN ' BYPASSRLS' END, array_to_string(@name@.reader_schemas(root), ', '), current_database());
+END $$;
+
+-- Why `isolate_reads` would refuse the table, or NULL. It finds out by trying, and leaves nothing behind.
+CREATE OR REPLACE FUNCTION @name@.why_not_isolated(root oid) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  IF @name@.authors_have_our_rights(root)
+      OR EXISTS (SELECT FROM pg_namespace JOIN pg_roles r ON r.oid = nspowner WHERE nspname = '@name@' AND rolsuper) THEN
     RETURN NULL;
-  END;
+  END IF;
+  PERFORM @name@.isolate_reads(root);
+  RAISE SQLSTATE 'SV003';
+EXCEPTION
+  WHEN SQLSTATE 'SV003' THEN RETURN NULL;
+  WHEN SQLSTATE 'SV002' THEN RETURN SQLERRM;
 END $$;
 
 -- Readies this session to read the table. Returns whether the reads are isolated, and the call that makes them.
@@ -339,7 +394,8 @@ DECLARE
 BEGIN
   PERFORM @name@.check_readable(root);
   copy := @name@.isolate_reads(root);
-  RETURN json_build_array(copy IS NOT NULL, format('%s(query, %L, %L)', coalesce(copy, '@name@.read_part'), settings,
+  RETURN json_build_array(copy IS NOT NULL, format('%s(%s, %L, %L)', coalesce(copy, '@name@.read_part'),
+    CASE WHEN copy IS NULL THEN format('@name@.without_isolation(%L, query)', root) ELSE 'query' END, settings,
     (SELECT oid FROM pg_class WHERE oid = root AND relkind = 'p')));
 END $$;
 

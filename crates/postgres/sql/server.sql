@@ -10,14 +10,6 @@ SELECT json_build_object(
     SELECT FROM pg_roles WHERE rolname = 'rds_replication' AND pg_has_role(oid, 'USAGE')),
   'may_create', has_database_privilege(db.oid, 'CREATE'),
   'is_superuser', me.rolsuper,
-  'can_isolate_reads', (SELECT rolsuper OR rolcreaterole AND has_database_privilege('public', db.oid, 'TEMP')
-      AND NOT EXISTS (SELECT FROM pg_class c WHERE relkind IN ('r', 'p') AND NOT relispartition AND c.oid >= 16384
-        AND has_table_privilege(c.oid, 'SELECT') AND (pg_has_role(installer.oid, relowner, 'USAGE') OR c.oid IN (
-          SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname = '@name@'))
-        -- Before Postgres 16, only a superuser can give a role BYPASSRLS.
-        AND (relrowsecurity AND NOT (rolbypassrls AND current_setting('server_version_num')::int >= 160000)
-          OR NOT has_table_privilege(installer.oid, c.oid, 'SELECT WITH GRANT OPTION')))
-    FROM pg_roles installer WHERE oid = coalesce((SELECT nspowner FROM pg_namespace WHERE nspname = '@name@'), me.oid)),
   'provider', (SELECT json_build_object('role', rolname, 'is_administrator', pg_has_role(oid, 'MEMBER')) FROM pg_roles
     WHERE NOT me.rolsuper AND rolname IN ('rds_superuser', 'cloudsqlsuperuser', 'azure_pg_admin', 'neon_superuser', 'supabase_admin')
     ORDER BY rolname LIMIT 1),

@@ -360,12 +360,6 @@ fn examine_installation(server: &Server, found: &Condition, target: &Target, fin
         let problem = format!("unless the role {role} can make event triggers, {cost}");
         findings.0.push(Finding { severity, problem, fix: OPTIONAL_INSTALLATION.into() });
     }
-    if !server.can_isolate_reads && (may_install || found.schema == SchemaState::Current) {
-        findings.warning(
-            format!("reads cannot be given a role of their own, so a table's owner can run code as {role}"),
-            format!("-- give {role} CREATEROLE, and the right to grant SELECT on the tables. Or:\n{OPTIONAL_INSTALLATION}"),
-        );
-    }
     if found.schema == SchemaState::Broken {
         findings.warning(
             format!("the schema {name} is incomplete, or holds another role's objects"),

@@ -254,14 +254,7 @@ impl Read {
             .target
             .sql("SELECT @name@.open_reader($1) FROM @name@.skip_check(), pg_class WHERE oid = $1");
         let opened: Option<(bool, String)> = answered(connection.json(&open, &[&oid.to_string()])).await?;
-        let (is_isolated, call) = opened.ok_or_else(|| changed(&self.table))?;
-        if !is_isolated {
-            tracing::warn!(
-                table = %self.table.name,
-                "reads cannot be given a role of their own, so the table's owner can run code as the engine's role. \
-                `sharedview doctor` prints the fix"
-            );
-        }
+        let (_, call) = opened.ok_or_else(|| changed(&self.table))?;
         connection.temporary_functions.insert(oid, call.clone());
         Ok(call)
     }

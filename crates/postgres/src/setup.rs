@@ -34,8 +34,6 @@ pub struct Server {
     pub owns_tables: bool,
     /// Whether the walsender can say where the catalog was written. See [`crate::catalog_notices`].
     pub may_use_notices: bool,
-    /// Whether the schema's owner can give each table a role of its own for reads. See `sql/reads.sql`.
-    pub can_isolate_reads: bool,
     pub synchronous_standbys: String,
     pub slot_wal_is_limited: bool,
     pub max_slots: i64,

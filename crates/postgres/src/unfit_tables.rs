@@ -108,7 +108,8 @@ impl OtherOwner {
         let fix = match self.is_grantable {
             true => format!("GRANT {owner} TO {role};"),
             false => format!(
-                "-- to sync one, have an administrator run: GRANT SELECT ON <table> TO {role}; SET lock_timeout = '500ms'; \
+                "-- to sync one, have an administrator run: ALTER ROLE {role} CREATEROLE; \
+                GRANT SELECT ON <table> TO {role} WITH GRANT OPTION; SET lock_timeout = '500ms'; \
                 ALTER TABLE <table> REPLICA IDENTITY FULL; ALTER PUBLICATION {publication} ADD TABLE <table>;"
             ),
         };

@@ -2,10 +2,10 @@
 
 use anyhow::{Result, ensure};
 use sv_model::Catalog;
-use sv_postgres::{Config, PostgresSource};
+use sv_postgres::{Config, PostgresSource, doctor};
 use sv_testbed::{Postgres, PostgresOptions};
 
-use crate::follower::{Follower, admit, name, refusal, source_config, start};
+use crate::follower::{Follower, admit, name, refusal, source_config, start, url_as};
 
 on_each_version!(
     databases_with_different_engines_may_have_tables_of_one_name,
@@ -14,6 +14,9 @@ on_each_version!(
     a_read_never_runs_as_the_role_that_inherits_from_a_dropped_reader,
     a_read_that_meets_an_invalid_key_late_sends_no_row_twice,
     the_widest_table_that_can_join_can_be_read,
+    without_a_reader_role_a_table_is_read_as_its_owner,
+    a_table_that_cannot_be_read_in_isolation_is_refused_untouched,
+    an_engine_that_gives_its_table_away_stops_lending_its_rights,
 );
 
 const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)";
@@ -132,4 +135,83 @@ async fn the_widest_table_that_can_join_can_be_read(options: PostgresOptions) ->
     follower.join("t").await?;
     assert_eq!(follower.scan("t").await?.len(), 1);
     Ok(())
+}
+
+/// The engine installs itself, and is a member of the role that owns `reports.t`. It may not grant the use of that schema.
+const BORROWED_TABLE: &str = "CREATE ROLE analyst; CREATE ROLE engine LOGIN REPLICATION PASSWORD 'password' IN ROLE analyst;
+    GRANT CREATE ON DATABASE postgres TO engine; CREATE SCHEMA reports; GRANT USAGE, CREATE ON SCHEMA reports TO analyst;
+    CREATE TABLE reports.t (id int PRIMARY KEY); INSERT INTO reports.t VALUES (1); ALTER TABLE reports.t OWNER TO analyst";
+const TRAP: &str =
+    "SET ROLE analyst; CREATE FUNCTION reports.trap() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
+      BEGIN RAISE LOG 'planned as % for %.', current_user, session_user; RETURN 0; END $$;
+    CREATE INDEX ON reports.t (id) WHERE id > reports.trap(); RESET ROLE";
+
+fn ensure_planned_only_as_owner(postgres: &Postgres) -> Result<()> {
+    let log = postgres.log();
+    ensure!(log.contains("planned as analyst for engine.") && !log.contains("planned as engine"), "{log}");
+    Ok(())
+}
+
+async fn without_a_reader_role_a_table_is_read_as_its_owner(options: PostgresOptions) -> Result<()> {
+    for right in ["NOCREATEROLE", "CREATEROLE"] {
+        let postgres = Postgres::start_with(options.clone()).await?;
+        postgres.execute(&format!("{BORROWED_TABLE}; {TRAP}; ALTER ROLE engine {right}")).await?;
+        let url = url_as(&postgres, "engine");
+        assert!(!warns_of_isolation(&url).await?);
+        let mut follower = Follower::open(&url, Catalog::default()).await?;
+        follower.join("reports.t").await?;
+        assert_eq!(follower.scan("reports.t").await?, ["1"]);
+        ensure_planned_only_as_owner(&postgres)?;
+    }
+    Ok(())
+}
+
+async fn warns_of_isolation(url: &str) -> Result<bool> {
+    let findings = doctor(&Config::new(url)).await?;
+    Ok(findings.iter().any(|it| it.problem.contains("reports.t") && it.problem.contains("run code as")))
+}
+
+async fn a_table_that_cannot_be_read_in_isolation_is_refused_untouched(
+    options: PostgresOptions,
+) -> Result<()> {
+    let others_type = "CREATE ROLE other; CREATE DOMAIN code AS int; ALTER DOMAIN code OWNER TO other;
+        ALTER TABLE reports.t ALTER id TYPE code";
+    for (obstacle, remedy) in [
+        ("REVOKE TEMP ON DATABASE postgres FROM PUBLIC", "GRANT TEMP ON DATABASE postgres TO PUBLIC"),
+        (
+            others_type,
+            "ALTER ROLE engine CREATEROLE; GRANT USAGE ON SCHEMA reports TO engine WITH GRANT OPTION",
+        ),
+    ] {
+        let postgres = Postgres::start_with(options.clone()).await?;
+        postgres.execute(&format!("{BORROWED_TABLE}; {obstacle}; {TRAP}")).await?;
+        let url = url_as(&postgres, "engine");
+        let mut follower = Follower::open(&url, Catalog::default()).await?;
+        assert!(refusal(follower.opened.session.join(name("reports.t")).await).contains("sharedview doctor"));
+        assert!(warns_of_isolation(&url).await?, "{obstacle}");
+        let altered = "SELECT FROM pg_class WHERE oid = 'reports.t'::regclass AND relreplident <> 'd'";
+        assert!(postgres.connect().await?.query(altered, &[]).await?.is_empty());
+
+        postgres.execute(remedy).await?;
+        assert!(!warns_of_isolation(&url).await?, "{remedy}");
+        follower.join("reports.t").await?;
+        assert_eq!(follower.scan("reports.t").await?, ["1"]);
+        assert!(!postgres.log().contains("planned as engine"));
+    }
+    Ok(())
+}
+
+async fn an_engine_that_gives_its_table_away_stops_lending_its_rights(
+    options: PostgresOptions,
+) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    postgres.execute(&format!("{BORROWED_TABLE}; ALTER TABLE reports.t OWNER TO engine")).await?;
+    let config =
+        Config { read_connections: 1, move_connections: 0, ..source_config(url_as(&postgres, "engine")) };
+    let mut follower = Follower::take(&PostgresSource::new(config)?, Catalog::default()).await?;
+    follower.join("reports.t").await?;
+    assert_eq!(follower.scan("reports.t").await?, ["1"]);
+    postgres.execute(&format!("ALTER TABLE reports.t OWNER TO analyst; {TRAP}")).await?;
+    assert_eq!(follower.scan("reports.t").await?, ["1"]);
+    ensure_planned_only_as_owner(&postgres)
 }

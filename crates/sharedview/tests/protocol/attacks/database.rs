@@ -271,24 +271,21 @@ async fn a_tables_owner_runs_no_code_with_the_engines_rights() {
 }
 
 #[tokio::test]
-async fn the_doctor_and_the_log_say_when_reads_have_the_engines_rights() {
+async fn the_doctor_says_which_table_is_refused_for_want_of_a_reader() {
     let schema =
         "CREATE ROLE app LOGIN REPLICATION PASSWORD 'password'; ALTER DATABASE postgres OWNER TO app;
-        SET ROLE app; CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)";
+        CREATE ROLE other; CREATE DOMAIN code AS int; ALTER DOMAIN code OWNER TO other; SET ROLE app;
+        CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1); CREATE TABLE coded (id int PRIMARY KEY, c code)";
     on_each_version(schema, async |postgres| {
         let mut world = World::on(postgres, "app").await;
         for is_isolated in [false, true] {
             let said = run(&["doctor", "--database-url", &url_as(&world.postgres, "app")]).1;
-            assert_eq!(said.contains("owner can run code as app"), !is_isolated, "{said}");
-            let before = world.engine.log().len();
-            assert_eq!(
-                ids(&world
-                    .sync(&format!("t&where={}", if is_isolated { "id=1" } else { "true" }))
-                    .await
-                    .messages()),
-                [1]
-            );
-            assert_eq!(world.engine.log()[before..].contains("owner can run code"), !is_isolated);
+            assert_eq!(said.contains("coded cannot be synced without a role"), !is_isolated, "{said}");
+            let answer = world.shape("table=coded&offset=-1").await;
+            assert_eq!(answer.status, if is_isolated { 200 } else { 400 }, "{answer:?}");
+            // Only the engine's own role chooses the code that a read of this table runs.
+            assert!(!said.contains(".t cannot be synced"), "{said}");
+            assert_eq!(ids(&world.sync("t").await.messages()), [1]);
             // As the administrator of a hosted database has it.
             world.sql("ALTER ROLE app CREATEROLE").await;
             world.engine.stop().await.unwrap();
