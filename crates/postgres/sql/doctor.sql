@@ -61,6 +61,14 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_roles owner 
     (5, has_virtual, '%s has a virtual generated column, so it cannot be synced', '-- make the column of %s STORED'),
     (5, EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid AND prrelid = c.oid WHERE pubname = '@name@' AND puballtables),
       'the publication @name@ excepts %s, so it cannot be synced', '-- to sync %s, take it off that EXCEPT list'),
+    -- As `subscribed_by_index` in identity.sql.
+    (5, c.oid IN (SELECT coalesce(pg_partition_root(indrelid)::oid, indrelid) FROM pg_index i JOIN pg_class fed ON fed.oid = indrelid
+        WHERE indisreplident AND fed.relkind = 'r' AND EXISTS (SELECT FROM pg_subscription_rel
+            WHERE srrelid = indrelid OR srrelid IN (SELECT relid FROM pg_partition_ancestors(indrelid)))
+          AND NOT EXISTS (SELECT FROM pg_index p WHERE p.indrelid = i.indrelid AND p.indisprimary AND p.indimmediate
+            AND p.indkey[:p.indnkeyatts - 1] <@ i.indkey[:i.indnkeyatts - 1])),
+      'a subscription finds the rows of %s by its replica identity index, so it cannot be synced',
+      '-- make the columns of that index the primary key of %s'),
     (5, has_children, 'other tables inherit from %s, so it cannot be synced', '-- sync each child of %s instead'),
     (6, has_key AND partial IS NULL AND NOT has_virtual AND NOT has_children AND relpersistence = 'p'
         AND NOT (owns AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@' AND NOT pg_has_role(pubowner, 'USAGE')))

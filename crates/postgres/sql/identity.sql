@@ -1,5 +1,6 @@
 -- Under REPLICA IDENTITY FULL, Postgres refuses every update and delete of a table if any publication of it leaves
--- out a column. The engine chose that identity, so it gives the table up before the application's writes can fail.
+-- out a column. A subscription that finds the table's rows by an identity index stops too. The engine chose that identity,
+-- so it gives the table up before those writes can fail.
 -- A table that it no longer publishes gets back the identity that it had.
 
 CREATE OR REPLACE FUNCTION @name@.former_identities(relations oid[])
@@ -25,6 +26,32 @@ BEGIN
   RETURN ARRAY(SELECT unnest(@name@.members(prrelid)) FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
     WHERE prrelid = ANY (members) AND prattrs IS NOT NULL AND (pubupdate OR pubdelete));
 END $$;
+
+-- The tables and partitions whose rows a subscription finds by an identity index, which they have or had before we replaced it.
+-- Under FULL its worker falls back on the primary key, and fails if the publisher does not send that key's columns.
+-- With NULL it looks at every table. doctor.sql asks the same question.
+CREATE OR REPLACE FUNCTION @name@.subscribed_by_index(root oid) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  fed oid[];
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_subscription_rel) THEN RETURN '{}'; END IF;
+  fed := ARRAY(SELECT unnest(@name@.members(srrelid)) FROM pg_subscription_rel
+    WHERE root IS NULL OR srrelid IN (SELECT unnest(@name@.members(root))));
+  RETURN ARRAY(SELECT relation FROM @name@.former_identities(fed) JOIN pg_class c ON c.oid = relation JOIN pg_index i ON indrelid = relation
+    WHERE relkind = 'r' AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'f' THEN indexrelid = former_index AND forgetting IS NOT NULL END
+      AND NOT EXISTS (SELECT FROM pg_index p WHERE p.indrelid = relation AND p.indisprimary AND p.indimmediate
+        AND p.indkey[:p.indnkeyatts - 1] <@ i.indkey[:i.indnkeyatts - 1]));
+END $$;
+
+-- Whether some writes to the table would fail under REPLICA IDENTITY FULL.
+CREATE OR REPLACE FUNCTION @name@.needs_own_identity(root oid) RETURNS bool LANGUAGE sql STABLE AS $$
+  SELECT @name@.partial_publications(root) <> '{}' OR @name@.subscribed_by_index(root) <> '{}'
+$$;
+
+-- Those of all the relations that are `subscribed_by_index` which have yet to get that index back.
+CREATE OR REPLACE FUNCTION @name@.stopping_subscriptions() RETURNS oid[] LANGUAGE sql STABLE AS $$
+  SELECT array_agg(c.oid) FROM unnest(@name@.subscribed_by_index(NULL)) fed JOIN pg_class c ON c.oid = fed WHERE relreplident = 'f'
+$$;
 
 -- Whether anybody but an engine may decode this transaction. A slot that is made later begins after the updates that overlap its
 -- commit. From Postgres 16 a standby can have logical slots, which do not show here.
@@ -62,7 +89,7 @@ EXCEPTION WHEN serialization_failure THEN
   RETURN false;
 END $$;
 
--- Makes a table leave if it has `partial_publications`.
+-- Makes a table leave if it `needs_own_identity`.
 -- If leaving our own publication is not enough, it gets its former identity. `is_monitor` means that the transaction is the
 -- engine's own, to which the rule of locks.sql applies.
 CREATE OR REPLACE FUNCTION @name@.keep_writable(root oid, is_monitor bool) RETURNS void LANGUAGE plpgsql AS $$
@@ -71,8 +98,8 @@ DECLARE
   locked oid[];
   due record;
 BEGIN
-  IF @name@.partial_publications(root) = '{}' THEN RETURN; END IF;
-  members := @name@.partly_published(root);
+  IF NOT @name@.needs_own_identity(root) THEN RETURN; END IF;
+  members := @name@.partly_published(root) || @name@.subscribed_by_index(root);
   -- A trigger keeps its locks, so for a command on some partitions it takes none on the others, or on their table.
   -- That table stays in our publication, where the partitions' primary keys must serve as their identity.
   IF @name@.event_trigger_versions() IS NULL
@@ -83,7 +110,7 @@ BEGIN
   IF @name@.event_trigger_versions() IS NULL THEN PERFORM @name@.require_inferred(ARRAY[root]); END IF;
   IF is_monitor AND root = ANY (members) THEN PERFORM @name@.lock_without_queueing(root, 'SHARE UPDATE EXCLUSIVE'); END IF;
   IF root = ANY (members) THEN PERFORM @name@.stop_following(root); ELSE PERFORM @name@.make_leave(root); END IF;
-  IF @name@.partial_publications(root) = '{}' THEN RETURN; END IF;
+  IF NOT @name@.needs_own_identity(root) THEN RETURN; END IF;
   locked := ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock' AND locktype = 'relation');
   FOR due IN SELECT * FROM @name@.former_identities(members) WHERE restoring IS NOT NULL ORDER BY relation <> root, relation LOOP
     IF is_monitor THEN PERFORM @name@.lock_without_queueing(due.relation, @name@.identity_lock_mode(), '50ms'); END IF;
@@ -92,7 +119,8 @@ BEGIN
   END LOOP;
   IF NOT FOUND THEN RETURN; END IF;
   RAISE WARNING '@name@ has stopped syncing %, and has put back its replica identity', root::regclass
-    USING DETAIL = 'A publication leaves out one of its columns, so with REPLICA IDENTITY FULL it could not be updated.';
+    USING DETAIL = 'A publication leaves out one of its columns, or a subscription finds its rows by an index, '
+      'so with REPLICA IDENTITY FULL it could not be updated.';
 EXCEPTION WHEN insufficient_privilege THEN
   NULL;
 END $$;
@@ -170,15 +198,16 @@ BEGIN
 END $$;
 
 -- `keep_all_writable` for the tables that the triggers have missed, for want of a lock or while they were off. It looks only at
--- those that have a column list or a generated column, since the monitor can call it every second.
+-- those that have a column list, a generated column or a subscription, since the monitor can call it every second.
 CREATE OR REPLACE FUNCTION @name@.keep_missed_writable() RETURNS bool LANGUAGE plpgsql SET lock_timeout = '500ms' SET jit = off AS $$
 DECLARE
   missed oid[] := ARRAY(SELECT root FROM (SELECT DISTINCT coalesce(pg_partition_root(c.oid)::oid, c.oid) FROM pg_class c
       WHERE CASE WHEN relreplident <> 'f' OR NOT pg_has_role(relowner, 'USAGE') THEN false
         WHEN c.oid IN (SELECT unnest(@name@.members(prrelid)) FROM pg_publication_rel WHERE prattrs IS NOT NULL) THEN true
+        WHEN c.oid IN (SELECT unnest(@name@.stopping_subscriptions())) THEN true
         WHEN current_setting('server_version_num')::int < 180000 THEN false
         ELSE EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND attgenerated <> '' OFFSET 0) END OFFSET 0) it(root)
-    WHERE @name@.partial_publications(root) <> '{}');
+    WHERE @name@.needs_own_identity(root));
 BEGIN
   IF missed = '{}' THEN RETURN true; END IF;
   PERFORM @name@.record_unannounced_migration(ARRAY(SELECT member FROM @name@.followed WHERE member = ANY (missed)));

@@ -453,6 +453,7 @@ DECLARE
   -- A hypertable's chunks are its children.
   elsewhere text := (SELECT min(reason) FROM @name@.tables_kept_elsewhere(root || ARRAY(SELECT inhparent FROM pg_inherits WHERE inhrelid = root)));
   crashing name := @name@.crashing_publication();
+  subscribed oid[] := @name@.subscribed_by_index(root);
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_class WHERE oid = root) THEN RETURN 'the table was dropped'; END IF;
   IF NOT @name@.has_printable_names(root) THEN
@@ -501,6 +502,9 @@ BEGIN
       WHEN c.oid = root AND @name@.will_lack_identity(root)
         THEN '%s is partitioned and has a deferrable primary key, so without event triggers its new partitions could not be updated. '
           'Fix: make the key NOT DEFERRABLE, or have a superuser run what `sharedview doctor --install-sql` prints'
+      WHEN c.oid = ANY (subscribed)
+        THEN 'a subscription finds the rows of %s by its replica identity index, and would stop if whole rows were logged: '
+          'make the columns of that index the primary key'
       WHEN partial IS NOT NULL
         THEN 'the publication %4$I leaves out a column of %1$s, so logging whole rows would make its updates fail: '
           'remove the column list, or set publish_generated_columns = stored'

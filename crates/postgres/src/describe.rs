@@ -9,6 +9,7 @@ use crate::client::Connection;
 use crate::collations;
 use crate::config::Config;
 use crate::error::Error;
+use crate::installation::FORMER_IDENTITIES;
 
 const FUNCTION: &str = "CREATE OR REPLACE FUNCTION";
 const DESCRIBE: &str = "SELECT coalesce((
@@ -40,8 +41,10 @@ impl Describer {
         let schema = concat!(
             include_str!("../sql/schema.sql"),
             include_str!("../sql/publications.sql"),
+            include_str!("../sql/identity.sql"),
             include_str!("../sql/temporary.sql")
-        );
+        )
+        .replace("@former_identities@", FORMER_IDENTITIES);
         let functions = schema[schema.find(FUNCTION).unwrap_or_default()..].replace("@name@.", "pg_temp.");
         let mut connection = target.connect().await?;
         let begin = "BEGIN; SET LOCAL check_function_bodies = off";

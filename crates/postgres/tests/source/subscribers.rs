@@ -1,14 +1,19 @@
-//! A publication `FOR ALL TABLES` takes in the engine's own tables, and a subscriber stops at a table that it lacks.
+//! The engine must stop no subscription. A publication `FOR ALL TABLES` takes in the engine's own tables, and a subscriber
+//! stops at a table that it lacks. In the engine's own database, a subscription finds rows by a table's replica identity.
 
 use anyhow::Result;
 use sv_model::Catalog;
 use sv_ports::Source;
-use sv_postgres::PostgresSource;
+use sv_postgres::{Describer, PostgresSource, doctor};
 use sv_testbed::{Postgres, PostgresOptions};
 
-use crate::follower::{Follower, refusal, source_config, until};
+use crate::follower::{Follower, ROLES, Role, name, refusal, set_up, source_config, until};
 
-on_each_version!(the_engine_stops_no_subscriber_unasked_and_the_documented_remedy_lasts);
+on_each_version!(
+    the_engine_stops_no_subscriber_unasked_and_the_documented_remedy_lasts,
+    a_table_keeps_the_identity_by_which_a_subscription_finds_its_rows,
+    a_later_subscription_gets_that_identity_back,
+);
 
 const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY)";
 
@@ -48,4 +53,91 @@ async fn the_engine_stops_no_subscriber_unasked_and_the_documented_remedy_lasts(
     follower.join("t").await?;
     publisher.execute("INSERT INTO t VALUES (1)").await?;
     until(&subscriber, "SELECT EXISTS (TABLE t)").await
+}
+
+/// Each table's identity is an index. Only in `covered` does that have the columns of a primary key, which can stand in for it.
+const BY_INDEX: &str = "CREATE TABLE keyless (n int NOT NULL); CREATE TABLE keyed (n int NOT NULL, id serial PRIMARY KEY);
+    CREATE TABLE covered (n int PRIMARY KEY);
+    CREATE TABLE parted (n int NOT NULL, id serial PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE leaf PARTITION OF parted DEFAULT;
+    DO $$ DECLARE t text; BEGIN FOREACH t IN ARRAY '{keyless,keyed,covered,leaf}'::text[] LOOP
+      EXECUTE format('CREATE UNIQUE INDEX %1$s_n ON %1$s (n); ALTER TABLE %1$s REPLICA IDENTITY USING INDEX %1$s_n', t);
+    END LOOP; END $$";
+const NEED_THEIR_INDEX: [&str; 3] = ["keyless", "keyed", "parted"];
+
+/// Returns the publisher, its future subscriber, and the engine's URL for the latter.
+async fn start_pair(options: PostgresOptions, role: Role) -> Result<(Postgres, Postgres, String)> {
+    let options = options.set("wal_retrieve_retry_interval", "100ms");
+    let (publisher, subscriber) =
+        tokio::try_join!(Postgres::start_with(options.clone()), Postgres::start_with(options))?;
+    publisher.execute(&format!("{BY_INDEX}; CREATE PUBLICATION app FOR ALL TABLES")).await?;
+    let url = set_up(&subscriber, role, BY_INDEX).await?;
+    Ok((publisher, subscriber, url))
+}
+
+async fn subscribe(publisher: &Postgres, subscriber: &Postgres) -> Result<()> {
+    subscriber
+        .execute(&format!("CREATE SUBSCRIPTION s CONNECTION '{}' PUBLICATION app", publisher.url()))
+        .await?;
+    until(subscriber, "SELECT bool_and(srsubstate IN ('s', 'r')) FROM pg_subscription_rel").await
+}
+
+async fn await_update(publisher: &Postgres, subscriber: &Postgres, table: &str) -> Result<()> {
+    publisher.execute(&format!("INSERT INTO {table} VALUES (1); UPDATE {table} SET n = 2")).await?;
+    until(subscriber, &format!("SELECT EXISTS (SELECT FROM {table} WHERE n = 2)")).await
+}
+
+async fn a_table_keeps_the_identity_by_which_a_subscription_finds_its_rows(
+    options: PostgresOptions,
+) -> Result<()> {
+    let (publisher, subscriber, url) = start_pair(options, Role::Superuser).await?;
+    subscribe(&publisher, &subscriber).await?;
+    let mut follower = Follower::open(&url, Catalog::default()).await?;
+    for table in NEED_THEIR_INDEX {
+        let explained = Describer::open(&source_config(&url)).await?.table(&name(table)).await;
+        assert!(refusal(explained).contains("subscription"));
+        assert!(refusal(follower.opened.session.join(name(table)).await).contains("subscription"));
+        await_update(&publisher, &subscriber, table).await?;
+    }
+    let findings = doctor(&source_config(&url)).await?;
+    assert_eq!(findings.iter().filter(|it| it.problem.contains("a subscription")).count(), 3, "{findings:?}");
+    follower.join("covered").await?;
+    await_update(&publisher, &subscriber, "covered").await?;
+    // This is the fix that the refusal gives.
+    subscriber.execute("ALTER TABLE keyless ADD PRIMARY KEY (n)").await?;
+    follower.join("keyless").await?;
+    publisher.execute("DELETE FROM keyless").await?;
+    until(&subscriber, "SELECT NOT EXISTS (TABLE keyless)").await
+}
+
+async fn a_later_subscription_gets_that_identity_back(options: PostgresOptions) -> Result<()> {
+    for role in ROLES {
+        let (publisher, subscriber, url) = start_pair(options.clone(), role).await?;
+        let mut follower = Follower::open(&url, Catalog::default()).await?;
+        follower.join_all(&subscriber, &NEED_THEIR_INDEX).await?;
+        let catalog = follower.catalog.clone();
+        // The event triggers need no engine.
+        let running = Some(follower).filter(|_| role == Role::Owner);
+        subscribe(&publisher, &subscriber).await?;
+        let updates = async {
+            for table in NEED_THEIR_INDEX {
+                await_update(&publisher, &subscriber, table).await?;
+            }
+            Ok(())
+        };
+        match running {
+            Some(follower) => drop(tokio::try_join!(updates, await_departures(follower))?),
+            None => {
+                updates.await?;
+                await_departures(Follower::open(&url, catalog).await?).await?;
+            }
+        }
+    }
+    Ok(())
+}
+
+async fn await_departures(mut follower: Follower) -> Result<Follower> {
+    while !follower.catalog.tables.is_empty() {
+        follower.next_news().await?;
+    }
+    Ok(follower)
 }
