@@ -53,12 +53,21 @@ CREATE OR REPLACE FUNCTION @name@.stopping_subscriptions() RETURNS oid[] LANGUAG
   SELECT array_agg(c.oid) FROM unnest(@name@.subscribed_by_index(NULL)) fed JOIN pg_class c ON c.oid = fed WHERE relreplident = 'f'
 $$;
 
+-- Whether somebody else has a publication from before this transaction.
+CREATE OR REPLACE FUNCTION @name@.has_older_publication() RETURNS bool LANGUAGE sql AS $$
+  SELECT EXISTS (SELECT FROM pg_publication WHERE NOT starts_with(pubname, 'sharedview') AND @name@.transaction_status(xmin) <> 'in progress')
+$$;
+
 -- Whether anybody but an engine may decode this transaction. A slot that is made later begins after the updates that overlap its
--- commit. From Postgres 16 a standby can have logical slots, which do not show here.
+-- commit. From Postgres 16 a standby can have logical slots, which do not show here. Nor does the standby itself while it is away,
+-- if it has no physical slot. So it is enough that WAL is kept for one, or that there is a publication which it may be reading.
 CREATE OR REPLACE FUNCTION @name@.may_have_other_subscribers() RETURNS bool LANGUAGE sql AS $$
   SELECT EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database() AND NOT starts_with(slot_name, 'sharedview'))
     OR current_setting('server_version_num')::int >= 160000 AND (EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical')
-      OR EXISTS (SELECT pid FROM pg_stat_get_wal_senders() WHERE state IN ('catchup', 'streaming') EXCEPT SELECT active_pid FROM pg_replication_slots))
+      OR EXISTS (SELECT pid FROM pg_stat_get_wal_senders() WHERE state IN ('catchup', 'streaming') EXCEPT SELECT active_pid FROM pg_replication_slots)
+      OR current_setting('wal_keep_size') <> '0' OR current_setting('archive_mode') <> 'off' OR @name@.has_older_publication()
+      -- This transaction may have altered or dropped that publication. See `on_start`.
+      OR current_setting('@name@.had_publication', true) = 'on' IS TRUE)
 $$;
 
 -- The lock under which `keep_writable` changes an identity.

@@ -367,6 +367,10 @@ BEGIN
     -- This command fails if its transaction has written anything, and it changes no table's values.
     IF TG_TAG = 'DROP INDEX' AND current_query() COLLATE "C" ~* '\mconcurrently\M' THEN RETURN; END IF;
     IF @name@.are_triggers_suppressed() THEN RETURN; END IF;
+    -- For `may_have_other_subscribers`.
+    IF TG_TAG IN ('ALTER PUBLICATION', 'DROP PUBLICATION') THEN
+      PERFORM set_config('@name@.had_publication', 'on', true) WHERE @name@.has_older_publication();
+    END IF;
     IF NOT @name@.must_avoid_followed() THEN
       IF depth = '' OR @name@.has_own_failure() THEN
         PERFORM @name@.record_unannounced_migration(@name@.changed_tables());

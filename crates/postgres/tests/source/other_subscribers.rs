@@ -8,6 +8,7 @@ use crate::follower::{Follower, start, until};
 on_each_version!(
     an_update_that_spans_the_migrations_commit_keeps_its_old_key,
     so_does_one_that_is_decoded_on_a_standby,
+    writers_are_kept_out_for_a_standby_that_may_be_away,
     so_do_the_migrations_own_updates,
 );
 
@@ -73,6 +74,30 @@ async fn so_does_one_that_is_decoded_on_a_standby(options: PostgresOptions) -> R
     update_across_commit(&postgres, COLUMN_LIST, "").await?;
     until(&standby, "SELECT id = 2 FROM t").await?;
     assert_eq!(have_old_keys(&standby).await?, [true]);
+    Ok(())
+}
+
+/// A standby that has no physical slot does not show on its primary while it restarts, or while it reads an archive.
+async fn writers_are_kept_out_for_a_standby_that_may_be_away(options: PostgresOptions) -> Result<()> {
+    if options.version < 16 {
+        return Ok(());
+    }
+    let (drop, create) = ("DROP PUBLICATION other", "CREATE PUBLICATION other FOR TABLE t (id)");
+    for (options, before, command) in [
+        (options.clone(), "", COLUMN_LIST),
+        (options.clone(), "", &format!("{drop}; {create}")),
+        (options.clone(), "", &format!("ALTER PUBLICATION other SET (publish = 'update'); {COLUMN_LIST}")),
+        (options.clone().set("wal_keep_size", "16MB"), drop, create),
+        (options.set("archive_mode", "on"), drop, create),
+    ] {
+        let (postgres, mut follower) = start(options, &format!("{SCHEMA}; {before}")).await?;
+        follower.join("t").await?;
+        let migration = postgres.connect().await?;
+        migration.batch_execute(&format!("BEGIN; {command}")).await?;
+        let lock = "SELECT FROM pg_locks
+            WHERE pid = pg_backend_pid() AND relation = 't'::regclass AND mode = 'ShareRowExclusiveLock'";
+        assert_eq!(migration.query(lock, &[]).await?.len(), 1, "{command}");
+    }
     Ok(())
 }
 

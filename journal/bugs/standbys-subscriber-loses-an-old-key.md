@@ -1,0 +1,28 @@
+# A standby's subscriber lost an old key while the standby was away
+
+A model's review of the admitted bugs at `e2cbe868` showed it, with `admitted/standbys-subscriber-loses-an-old-key`.
+
+## How it showed
+
+A standby with a logical slot and no physical one was restarting while a migration gave its publication a column list. An update of the primary key that waited across that commit was logged without its old key.
+
+## Cause
+
+The trigger [keeps writers out](../replica-identity.md#the-weak-lock-lost-another-subscribers-old-key) only if somebody else may decode the update, and it knew a standby only by its slot or its walsender.
+
+## Fix
+
+From Postgres 16, writers are also kept out if somebody else had a publication before the transaction, or if `wal_keep_size` or `archive_mode` keeps WAL for a standby.
+
+## Cost
+
+On those servers such a migration [can deadlock with a writer](../lock-order.md#what-cannot-be-closed), as it already could beside a visible subscriber. That is an error which can be retried, where the loss was silent.
+
+## What is left
+
+The weak lock remains for a database's first publication, on a server with no sign of a standby. A standby that is away then, with nothing to keep its WAL, and that decodes with a plugin which needs no publication, could still lose the key.
+Always keeping writers out would close that. But an open writer then keeps the trigger from putting the identity back, and the migration's own update fails. `a_column_list_holds_up_neither_its_migration_nor_the_application` showed that, when a first version of this fix took the strong lock there by mistake.
+
+## Test
+
+`writers_are_kept_out_for_a_standby_that_may_be_away`, in `crates/postgres/tests/source/other_subscribers.rs`.
