@@ -79,6 +79,8 @@ pub enum Error {
     CannotPrepare,
     #[error("the rows were not read in time")]
     Abandoned,
+    #[error("a scan of keys gave way to a migration")]
+    GaveWay,
     /// The work was given up because another part of the session failed.
     #[error("the source was lost: {0}")]
     SessionEnded(IngestError),

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use sv_model::{Column, JsonStep, Key, KeyForm, KeySpec, Position, Row, Table, TypeKind};
 use sv_ports::{Fill, FillPart, IngestError, KeysToRead, Priority};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::client::{Connection, answered, array, quote};
 use crate::decoder::{Layout, available};
@@ -27,8 +27,10 @@ const PART_BYTES: usize = 1 << 20;
 /// How long the receiver may take to accept a part. If it stops, it must not keep a connection and a lock for ever.
 const READER_TIMEOUT: Duration = Duration::from_secs(30);
 const TEXT_OID: u32 = 25;
-/// Postgres ends a scan of keys after this long. It holds a snapshot, and a lock for which a migration would wait.
+/// Postgres ends a scan of keys after this long. It holds a snapshot, which keeps vacuum from removing rows.
 const KEY_SCAN_TIMEOUT: &str = "30s";
+/// How often a scan of keys looks for a session that is waiting for its lock.
+const GIVE_WAY_INTERVAL: Duration = Duration::from_millis(100);
 const QUERY_CANCELED: &str = "57014";
 
 /// The statement's last row. Rows are read by name, so it also says what those names meant.
@@ -110,6 +112,18 @@ pub async fn start(
     Ok(futures::stream::poll_fn(move |context| receiver.poll_recv(context)).boxed())
 }
 
+/// Returns once a session waits for one of the backend's locks. Every query of the table queues behind a migration that does.
+async fn until_in_the_way(session: &SessionState, backend: &str) {
+    let is_awaited = "SELECT to_json(EXISTS (SELECT FROM pg_locks \
+        WHERE CASE WHEN locktype = 'relation' AND NOT granted THEN $1::int = ANY (pg_blocking_pids(pid)) END))";
+    loop {
+        sleep(GIVE_WAY_INTERVAL).await;
+        if let Ok(true) = session.call(Priority::Move, is_awaited, &[backend]).await {
+            return;
+        }
+    }
+}
+
 fn changed(table: &Table) -> Error {
     Error::TableChanged(table.name.clone())
 }
@@ -140,11 +154,19 @@ impl Read {
         let key_bytes = self.keys.iter().map(|key| key.encoded().len()).sum();
         let watch = Watch::of(&connection, (self.table.id, self.is_indexed), key_bytes);
         let (session, parts) = (self.session.clone(), self.parts.clone());
+        let (backend, is_of_keys) = (connection.backend.to_string(), self.is_of_keys);
         let receipt = tokio::select! {
             biased;
             receipt = self.select_with_retries(&mut connection) => receipt,
             error = watch.lost(&session, &parts) => Err(error),
+            () = until_in_the_way(&session, &backend), if is_of_keys => Err(Error::GaveWay),
         };
+        // The connection is still ours, so this cannot cancel another read. Closing it ends the statement too, but later.
+        if let Err(Error::GaveWay) = receipt {
+            _ = session
+                .call::<bool>(Priority::Move, "SELECT to_json(pg_cancel_backend($1))", &[&backend])
+                .await;
+        }
         drop((connection, self.queueing.take()));
         // The next attempt should not be given another connection that was lost with this one.
         if let Err(Error::Timeout) = receipt {

@@ -89,7 +89,7 @@ impl Driver {
         Driver {
             log: hot_groups.clone().hearing(node.log.follow(None)).peekable(),
             reads: Reads::new(hot_groups, node.config.lease),
-            fetches: Fetches::new(node.store.clone()),
+            fetches: Fetches::new(node.store.clone(), node.config.scans.clone()),
             upkeep: Upkeep::new(node.clone()),
             node,
             ticks,

@@ -7,19 +7,32 @@ use sv_model::{DirectoryRead, SourceHistory};
 use sv_ports::{Read, Store, StoreError};
 use tokio::task::JoinSet;
 
+use crate::scans::ScanPolicy;
+
 pub(crate) struct Fetches {
     store: Arc<dyn Store>,
+    scans: ScanPolicy,
     tasks: JoinSet<Input>,
 }
 
 impl Fetches {
-    pub fn new(store: Arc<dyn Store>) -> Fetches {
-        Fetches { store, tasks: JoinSet::new() }
+    pub fn new(store: Arc<dyn Store>, scans: ScanPolicy) -> Fetches {
+        Fetches { store, scans, tasks: JoinSet::new() }
     }
 
     /// Starts all that the engine wants.
     pub fn start(&mut self, engine: &mut Engine) {
         while let Some((id, fetch)) = engine.next_fetch() {
+            // The store makes a directory by scanning the table.
+            if let Fetch::Directory { arrangement, .. } = &fetch
+                && let Some((arrangement, _)) = engine.catalog().arrangements.get(arrangement)
+                && let Some(table) = engine.catalog().tables.get(&arrangement.table)
+                && !self.scans.allows(&table.name)
+            {
+                self.tasks
+                    .spawn(async move { Input::Fetched(id, Fetched::Directory(Err(ReadFailure::Invalid))) });
+                continue;
+            }
             let (epoch, incarnation) = (engine.epoch(), engine.catalog().lineage.current());
             let (history, heard) = (SourceHistory { epoch, incarnation }, engine.mark().frontier());
             let store = self.store.clone();

@@ -15,9 +15,16 @@ pub enum ScanPolicy {
 }
 
 impl ScanPolicy {
+    pub fn allows(&self, table: &TableName) -> bool {
+        match self {
+            ScanPolicy::AllowAll => true,
+            ScanPolicy::Only(allowed) => allowed.contains(table),
+        }
+    }
+
     pub fn check(&self, plan: &Plan, params: &Params) -> Result<(), QueryError> {
-        let ScanPolicy::Only(allowed) = self else { return Ok(()) };
-        let Some(table) = plan.tables_scanned_for(params).find(|table| !allowed.contains(*table)) else {
+        let ScanPolicy::Only(_) = self else { return Ok(()) };
+        let Some(table) = plan.tables_scanned_for(params).find(|table| !self.allows(table)) else {
             return Ok(());
         };
         let message = format!(

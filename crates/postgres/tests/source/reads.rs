@@ -14,6 +14,7 @@ use crate::follower::{Follower, admit, show, start, until};
 on_each_version!(
     keys_of_every_kind,
     a_scan_of_keys_gives_each_once_and_no_other_column,
+    a_scan_of_keys_gives_way_to_a_migration,
     a_tables_reader_keeps_its_rights_and_gains_no_others,
     a_fill_is_one_statement_on_an_index,
     a_fill_is_whole_though_the_database_lets_an_index_drop_rows,
@@ -40,6 +41,24 @@ async fn a_scan_of_keys_gives_each_once_and_no_other_column(options: PostgresOpt
     keys.sort();
     assert!(found == keys, "{} keys were found", found.len());
     Ok(())
+}
+
+/// Planning evaluates the index's predicate, whose sleep stands for the scan of a very large table.
+async fn a_scan_of_keys_gives_way_to_a_migration(options: PostgresOptions) -> Result<()> {
+    let schema = "CREATE TABLE t (id int PRIMARY KEY); CREATE FUNCTION slow() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
+          BEGIN PERFORM pg_sleep(600) WHERE current_user ^@ 'sharedview_reader'; RETURN 0; END $$;
+        CREATE INDEX ON t (id) WHERE id > slow()";
+    let (postgres, mut follower) = start(options, schema).await?;
+    follower.join("t").await?;
+    let table = follower.table("t");
+    let arrangement = Arrangement { table: table.id, by: KeySpec(vec![(0, KeyForm::Verbatim)]) };
+    let scan = follower.opened.session.scan_keys(table, arrangement).await?;
+    until(&postgres, "SELECT bool_or(wait_event = 'PgSleep') FROM pg_stat_activity").await?;
+    let (migrated, scanned) =
+        tokio::join!(postgres.execute("ALTER TABLE t ADD note text"), follower.read_to_end(scan));
+    let error = scanned.map(drop).unwrap_err().to_string();
+    assert!(error.contains("gave way"), "{error}");
+    migrated
 }
 
 async fn keys_of_every_kind(options: PostgresOptions) -> Result<()> {

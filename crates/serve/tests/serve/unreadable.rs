@@ -279,6 +279,21 @@ async fn nor_to_a_scan_that_the_engine_refuses() {
     goes_on(&world, &serve, filter, place).await;
 }
 
+/// The store would make the directory by scanning the table.
+#[tokio::test(start_paused = true)]
+async fn empty_groups_lead_to_no_directory_of_a_table_that_may_not_be_scanned() {
+    for (scans, is_asked) in [(ScanPolicy::AllowAll, true), (ScanPolicy::Only(BTreeSet::new()), false)] {
+        let world = kestrel();
+        let serve = world.serve(Config { scans, ..Config::default() }).await;
+        let mut feed = live(&serve, &visible_to(7)).await;
+        let projects = (0..600).map(|id| put(TEAM_PROJECTS, id, 1, id));
+        world.commit(projects.chain([put(MEMBERS, 0, 1, 7), put(TASKS, 0, 6, 0)]));
+        feed.next().await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(world.0.lock().directory_reads > 0, is_asked);
+    }
+}
+
 /// The first node has the window in memory, so it never finds out, and keeps moving the client to the best paths.
 #[tokio::test(start_paused = true)]
 async fn it_does_not_refetch_again_and_again_between_nodes_that_disagree_about_the_best_paths() {

@@ -45,6 +45,7 @@ pub struct Inner {
     pub locale: Option<&'static str>,
     /// The rows of a group are refused if it has more than this many now.
     pub most_group_rows: Option<usize>,
+    pub directory_reads: usize,
     pub new_arrangements_lack_history: bool,
     pub undoes_next_join: bool,
     /// Whether the history is gone for any read that has a cursor.
@@ -170,6 +171,11 @@ impl Inner {
 
 #[async_trait]
 impl Store for World {
+    async fn directory(&self, _: sv_model::DirectoryRead) -> Result<sv_model::Directory, StoreError> {
+        self.0.lock().directory_reads += 1;
+        Err(StoreError::Invalid("this store keeps no directories".into()))
+    }
+
     async fn read(&self, read: Read) -> Result<Page, StoreError> {
         let delay = self.0.lock().delay.as_mut().map(|delay| delay());
         if let Some(delay) = delay {
