@@ -277,7 +277,8 @@ BEGIN
     IF attempts > 20 THEN RETURN false; END IF;
     BEGIN
       -- See locks.sql.
-      EXECUTE format('LOCK ONLY %s %s', due.relation::regclass, CASE WHEN has_lock THEN 'NOWAIT' END);
+      IF NOT has_lock THEN PERFORM @name@.queue_for_lock(due.relation, 'ACCESS EXCLUSIVE'); END IF;
+      EXECUTE format('LOCK ONLY %s NOWAIT', due.relation::regclass);
       -- This keeps a join from publishing the table meanwhile.
       EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE NOWAIT', due.root::regclass);
       PERFORM @name@.run_and_account(relation, array_remove(ARRAY[restoring, forgetting], NULL))

@@ -120,7 +120,7 @@ BEGIN
   IF added = '{}' THEN RETURN; END IF;
   PERFORM @name@.await_release(added);
   IF @name@.are_unused_partitions(added) IS NOT TRUE THEN RETURN; END IF;
-  EXECUTE format('LOCK ONLY %s', added[1]::regclass);
+  PERFORM @name@.queue_for_lock(added[1], 'ACCESS EXCLUSIVE');
   PERFORM @name@.lock_without_queueing(relation, 'ACCESS EXCLUSIVE', '50ms') FROM unnest(added[2:]) relation;
   PERFORM @name@.run_without_triggers(ARRAY(SELECT format('LOCK ONLY %s NOWAIT', relation::regclass) FROM unnest(added) relation)
     || ARRAY(SELECT statement FROM @name@.relation_preparations(added)));

@@ -54,7 +54,7 @@ BEGIN
   IF NOT EXISTS (SELECT FROM pg_class WHERE oid = coalesce(relation, root)) THEN RETURN; END IF;
   IF relation IS NULL THEN
     -- This lock stops no reader or writer, so it can wait long enough for autovacuum to give way.
-    EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', root::regclass);
+    PERFORM @name@.queue_for_lock(root, 'SHARE UPDATE EXCLUSIVE');
   ELSE
     PERFORM @name@.displace_autovacuum(relation);
   END IF;
@@ -66,7 +66,7 @@ BEGIN
   PERFORM set_config('lock_timeout', patience, true);
   IF relation IS NOT NULL THEN
     mode := @name@.preparation_lock_mode(relation);
-    EXECUTE format('LOCK ONLY %s IN %s MODE', relation::regclass, mode);
+    PERFORM @name@.queue_for_lock(relation, mode);
     -- A migration may have committed during that wait.
     IF mode <> 'ACCESS EXCLUSIVE' THEN PERFORM @name@.lock_without_queueing(relation, @name@.preparation_lock_mode(relation)); END IF;
   END IF;

@@ -23,6 +23,35 @@ BEGIN
   END LOOP;
 END $$;
 
+-- Waits in a lock's queue for at most `lock_timeout`, unless the wait itself could make the holder fail:
+--
+-- - A worker of `pg_dump --jobs` locks its table again with NOWAIT, which fails behind a request for an exclusive lock.
+-- - A concurrent index build waits for this statement's snapshot, which closes a cycle.
+-- - Postgres looks for a cycle once in each wait, and cancels whoever looks. One that closes after our look is found by the other
+--   session, no sooner than twice `deadlock_timeout` from now. Autovacuum gives way at our look.
+CREATE OR REPLACE FUNCTION @name@.queue_for_lock(relation oid, mode text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  patience text := current_setting('lock_timeout');
+BEGIN
+  BEGIN
+    EXECUTE format('LOCK ONLY %s IN %s MODE NOWAIT', relation::regclass, mode);
+    RETURN;
+  EXCEPTION WHEN lock_not_available THEN
+    PERFORM pg_stat_clear_snapshot();
+  END;
+  IF EXISTS (SELECT FROM pg_locks l JOIN pg_stat_activity holder USING (pid)
+      WHERE l.relation = queue_for_lock.relation AND granted AND datname = current_database()
+        AND (application_name = 'pg_dump' AND queue_for_lock.mode = 'ACCESS EXCLUSIVE'
+          OR l.mode = 'ShareUpdateExclusiveLock' AND pid IN (SELECT pid FROM pg_stat_progress_create_index))) THEN
+    RAISE lock_not_available USING MESSAGE = format('%s is in use by a dump or an index build', relation::regclass);
+  END IF;
+  -- A caller may have lowered `deadlock_timeout` for itself alone.
+  PERFORM set_config('lock_timeout', least(nullif(wait.setting::int8, 0), look.setting::int8 + look.reset_val::int8 / 2)::text, true)
+    FROM pg_settings wait, pg_settings look WHERE wait.name = 'lock_timeout' AND look.name = 'deadlock_timeout';
+  EXECUTE format('LOCK ONLY %s IN %s MODE', relation::regclass, mode);
+  PERFORM set_config('lock_timeout', patience, true);
+END $$;
+
 -- Waits for the lock that `lock_without_queueing` gave up on, unless this transaction has already altered some table.
 CREATE OR REPLACE FUNCTION @name@.queue_for_first_lock(relation text, mode text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
@@ -33,13 +62,13 @@ BEGIN
   END IF;
   -- Autovacuum gives way only after this long, which is by default longer than we wait.
   IF has_parameter_privilege('deadlock_timeout', 'SET') THEN SET LOCAL deadlock_timeout = '50ms'; END IF;
-  EXECUTE format('LOCK ONLY %s IN %s MODE', relation::oid::regclass, mode);
+  PERFORM @name@.queue_for_lock(relation::oid, mode);
 END $$;
 
 -- Waits until autovacuum has given the relation up, and keeps no lock. The wait stops no reader or writer.
 CREATE OR REPLACE FUNCTION @name@.displace_autovacuum(relation oid) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', relation::regclass);
+  PERFORM @name@.queue_for_lock(relation, 'SHARE UPDATE EXCLUSIVE');
   RAISE SQLSTATE 'SV003';
 EXCEPTION WHEN SQLSTATE 'SV003' THEN
   NULL;

@@ -37,6 +37,7 @@ mod lock_order;
 mod locked_types;
 mod logical_messages;
 mod long_checks;
+mod maintenance;
 mod migrations;
 mod misleading;
 mod one_tables_trouble;
