@@ -242,10 +242,40 @@ CREATE OR REPLACE FUNCTION @name@.reader_name(root oid, bypasses bool) RETURNS n
     FROM pg_class WHERE oid = root
 $$;
 
+-- Whether the table's `authors` may all use the schema, and so gain nothing if its reader may.
+CREATE OR REPLACE FUNCTION @name@.authors_may_use(root oid, namespace oid) RETURNS bool LANGUAGE sql STABLE AS $$
+  SELECT bool_and(has_schema_privilege(author, namespace, 'USAGE')) FROM unnest(@name@.authors(root)) author
+$$;
+
+-- The schemas that the functions of the table's indexes, statistics, constraints and partition keys may name. Planning parses
+-- their bodies as the reader. Postgres does not record what a body refers to, so each of its words counts as a name.
+CREATE OR REPLACE FUNCTION @name@.schemas_in_functions(root oid) RETURNS SETOF oid LANGUAGE plpgsql STABLE SET jit = off AS $$
+DECLARE
+  members oid[] := @name@.members(root);
+  found_now oid[] := ARRAY(SELECT DISTINCT called.refobjid FROM pg_depend part JOIN pg_depend called USING (classid, objid)
+    WHERE part.refclassid = 'pg_class'::regclass AND part.refobjid = ANY (members) AND called.refclassid = 'pg_proc'::regclass
+      AND classid = ANY ('{pg_class,pg_statistic_ext,pg_constraint}'::regclass[]));
+  functions oid[] := '{}';
+  words name[];
+BEGIN
+  WHILE found_now <> '{}' LOOP
+    functions := functions || found_now;
+    words := ARRAY(SELECT DISTINCT coalesce(word[1], lower(word[2])) FROM pg_proc,
+      regexp_matches(concat_ws(' ', prosrc, array_to_string(proconfig, ' ')), '"([^"]+)"|((?:[_$]|[^[:space:][:punct:]])+)', 'g') word
+      WHERE oid = ANY (found_now));
+    RETURN QUERY SELECT oid FROM pg_namespace WHERE nspname = ANY (words) AND nspname !~ '^(pg_|sharedview)';
+    found_now := ARRAY(SELECT oid FROM pg_proc WHERE proname = ANY (words) AND oid >= 16384
+      UNION SELECT refobjid FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = ANY (found_now) AND refclassid = classid
+      EXCEPT SELECT unnest(functions));
+  END LOOP;
+END $$;
+
 -- The schemas in which a read of the table looks up names. A key is cast to its enum by name.
 CREATE OR REPLACE FUNCTION @name@.reader_schemas(root oid) RETURNS regnamespace[] LANGUAGE sql STABLE AS $$
   SELECT ARRAY(SELECT relnamespace FROM pg_class WHERE oid = root
-    UNION SELECT typnamespace FROM pg_type WHERE oid = ANY (@name@.custom_types(root)) AND typtype = 'e')::regnamespace[]
+    UNION SELECT typnamespace FROM pg_type WHERE oid = ANY (@name@.custom_types(root)) AND typtype = 'e'
+    UNION SELECT named FROM @name@.schemas_in_functions(root) named
+      WHERE has_schema_privilege(named, 'USAGE WITH GRANT OPTION') AND @name@.authors_may_use(root, named))::regnamespace[]
 $$;
 
 -- The statements that would make the role the table's reader, with SELECT on this table and on no other.
@@ -266,6 +296,11 @@ BEGIN
       ) s(step, template, needed) WHERE c.oid = root AND me.rolname = current_user AND needed ORDER BY step)
     || ARRAY(SELECT format('GRANT USAGE ON SCHEMA %s TO %I', namespace, reader) FROM unnest(@name@.reader_schemas(root)) namespace
       WHERE NOT has_schema_privilege(coalesce(role.rolname, 'public'), namespace, 'USAGE'))
+    -- The authors have lost the use of one of the `schemas_in_functions`.
+    || ARRAY(SELECT format('REVOKE ALL ON SCHEMA %s FROM %I', objid::regnamespace, reader) FROM pg_shdepend
+      WHERE refclassid = 'pg_authid'::regclass AND refobjid = role.oid AND CASE
+        WHEN classid = 'pg_namespace'::regclass AND deptype = 'a' AND dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
+        THEN NOT @name@.authors_may_use(root, objid) AND objid <> ALL (@name@.reader_schemas(root)::oid[]) END)
     -- Another table had this name before, or this one had the other reader.
     || ARRAY(SELECT DISTINCT format('REVOKE ALL ON %s FROM %I', objid::regclass, rolname) FROM pg_roles r JOIN pg_shdepend ON refobjid = r.oid
       WHERE rolname IN (@name@.reader_name(root, false), @name@.reader_name(root, true)) AND (objid <> root OR rolname <> reader)

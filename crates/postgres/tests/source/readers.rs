@@ -17,6 +17,7 @@ on_each_version!(
     without_a_reader_role_a_table_is_read_as_its_owner,
     a_table_that_cannot_be_read_in_isolation_is_refused_untouched,
     an_engine_that_gives_its_table_away_stops_lending_its_rights,
+    an_index_may_call_what_only_the_tables_owner_may,
 );
 
 const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)";
@@ -214,4 +215,22 @@ async fn an_engine_that_gives_its_table_away_stops_lending_its_rights(
     postgres.execute(&format!("ALTER TABLE reports.t OWNER TO analyst; {TRAP}")).await?;
     assert_eq!(follower.scan("reports.t").await?, ["1"]);
     ensure_planned_only_as_owner(&postgres)
+}
+
+/// Postgres inlines the wrapper whenever it plans a query of the table, which takes the use of the schema that its body names.
+async fn an_index_may_call_what_only_the_tables_owner_may(options: PostgresOptions) -> Result<()> {
+    let schema = "CREATE ROLE app; CREATE SCHEMA extensions; GRANT USAGE ON SCHEMA extensions TO app;
+        CREATE FUNCTION extensions.twice(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 2 * $1; END';
+        CREATE FUNCTION wrapper(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT extensions.twice($1)'";
+    let (postgres, mut follower) = start(options, schema).await?;
+    for (table, key, owner) in [("a", "", "app"), ("b", "", "postgres"), ("c", "DEFERRABLE", "app")] {
+        let create = format!(
+            "CREATE TABLE {table} (id int PRIMARY KEY {key}); INSERT INTO {table} VALUES (1);
+            ALTER TABLE {table} OWNER TO {owner}; CREATE INDEX ON {table} (wrapper(id))"
+        );
+        postgres.execute(&create).await?;
+        follower.join(table).await?;
+        assert_eq!(follower.scan(table).await?, ["1"]);
+    }
+    Ok(())
 }

@@ -1,0 +1,25 @@
+# An index on a function made a table unreadable
+
+A model's test of the operator's tools at `e2cbe868` found it, with `maintenance/index-with-a-function-makes-a-table-unreadable`.
+
+## How it showed
+
+After `CREATE INDEX` on an SQL wrapper of `extensions.unaccent`, every read of the table failed, and a live client that needed one got nothing more.
+
+## Cause
+
+Postgres inlines the wrapper whenever it plans a query of the table. That ran as the table's reader role, which had no `USAGE` on `extensions`.
+
+## Fix
+
+The reader also gets `USAGE` on each schema that is named in the functions of the table's indexes, statistics and constraints, or in the functions that those name. It gets it only if the owners of the table and its types all have it, and loses it when it is next prepared if they no longer do.
+We did not grant every schema that the owners may use, since a database with a schema for each tenant would get a grant for each pair of a table and a schema.
+
+## What is left
+
+Before Postgres 17, an index's function can name another without its schema. Reads have no search path, so they still fail for such a table. A search path would let whoever can create objects in it replace what the read itself calls.
+They also fail if planning evaluates a function that `PUBLIC` may not execute, or if the installer may not grant the schema's use.
+
+## Test
+
+`an_index_may_call_what_only_the_tables_owner_may`, in `crates/postgres/tests/source/readers.rs`.
