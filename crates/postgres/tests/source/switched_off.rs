@@ -118,10 +118,20 @@ async fn a_new_child_costs_only_its_parent(options: PostgresOptions) -> Result<(
     for world in [World::start(options.clone()).await?, World::start_large(options).await?] {
         let mut follower = world.follow().await?;
         let [parent, witness] = ["s.narrow", "s.witness"].map(|table| follower.table(table).id);
+        follower.acknowledge(&world.postgres, follower.position).await?;
+        let catalog = follower.catalog.clone();
         let child =
             world.switched_off("CREATE TABLE child () INHERITS (narrow); INSERT INTO child VALUES (2)");
         world.postgres.execute(&format!("{child}; INSERT INTO narrow VALUES (3)")).await?;
         world.postgres.execute(&format!("INSERT INTO s.narrow VALUES (4); {WITNESS}")).await?;
+        // Altering an event trigger ends the session at the monitor's next round. The next session goes on with the same history.
+        if world.version < 17 {
+            assert!(follower.end().await?.contains("setup in the database has changed"));
+            assert!(!follower.changed.contains(&parent), "{:?}", follower.history);
+            let identity = follower.stop(&world.postgres).await?;
+            follower = world.resume(catalog).await?;
+            assert_eq!(follower.opened.identity, identity);
+        }
         let news = follower.news().await?;
         assert!(
             !follower.changed.contains(&parent) && !follower.catalog.tables.contains_key(&parent),
