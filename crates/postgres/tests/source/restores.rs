@@ -225,3 +225,32 @@ async fn no_identity_is_put_back_during_a_restore(options: PostgresOptions) -> R
     }
     Ok(())
 }
+
+/// Syncs a partitioned table, dumps the database with the flag, and returns the errors of restoring that into a new one.
+async fn restore_part(flag: &str, restore: &str) -> Result<Vec<String>> {
+    let schema =
+        "CREATE SCHEMA shop; CREATE TABLE shop.t (id int PRIMARY KEY DEFERRABLE) PARTITION BY RANGE (id);
+        CREATE TABLE shop.leaf PARTITION OF shop.t DEFAULT; INSERT INTO shop.t VALUES (1)";
+    let (postgres, mut follower) = start(dumpable(PostgresOptions::default()), schema).await?;
+    follower.join("shop.t").await?;
+    postgres.execute("CREATE DATABASE copy").await?;
+    let errors = postgres.shell(&format!("pg_dump -Fc {flag} > app.dump\n{restore}")).await?;
+    if errors.is_empty() {
+        let mut follower = Follower::open(&postgres.url_of("copy"), Catalog::default()).await?;
+        follower.join("shop.t").await?;
+        assert_eq!(follower.scan("shop.t").await?, ["1"]);
+    }
+    Ok(errors)
+}
+
+const WITHOUT_OUR_SCHEMA: [&str; 2] = ["--exclude-schema=sharedview", "--schema=shop"];
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_documented_commands_restore_a_dump_without_the_engines_schema() {
+    let mut blocks = include_str!("../../../../docs/postgres.md").split("```");
+    let restore =
+        blocks.find_map(|block| block.strip_prefix("sh\n").filter(|it| it.starts_with("pg_restore")));
+    for flag in WITHOUT_OUR_SCHEMA {
+        assert_eq!(restore_part(flag, restore.unwrap().trim()).await.unwrap(), [""; 0], "{flag}");
+    }
+}
