@@ -40,6 +40,14 @@ impl Budget {
         self.0 -= units as isize;
     }
 
+    /// Does some work with at most so many of its units, and is charged for those that the work used.
+    pub fn with_part(&mut self, most: usize, work: impl FnOnce(&mut Budget)) {
+        let units = most.min(self.0.max(0) as usize);
+        let mut part = Budget::new(units);
+        work(&mut part);
+        self.charge(part.used_of(units));
+    }
+
     pub fn is_spent(&self) -> bool {
         self.0 <= 0
     }

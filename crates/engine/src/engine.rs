@@ -335,7 +335,8 @@ impl Engine {
             let ended = self.workers.iter().flat_map(|it| it.ended_by_migration(self.shared(), &before));
             Vec::from_iter(ended).into_iter().for_each(|(id, ending)| self.end(id, ending));
         }
-        let (changed, views) = self.writer.apply(batch, &*self.workers.threads);
+        let (changed, views) =
+            self.writer.apply(batch, &*self.workers.threads, &mut self.workers.writer.counters);
         self.pipelines.follow(self.writer.shared(), &mut self.workers, batch, changed);
         self.follow_related(batch, views);
     }

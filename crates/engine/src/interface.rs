@@ -310,6 +310,8 @@ counters! {
     pub moves_read: u64,
     /// The work of finding the groups of live moves, which cannot be interrupted.
     pub locating_work: u64,
+    /// The work of keeping summaries and tallies current, which cannot be interrupted either.
+    pub cache_work: u64,
     /// Pages of first rows that were read for windows.
     pub window_reads: u64,
     /// Transactions for which a window's margin was not enough, and those that cut one short.

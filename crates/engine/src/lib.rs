@@ -42,6 +42,7 @@
 
 mod budget;
 mod bundle;
+mod cached_views;
 mod caches;
 mod catch_up;
 mod changed_rows;

@@ -14,7 +14,7 @@ use crate::caches::Directories;
 use crate::empty_groups::EmptyGroups;
 use crate::event::Candidate;
 use crate::ids::{FamilyId, LoadId, PlanId, SubscriptionId, ViewId};
-use crate::interface::{Fetch, FetchId, Fetched, ReadRequest, Reason};
+use crate::interface::{Counters, Fetch, FetchId, Fetched, ReadRequest, Reason};
 use crate::loads::Asker;
 use crate::reach::{ViewKey, constants};
 use crate::reads::PageSummary;
@@ -25,6 +25,9 @@ use crate::shared::Shared;
 use crate::threads::{Threads, run_each};
 use crate::views::Horizon;
 use crate::worker::Worker;
+
+/// One batch may spend as much on the caches of all plans together as on those of this many.
+const BUSY_PLANS: usize = 4;
 
 /// What a batch has changed, as far as that may concern one plan's subscriptions.
 #[derive(Default)]
@@ -85,6 +88,7 @@ impl Writer {
         &mut self,
         batch: &Batch,
         threads: &dyn Threads,
+        counters: &mut Counters,
     ) -> (BTreeMap<PlanId, Changed>, Vec<ViewId>) {
         let (shared, mut changed) = (&mut self.shared, BTreeMap::<PlanId, Changed>::new());
         shared.tallies.drop_unreached(&shared.plans, &shared.views);
@@ -113,15 +117,17 @@ impl Writer {
             each_candidate(shared, (&of, &changes), keep);
         }
         let Shared { summaries, tallies, plans, views, empty, .. } = shared;
+        // A cache that the budget does not cover is dropped. Summaries come first, since live delivery uses them.
+        let units = views.tuning.summary_work.get().saturating_mul(BUSY_PLANS);
+        let budget = &mut Budget::new(units);
         for (&plan, it) in &changed {
-            tallies.apply(plan, plans.router(views, plan), &it.rows);
-            summaries.apply(
-                (plan, plans.router(views, plan)),
-                [batch.from, batch.to],
-                (&it.views, &it.rows),
-                empty,
-            );
+            let router = plans.router(views, plan);
+            summaries.apply((plan, router), [batch.from, batch.to], (&it.views, &it.rows), empty, budget);
         }
+        for (&plan, it) in &changed {
+            tallies.apply(plan, plans.router(views, plan), &it.rows, budget);
+        }
+        counters.cache_work += budget.used_of(units) as u64;
         (changed, changed_views)
     }
 

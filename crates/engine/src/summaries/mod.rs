@@ -19,6 +19,7 @@ use sv_query::{Keys, SelectId};
 pub use self::summary::Summarised;
 use self::summary::Summary;
 use crate::budget::Budget;
+use crate::cached_views::cached_holders;
 use crate::empty_groups::EmptyGroups;
 use crate::event::Candidate;
 use crate::ids::{Map, PlanId, ViewId};
@@ -107,6 +108,7 @@ impl Summaries {
         marks: [Mark; 2],
         (changed_views, rows): (&[ViewKey], &[Arc<Candidate>]),
         empty: &EmptyGroups,
+        budget: &mut Budget,
     ) {
         let Router { views, plan: shared, .. } = router;
         let Some(select) = self.by_plan.get(&plan).and_then(|_| summarised_select(shared)) else { return };
@@ -114,17 +116,22 @@ impl Summaries {
             let Some(id) = views.id_of(shared.family(*path), key) else { continue };
             self.update((plan, id), |it| it.follow_view((shared, views.get(id)?), marks, empty));
         }
-        let budget = &mut Budget::new(views.tuning.summary_work.get());
-        for change in rows {
-            for (id, view) in shared.paths_of(select).flat_map(|path| router.holders(path, &change.group.key))
-            {
-                let has_room = self.bytes <= 2 * limit(views);
-                self.update((plan, id), |it| {
-                    it.follow_row((shared, view), (change, views.frontier()), budget).filter(|()| has_room)
+        let Some(mut holders) = cached_holders(router, (select, &self.by_plan[&plan]), rows, budget) else {
+            return self.forget(plan);
+        };
+        budget.with_part(views.tuning.summary_work.get(), |budget| {
+            for change in rows {
+                holders.entry(&change.group.key).or_default().retain(|&mut id| {
+                    let has_room = self.bytes <= 2 * limit(views);
+                    self.update((plan, id), |it| {
+                        budget.spend(1).filter(|()| has_room)?;
+                        it.follow_row((shared, views.get(id)?), (change, views.frontier()), budget)
+                    });
+                    self.by_plan[&plan].contains_key(&id)
                 });
             }
-        }
-        views.tuning.summary_work.count(budget.is_spent());
+            views.tuning.summary_work.count(budget.is_spent());
+        });
     }
 
     pub fn next_fetch(

@@ -8,6 +8,7 @@ mod filters;
 mod tally;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use sv_model::{Key, Page};
 use sv_query::{Params, Plan};
@@ -17,6 +18,7 @@ pub use self::filters::{counts, has_key, tallied_path};
 use self::tally::Loss;
 pub use self::tally::Tally;
 use crate::budget::Budget;
+use crate::cached_views::cached_holders;
 use crate::empty_groups::EmptyGroups;
 use crate::event::Candidate;
 use crate::ids::{Map, PlanId, ViewId};
@@ -139,29 +141,56 @@ impl Tallies {
     }
 
     /// Takes in the rows that a batch has changed for a plan.
-    pub fn apply(&mut self, id: PlanId, router: Router<'_>, changes: &[std::sync::Arc<Candidate>]) {
+    pub fn apply(&mut self, id: PlanId, router: Router<'_>, changes: &[Arc<Candidate>], budget: &mut Budget) {
         let Router { views, plan, .. } = router;
-        if self.all.is_empty() || tallied_path(plan).is_none() {
+        if self.of_plan(id).next().is_none() {
             return;
         }
-        let budget = &mut Budget::new(views.tuning.summary_work.get());
-        for change in changes {
-            let (key, mut losses) = (&change.group.key, Vec::new());
-            let paths = plan.children(Plan::OUTER).flat_map(|child| plan.paths_of(child));
-            let holders = paths.flat_map(|path| router.holders(path, key)).map(|(id, _)| Scope::View(id));
-            // Two paths may read the same views.
-            for scope in BTreeSet::from_iter(holders.chain([Scope::Group(key.clone())])) {
-                for (id, tally) in self.all.range_mut((id, scope.clone(), 0)..=(id, scope, FilterId::MAX)) {
-                    match tally.follow(plan, change, budget) {
-                        Ok(bytes) if !views.tuning.all_tally_bytes.is_exceeded_by(self.bytes) => {
-                            self.bytes += bytes
-                        }
-                        outcome => losses.push((id.clone(), outcome.err().unwrap_or(Loss::Lasting))),
-                    }
+        let view = |(_, scope, _): &Id| if let Scope::View(view) = scope { Some((*view, ())) } else { None };
+        let tallied = Map::from_iter(self.of_plan(id).filter_map(view));
+        let holders = match plan.children(Plan::OUTER).next() {
+            Some(child) => cached_holders(router, (child, &tallied), changes, budget),
+            None => Some(Map::default()),
+        };
+        let Some(mut holders) = holders else {
+            return self.settle(self.of_plan(id).map(|id| (id.clone(), Loss::Passing)).collect(), views);
+        };
+        budget.with_part(views.tuning.summary_work.get(), |budget| {
+            for change in changes {
+                if let Some(ids) = holders.get_mut(&change.group.key) {
+                    ids.retain(|view| self.follow((id, Scope::View(*view)), router, change, budget));
                 }
+                self.follow((id, Scope::Group(change.group.key.clone())), router, change, budget);
             }
-            self.settle(losses, views);
+        });
+    }
+
+    fn of_plan(&self, plan: PlanId) -> impl Iterator<Item = &Id> {
+        let (middle, is_its) = ((plan, Scope::Group(Key::default()), 0), move |id: &&Id| id.0 == plan);
+        let earlier = self.all.range(..&middle).rev().map(|(id, _)| id).take_while(is_its);
+        earlier.chain(self.all.range(&middle..).map(|(id, _)| id).take_while(is_its))
+    }
+
+    /// Gives a changed row to the tallies of a scope. Returns whether any of them is left.
+    fn follow(
+        &mut self,
+        (id, scope): (PlanId, Scope),
+        Router { views, plan, .. }: Router<'_>,
+        change: &Candidate,
+        budget: &mut Budget,
+    ) -> bool {
+        let (mut losses, mut is_any_left) = (Vec::new(), false);
+        for (id, tally) in self.all.range_mut((id, scope.clone(), 0)..=(id, scope, FilterId::MAX)) {
+            match tally.follow(plan, change, budget) {
+                Ok(bytes) if !views.tuning.all_tally_bytes.is_exceeded_by(self.bytes) => {
+                    self.bytes += bytes;
+                    is_any_left = true;
+                }
+                outcome => losses.push((id.clone(), outcome.err().unwrap_or(Loss::Lasting))),
+            }
         }
+        self.settle(losses, views);
+        is_any_left
     }
 
     pub fn next_fetch(

@@ -337,7 +337,7 @@ tuning! {
         summary_bytes: memory(128 << 20) >= 2048,
         /// A summary that has more changes than this forgets the older half.
         summary_changes: fixed(1 << 15) >= 0,
-        /// The work that one step may spend on a plan's summaries. Those that need more are dropped.
+        /// The work that one step may spend on a plan's summaries or tallies. Those that need more are dropped.
         summary_work: work(1 << 18) >= 0,
         /// The reads for summaries that may be under way at once.
         summary_fetches: fixed(4) >= 1,

@@ -1,5 +1,6 @@
 mod backlogs;
 mod bystanders;
+mod cache_work;
 mod caches;
 mod cost;
 mod costly_texts;
