@@ -226,7 +226,13 @@ impl Register {
                     }
                     // They would keep the whole batch in memory.
                     let rows = [&change.old, &change.new].map(|row| row.as_ref().map(Row::detached));
-                    for key in change.keys(by) {
+                    // A row may list thousands of members, so its keys are worked out once for all their groups.
+                    let sides =
+                        rows.each_ref().map(|row| row.as_ref().map(|row| by.keys(row)).unwrap_or_default());
+                    let mut held = change.keys(by);
+                    held.retain(|key| groups.contains_key(key));
+                    let is_too_large = change.bytes() > self.fill_bytes / held.len().max(16);
+                    for key in held {
                         let Some(entry) = groups.get_mut(&key).filter(|it| it.since < *position) else {
                             continue;
                         };
@@ -234,14 +240,13 @@ impl Register {
                         let wasted = if entry.is_too_large { self.fill_bytes } else { 0 };
                         let fetched_bytes = entry.image.as_ref().map_or(wasted, |image| image.charge.1);
                         let is_unread = entry.unread_bytes > fetched_bytes.max(LEAST_UNREAD_BYTES);
-                        if is_unread
-                            || self.meter.bytes() > self.limit_bytes
-                            || change.bytes() > self.fill_bytes / 16
-                        {
+                        if is_unread || is_too_large || self.meter.bytes() > self.limit_bytes {
                             groups.remove(&key);
                             continue;
                         }
-                        let logged = logged((table, by, &key), (*position, *xid), rows.clone(), &self.meter);
+                        let are_inside = sides.each_ref().map(|keys| keys.binary_search(&key).is_ok());
+                        let logged =
+                            logged(table, (*position, *xid), (rows.clone(), are_inside), &self.meter);
                         entry.change_bytes += logged.charge.1;
                         entry.unread_bytes += logged.charge.1;
                         entry.changes.push_back((now, logged));
@@ -436,7 +441,9 @@ impl Register {
             own.retain(|item| item.position <= entry.since && !planted!("hot-group-backdated"));
             for item in own.into_iter().rev() {
                 let rows = [&item.old, &item.new].map(|row| row.as_ref().map(Row::detached));
-                let logged = logged((table, by, &group.key), (item.position, item.xid), rows, &self.meter);
+                let are_inside =
+                    rows.each_ref().map(|row| row.as_ref().is_some_and(|row| by.has_key(row, &group.key)));
+                let logged = logged(table, (item.position, item.xid), (rows, are_inside), &self.meter);
                 entry.change_bytes += logged.charge.1;
                 entry.changes.push_front((now, logged));
             }
@@ -462,13 +469,12 @@ impl Register {
 }
 
 fn logged(
-    (table, by, key): (&Table, &KeySpec, &Key),
+    table: &Table,
     (position, xid): (Position, Xid),
-    rows: [Option<Row>; 2],
+    (rows, are_inside): ([Option<Row>; 2], [bool; 2]),
     meter: &Meter,
 ) -> Arc<Logged> {
     let primary_key = table.primary_key_of(rows.iter().flatten().next().expect("a change has a row"));
-    let are_inside = rows.each_ref().map(|row| row.as_ref().is_some_and(|row| by.has_key(row, key)));
     let bytes = 2 * size_of::<Logged>() + rows.iter().flatten().map(|row| row.encoded().len()).sum::<usize>();
     Arc::new(Logged { position, xid, primary_key, rows, are_inside, charge: meter.charge(bytes) })
 }

@@ -1,11 +1,13 @@
 //! What it costs to open the queries of a screen, and to come back to them.
 
-use sv_model::Position;
+use std::sync::Arc;
+
+use sv_model::{Change, Position, Row, TableId};
 use sv_query::{Narrowing, Shape, Window};
 use sv_serve::{Admitted, Config, Received, Refusal, Resumption, Serve, admit};
 
 use crate::stories::{TASKS, TEAM_PROJECTS, kestrel, pass_time, put};
-use crate::world::{shape, values};
+use crate::world::{World, shape, values};
 
 /// The last three tasks of two projects that pass a client's filter.
 fn newest(filter: &str) -> Shape {
@@ -118,4 +120,46 @@ async fn a_project_that_moves_does_not_have_every_assignees_window_read_again() 
     }
     let reads = world.0.lock().reads;
     assert!(reads < 10, "{reads} reads");
+}
+
+/// Changes the members of a chat. Each list is a range of users.
+fn change_chat(world: &World, id: u32, old: Option<[u32; 2]>, new: [u32; 2]) -> Position {
+    let row = |[first, end]: [u32; 2]| {
+        let members = Vec::from_iter((first..end).map(|user| user.to_string())).join(",");
+        Row::new([&id.to_string(), &format!("{{{members}}}")].map(|cell| Some(cell.as_bytes())))
+    };
+    let change = Change { table: TableId(0), old: old.map(row), new: Some(row(new)) };
+    world.0.lock().publish(|database| database.publish(vec![change], None, usize::MAX))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_to_a_row_with_many_members_is_not_kept_for_each_of_them() {
+    let world = World::new(&[("chats", &["id", "members"])]);
+    for table in Arc::make_mut(&mut world.0.lock().database.catalog).tables.values_mut() {
+        let members = &mut Arc::make_mut(table).columns[1];
+        (members.ty.dimensions, members.hints.operators) = (1, vec!["@>".into()]);
+    }
+    change_chat(&world, 1, None, [1000, 1700]);
+    change_chat(&world, 2, None, [1, 3]);
+    let serve = world.serve(Config { hot_group_bytes: 8 << 20, ..Config::default() }).await;
+    // Each limit makes another subscription, which must read the user's group.
+    let chats = async |user: u32, limit: u32| {
+        let filter = format!("'{user}' = ANY (members) ORDER BY id LIMIT {limit}");
+        let subscription = serve.subscribe(&shape("chats", &filter)).await.unwrap();
+        assert!(world.0.lock().database.catalog.arrangements.values().all(|(it, _)| it.by.is_multivalued()));
+        subscription.first_sync(subscription.head(), None).await.unwrap().rows.len()
+    };
+    for user in (1..4).chain(1000..1700) {
+        chats(user, 5).await;
+    }
+    change_chat(&world, 1, Some([1000, 1700]), [1000, 1701]);
+    change_chat(&world, 2, Some([1, 3]), [2, 4]);
+    pass_time(&world, 1).await;
+    world.0.lock().reads = 0;
+    for (user, count) in [(1, 0), (2, 1), (3, 1)] {
+        assert_eq!(chats(user, 4).await, count, "user {user}");
+    }
+    assert_eq!(world.0.lock().reads, 0, "the small chat's change was not kept");
+    assert_eq!(chats(1000, 4).await, 1);
+    assert!(world.0.lock().reads > 0, "the large chat's change was kept for each member");
 }

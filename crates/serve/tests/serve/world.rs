@@ -156,7 +156,7 @@ impl Inner {
     }
 
     /// Changes the database, and sends the batches to every node.
-    fn publish(&mut self, change: impl FnOnce(&mut Database) -> Vec<Batch>) -> Position {
+    pub fn publish(&mut self, change: impl FnOnce(&mut Database) -> Vec<Batch>) -> Position {
         let mut batches = change(&mut self.database);
         self.commits.0.extend(batches.iter().flat_map(|batch| &batch.transactions).map(CommitTime::of));
         if let Some(held_back) = &mut self.held_back {
