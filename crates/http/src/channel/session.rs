@@ -12,7 +12,7 @@ use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
 use hyper::StatusCode;
 use sv_model::Witness;
-use sv_serve::{Changes, Channel, ChannelShape, Checkpoint, Received, ShapeId, Update};
+use sv_serve::{Changes, Channel, ChannelShape, Checkpoint, Event, Received, ShapeId, Update};
 use tokio::time::{Instant, sleep_until};
 
 use super::first_page::{FirstPage, MOST_OPENING, use_http};
@@ -288,21 +288,19 @@ impl Session {
         std::mem::take(&mut self.outbox)
     }
 
-    /// Encodes a shape's events from `next` on, until they or the outbox are full. Returns how far it came.
-    fn encode(&mut self, changes: &Changes, mut next: usize, has_checkpoint: bool) -> usize {
-        let events = changes.events();
-        let Some(member) = self.channel.shape_mut(changes.id) else { return events.len() };
+    /// Encodes what is left of a shape's events, until a piece is full. Returns true if it has stopped to give way.
+    fn encode(&mut self, changes: &Changes, rest: &mut &[Event], has_checkpoint: bool) -> bool {
+        let Some(member) = self.channel.shape_mut(changes.id) else {
+            *rest = &[];
+            return false;
+        };
         let framer = member.framer.get_or_insert_with(|| Box::new(Framer::new(&changes.plan, Format::Array)));
         framer.use_plan(&changes.plan);
-        while let Some(event) = events.get(next) {
-            framer.change(event);
-            next += 1;
-            if framer.is_full() {
-                break;
-            }
-        }
-        self.send_messages(changes.id, has_checkpoint && next == events.len());
-        next
+        while framer.next_changes(rest) && !framer.is_full() && !framer.has_added_a_run() {}
+        // The framer must hold its run while the other clients have their turns.
+        let must_give_way = framer.has_added_a_run();
+        self.send_messages(changes.id, has_checkpoint && rest.is_empty() && !must_give_way);
+        must_give_way
     }
 
     /// Sends what a shape's framer has. Its latest message stays back until the transaction is known to be over.
@@ -404,16 +402,16 @@ impl Session {
                 };
                 self.introduce(&changes, checkpoint.as_ref());
                 for changes in changes {
-                    let mut next = 0;
-                    while next < changes.events().len() {
-                        if self.outbox_bytes >= PIECE_BYTES {
-                            for write in into_writes(self.take_outbox()) {
+                    let (mut rest, mut must_give_way) = (changes.events(), false);
+                    while must_give_way || !rest.is_empty() {
+                        if must_give_way || self.outbox_bytes >= PIECE_BYTES {
+                            for write in into_writes(self.take_outbox()).filter(|it| !it.is_empty()) {
                                 yield write;
                             }
                             self.channel.give_way().await;
                             self.end_expired_shapes(Instant::now());
                         }
-                        next = self.encode(&changes, next, checkpoint.is_some());
+                        must_give_way = self.encode(&changes, &mut rest, checkpoint.is_some());
                     }
                 }
                 checkpoint.into_iter().for_each(|checkpoint| self.send_checkpoint(checkpoint));

@@ -49,8 +49,11 @@ pub fn events(
         let (mut next, mut owes_heartbeat) = (Some(first), true);
         let mut path_change = PathChange::default();
         while let Some(chunk) = next.take() {
-            for event in chunk.events.iter() {
-                framer.change(event);
+            let mut rest = &chunk.events[..];
+            while framer.next_changes(&mut rest) {
+                if framer.has_added_a_run() {
+                    feed.give_way().await;
+                }
                 if framer.is_full() {
                     for piece in framer.take_text().into_pieces() {
                         yield encode(&mut gzip, piece);

@@ -446,8 +446,11 @@ async fn changes_through(
     let pieces = try_stream! {
         loop {
             let wanted = chunk.events.partition_point(|event| event.candidate.position <= end);
-            for event in &chunk.events[..wanted] {
-                framer.change(event);
+            let mut rest = &chunk.events[..wanted];
+            while framer.next_changes(&mut rest) {
+                if framer.has_added_a_run() {
+                    feed.give_way().await;
+                }
                 if framer.is_full() {
                     for piece in framer.take_text().into_pieces() {
                         yield piece;

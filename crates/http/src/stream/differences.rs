@@ -1,10 +1,11 @@
 //! The messages of an aggregate, each of which is a difference for the client to add to one group.
 //!
 //! The first few changes that a client is sent at once have a message each, which all clients share. The rest are added up,
-//! so that a large transaction or a catch-up takes one message for each group. Only that adding is done for each client.
+//! so that a large transaction or a catch-up takes one message for each group. Clients share the adding of [long runs](super::runs).
 //! Like those of [`message`](super::message), these are left open inside their `headers`.
 
 use std::io::Write;
+use std::sync::Arc;
 
 use base64::Engine;
 use sv_model::{Cells, Key, Row};
@@ -12,6 +13,7 @@ use sv_query::{Aggregate, Difference, Fold, Grouping, Part, Plan};
 use sv_serve::{Encoding, Event, Operation};
 
 use super::message::{ELECTRIC, ORDERED_BASE64, sort_key_text, write_string};
+use super::runs::Run;
 
 /// Where an event keeps the [inputs](Aggregate::inputs) of its old row and its new one. It is empty if they have none.
 const INPUTS: Encoding = Encoding(1);
@@ -26,6 +28,8 @@ const REFETCH: &[u8] = br#"{"headers":{"control":"must-refetch""#;
 pub struct Differences {
     changes: usize,
     fold: Option<Box<Fold>>,
+    /// The run that was added last, for other clients to find.
+    run: Option<Arc<Run>>,
 }
 
 impl Differences {
@@ -40,6 +44,25 @@ impl Differences {
         event: &'e Event,
     ) -> impl Iterator<Item = &'e [u8]> + use<'e> {
         Cells::of(self.messages(plan, event)).flatten()
+    }
+
+    /// Adds the run with which the events begin, if there is one. Returns how many of them it has.
+    pub fn add_run(
+        &mut self,
+        (plan, aggregate): (&Arc<Plan>, &Aggregate),
+        events: &[Event],
+    ) -> Option<usize> {
+        let add =
+            |fold: &mut Fold, event: &Event| fold.bytes() < FOLD_BYTES && add_change(fold, aggregate, event);
+        self.run = (self.changes >= UNFOLDED_CHANGES).then(|| Run::at_start_of(events, plan, add)).flatten();
+        let run = self.run.as_ref()?;
+        self.changes += run.events.len();
+        self.fold.get_or_insert_with(|| Fold::new(Grouping::MAX_SPARE).into()).merge(aggregate, &run.fold, 1);
+        Some(run.events.len())
+    }
+
+    pub fn has_run(&self) -> bool {
+        self.run.is_some()
     }
 
     /// Each is a cell.
@@ -70,9 +93,11 @@ impl Differences {
     /// What has been folded. `is_last` says that the client is about to be told a position.
     pub fn take(&mut self, is_last: bool) -> impl Iterator<Item = Difference> + use<> {
         if is_last {
-            self.changes = 0;
+            (self.changes, self.run) = (0, None);
         }
-        self.fold.take().into_iter().flat_map(|fold| fold.differences())
+        // One run may have undone what another did to a group.
+        let is_change = |it: &Difference| it.rows != 0 || it.parts.iter().any(Option::is_some);
+        self.fold.take().into_iter().flat_map(|fold| fold.differences()).filter(is_change)
     }
 }
 

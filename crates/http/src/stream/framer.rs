@@ -145,6 +145,25 @@ impl Framer {
         }
     }
 
+    /// Takes the first of the events, or a [run](super::runs) of an aggregate's. Returns false if there was none.
+    pub fn next_changes(&mut self, events: &mut &[Event]) -> bool {
+        if let Some(aggregate) = &self.plan.aggregate
+            && let Some(taken) = self.differences.add_run((&self.plan, aggregate), events)
+        {
+            *events = &events[taken..];
+            if self.differences.is_full() {
+                self.write_fold(false);
+            }
+            return true;
+        }
+        events.split_off_first().inspect(|event| self.change(event)).is_some()
+    }
+
+    /// Whether it has just taken a run, after which the caller must give way even if the piece is not full.
+    pub fn has_added_a_run(&self) -> bool {
+        self.differences.has_run()
+    }
+
     pub fn change(&mut self, event: &Event) {
         if let Some(aggregate) = &self.plan.aggregate {
             for message in self.differences.add((&self.plan, aggregate), event) {

@@ -8,5 +8,6 @@ pub mod handle;
 pub mod lift;
 pub mod message;
 pub mod offset;
+mod runs;
 pub mod schema;
 pub mod text;
