@@ -14,7 +14,7 @@ import type {
 import { Core, type Event } from "./core.js"
 import type { Delta, QueryKey, RowKey, Store } from "./delta.js"
 import type { Attachment, ClientParts, Publication } from "./device/attachment.js"
-import { keyOf } from "./keys.js"
+import { isPersonal, keyOf } from "./keys.js"
 import { Network } from "./network.js"
 import { Ownership } from "./ownership.js"
 import { type Host, LiveQuery, listen } from "./query.js"
@@ -28,7 +28,7 @@ const MAX_TIME = 2 ** 31 - 1
 const PATIENCE = 2000
 /** How long a saved query stays live if the app does not open it. */
 const SAVED_QUERY_TIME = 30_000
-/** How long saved rows wait to learn whether they are the present user's. Offline, the token may never come. */
+/** How long saved rows wait for the token, if `user` says whose they are. Offline, the token may never come. */
 const USER_PATIENCE = 2000
 
 /** An event for the core, or a change to the overlay. */
@@ -196,8 +196,12 @@ export class LiveClient implements Client {
   async #restore(store: Store) {
     this.#saver = new Saver(store, () => this.state(), this.#report)
     const saved = await this.#saver.load()
-    if (saved) {
-      await Promise.race([this.#network.token.update().catch(() => {}), sleep(USER_PATIENCE, this.#closed.signal)])
+    const [{ token }, { signal }] = [this.#network, this.#closed]
+    const needsToken = saved && !this.#options.user && [...saved.queries.keys()].some(isPersonal)
+    while (saved && !signal.aborted) {
+      const patience = sleep(USER_PATIENCE, signal)
+      await Promise.race([token.update().catch(() => (needsToken ? patience : undefined)), patience])
+      if (!needsToken || token.answers > 0) break
     }
     this.#dispatch({ type: "restore", saved, isDisowned: saved && this.#ownership.disowns(saved.resume) })
   }
@@ -289,7 +293,7 @@ export class LiveClient implements Client {
     this.#host.overlay?.published(delta !== undefined && delta.rows.size + delta.queries.size + delta.members.size > 0)
     this.#ownership.published(publication)
     this.#device?.published(publication)
-    if (delta) this.#saver?.add(delta)
+    if (delta) this.#saver?.add(delta, this.#core.state.results.size === 0)
     if (delta && !isRestored) this.#call(this.#deltaListeners, delta)
     this.#notify()
     if (isCheckpoint) this.#call(this.#checkpointListeners, { position: this.position! })

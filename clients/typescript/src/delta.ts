@@ -123,7 +123,10 @@ export interface Store {
    * wait meanwhile, and tries again after a failure. If the error has `mayHaveWritten`, it replaces the whole state.
    */
   write(delta: Delta): Promise<void>
-  /** Loads, and writes what `next` makes of that, in one transaction. Without it, another client can get in between. */
+  /**
+   * Loads, and writes what `next` makes of that, in one transaction. Without it, another client can get in between. It may
+   * be called while a write is under way, and must then run after that.
+   */
   replace?(next: (saved: Delta | undefined) => Delta): Promise<void>
 }
 

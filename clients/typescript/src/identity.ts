@@ -28,14 +28,17 @@ export function userOf(token: Text): string {
 /** All that rows can depend on, since a shape may filter by any claim. It is the same for a token that was only renewed. */
 export const rightsOf = (token: Text): string => JSON.stringify({ ...claimsOf(token), exp: 0, iat: 0, nbf: 0, jti: 0 })
 
-/** Each claim's JSON, in the order of their names. */
+/** Each claim's JSON, in the order of their paths. Each member of an object is a claim of its own. */
 export type Claims = Readonly<Record<string, string>>
 
 /** The claims that outlast a renewal. Nothing is known about a token that is not a JWT, so its whole text counts. */
 export function lastingClaims(token: Text): Claims {
-  const all = Object.entries(claimsOf(token) ?? { token: token || undefined })
-  const lasting = all.filter(([name]) => !PER_TOKEN.test(name))
-  return Object.fromEntries(lasting.map(([name, value]) => [name, JSON.stringify(value)]).sort())
+  const flat = (object: object, path: string): string[][] =>
+    Object.entries(object).flatMap(([name, value]) => {
+      if (PER_TOKEN.test(path + name)) return []
+      return value?.constructor === Object ? flat(value, `${path}${name}/`) : [[path + name, JSON.stringify(value)]]
+    })
+  return Object.fromEntries(flat(claimsOf(token) ?? { token: token || undefined }, "").sort())
 }
 
 /** The names of the claims that differ, or that only one has. */

@@ -56,6 +56,8 @@ export class Network {
    * token and with new tickets sets it again, and only that link's checkpoints confirm the rows.
    */
   isFresh = true
+  /** Whether such a link has brought a checkpoint. The core may publish an earlier link's long after that has ended. */
+  isConfirmed = true
 
   constructor(
     options: ClientOptions,
@@ -102,6 +104,7 @@ export class Network {
           if (frame.type === "checkpoint") {
             identify()
             this.token.checkUser()
+            this.isConfirmed = this.isFresh
           }
           dispatch(frame)
           if (frame.type === "checkpoint") this.#reopenIfStale()
@@ -275,7 +278,12 @@ export class Network {
     if (!this.#hasOwnFetch && !resolve(url)) return refusal(id, 400, `${urlOf(query)} is not a whole URL`)
     const era = this.#era
     const answer = await ask(this.#fetch, { id, query, url, init, patience, signal: ended.signal })
-    if (era !== this.#era && isProxied(query)) return refusal(id, 503, "there is a new token")
+    if (era !== this.#era && isProxied(query)) {
+      if (place.offset === "now" || answer.event.type !== "page") return refusal(id, 503, "there is a new token")
+      // A slow page may never fit between two changes. It is kept, since the node tells if a new ticket is another shape's.
+      const renewal = await this.#ask(life, { offset: "now" }, {})
+      return renewal?.event.type === "page" ? answer : renewal
+    }
     if (answer.hasTimedOut) life.patience *= 2
     life.retryAfter = answer.retryAfter
     if (answer.ticket && isProxied(query)) {

@@ -54,7 +54,9 @@ export class Ownership {
       this.#endDoubt()
     }
     ;[this.account, this.#user] = [account, user ?? this.#user]
-    if (user !== undefined) this.#compare(this.#claims, token.claims, age)
+    // A token that is not a JWT has no claims to compare, so `user` alone says whose it is.
+    if (user && account && !claimsOf(token.text)) this.#claims = undefined
+    else if (user !== undefined) this.#compare(this.#claims, token.claims, age)
     // A token that is on its way may be the former user's.
     else if (isNewUser) token.refresh().catch(() => {})
     this.#tell(user)
@@ -86,7 +88,7 @@ export class Ownership {
   published({ isCheckpoint }: Publication) {
     const { network, dispatch } = this.#client
     this.#watchLater()
-    if (!this.isInDoubt || !isCheckpoint || !network.isFresh) return
+    if (!this.isInDoubt || !isCheckpoint || !network.isConfirmed) return
     this.#endDoubt()
     dispatch({ type: "user" })
   }
@@ -107,8 +109,9 @@ export class Ownership {
       this.#endDoubt()
       this.#client.dispatch({ type: "unconfirmed" })
     }, CONFIRMING_TIME - age)
-    this.#client.network.isFresh = false
-    void this.#client.network.refreshTickets()
+    const { network } = this.#client
+    network.isFresh = network.isConfirmed = false
+    void network.refreshTickets()
   }
 
   #endDoubt() {

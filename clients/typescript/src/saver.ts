@@ -20,6 +20,8 @@ export class Saver {
   #isUnknown?: boolean
   /** How far the store's numbers are ahead of the client's. */
   #lead = 0
+  /** The number of the client's last state that had no queries. */
+  #emptyAt = 0
 
   constructor(store: Store, state: () => Delta, report: (error: unknown) => void) {
     this.#store = store
@@ -38,7 +40,8 @@ export class Saver {
     }
   }
 
-  add(delta: Delta) {
+  add(delta: Delta, leavesNothing?: boolean) {
+    if (leavesNothing) this.#emptyAt = delta.seq
     this.#waiting = this.#waiting?.add(delta) ?? new DeltaSum(delta)
     if (!this.#writing && !this.#retry) this.#write()
   }
@@ -52,8 +55,11 @@ export class Saver {
   /** It erases whatever the store has, whichever client wrote that, or else rejects. */
   async close(erase: boolean) {
     this.#isClosed = true
-    await this.flush().catch(() => {})
-    if (erase) await this.#replace(() => EMPTY)
+    if (erase) this.#waiting = undefined
+    const flushed = this.flush().catch(() => {})
+    // An erasure that waited could land on the rows of the next client.
+    if (!this.#store.replace) await flushed
+    await Promise.all([erase && this.#replace(() => EMPTY), flushed])
   }
 
   #write(): Promise<void> | undefined {
@@ -80,7 +86,8 @@ export class Saver {
 
   /**
    * An earlier client may have written since the store was read, as one does while it closes. The later client then
-   * replaces all that the store has, and the earlier one is shut out by the number.
+   * replaces all that the store has, and the earlier one is shut out by the number. One that another's erasure has shut
+   * out comes back if it has none of the erased rows left.
    */
   async #send(delta: DeltaSum) {
     let failure: unknown
@@ -90,12 +97,16 @@ export class Saver {
       }
     } catch (error) {
       this.#isUnknown = (error as { mayHaveWritten?: boolean } | undefined)?.mayHaveWritten
-      if (this.#isUnknown || this.#hasWritten) throw error
+      if (this.#isUnknown || (this.#hasWritten && this.#emptyAt < delta.after)) throw error
       failure = error
     }
     if (this.#isClosed) throw new Error("the client has been closed")
     await this.#replace((saved) => {
-      if (failure && saved.seq === delta.after) throw failure
+      if (failure && saved.seq === delta.after + this.#lead) throw failure
+      if (failure && this.#hasWritten && saved.resume.cursor) {
+        this.#emptyAt = 0
+        throw failure
+      }
       if (this.#waiting) delta.add(this.#waiting)
       ;[this.#waiting, this.#lead, this.#isUnknown] = [undefined, saved.seq + 1 - delta.seq, true]
       return this.#state()

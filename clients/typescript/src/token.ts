@@ -3,15 +3,17 @@
 import type { ClientOptions } from "./api.js"
 import { checksum } from "./checksum.js"
 import { type Claims, changedClaims, claimsOf, lastingClaims, userOf } from "./identity.js"
-import type { Timer } from "./timing.js"
+import { sleep, type Timer } from "./timing.js"
 
 /** In milliseconds. The interval for a token that is missing, or that this machine's clock takes for expired. */
 const POLL_TIME = 10_000
 const [MIN_RENEWAL_TIME, MAX_RENEWAL_TIME] = [250, 3_600_000]
-/** How long others share a call that has not answered. */
+/** How long others share, or wait for, a call that has not answered. */
 const SHARING_TIME = 5000
-/** How long a check that has not answered holds up the next. */
+/** How long a check that has not answered, or was slow to, holds up the next. Its server may be overloaded. */
 const CHECK_PATIENCE = 10_000
+/** How long a claim must keep its value to be taken for still. It is over a second, since a claim may be a clock. */
+const STILL_TIME = 2000
 
 export interface TokenEvents {
   /** Comes with each answer of the app's, before anything else is done with it. */
@@ -44,15 +46,17 @@ export class Token {
   #superseded = 0
   #calledAt = 0
   #checkedAt = 0
-  /** The claims that `claims` was made of, those of the last answer, and the names of those that it changed. */
-  #counted: Claims = {}
+  /** The end of a check that is under way. Calls must not overlap, since each may spend a single-use credential. */
+  #check?: Promise<void>
+  /** The claims of the last answer. */
   #last: Claims = {}
-  #changed: string[] = []
+  /** The claims that have yet to hold still since they changed, and whether they have changed more than once. */
+  readonly #moving = new Map<string, { since: number; isRestless: boolean }>()
   #timer?: Timer
   #announcing?: Timer
   #announcedAt = -Infinity
   #isSynchronous = false
-  #isClosed = false
+  readonly #closed = new AbortController()
 
   constructor(source: ClientOptions["token"], events: TokenEvents) {
     this.#source = source
@@ -66,12 +70,18 @@ export class Token {
 
   /** Asks the app, or shares a call that is under way. It rejects if the app's function does. */
   update(): Promise<void> {
-    return this.#call && Date.now() - this.#calledAt < SHARING_TIME ? this.#call : this.#begin()
+    return this.#shared ?? this.#check?.then(() => this.update()) ?? this.#begin()
+  }
+
+  get #shared(): Promise<void> | undefined {
+    return Date.now() - this.#calledAt < SHARING_TIME ? this.#call : undefined
   }
 
   /** Asks the app. The answer to any earlier call is ignored, since it may be the former user's. */
   refresh(): Promise<void> {
-    ;[this.#superseded, this.#changed] = [this.#calls, []]
+    this.#superseded = this.#calls
+    for (const [name, { isRestless }] of this.#moving) if (isRestless) this.#last = { ...this.#last, [name]: "" }
+    this.#moving.clear()
     return this.#begin()
   }
 
@@ -102,8 +112,8 @@ export class Token {
    * other is called only by the periodic check, which gives its `interval`. The next renewal reports any error.
    */
   checkUser(interval?: number) {
-    const isDue = interval && Math.abs(Date.now() - this.#checkedAt) > CHECK_PATIENCE
-    if (typeof this.#source !== "function" || !(this.#isSynchronous || isDue)) return
+    const isDue = interval && !this.#shared && Math.abs(Date.now() - this.#checkedAt) > CHECK_PATIENCE
+    if (typeof this.#source !== "function" || this.#check || !(this.#isSynchronous || isDue)) return
     const turn = this.#calls + this.answers
     const consider = (text: string | null | undefined) => {
       if (turn !== this.#calls + this.answers || !this.#note(text)) return
@@ -114,29 +124,39 @@ export class Token {
       const text = this.#source()
       if (typeof text !== "object" || text === null) return consider(text)
       this.#checkedAt = Date.now()
-      void text.then(consider, () => {}).then(() => (this.#checkedAt = 0))
+      const rest = () => (this.#checkedAt = Date.now() - this.#checkedAt > SHARING_TIME ? Date.now() : 0)
+      const answered = text.then(consider, () => {}).finally(rest)
+      const ends = [answered, sleep(SHARING_TIME, this.#closed.signal)]
+      this.#check = Promise.race(ends).finally(() => (this.#check = undefined))
     } catch {}
   }
 
   close() {
-    this.#isClosed = true
+    this.#closed.abort()
     clearTimeout(this.#timer)
     clearTimeout(this.#announcing)
   }
 
   /**
    * Returns whether an answer has another user or other claims. A function that signs a token for each call may put a
-   * counter in it, so a claim that has changed twice in a row counts only once it holds still.
+   * counter or a time in it, so a claim that has changed twice in a row counts only once it holds still.
    */
   #note(text: string | null | undefined): boolean {
-    const present = lastingClaims(text)
-    const isOtherUser = userOf(text) !== this.user
-    const changed = isOtherUser ? [] : changedClaims(this.#last, present)
-    const restless = changed.filter((name) => this.#changed.includes(name))
-    ;[this.#last, this.#changed] = [present, changed]
-    if (!isOtherUser && changedClaims(this.#counted, present).every((name) => restless.includes(name))) return false
-    ;[this.#counted, this.claims] = [present, checksum(JSON.stringify(present), 0)]
-    return true
+    const [present, now, moving] = [lastingClaims(text), Date.now(), this.#moving]
+    let isNews = userOf(text) !== this.user
+    if (isNews) moving.clear()
+    for (const name of isNews ? [] : changedClaims(this.#last, present)) {
+      isNews ||= !moving.has(name)
+      moving.set(name, { since: now, isRestless: moving.has(name) })
+    }
+    for (const [name, { since, isRestless }] of moving) {
+      if (Math.abs(now - since) < STILL_TIME) continue
+      moving.delete(name)
+      isNews ||= isRestless
+    }
+    this.#last = present
+    if (isNews) this.claims = checksum(JSON.stringify(present), 0)
+    return isNews
   }
 
   async #ask() {
@@ -162,7 +182,7 @@ export class Token {
 
   /** A query that tries again asks for a token, and each may be new, so this is done seldom. */
   #announce() {
-    if (this.#announcing || this.#isClosed) return
+    if (this.#announcing || this.#closed.signal.aborted) return
     const time = Math.min(Math.max(this.#announcedAt + POLL_TIME - Date.now(), 0), POLL_TIME)
     this.#announcing = setTimeout(() => {
       ;[this.#announcing, this.#announcedAt] = [undefined, Date.now()]
@@ -172,7 +192,7 @@ export class Token {
 
   #schedule() {
     clearTimeout(this.#timer)
-    if (this.#isClosed || typeof this.#source !== "function") return
+    if (this.#closed.signal.aborted || typeof this.#source !== "function") return
     const left = expiryOf(this.#sent) - Date.now()
     const time = left > 0 ? Math.min(Math.max(left / 2, MIN_RENEWAL_TIME), MAX_RENEWAL_TIME) : POLL_TIME
     this.#timer = setTimeout(() => {

@@ -104,11 +104,14 @@ story("a store of deltas loses its rows as soon as `user` names another", async 
 
 story("saved rows that were shown before a late token go unless its claims are confirmed", async (world) => {
   const store = new MemoryStore()
-  world.start({ store, token: signed({ team: "1" }) }).query("others")
+  const user = () => "ada"
+  world.start({ store, user, token: signed({ team: "1" }) }).query("others")
   await world.run()
   const token = () => new Promise<string>((give) => setTimeout(() => give(tokenOf("ada", { team: "2" })), 2500))
-  const query = world.start({ store, token }).query("others")
-  await world.clock.pass(10_600)
+  const query = world.start({ store, user, token }).query("others")
+  await world.clock.pass(2100)
+  assert.equal(query.status, "behind")
+  await world.clock.pass(8500)
   assert.equal(query.status, "loading")
 })
 
@@ -155,4 +158,104 @@ story("new claims must be confirmed although a device's store has a `user`", asy
   team = "2"
   await world.clock.pass(8500)
   assert.deepEqual([query.status, [...records.only.keys()]], ["loading", ["head"]])
+})
+
+for (const [fault, fail] of Object.entries({ hangs: never, fails: () => Promise.reject(new Error("offline")) })) {
+  story(`without \`user\`, a store of deltas shows nothing while the token ${fault}`, async (world) => {
+    world.open("others")
+    await world.agrees()
+    let isOffline = true
+    const token = () => (isOffline ? fail() : tokenOf("ada"))
+    const query = world.start({ token, onError() {} }).query("others")
+    await world.clock.pass(20_000)
+    assert.equal(query.status, "loading")
+    isOffline = false
+    await world.clock.pass(7000)
+    assert.equal(query.status, "behind")
+  })
+}
+
+story("a check of the token overlaps no other call", async (world) => {
+  let [running, most] = [0, 0]
+  async function token() {
+    most = Math.max(most, ++running)
+    await new Promise((resolve) => setTimeout(resolve, 700))
+    running--
+    return tokenOf("ada")
+  }
+  world.start({ token })
+  world.open("mine")
+  for (let round = 0; round < 8; round++) {
+    const query = world.open("others")
+    await world.run(2300)
+    world.close(query)
+  }
+  await world.agrees()
+  assert.equal(most, 1)
+})
+
+story("a claim that counts seconds does not keep replacing the link", async (world) => {
+  const token = async () => tokenOf("ada", { issued: Math.floor(Date.now() / 1000) })
+  world.start({ token })
+  world.open("others", { isProxied: true })
+  await world.agrees(5000)
+  const labels = new Set<unknown>()
+  world.client.onDelta(({ resume }) => labels.add(resume.claims))
+  for (let round = 0; round < 4; round++) await world.agrees(3000)
+  assert.equal(labels.size, 1)
+})
+
+story("a proxy's slow page outlasts new claims, unless they change its query", async (world) => {
+  let claims = { team: "1", theme: 0 }
+  const client = world.start({ token: () => tokenOf("ada", claims), store: undefined })
+  client.query("mine")
+  for (const [name, team] of Object.entries({ others: "1", notes: "2" })) {
+    await world.run()
+    const syncs = world.firstSyncs
+    const query = client.query({ url: `${PROXY}/${name}` })
+    const stop = query.subscribe(() => assert.match(handles(world), RegExp(`${name} ada${team} |^(?!.*${name})`)))
+    await world.clock.pass(100)
+    claims = { team, theme: claims.theme + 1 }
+    await world.run(4000, () => true)
+    await world.run(3000)
+    assert.deepEqual([query.status, world.firstSyncs === syncs + 1], ["live", team === "1"])
+    stop()
+  }
+})
+
+story("a team is noticed inside a claim that also has a counter", async (world) => {
+  let [team, count] = ["1", 0]
+  const token = async () => tokenOf("ada", { app: { team, request: count++ } })
+  const query = world.start({ token }).query("others")
+  await world.run(10_000)
+  team = "2"
+  await world.clock.pass(8500)
+  assert.equal(query.status, "loading")
+})
+
+story("a checkpoint that a refetch has held back confirms no new claims", async (world) => {
+  let team = "1"
+  const client = world.start({ token: () => tokenOf("ada", { team }), store: undefined })
+  const [query] = [client.query("others"), client.query("mine")]
+  await world.run()
+  world.truncate("a")
+  world.write()
+  await world.run(1000, () => true)
+  assert.equal(query.status, "behind")
+  team = "2"
+  await client.refresh()
+  await world.clock.pass(8500)
+  assert.equal(query.status, "loading")
+})
+
+story("with `user`, rows outlast the renewal of a token that is not a JWT", async (world) => {
+  let text = "first"
+  const headers = { authorization: `Bearer ${tokenOf("ada")}` }
+  const fetch = (url: string, init: RequestInit) => world.engine.fetch(url, { ...init, headers })
+  const options = { fetch, store: deviceStore(new MemoryRecords()), user: () => "ada", token: () => text }
+  const query = world.start(options).query({ url: `${PROXY}/others` })
+  await world.run()
+  text = "second"
+  await world.clock.pass(15_000)
+  assert.equal(query.status, "behind")
 })

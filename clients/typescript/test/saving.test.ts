@@ -32,7 +32,7 @@ story("a reopened client shows its rows before the network answers, and fetches 
 })
 
 story(
-  "it shows them although the token never comes",
+  "with a `user`, it shows them although the token never comes",
   async (world) => {
     await save(world)
     world.start({ token: () => new Promise(() => {}) })
@@ -40,7 +40,7 @@ story(
     await world.clock.pass(2500)
     assert.equal(query.status, "behind")
   },
-  ONCE,
+  { ...ONCE, user: () => "ada" },
 )
 
 story(
@@ -228,6 +228,42 @@ story(
     for (let commits = 0; commits < 3; commits++) await world.agrees()
     await client.saved()
     assert.deepEqual(resultsIn(store.saved!), resultsIn(client.state()))
+  },
+  ONCE,
+)
+
+story(
+  "a client whose store another has erased saves again, but only once it has none of those rows",
+  async (world) => {
+    const client = world.start({ onError() {} })
+    const { store } = world
+    world.open("numbers")
+    await world.agrees()
+    await world.create({ url: ENGINE, store }).close({ erase: true })
+    await world.agrees(5000)
+    assert.equal(store.saved!.queries.size, 0)
+    world.user = "ben"
+    await client.refresh()
+    await world.agrees(5000)
+    assert.deepEqual(resultsIn(store.saved!), resultsIn(client.state()))
+  },
+  ONCE,
+)
+
+story(
+  "an erasure takes its turn at once, so that it cannot come after the next client's writes",
+  async (world) => {
+    const [calls, waiting] = [[] as string[], [] as (() => void)[]]
+    const call = (name: string) => () => new Promise<void>((resolve) => calls.push(name) && waiting.push(resolve))
+    const client = world.start({ store: { load: async () => undefined, write: call("write"), replace: call("erase") } })
+    world.open("numbers")
+    for (let commits = 0; commits < 2; commits++) await world.agrees()
+    const closed = client.close({ erase: true })
+    await world.clock.pass(0)
+    assert.deepEqual(calls, ["write", "erase"])
+    for (const resolve of waiting) resolve()
+    await closed
+    assert.equal(calls.length, 2)
   },
   ONCE,
 )

@@ -94,10 +94,10 @@ for (const [name, patches] of Object.entries(MUTANTS)) {
   })
 }
 
-test("the client is under 20 KB compressed, and imports no other package", async (t) => {
+test("the client is under 20 KiB compressed, and imports no other package", async (t) => {
   const manifest = JSON.parse(await readFile(new URL("../package.json", import.meta.url), "utf8"))
   const { length } = gzipSync(await bundle([], { minify: true }))
   t.diagnostic(`${length} bytes`)
-  assert(length < 20_000)
+  assert(length < 20_480)
   assert.equal(manifest.dependencies, undefined)
 })

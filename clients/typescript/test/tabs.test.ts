@@ -417,3 +417,27 @@ tabStory("a tab that stayed signed in saves again when its user signs in in anot
   await browser.agrees()
   assert.equal(browser.records.byOwner.size, 1)
 })
+
+tabStory("tabs with one `user` share rows only within an organization", async (browser, ...tabs) => {
+  for (const tab of tabs) tab.crash()
+  const open = (claims: object) =>
+    browser.open("ada", ["others"], { user: () => "ada", token: () => tokenOf("ada", claims) })
+  open({ org_id: 1, trace: 1 })
+  await browser.agrees()
+  const [same, other] = [open({ org_id: 1, trace: 2 }), open({ org_id: 2 })]
+  other.client.onDelta(() => assert(other.isConnected, "it has copied another organization's rows"))
+  await browser.agrees(7000)
+  assert.deepEqual([same.isConnected, other.isConnected], [false, true])
+})
+
+tabStory("tabs that switch organization together go on sharing", async (browser, ...tabs) => {
+  for (const tab of tabs) tab.crash()
+  let org = "1"
+  for (let count = 0; count < 2; count++) {
+    browser.open("ada", ["others"], { user: () => "ada", token: async () => tokenOf("ada", { org }) })
+    await browser.agrees()
+  }
+  for (org of ["2", "3", "4"]) for (let second = 0; second < 7; second++) await browser.world.run()
+  await browser.agrees()
+  assert.deepEqual([browser.world.engine.links.size, browser.records.byOwner.size], [1, 1])
+})

@@ -27,7 +27,7 @@ export interface ClientParts {
   readonly host: Host
   readonly token: Token
   readonly ownership: Ownership
-  readonly network: Pick<Network, "isFresh" | "refreshTickets">
+  readonly network: Pick<Network, "isFresh" | "isConfirmed" | "refreshTickets">
   dispatch(event: Event): void
   /** Does something that changes what queries show, as soon as no listener is running, and then tells the listeners. */
   change(action: () => void): void

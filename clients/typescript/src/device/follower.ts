@@ -99,6 +99,7 @@ export class Follower {
     if (report.leader !== this.#leader || !this.session.admits(changes.size > 0 ? resume.user : undefined)) return
     this.session.follow()
     this.#silence = 0
+    if (!this.session.organization.admits(report.author)) return
     const isNext = run === this.#last?.run && number === this.#last.number + 1 && !this.#hasCrossed(report)
     const isWelcome = isNext || this.#losesNothingBy(report)
     const isApplied = isNext || (isWelcome && number === 0)

@@ -6,6 +6,7 @@ import type { QueryKey } from "../delta.js"
 import { rightsOf } from "../identity.js"
 import { isProxied, urlOf } from "../keys.js"
 import { backOff, type Timer } from "../timing.js"
+import { type Author, authorOf, differences } from "../writes/author.js"
 import type { Attachment, ClientParts, DeviceStore, Publication } from "./attachment.js"
 import type { Announcement } from "./messages.js"
 import { type Records, withTimeLimits } from "./records.js"
@@ -15,6 +16,8 @@ import { type Device, ROWS, Session, sweep } from "./session.js"
 const SETTLING_TIME = 5000
 /** A token that comes later than this after the app's `user` has answered may be that of somebody who has signed in since. */
 const PROMPT_TIME = 5000
+/** How long two tabs may differ in their organization. One of them may only have yet to notice a switch. */
+const AGREEING_TIME = 4000
 
 /** Whom the tokens under one identity name. */
 interface Binding {
@@ -24,6 +27,8 @@ interface Binding {
   user?: string
   /** Whether only a late token says so. */
   isLate?: boolean
+  /** What the last token said, if the identity is the app's `user`. */
+  author?: Author
 }
 
 export interface DeviceStoreOptions {
@@ -52,6 +57,8 @@ class Keeper implements Attachment {
   /** While there is no session since the claims have changed, whether the new ones have lasted. */
   #newClaims?: "settling" | "settled"
   readonly #announcements?: ReturnType<NonNullable<Device["tabs"]>["listen"]>
+  /** Since when the leader has been in another organization. */
+  #differsSince?: number
   #waiting: (() => void)[] = []
   #timer?: Timer
   #isClosed = false
@@ -170,6 +177,7 @@ class Keeper implements Attachment {
   #takeToken(user: string) {
     const [{ ownership, token }, binding, session] = [this.client, this.#binding!, this.#session]
     if (!session) return
+    if (ownership.account) binding.author = { ...authorOf(token.text), user: ownership.account }
     if (user && binding.user === undefined) {
       const isLate = token.misses > binding.misses || Date.now() - binding.since > PROMPT_TIME
       Object.assign(binding, { user, isLate: isLate && ownership.account !== undefined })
@@ -188,14 +196,33 @@ class Keeper implements Attachment {
     else if (user) this.#binding!.user ??= user
   }
 
+  /** A `user` that leaves out the organization would have one tab show another's rows, so the tab starts a group of its own. */
+  #admitLeader(leader: Author = {}): boolean {
+    const [{ token, dispatch }, { author = {} }] = [this.client, this.#binding!]
+    const own = differences(leader, author, () => undefined).map((path) => [path, author.claims![path]])
+    if (own.length === 0) {
+      this.#differsSince = undefined
+      return true
+    }
+    // The client reports a token that fails.
+    if (this.#differsSince === undefined) token.update().catch(() => {})
+    this.#differsSince ??= Date.now()
+    if (Math.abs(Date.now() - this.#differsSince) < AGREEING_TIME) dispatch({ type: "copy" })
+    else {
+      this.#changeUser(`${this.#identity} ${JSON.stringify(own)}`, "leave")
+      if (this.#session) this.#session.user = this.#user
+    }
+    return false
+  }
+
   /** Tokens that name two users under one `user` show that it is wrong, so the client goes on under a name of its own. */
   #goAlone() {
     this.#changeUser(`${Math.random()}`)
     if (this.#session) this.#session.user = this.#user
   }
 
-  #changeUser(identity: string) {
-    this.#end("erase")
+  #changeUser(identity: string, rows: "leave" | "erase" = "erase") {
+    this.#end(rows)
     this.client.dispatch({ type: "follow", isNewUser: true })
     this.#begin(identity)
   }
@@ -220,13 +247,17 @@ class Keeper implements Attachment {
   #begin(identity: string) {
     if (this.#isClosed) return
     clearTimeout(this.#timer)
-    this.#newClaims = undefined
+    this.#newClaims = this.#differsSince = undefined
     const owner = `${ROWS}${this.client.options.url} ${identity}`
-    const session: Session = new Session(this.client, this.device, owner, (user) => {
+    const admits = (user: string | undefined) => {
       this.client.token.checkUser()
       this.client.ownership.identify()
       if (session === this.#session && user !== undefined) this.#expect(session, user)
       return session === this.#session
+    }
+    const session: Session = new Session(this.client, this.device, owner, admits, {
+      author: () => this.#binding?.author,
+      admits: (leader) => this.#admitLeader(leader),
     })
     this.#session = session
     for (const resolve of this.#waiting.splice(0)) resolve()

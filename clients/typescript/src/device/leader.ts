@@ -109,6 +109,7 @@ export class Leader {
       isCheckpoint: isCheckpoint || tab.number === 0,
       number: tab.number++,
       resume,
+      author: this.session.organization.author(),
       isLive: core.status(results.keys().next().value!) === "live",
       isHidden: isHidden(),
       version: tab.request.version,

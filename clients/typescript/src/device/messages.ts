@@ -1,9 +1,10 @@
-// What tabs say to each other. Tabs of two builds can be open at once, so any change here or to `Advance`, and any
-// new kind of query, needs a new `PROTOCOL`. Each build's tabs then have a leader of their own.
+// What tabs say to each other. Tabs of two builds can be open at once, so any change here or to `Advance` that the
+// other cannot ignore, and any new kind of query, needs a new `PROTOCOL`. Each build's tabs then have a leader of their own.
 
 import type { Failure } from "../core.js"
 import type { QueryKey, ResumeToken } from "../delta.js"
 import type { Changes } from "../state.js"
+import type { Author } from "../writes/author.js"
 
 export const PROTOCOL = "sharedview 2"
 
@@ -46,6 +47,8 @@ export interface Report {
   number: number
   changes: Changes
   resume: ResumeToken
+  /** What the leader's token says, if the tabs are grouped by the app's `user`. */
+  author?: Author
   isLive: boolean
   isCheckpoint: boolean
   /** A browser slows the timers of a hidden tab, to as little as one a minute. */

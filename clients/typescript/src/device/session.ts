@@ -1,6 +1,7 @@
 // One user's time on one client. The client either leads, and then has the connection and writes the store, or follows
 // another tab. Without tabs it always leads.
 
+import type { Author } from "../writes/author.js"
 import type { ClientParts, Publication } from "./attachment.js"
 import { Ledger } from "./format.js"
 import type { Announcement } from "./messages.js"
@@ -24,6 +25,13 @@ export interface Device {
   }
 }
 
+/** Keeps apart the tabs of one `user` whose tokens name different organizations. */
+export interface Organization {
+  author(): Author | undefined
+  /** Whether the tab may copy the rows of a leader with this token. If it may not for long, its session ends. */
+  admits(leader: Author | undefined): boolean
+}
+
 export class Session {
   readonly tabs?: Tabs
   /** Whom the token names, or else whose the first rows were. */
@@ -43,6 +51,7 @@ export class Session {
     readonly owner: string,
     /** Whether the session goes on, and may show rows that were fetched with this user's token. If not, it has ended. */
     readonly admits: (user: string | undefined) => boolean,
+    readonly organization: Organization,
   ) {
     this.tabs = device.tabs?.join(this)
     if (!this.tabs) void this.lead()

@@ -17,6 +17,8 @@ export class ServerPage {
   readonly #rendered = new Map<string, Snapshot>()
   readonly #listeners = new Set<(nothing: undefined) => void>()
   #frozen?: Client
+  /** What `user` said on the server, or else when the page was first looked at. */
+  #account?: string
   /** They are there from the first subscription. */
   #removers?: (() => void)[]
   /** It runs from when the client is known to have other claims than the page. */
@@ -75,7 +77,8 @@ export class ServerPage {
   get #mayBeOwn(): boolean {
     const [{ token, ownership, host }, { user, account }] = [this.client.parts(), this.#state.resume]
     ownership.identify()
-    const isOtherAccount = account && ownership.account && account !== ownership.account
+    this.#account ??= account ?? ownership.account
+    const isOtherAccount = ownership.account && this.#account !== ownership.account
     return (token.user ?? user) === user && !isOtherAccount && !host.hasRefreshed && this.client.status !== "closed"
   }
 

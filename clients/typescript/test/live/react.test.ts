@@ -205,6 +205,7 @@ async function hydrate(t: TestContext, options?: Partial<ClientOptions>, alter =
 
 test("the next user's client is not given the rows with which the page was rendered", async (t) => {
   const { client, drawn, render, shows } = await hydrate(t)
+  await shows("live 0")
   await client.close({ erase: true })
   const next = open(t, 0, { token: token("2") }).client
   next.onDelta(({ resume }) => drawn.push(`${resume.user}`))
@@ -215,15 +216,27 @@ test("the next user's client is not given the rows with which the page was rende
 })
 
 test("a newer `initial` leaves the queries live", async (t) => {
-  const { client, drawn, render } = await hydrate(t)
+  const { client, drawn, render, shows } = await hydrate(t)
+  await shows("live 0")
   await client.query("cards").ready
   drawn.length = 0
   render(client, dehydrate(client))
   assert.match(drawn.join(), /^(?!.*loading).* 0/)
 })
 
+const later = (text: string) => text.replace('"cursor":"', '"cursor":"100')
+
+test("a page goes when `user` changes, although the server's client had no `user`", async (t) => {
+  let user = "1/a"
+  const { client, drawn } = await hydrate(t, { store: deviceStore(new MemoryRecords()), user: () => user }, later)
+  assert.equal(drawn.at(-1), "behind 0")
+  user = "1/b"
+  client.query("cards")
+  flushSync(() => {})
+  assert.equal(drawn.at(-1), "loading ")
+})
+
 test("a page outlasts a client that is live at an earlier position, but not for good", async (t) => {
-  const later = (text: string) => text.replace('"cursor":"', '"cursor":"100')
   const { drawn, shows } = await hydrate(t, { store: deviceStore(new MemoryRecords()) }, later)
   assert.equal(drawn.at(-1), "behind 0")
   await shows("live 0")

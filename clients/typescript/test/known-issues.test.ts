@@ -1,0 +1,105 @@
+// Open bugs of the client. Each test states the right behaviour, and is expected to fail.
+
+import assert from "node:assert/strict"
+import { deviceStore } from "../src/device.js"
+import { pgliteStore } from "../src/pglite.js"
+import { knownIssue, MemoryStore } from "./helpers.js"
+import { Browser, scriptWith } from "./model/browser.js"
+import { deliver, offline } from "./model/delivery.js"
+import { ENGINE } from "./model/engine.js"
+import { MemoryRecords } from "./model/records.js"
+import { knownStory } from "./model/story.js"
+import { tokenOf } from "./model/world.js"
+
+const SCRIPT = await scriptWith()
+const never = () => new Promise<never>(() => {})
+
+knownStory("a late first token's rows are saved under a `user` that is out of date", /Ben's rows/, async (world) => {
+  let isOffline = true
+  const options = { store: deviceStore(new MemoryRecords()), user: () => "ada", onError() {} }
+  const token = async () => (isOffline ? assert.fail("offline") : tokenOf("ben"))
+  world.start({ ...options, token }).query("mine")
+  await world.run()
+  isOffline = false
+  await world.run(5000)
+  const query = world.start({ ...options, token: never }).query("mine")
+  await world.clock.pass(1000)
+  assert.equal(query.status, "loading", "Ada is shown Ben's rows")
+})
+
+knownStory("a saved state with no label is taken for the present claims'", /former team/, async (world) => {
+  const store = new MemoryStore()
+  world.start({ store, token: () => tokenOf("ada", { team: "1" }) }).query("others")
+  await world.run()
+  await world.client.close()
+  store.saved!.resume = { ...store.saved!.resume, claims: undefined }
+  const query = world.start({ store, token: () => tokenOf("ada", { team: "2" }) }).query("others")
+  await world.clock.pass(10_000)
+  assert.equal(query.status, "loading", "the former team's rows are shown")
+})
+
+knownStory("tabs with one `user` share rows across a claim with an unusual name", /never seen/, async (world) => {
+  const browser = new Browser(world, SCRIPT)
+  const open = (clinic: number) =>
+    browser.open("ada", ["others"], { user: () => "ada", token: () => tokenOf("ada", { clinic }) })
+  open(1)
+  await browser.agrees()
+  const other = open(2)
+  await browser.agrees(10_000)
+  assert(other.isConnected, "a tab is live with a token that the engine has never seen")
+})
+
+knownIssue("an async `user` shows one user's pending writes to the next", /Ada's write/, () =>
+  deliver(3, SCRIPT, async (api, world) => {
+    const open = (sub: string) => api.open({ sub }, { user: (async () => sub) as never, onError() {} })
+    const hers = open("ada")
+    await world.run()
+    api.route = offline
+    await Promise.all([hers.write().saved, world.run()])
+    const his = open("ben")
+    await world.run()
+    assert.equal(his.writes.pending.length, 0, "Ben is shown Ada's write")
+  }),
+)
+
+knownStory("a query that keeps being refused for a passing reason loses its rows", /withdrawn/, async (world) => {
+  const [query] = [world.open("mine"), world.open("others")]
+  await world.agrees()
+  world.write()
+  for (let tenths = 0; tenths < 80; tenths++, await world.clock.pass(100)) {
+    for (const link of [...world.engine.links]) {
+      link.listen()
+      for (const [id, { name }] of link.members) if (name === "mine") link.endShape(id, 503)
+      link.advance()
+      link.deliver()
+    }
+  }
+  assert.equal(query.status, "behind", "the rows have been withdrawn")
+})
+
+knownStory("a client stays shut out of its store after the later one has closed", /another writer/, async (world) => {
+  const earlier = world.start({ onError() {} })
+  world.open("mine")
+  await world.agrees()
+  const { fetch, WebSocket } = world.engine
+  const later = world.create({ url: ENGINE, fetch, WebSocket, token: tokenOf("ada"), store: world.store })
+  later.query("others")
+  await world.agrees()
+  await later.close()
+  await world.agrees()
+  await earlier.saved()
+})
+
+knownStory("nothing is fetched or reported while PGlite's `load` hangs", /still waiting/, async (world) => {
+  const query = world.start({ store: pgliteStore({ exec: never, transaction: never }), onError() {} }).query("mine")
+  await world.run(120_000)
+  assert.equal(query.status, "live", "the client is still waiting")
+})
+
+knownStory("a query that an engine was too old for is never tried again", /asked only once/, async (world) => {
+  const query = world.client.query("mine", { groupBy: ["owner"] })
+  await world.run()
+  assert.match(`${query.error}`, /too old/)
+  await world.run(600_000)
+  assert(world.firstSyncs > 1, "the client has asked only once")
+})
