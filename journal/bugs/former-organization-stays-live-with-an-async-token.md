@@ -21,3 +21,7 @@ A `token` that asks a server each time makes a request every 3 s in each tab.
 ## Tests
 
 They are in `clients/typescript/test`. `ownership.test.ts`: "a named shape follows a new claim with no refresh, if the token comes later".
+
+## Second reading
+
+The check [overlapped other calls](check-of-the-token-spends-a-refresh-token-twice.md), [starved slow pages](token-with-a-time-in-it-starves-a-slow-query.md) and [missed a nested claim](organization-beside-a-counter-is-never-noticed.md). Its interval stays, since no longer one keeps the promise of 8 s. But a check that took over 5 s is now followed by a rest of 10 s.

@@ -21,3 +21,7 @@ Such a tab saves nothing useful until it is reloaded, also if the other tab is t
 ## Tests
 
 They are in `clients/typescript/test`. `tabs.test.ts`: "a tab whose first token is the next user's does not keep their rows under its own".
+
+## Second reading
+
+The remaining case stays open, and `known-issues.test.ts` shows it. The client sees the same calls and answers when Ada's own first token is late. So the only fix is to save nothing after any start without a token, which would cost apps whose `user` is right their offline rows.

@@ -27,3 +27,16 @@ The core had to stay under 20,000 bytes, and the first version of these fixes to
 ## Tests
 
 They are in `clients/typescript/test`. `ownership.test.ts`: "after a reload with other claims…" and the stories after it. `pglite.test.ts`: "the state of format 1 opens whole".
+
+## Second reading
+
+A second model tried tokens that ask a server, that differ at each call and that fail, and switches during a refetch, on a server's page and in two tabs. It ran them against a real engine, and most with the client of `e2cbe868` too. All that broke is fixed:
+
+- The change had caused five bugs: [overlapping calls](check-of-the-token-spends-a-refresh-token-twice.md), [a starved query](token-with-a-time-in-it-starves-a-slow-query.md), [rows lost at a renewal](renewed-token-erases-saved-rows-in-an-outage.md), [a false confirmation](held-checkpoint-confirms-the-former-organization.md) and [a client shut out of PGlite](sign-out-shuts-the-next-client-out-of-pglite.md).
+- It had left four leaks: [a nested claim](organization-beside-a-counter-is-never-noticed.md), [a server's page](server-rendered-rows-outlast-a-change-of-user.md), [tabs](tabs-of-one-user-share-another-organizations-rows.md) and [a slow token](pglite-answers-with-saved-rows-before-the-token.md).
+
+The fixes did not fit in 20,000 bytes, so the bundle's limit is now 20,480.
+
+The change had altered two tests. The model of the engine is stricter than it was. React's `hydrate` had ceased to wait for a live page, so the two tests that relied on that now wait themselves.
+
+[`known-issues.test.ts`](../../clients/typescript/test/known-issues.test.ts) shows what is still open. One is the state with no label. Doubting it would empty the store of every user who first starts this build offline.

@@ -1,0 +1,23 @@
+# A tab showed the rows of another tab's organization
+
+A model's second reading of [the rules of ownership](pglite-shows-the-former-organisation-after-a-reload.md) reproduced this. Its script is `identity/tabs-of-one-user-share-another-organizations-rows`.
+
+## How it showed
+
+Two tabs of Chromium had one `user`, and tokens for two organizations. The second was live with the first's rows. `e2cbe868` had the same design, and the first fix left it open.
+
+## Cause
+
+A tab copied its leader whatever their claims were.
+
+## Fix
+
+The leader's reports carry its claims. A tab copies nothing while they differ from its own in a claim that [writes](../../clients/typescript/src/writes/author.ts) take for an organization. After 4 s, in which the leader would have noticed a common switch, it starts a group of its own.
+
+## Cost and limits
+
+Such a tab waits 4 s for its rows, and a reload does not find them in the store. Comparing every claim would stop all sharing for the tokens that `user` is meant for, so a claim with an unusual name is still missed. `known-issues.test.ts` shows that.
+
+## Tests
+
+They are in `clients/typescript/test`. `tabs.test.ts`: "tabs with one `user` share rows only within an organization" and "tabs that switch organization together go on sharing".
