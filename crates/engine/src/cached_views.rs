@@ -1,4 +1,4 @@
-//! Finds the views whose [summaries](crate::summaries) or [tallies](crate::tallies) some changed rows concern.
+//! Finds the views whose summaries or tallies some changed rows concern.
 //!
 //! A project may be in the views of 40,000 members, of which hardly any has a cache, and a batch may change thousands of
 //! its rows. So each group is looked up once, among its holders or among the cached views, whichever are fewer.
