@@ -46,3 +46,32 @@ Each write costs two more listings of the store, and a long queue is slower. The
 | Then reloading, and delivering them | 0.5 s, 39 s | 2.2 s, 115 s |
 
 An earlier build does not see writes of format 2, and leaves them in the store.
+
+## Second reading
+
+Another model read the change, and tried it in Chromium against the real engine and Postgres.
+
+These held: a browser that blocks IndexedDB, one tab on an `idb://` PGlite through a killed browser, tabs that share PGlite's worker while its tab closes, outboxes that `e2cbe868` saved under three kinds of readable token, and each build's client with the other's API. The checker's run with `synchronous_commit = off`, which had given no verdict, passed: its 626 writes were slow, and not stuck.
+
+These broke, and are fixed:
+
+- [A second tab on PGlite lost saved writes.](bugs/second-tab-on-pglite-loses-saved-writes.md)
+- [A write was applied on another server.](bugs/write-is-applied-on-another-server.md)
+- [An outbox of format 1 waited for a token with no issuer.](bugs/released-outbox-is-not-delivered.md)
+- [A wrong `author` blocked all later writes.](bugs/wrong-author-blocks-writes-for-good.md)
+- [A handler's error was misjudged.](bugs/handlers-error-is-misjudged.md)
+- [Two tabs that could not save kept each other trying.](bugs/tabs-spin-while-the-store-is-full.md)
+
+These are open, and each has a test that is expected to fail, in `test/outbox.test.ts` or `test/live/guesses.test.ts`:
+
+- [A tab of the earlier build overtakes a new tab's writes.](bugs/old-tab-overtakes-a-new-tabs-write.md)
+- A write of format 1 has no checksum, and goes to whichever server the app has now. If the app has no `user` and its token was no JWT, any such token carries it, as in that build.
+- A stale `user` is believed on a device that remembers nothing.
+- A frozen API process holds up its user's writes until Postgres ends its session. A limit on idle transactions would also end every handler that waits for a slow service.
+
+The tests that the change altered are as strict as before:
+
+- Six planted faults in `writes.test.ts` moved with the source, and the judge must still notice each. The test of another kind of store has gained an assertion.
+- The model's API marks its refusals. A 403 with no mark has its own test, which pins the new behaviour.
+- The model closes a socket that a crashed tab opens, which no real tab could do. The check for leaks still covers tabs that have not crashed.
+- The model's tabs name their channel, and the live test of writes closes its server only after its last assertion.

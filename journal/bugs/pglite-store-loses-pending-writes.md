@@ -12,7 +12,7 @@ Only a device's store had a place for them.
 
 ## Fix
 
-PGlite keeps them in a table of their own, and runs a statement after each commit, since only that copies its files to IndexedDB. Any other store can have `records`, and `onError` is told if it has none.
+PGlite keeps them in a table of their own, or [in a browser in IndexedDB](second-tab-on-pglite-loses-saved-writes.md). Any other store can have `records`, and `onError` is told if it has none.
 
 ## Cost
 

@@ -12,7 +12,7 @@ All three were in the outbox's key.
 
 ## Fix
 
-The client reads all the store's writes, and picks its user's by their recorded author. The same `sub` from another issuer, or under another `user`, may be somebody else. Those writes are kept and reported. `organizationClaims` without `iss` releases the former.
+The client reads all the store's writes, and picks its user's by their recorded author. The same `sub` from another issuer, or under another `user`, may be somebody else. Those writes are kept and reported. `organizationClaims` without `iss` releases the former. A write follows a new engine `url` [if the API's is the same](write-is-applied-on-another-server.md).
 
 ## Cost
 

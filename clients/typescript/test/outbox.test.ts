@@ -3,9 +3,10 @@
 import assert from "node:assert/strict"
 import { readFileSync } from "node:fs"
 import { test } from "node:test"
-import { sign } from "./helpers.js"
+import { knownIssue, sign } from "./helpers.js"
 import { scriptWith } from "./model/browser.js"
 import { type Delivery, deliver, direct, offline, type Page, type Session, tokenFor } from "./model/delivery.js"
+import { ENGINE } from "./model/engine.js"
 import type { World } from "./model/world.js"
 
 const SCRIPT = await scriptWith()
@@ -212,7 +213,47 @@ story("a write that waits for another issuer can be cancelled, and then holds up
   assert.deepEqual(api.stored, [])
 })
 
+for (const [sameApi, outcome] of [
+  [true, "follows its API to another engine"],
+  [false, "is not sent to another server, and waits for its own"],
+]) {
+  story(`a write ${outcome}`, async (api, world) => {
+    const told: unknown[] = []
+    function open(url: string, apiUrl: string) {
+      const fetch: typeof world.engine.fetch = (to, init) =>
+        to === apiUrl
+          ? api.route(() => api.apply(JSON.parse(`${init!.body}`), tokenFor(ADA)), undefined as never)
+          : world.engine.fetch(`${to}`.replace(url, ENGINE), init)
+      const tab = api.browser.open("ada", [], { url, fetch, onError: (error) => told.push(error) })
+      return {
+        tab,
+        writes: tab.script.createWrites(tab.client, { url: apiUrl, guesses: { mark(_, _args: object) {} } }),
+      }
+    }
+    api.route = offline
+    const first = open(ENGINE, "/eu")
+    await Promise.all([first.writes.run("mark", { mark: 1 }).saved, world.run()])
+    first.tab.crash()
+    const second = open("http://second.test", sameApi ? "/eu" : "/us")
+    second.writes.run("mark", { mark: 2 })
+    await goOnline(api, sameApi ? [1, 2] : [2])
+    assert.match(`${second.writes.pending}${told}`, sameApi ? /^$/ : /^Error: the device has pending writes/)
+    open(ENGINE, "/eu")
+    await goOnline(api, sameApi ? [1, 2] : [2, 1])
+  })
+}
+
 // Cancelling and erasing
+
+story("a write for which `author` gave a wrong id can be cancelled, and then holds up no other", async (api) => {
+  let id = "loading"
+  const page = await writeOffline(api, api.open(ADA, {}, { author: () => id }))
+  id = "ada"
+  page.write()
+  await goOnline(api, [])
+  page.cancel(1)
+  await goOnline(api, [2])
+})
 
 story("a cancellation holds in another tab, and after a reload", async (api, world) => {
   const [first, second] = [await writeOffline(api, api.open(ADA)), api.open(ADA)]
@@ -355,6 +396,19 @@ for (const name of ["NotReadableError", "UnknownError"]) {
   })
 }
 
+story("two tabs that cannot save do not keep each other trying", async (api, world) => {
+  const pages = [api.open(ADA), api.open(ADA)]
+  await world.run()
+  let attempts = 0
+  api.route = offline
+  // It gives way in the end, or the model's clock might never move.
+  api.browser.records.before = (records) => records.get("head")?.includes('"writes"') && ++attempts < 200 && offline()
+  for (const page of pages) await Promise.all([assert.rejects(page.write().saved), world.run(2000)])
+  assert(attempts < 100, `${attempts} attempts`)
+  api.browser.records.before = () => {}
+  await goOnline(api, [1, 2])
+})
+
 // The API and Postgres
 
 for (const isReloaded of [false, true]) {
@@ -449,3 +503,63 @@ for (const format of [1, 2]) {
     },
   )
 }
+
+/** Saves the write of this mark as the build of format 1 did. */
+function saveInFormat1({ browser }: Delivery, urlAndIdentity: string, mark: number, user = '[null,"ada"]') {
+  const write = { writer: "w", number: 1, time: Date.now(), name: "mark", args: `{"mark":${mark}}`, kinds: "", user }
+  const record = new Map([["head", JSON.stringify({ format: 1, writes: [write] })]])
+  browser.records.byOwner.set(`writes ${urlAndIdentity} w`, record)
+  return record
+}
+
+story("a write of format 1 is delivered for its `user`, although that build could not read the token", async (api) => {
+  saveInFormat1(api, `${ENGINE} user "ada"`, 1, "[null,null]")
+  api.open({ ...ADA, iss: "https://id.test" }, { user: () => "ada" })
+  await goOnline(api, [1])
+})
+
+// What is still open
+
+const openStory = (name: string, reason: RegExp, tell: Parameters<typeof story>[1]) =>
+  knownIssue(name, reason, () => deliver(3, SCRIPT, tell))
+
+openStory("a stale `user` is believed on a device that remembers nothing", /as another user/, async (api, world) => {
+  api.open(ADA, { user: () => 7, token: () => tokenFor(BEN) }).write()
+  await world.run(15_000)
+  api.judge()
+})
+
+openStory("a tab of the build of format 1 overtakes a write of format 2", /overtook/, async (api, world) => {
+  ;(await writeOffline(api, api.open(ADA))).crash()
+  // That build sends the writes that it can read, and then its own.
+  const readable = api.stored.filter((owner) => owner.startsWith(`writes ${ENGINE} `))
+  const earlier = readable.flatMap((owner) => JSON.parse(api.browser.records.byOwner.get(owner)!.get("head")!).writes)
+  for (const write of [...earlier, { writer: "w", number: 1, name: "mark", args: '{"mark":2}' }])
+    await api.apply({ ...write, after: 0, user: "ada", args: JSON.parse(write.args) }, tokenFor(ADA))
+  api.route = direct
+  api.open(ADA)
+  await world.run(15_000)
+  assert.notDeepEqual(api.marks, [2, 1], "write 2 overtook 1")
+})
+
+openStory("a wrong digit in a write of format 1 goes unseen", /other values/, async (api, world) => {
+  const record = saveInFormat1(api, `${ENGINE} [null,"ada"]`, 1)
+  record.set("head", record.get("head")!.replace(":1}", ":3}"))
+  api.open(ADA)
+  await world.run(15_000)
+  assert.deepEqual(api.marks, [], "it was applied with other values")
+})
+
+openStory("a write of format 1 is sent to whichever server the app has now", /another server/, async (api, world) => {
+  saveInFormat1(api, 'http://second.test [null,"ada"]', 1)
+  api.open(ADA)
+  await world.run(15_000)
+  assert.deepEqual(api.marks, [], "it was applied on another server")
+})
+
+openStory("a write of format 1 whose token was no JWT goes with any such token", /another user/, async (api, world) => {
+  saveInFormat1(api, `${ENGINE} {"exp":0,"iat":0,"nbf":0,"jti":0}`, 1, "[null,null]")
+  const page = api.open(BEN, { token: "ben", fetch: offline, transport: "sse" })
+  await world.run()
+  assert.deepEqual(page.pending, [], "it is taken for another user's")
+})

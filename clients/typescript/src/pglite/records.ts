@@ -1,10 +1,20 @@
 import type { PGliteInterface } from "@electric-sql/pglite"
-import type { Records } from "../device/records.js"
+import { indexedDbRecords } from "../device/indexeddb.js"
+import { type Records, withTimeLimits } from "../device/records.js"
 import { sqlRecords } from "../device/sql.js"
 
-/** Keeps pending writes in a table of their own, since the rest of the schema is a copy that may be thrown away. */
-export function pgliteRecords(database: Pick<PGliteInterface, "exec" | "transaction">, schema: string): Records {
-  const records = sqlRecords(`${schema}.records`, (work) =>
+/**
+ * Keeps pending writes in a table of their own, since the rest of the schema is a copy that may be thrown away. In a browser
+ * they are kept beside the database, of which each tab has a copy in memory that overwrites the others' files.
+ */
+export function pgliteRecords(
+  database: Pick<PGliteInterface, "transaction"> & { dataDir?: string },
+  schema: string,
+): Records {
+  if ("indexedDB" in globalThis) {
+    return withTimeLimits(indexedDbRecords(`sharedview pglite ${JSON.stringify(database.dataDir ?? null)} ${schema}`))
+  }
+  return sqlRecords(`${schema}.records`, (work) =>
     database.transaction(async (transaction) => {
       await transaction.exec(`CREATE SCHEMA IF NOT EXISTS ${schema}`)
       return work(async (sql, parameters) => {
@@ -14,13 +24,4 @@ export function pgliteRecords(database: Pick<PGliteInterface, "exec" | "transact
       })
     }),
   )
-  return {
-    ...records,
-    async write(...given) {
-      const isWritten = await records.write(...given)
-      // PGlite copies its files to IndexedDB after a statement that is outside a transaction, and not after a commit.
-      await database.exec("SELECT")
-      return isWritten
-    },
-  }
 }

@@ -7,26 +7,32 @@ interface Failure {
   code?: string
   severity?: string
   routine?: string
+  where?: string
   cause?: Failure
 }
 
 const IN_FAILED_TRANSACTION = "25P02"
-/** The classes of SQLSTATE that the same write would get again, such as a bad value, a broken constraint or a limit. */
-const FINAL = /^(2[0-37F]|3[89]|44|54|P0)...$/
+/**
+ * A wrapper may keep only the code. But Node's own codes, such as EPIPE, and other services', such as 20503, have no severity
+ * either, so without one only the commonest rejections count.
+ */
+const COMMON = /^(2[23]...|44000|54000|P0001)$/
 /** The connection, a conflict with another transaction, or the server's state. A `RAISE` of these asks for another try. */
 const PASSING = /^(08|25|40|5[3578]|XX)...$/
-/** Postgres's other classes are about the schema, the privileges or the handler's SQL, which a deploy may be about to mend. */
+/** These classes are about the schema, the privileges or the handler's SQL, which a deploy may be about to mend. */
 const DEFINED = /^(0[1-39ABFLPZ]|10|2[468BD]|3[4BDF]|42|72|F0|HV)...$/
 /** Within those, these routines judge the write: a policy, a `RAISE`, and the parsers of searches and paths. */
 const JUDGES = /^(ExecWithCheckOptions|exec_stmt_raise|makepol|prssyntaxerror)$|tsquery|tsvector|jsonpath/
+/** Where an error is if a value cannot be parsed, whichever SQLSTATE its type gives. */
+const PARAMETER = /portal.* parameter \$\d/
 
 /** Whether Postgres has rejected the write itself. A query builder may have wrapped its error. */
 export function isRejection(error: Failure | undefined): boolean {
-  const { code = "", severity, routine = "" } = (error?.cause?.severity ? error.cause : error) ?? {}
-  if (FINAL.test(code)) return true
-  // Node's own codes, such as EPIPE, come with no severity.
-  if (!severity || !/^[0-9A-Z]{5}$/.test(code) || PASSING.test(code)) return false
-  return !DEFINED.test(code) || JUDGES.test(routine)
+  const { code = "", severity, routine = "", where = "" } = (error?.cause?.severity ? error.cause : error) ?? {}
+  if (!severity) return COMMON.test(code)
+  if (!/^[0-9A-Z]{5}$/.test(code) || PASSING.test(code)) return false
+  // The same write would get any of the rest again, such as a bad value, a broken constraint, a limit or an app's own code.
+  return !DEFINED.test(code) || JUDGES.test(routine) || PARAMETER.test(where)
 }
 
 /**

@@ -48,6 +48,7 @@ export class Outbox {
   #recalling?: Promise<unknown>
   #working: Promise<unknown> = Promise.resolve()
   #nextSync?: Promise<void>
+  #isSaveDue = false
   #timer?: Timer
   #isClosed = false
 
@@ -60,7 +61,8 @@ export class Outbox {
     this.#channel = new BroadcastChannel(`${records.channel} writes 2`)
     this.#channel.onmessage = ({ data }: { data: Message }) => {
       this.#heard.push(...data)
-      if (!this.#isClosed) void this.#sync()
+      // A save that fails is announced, so answering it with another would never end.
+      if (!this.#isClosed) void this.#sync(false)
     }
   }
 
@@ -150,11 +152,13 @@ export class Outbox {
   }
 
   /** Reads the store, and saves what is new. Writes that are made while the store is busy share one record. */
-  #sync(): Promise<void> {
+  #sync(saves = true): Promise<void> {
     const stored = this.#stored
     if (!stored) return Promise.resolve()
+    this.#isSaveDue ||= saves
     this.#nextSync ??= this.#inTurn(async () => {
-      this.#nextSync = undefined
+      const isSaveDue = this.#isSaveDue
+      ;[this.#nextSync, this.#isSaveDue] = [undefined, false]
       const [heard, made] = [this.#heard.splice(0), this.entries.filter(({ time }) => time === Infinity)]
       let failure: { cause: unknown } | undefined
       let owners: string[] | undefined
@@ -170,7 +174,7 @@ export class Outbox {
       this.events.arrive(() => this.#take(heard, failure))
       await this.#recalling
       if (owners) this.#place(made)
-      await this.#save()
+      if (isSaveDue) await this.#save()
       if (!owners && made.length > 0) throw failure!.cause
     })
     return this.#nextSync

@@ -18,7 +18,7 @@ import { Floor } from "./floor.js"
 import { Outbox } from "./outbox.js"
 import { Placing } from "./placing.js"
 import { Present } from "./present.js"
-import { type Content, type Entry, idOf, mayBelongTo, ownerOfFloor } from "./saved.js"
+import { type Content, type Entry, idOf, isFor, mayBelongTo, ownerOfFloor, type Server } from "./saved.js"
 import { Sender, type SenderHost } from "./sender.js"
 import { isOld, refusalsIn, TOO_OLD, Writers } from "./writers.js"
 
@@ -43,6 +43,7 @@ export class PendingWrites implements Writes, Overlay {
   revision = 0
   readonly #placing: Placing
   readonly #records?: Records
+  readonly #server: Server
   readonly #outbox: Outbox
   readonly #present: Present
   readonly #sender: Sender
@@ -89,11 +90,12 @@ export class PendingWrites implements Writes, Overlay {
     const { store } = parts.options
     this.#placing = new Placing(core.state, results)
     this.#records = store && ("load" in store ? store.records : store.device.records)
+    this.#server = { engine: `${parts.options.url}`, api: options.url?.toString() }
     this.#writers = new Writers(client, parts, options.writers)
     this.#outbox = new Outbox(this.#records, {
       arrive: (take) => this.#change(take),
       isOfConcern: (owner) => !this.#present.isNobody && mayBelongTo(owner, this.#present.viewer),
-      isPresentUsers: ({ author }) => this.#present.owns(author),
+      isPresentUsers: (entry) => this.#owns(entry),
       rowsSaved: () => client.saved(),
       report,
     })
@@ -135,7 +137,8 @@ export class PendingWrites implements Writes, Overlay {
     if (this.#closed.signal.aborted) throw new Error("the client has been closed")
     if (!Object.hasOwn(this.options.guesses, name)) throw new TypeError(`\`guesses\` has no write called ${name}`)
     const { options, token } = this.parts
-    const content = { name, ...pack(args), authorId: this.options.author?.()?.toString(), madeAt: Date.now() }
+    const authorId = this.options.author?.()?.toString()
+    const content = { name, ...pack(args), authorId, server: this.#server, madeAt: Date.now() }
     const write: Early = { content, saved: promised(), confirmed: promised() }
     if (options.store && !this.#records)
       this.#reportOnce(options.store, new TypeError("this store has no `records`, so a reload loses pending writes"))
@@ -239,6 +242,10 @@ export class PendingWrites implements Writes, Overlay {
     return this.#refresh?.answers === this.parts.token.answers
   }
 
+  #owns(entry: Entry): boolean {
+    return isFor(entry, this.#server) && this.#present.owns(entry.author)
+  }
+
   #describe(): WritesSnapshot {
     const [entries, { entries: former, snapshot }] = [this.#entries, this.#described]
     const error = this.#writers.error ?? this.#outbox.error ?? this.#whyPending()
@@ -314,7 +321,7 @@ export class PendingWrites implements Writes, Overlay {
   /** Finds which of the outbox's writes are pending, shown and sent, and removes those that are done. */
   #revise() {
     const [present, outbox, writers] = [this.#present, this.#outbox, this.#writers]
-    const own = () => outbox.entries.filter(({ author }) => present.owns(author))
+    const own = () => outbox.entries.filter((entry) => this.#owns(entry))
     const included = this.#settle(own())
     const done = [...included].filter((entry) => this.#sender.isAcknowledged(entry))
     if (done.length > 0) {
@@ -338,9 +345,11 @@ export class PendingWrites implements Writes, Overlay {
         : included.has(entry) && present.hold(entry))
     // A write is not sent before its writer's row can be seen, or rows might have to be hidden until it can.
     this.#queue = writers.areKnown ? kept.filter((entry) => !mayBePassed(entry)) : []
-    if (outbox.entries.some(({ author }) => present.resembles(author))) {
+    const isAstray = (entry: Entry) =>
+      isFor(entry, this.#server) ? present.resembles(entry.author) : present.owns(entry.author)
+    if (outbox.entries.some(isAstray)) {
       const message =
-        "the device has pending writes that may be this user's, but were made under another `user`, `iss` or token"
+        "the device has pending writes that may be this user's, but were made under another `url`, `user`, `iss` or token"
       this.#reportOnce(this.#floor!, new Error(message))
     }
     this.#sender.wake()
@@ -376,7 +385,9 @@ export class PendingWrites implements Writes, Overlay {
       if (hold.message !== this.#failure?.message && token.text) this.parts.report(hold)
       throw hold
     }
-    const user = entry.authorId ?? (this.options.author ?? (() => this.#present.viewer.subject ?? options.user?.()))()
+    // The API never accepts a wrong id, so a cancellation does without it if the `sub` says whose the write is.
+    const savedId = this.#outbox.isCancelled(entry) && entry.author.subject !== undefined ? undefined : entry.authorId
+    const user = savedId ?? (this.options.author ?? (() => this.#present.viewer.subject ?? options.user?.()))()
     return { token: token.text, user: user?.toString(), refusal }
   }
 

@@ -8,12 +8,20 @@ import { type Author, authorWith } from "./author.js"
 
 const FORMAT = 2
 
+/** The `url` of the client, and that of `createWrites` unless it has a `send`. */
+export interface Server {
+  readonly engine: string
+  readonly api?: string
+}
+
 export interface Content extends Packed {
   readonly name: string
   /** It is filled in from the store, and then fixed, before the write is saved. */
   author: Author
   /** What the option `author` returned. */
   readonly authorId?: string
+  /** Where it was to go. */
+  readonly server?: Server
   /** By the device's clock, which may be wrong. */
   readonly madeAt: number
 }
@@ -37,6 +45,10 @@ export interface Saved {
 }
 
 export const idOf = ({ writer, number }: Entry): string => `${writer}.${number}`
+
+/** One address may change in a deploy. If nothing is the same, this may be another database, as in another region. */
+export const isFor = ({ server }: Entry, { engine, api }: Server): boolean =>
+  !server || server.engine === engine || (api !== undefined && server.api === api)
 
 /** The name says whose the writes are, and how late, in case the record cannot be read. */
 export function ownerOf({ writes, areCancelled }: Saved): string {
@@ -100,6 +112,8 @@ function authorInFormat1(identity: string, named = identity, tenant = ""): Autho
   }
   const pair = lenientJson(named)
   if (!Array.isArray(pair)) return {}
+  // That build may have failed to read the token, so this does not say that it had no issuer.
+  if (pair.every((it) => it === null)) return { claims: {}, recorded: "^$" }
   const token = { iss: pair[0], sub: pair[1] }
   const { subject, claims } = authorWith(token)
   const tenants = Array.from(tenant.matchAll(/(\/.*?)=(.*?)(?: (?=\/)|$)/gs), ([, path, value]) => [path, value])

@@ -11,7 +11,8 @@ import { build } from "esbuild"
 import { chromium } from "playwright-core"
 import { isPage } from "./frames.js"
 import type { Options, Page } from "./page.js"
-import { setting, source, until } from "./support.js"
+import type { PGliteWritesPage } from "./pglite-writes-page.js"
+import { setting, source, token, until } from "./support.js"
 
 const { url, secret, serves, stores } = setting
 const VERSIONS = 400
@@ -26,9 +27,9 @@ async function write(transactions: number) {
   }
 }
 
-async function startSite(): Promise<string> {
+async function startSite(script = "page.ts"): Promise<string> {
   const { outputFiles } = await build({
-    entryPoints: ["test/live/page.ts"],
+    entryPoints: [`test/live/${script}`],
     bundle: true,
     external: ["node:*"],
     format: "esm",
@@ -117,4 +118,26 @@ test("no page is ever torn, and none refetches", async (t) => {
     assert.deepEqual([seen.firstSyncs, seen.sockets > 0], [count, transport !== "sse"])
   }
   assert.deepEqual(errors, [])
+})
+
+test("two tabs that open one PGlite keep each other's pending writes", async (t) => {
+  const site = await startSite("pglite-writes-page.ts")
+  const browser = await chromium.launch({ executablePath: setting.browser })
+  t.after(() => browser.close())
+  const context = await browser.newContext()
+  async function open() {
+    const page = await context.newPage()
+    await page.goto(site)
+    await page.evaluate((options) => (window as unknown as PGliteWritesPage).start(options), {
+      url,
+      token: token("ada"),
+    })
+    return page
+  }
+  const tabs = [await open(), await open()]
+  for (const [mark, tab] of tabs.entries())
+    await tab.evaluate((mark) => (window as unknown as PGliteWritesPage).save(mark), mark)
+  for (const tab of tabs) await tab.close()
+  const next = await open()
+  assert.deepEqual(await next.evaluate(() => (window as unknown as PGliteWritesPage).save(2)), [0, 1, 2])
 })

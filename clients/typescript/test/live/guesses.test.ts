@@ -6,7 +6,7 @@ import WebSocket from "ws"
 import { createClient, type Row, type TableQuery } from "../../src/index.js"
 import { applyWrite, type Connection, type Handler, Refusal, type SentWrite } from "../../src/server.js"
 import { createWrites } from "../../src/writes.js"
-import { seeded } from "../helpers.js"
+import { knownIssue, seeded } from "../helpers.js"
 import { sendTo, WRITERS } from "./api.js"
 import { setting, source, token } from "./support.js"
 
@@ -322,6 +322,20 @@ test("a write is refused if Postgres would always reject it, and not for a fault
     outcomeOf(() => Promise.reject(Object.assign(new Error("pipe"), { code: "EPIPE" }))),
     /pipe/,
   )
+})
+
+test("a value that its type cannot parse refuses a write, and another service's error code does not", async () => {
+  await source.query("CREATE EXTENSION ltree")
+  assert.match(`${await outcomeOf((database) => database.query("SELECT $1::ltree", ["my folder"]))}`, /syntax error/)
+  for (const code of [20503, "20503"]) {
+    const fail = () => Promise.reject(Object.assign(new Error("unavailable"), { code }))
+    await assert.rejects(outcomeOf(fail), /unavailable/)
+  }
+})
+
+knownIssue("a write waits for as long as a frozen server has its transaction open", /lock timeout/, async () => {
+  const write = { writer: "stalled", number: 1, after: 0, name: "it" }
+  await applyWrite(source, "dev", write, { it: () => applyWrite(source, "dev", write, { it() {} }) })
 })
 
 test("a repeat does not wait for ever behind a frozen request, and commits so that it waits for a standby", async () => {
