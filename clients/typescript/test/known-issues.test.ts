@@ -3,9 +3,8 @@
 import assert from "node:assert/strict"
 import { deviceStore } from "../src/device.js"
 import { pgliteStore } from "../src/pglite.js"
-import { knownIssue, MemoryStore } from "./helpers.js"
+import { MemoryStore } from "./helpers.js"
 import { Browser, scriptWith } from "./model/browser.js"
-import { deliver, offline } from "./model/delivery.js"
 import { ENGINE } from "./model/engine.js"
 import { MemoryRecords } from "./model/records.js"
 import { knownStory } from "./model/story.js"
@@ -48,19 +47,6 @@ knownStory("tabs with one `user` share rows across a claim with an unusual name"
   await browser.agrees(10_000)
   assert(other.isConnected, "a tab is live with a token that the engine has never seen")
 })
-
-knownIssue("an async `user` shows one user's pending writes to the next", /Ada's write/, () =>
-  deliver(3, SCRIPT, async (api, world) => {
-    const open = (sub: string) => api.open({ sub }, { user: (async () => sub) as never, onError() {} })
-    const hers = open("ada")
-    await world.run()
-    api.route = offline
-    await Promise.all([hers.write().saved, world.run()])
-    const his = open("ben")
-    await world.run()
-    assert.equal(his.writes.pending.length, 0, "Ben is shown Ada's write")
-  }),
-)
 
 knownStory("a query that keeps being refused for a passing reason loses its rows", /withdrawn/, async (world) => {
   const [query] = [world.open("mine"), world.open("others")]

@@ -184,6 +184,16 @@ story("after a start offline, a write is for the organization of the last visit"
   await goOnline(api, [1], 30_000)
 })
 
+story("a `user` that returns a promise does not show one user's writes to the next", async (api, world) => {
+  const open = (sub: string) => api.open({ sub }, { user: (async () => sub) as never })
+  await writeOffline(api, open("ada"))
+  const his = open("ben")
+  await world.run()
+  assert.equal(his.writes.pending.length, 0, "Ben is shown Ada's write")
+  await goOnline(api, [1])
+  api.judge()
+})
+
 story("a write that nobody is signed in for does not say that it is saved", async (api, world) => {
   const page = api.open(ADA)
   await world.run()

@@ -197,10 +197,10 @@ export class PendingWrites implements Writes, Overlay {
   }
 
   refreshing(answered: Promise<void>) {
-    const { options, token } = this.parts
+    const { token } = this.parts
     const refresh = { answers: token.answers }
     this.#drop(DOUBTFUL, ({ shown }) => shown === undefined)
-    if (!options.user) this.#refresh = refresh
+    if (!this.#present.hasUser) this.#refresh = refresh
     this.#present.refreshing(answered)
     token.checkUser()
     this.#change()
@@ -387,7 +387,8 @@ export class PendingWrites implements Writes, Overlay {
     }
     // The API never accepts a wrong id, so a cancellation does without it if the `sub` says whose the write is.
     const savedId = this.#outbox.isCancelled(entry) && entry.author.subject !== undefined ? undefined : entry.authorId
-    const user = savedId ?? (this.options.author ?? (() => this.#present.viewer.subject ?? options.user?.()))()
+    const byDefault = () => this.#present.viewer.subject ?? (this.#present.hasUser ? options.user!() : undefined)
+    const user = savedId ?? (this.options.author ?? byDefault)()
     return { token: token.text, user: user?.toString(), refusal }
   }
 

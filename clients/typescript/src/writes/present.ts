@@ -33,6 +33,7 @@ export class Present {
   /** Whom the token names, unless it may be the former user's. */
   #bearer?: Author
   #text?: string
+  #isUserAsync = false
   /** The token's answers up to this one came before the app's `user` last changed. */
   #formerAnswers = -1
   /** When the app named its `user`, and a call of `token` for them that is under way. */
@@ -55,6 +56,11 @@ export class Present {
     private readonly changed: () => void,
   ) {}
 
+  /** A `user` that returns a promise names nobody, so the token says who is writing. */
+  get hasUser(): boolean {
+    return Boolean(this.parts.options.user) && !this.#isUserAsync
+  }
+
   get isNobody(): boolean {
     const { token, user } = this.parts.options
     return !this.author.user && !this.author.claims && (token !== undefined || user !== undefined)
@@ -71,9 +77,9 @@ export class Present {
   }
 
   update() {
-    const { options, token } = this.parts
-    if (options.user) this.#askForUser()
-    else this.identity = !token.user || token.subject !== undefined ? token.user : rightsOf(token.text)
+    const { token } = this.parts
+    if (this.hasUser) this.#askForUser()
+    if (!this.hasUser) this.identity = !token.user || token.subject !== undefined ? token.user : rightsOf(token.text)
     const text = token.answers > this.#formerAnswers ? token.text : undefined
     if (text !== this.#text) this.#takeToken(text)
   }
@@ -148,7 +154,10 @@ export class Present {
     const { options, token } = this.parts
     let user = "null"
     try {
-      user = JSON.stringify(options.user!() ?? null)
+      const given = options.user!() ?? null
+      this.#isUserAsync = "then" in Object(given)
+      if (this.#isUserAsync) return this.#dropUser()
+      user = JSON.stringify(given)
     } catch {
       // If the app cannot say, nobody is signed in.
     }
@@ -172,6 +181,12 @@ export class Present {
       this.#takeToken(this.#text)
       this.changed()
     })
+  }
+
+  #dropUser() {
+    this.author = {}
+    this.#text = this.#bearer = undefined
+    this.revision++
   }
 
   #asked(call: Promise<void>) {
