@@ -2,6 +2,7 @@
 
 import type { BaseCollectionConfig, CollectionConfig, SyncConfig } from "@tanstack/db"
 import type { Client, NamedQuery, Narrowing, ProxiedQuery, Row, TableQuery } from "./api.js"
+import type { LiveClient } from "./client.js"
 import { Copy } from "./tanstack/copy.js"
 import { Demands } from "./tanstack/demands.js"
 import { groupOf } from "./tanstack/group.js"
@@ -16,13 +17,23 @@ export interface SharedviewCollectionConfig<T extends object, TKey extends Key>
   params?: NamedQuery["params"]
   /** On demand, it holds only the rows that its live queries ask for. That needs a named shape. */
   syncMode?: "eager" | "on-demand"
+  /** How many milliseconds all queries wait for its rows before it fails. It is 10,000, or the client's if that is more. */
+  patience?: number
+}
+
+/** A collection cannot be loading again, and failing ends its effects for good. So it outwaits an ordinary refetch. */
+const PATIENCE = 10_000
+
+function patienceOf(client: Client): number {
+  const { patience, store } = (client as LiveClient).parts().options
+  return Math.max(patience ?? store?.patience ?? 0, PATIENCE)
 }
 
 /** Returns the options for `createCollection`. The query is open while the collection syncs. */
 export function sharedviewCollectionOptions<T extends object = Row, TKey extends Key = Key>(
   config: SharedviewCollectionConfig<T, TKey>,
 ): CollectionConfig<T, TKey> & { schema?: never } {
-  const { client, query: what, params, ...options } = config
+  const { client, query: what, params, patience = patienceOf(client), ...options } = config
   const isOnDemand = options.syncMode === "on-demand"
   if (isOnDemand ? typeof what !== "string" : (options.syncMode ?? "eager") !== "eager") {
     throw new Error(
@@ -30,7 +41,9 @@ export function sharedviewCollectionOptions<T extends object = Row, TKey extends
     )
   }
   const open = (narrowing?: Narrowing) =>
-    typeof what === "string" ? client.query<T>(what, { params, ...narrowing }) : client.query<T>(what)
+    typeof what === "string"
+      ? client.query<T>(what, { params, patience, ...narrowing })
+      : client.query<T>({ patience, ...what })
   const copies = new WeakMap<object, Copy<T, TKey>>()
   const sync: SyncConfig<T, TKey>["sync"] = (target) => {
     const group = groupOf(client)

@@ -1,6 +1,12 @@
 import assert from "node:assert/strict"
 import { test } from "node:test"
 import { LiveClient } from "../src/client.js"
+import { keyOf } from "../src/keys.js"
+import { State } from "../src/state.js"
+import { Field } from "../src/tanstack/values.js"
+import { reader } from "../src/values.js"
+import { Draft } from "../src/writes/draft.js"
+import { knownIssue } from "./helpers.js"
 
 test("a parser that throws for a related row leaves the list whole", (t) => {
   const parsers = { text: (text: string) => (text === "bad" ? assert.fail("cannot parse") : text) }
@@ -33,4 +39,38 @@ test("a parser that throws for a related row leaves the list whole", (t) => {
   const advance = { saved: { handle: "h", columns }, edits: new Map([["notes2", note]]), isWhole: false }
   dispatch({ type: "copy", changes: new Map([[`${query.key}#1`, advance]]) })
   assert.equal(shown(), "2b,1a")
+})
+
+const LARGE = "9007199254740993"
+const DATA = { name: "data", type: "jsonb", isArray: false }
+
+knownIssue("a large number in JSON keeps its digits", /9007199254740992/, () => {
+  assert.equal(`${reader([DATA], {})({ data: LARGE }).data}`, LARGE)
+})
+
+test("a guess keeps JSON exact, if it is raw or its parser gives bigints", () => {
+  const [state, table] = [new State(), { schema: "public", name: "notes", primaryKey: ["id"] }]
+  const [key, text] = ['"public"."notes"/"1"', { id: "1", data: LARGE }]
+  const saved = { handle: "h", columns: [{ name: "id", type: "text", isArray: false, keyIndex: 0 }, DATA] }
+  state.apply(new Map([[keyOf("notes"), { saved, edits: new Map([[key, { table, text }]]), isWhole: true }]]), {
+    version: 1,
+  })
+  for (const parsers of [undefined, { jsonb: BigInt }]) {
+    const draft = new Draft(state, parsers)
+    draft.update("notes", draft.get("notes", { id: "1" })!)
+    assert.deepEqual(draft.rows.get(key)!.after, text)
+  }
+})
+
+test("TanStack DB may order by Temporal's objects, and by no others", () => {
+  class Day {
+    static compare = (a: Day, b: Day) => a.text.localeCompare(b.text)
+    constructor(readonly text: string) {}
+  }
+  const field = (tag: string) =>
+    new Field({ name: "due", type: "date", isArray: false }, (_, text) =>
+      Object.assign(new Day(text), { [Symbol.toStringTag]: tag }),
+    )
+  field("Temporal.PlainDate").checkOrder()
+  assert.throws(() => field("Day").checkOrder(), /order "due" differently/)
 })

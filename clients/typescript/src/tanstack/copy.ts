@@ -3,7 +3,7 @@
 import type { Snapshot } from "../api.js"
 import type { RowKey } from "../delta.js"
 import type { Condition, Demands } from "./demands.js"
-import type { Key, Target } from "./internals.js"
+import { type Key, type Target, takeRequests, trueStatusOf } from "./internals.js"
 
 const WITHDRAWN =
   "the rows were withdrawn, as when the user changes or a refetch is slow. The collection is ready again when they have loaded."
@@ -36,16 +36,17 @@ export class Copy<T extends object, TKey extends Key> {
     return this.#copied.length > 0 && this.demands.condition.isLoading
   }
 
-  /** Returns whether any row was deleted. */
-  copyRows(): boolean {
+  /** `onChange` is called just before any rows change. */
+  copyRows(onChange: (deletes: boolean) => void): void {
     ;[this.#version, this.#condition] = [this.demands.version, this.demands.condition]
     const snapshots = this.#snapshotsIn(this.#condition)
-    if (isSame(snapshots, this.#copied)) return false
+    if (isSame(snapshots, this.#copied)) return
     const [before, after] = [this.#rows, this.#rowsOf(snapshots)]
     ;[this.#copied, this.#rows] = [snapshots, after]
     const gone = [...before.keys()].filter((key) => !after.has(key))
     const changed = [...after].filter(([key, value]) => before.get(key) !== value)
-    if (gone.length + changed.length === 0) return false
+    if (gone.length + changed.length === 0) return
+    onChange(gone.length > 0)
     const { begin, write, truncate, commit } = this.target
     begin()
     for (const key of gone) write({ type: "delete", key })
@@ -58,7 +59,6 @@ export class Copy<T extends object, TKey extends Key> {
       for (const value of after.values()) write({ type: "insert", value })
       commit()
     }
-    return gone.length > 0
   }
 
   /** A request is answered only once the collection has its rows. */
@@ -66,12 +66,17 @@ export class Copy<T extends object, TKey extends Key> {
     if (isSame(this.#snapshotsIn(this.demands.condition), this.#copied)) this.demands.answer()
   }
 
+  /** Whether the rows that were last copied are all that it should have. */
+  get isWhole(): boolean {
+    return !this.#condition.isLoading && !this.#keyError
+  }
+
   /** A collection that has been ready cannot be loading again, so it fails instead. */
   copyStatus(): void {
     const { isLoading, error = this.#keyError } = this.#condition
     const withdrawal = () => this.#failure ?? (this.#wasReady ? new Error(WITHDRAWN) : undefined)
     this.#failure = error ?? (isLoading ? withdrawal() : undefined)
-    const { status } = this.target.collection
+    const status = trueStatusOf(this.target.collection)
     if (this.#failure && status !== "error") this.target.markError(this.#failure)
     if (this.#failure || isLoading) return
     this.#wasReady = true
@@ -80,7 +85,11 @@ export class Copy<T extends object, TKey extends Key> {
 
   /** Lets the live queries of a collection that has failed take changes, until the next `copyStatus`. */
   wake(): void {
-    if (this.target.collection.status === "error") this.target.markReady()
+    if (trueStatusOf(this.target.collection) === "error") this.target.markReady()
+  }
+
+  takeRequests(): () => void {
+    return takeRequests(this.target.collection)
   }
 
   /** TanStack DB 0.9 keeps the guess of its own write until the next commit. This one waits for the write to end. */

@@ -1,7 +1,7 @@
 // The collections of one client. All its queries change before any is heard from, so the first news copies them all.
 //
 // A live query takes no changes while one of its sources has failed, and keeps its rows. So when rows are withdrawn, every
-// collection is ready until the live queries have let go of them. That ends before anything is drawn.
+// collection is ready while the live queries let go of them. That never lasts until a promise settles, or React renders.
 
 import type { Client } from "../api.js"
 import type { Copy } from "./copy.js"
@@ -10,8 +10,11 @@ import { Holds } from "./holds.js"
 import { createBatcher, type Key, listsHavePublished } from "./internals.js"
 
 type AnyCopy = Omit<Copy<object, Key>, "demands"> & {
-  readonly demands: Pick<Demands<unknown>, "onChange" | "close" | "isOnDemand">
+  readonly demands: Pick<Demands<unknown>, "onChange" | "close" | "isOnDemand" | "requests">
 }
+
+/** No frame is drawn between the rounds, so a live query that never stops asking must not keep them going. */
+const MAX_ROUNDS = 20
 
 const groups = new WeakMap<Client, Group>()
 
@@ -25,7 +28,7 @@ class Group {
   readonly #copies = new Set<AnyCopy>()
   readonly #together = createBatcher()
   #isUpdating = false
-  #withdrawals = 0
+  #mustWake = false
 
   constructor(client: Client) {
     client.onClose(() => this.#update())
@@ -61,22 +64,40 @@ class Group {
   #copy(stale: AnyCopy[]): void {
     const all = [...this.#copies]
     const isWithdrawal = stale.some((copy) => copy.isWithdrawn)
-    let hasDeleted = false
-    const copyRows = (copy: AnyCopy) => {
-      if (copy.copyRows()) hasDeleted = true
-    }
+    const copyRows = (copy: AnyCopy) => copy.copyRows((deletes) => this.holds.changing(deletes))
     this.#together([...this.#steps(stale, copyRows), ...this.#steps(stale, (copy) => copy.answer())])
-    this.holds.published(hasDeleted)
-    if (isWithdrawal) this.#together(this.#steps(all, (copy) => copy.wake()))
-    if (isWithdrawal && all.some(({ demands }) => demands.isOnDemand)) void this.#awaitLists()
-    if (this.#withdrawals === 0) this.#together(this.#steps(all, (copy) => copy.copyStatus()))
+    this.holds.published()
+    if (isWithdrawal || this.#mustWake) this.#inTurn(all, (copy) => copy.wake())
+    this.#mustWake = false
+    // Failures come first, or a live query could be ready between one source's recovery and another's failure.
+    all.sort((a, b) => Number(a.isWhole) - Number(b.isWhole))
+    this.#inTurn(all, (copy) => copy.copyStatus())
+    if (isWithdrawal && all.some(({ demands }) => demands.isOnDemand)) void this.#emptyLists()
   }
 
-  async #awaitLists(): Promise<void> {
-    this.#withdrawals++
-    await listsHavePublished()
-    this.#withdrawals--
-    this.#update([...this.#copies])
+  /** A list that has lost its rows asks for others a few times, and publishes only once it asks no more. */
+  async #emptyLists(): Promise<void> {
+    const requests = () => [...this.#copies].reduce((sum, { demands }) => sum + demands.requests, 0)
+    for (let round = 0; round < MAX_ROUNDS; round++) {
+      const before = requests()
+      const ends = [...this.#copies].filter(({ demands }) => demands.isOnDemand).map((copy) => copy.takeRequests())
+      await listsHavePublished()
+      for (const end of ends) end()
+      this.#mustWake = true
+      this.#update([...this.#copies])
+      if (requests() === before) return
+    }
+  }
+
+  /** In a batch, a live query would say that it is ready before it has run, and before it has asked for its partners. */
+  #inTurn(copies: AnyCopy[], change: (copy: AnyCopy) => void): void {
+    for (const step of this.#steps(copies, change)) {
+      try {
+        step()
+      } catch (error) {
+        console.error(error)
+      }
+    }
   }
 
   #steps(copies: AnyCopy[], step: (copy: AnyCopy) => void): (() => unknown)[] {

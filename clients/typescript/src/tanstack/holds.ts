@@ -2,7 +2,8 @@
 // would show half of a transaction.
 
 import type { Client } from "../api.js"
-import { holdBack } from "./internals.js"
+import type { LiveClient } from "../client.js"
+import { holdBack, listsHavePublished } from "./internals.js"
 
 export interface Hold {
   /** The join has waited for longer than its collection's patience, and the other queries are going on. */
@@ -21,15 +22,25 @@ const MAX_TIME = 2 ** 31 - 1
 export class Holds {
   #count = 0
   /** It lasts until no join waits any more. */
-  #wait?: { since: number; answers: number; hidesDeletion: boolean }
+  #wait?: { since: number; answers: number; hasCommit: boolean; hidesDeletion: boolean }
   #isCommit = false
+  /** Whether the client's latest news came with a delta. Rows that change without one are guessed. */
+  #isConfirmed = false
+  /** It is set while live queries are taking a guess. */
+  #guess?: Promise<void>
+  #hasDeleted = false
 
   constructor(
     private readonly client: Client,
     private readonly onOverdue: () => void,
   ) {
     let { position } = client
+    let hasDelta = false
+    ;(client as LiveClient).parts().host.listeners.add(() => {
+      ;[this.#isConfirmed, hasDelta] = [hasDelta, false]
+    })
     client.onDelta(() => {
+      hasDelta = true
       this.#isCommit ||= position !== undefined && position !== client.position
       position = client.position
       queueMicrotask(() => {
@@ -39,12 +50,13 @@ export class Holds {
   }
 
   /**
-   * A join does not wait for the sake of a guess, which must be shown while the device is offline. One that `isNew` may
-   * take any time to load, unless rows are deleted meanwhile.
+   * A join does not wait for the sake of a guess, which must be shown while the device is offline. It may take any time
+   * to load unless it keeps a commit waiting. If it `isNew`, only a commit that deletes rows counts.
    */
   take(subscription: object, patience: number, isNew: boolean): Hold | undefined {
-    if (!this.#isCommit && !this.#wait) return
-    this.#wait ??= { since: Date.now(), answers: 0, hidesDeletion: false }
+    if (this.#guess) return
+    this.#wait ??= { since: Date.now(), answers: 0, hasCommit: false, hidesDeletion: false }
+    this.#wait.hasCommit ||= this.#isCommit
     const [client, wait, letGo] = [this.client, this.#wait, holdBack(subscription)]
     let [isLate, isHeld] = [false, true]
     const timer = setTimeout(
@@ -57,9 +69,9 @@ export class Holds {
     this.#count++
     return {
       get isOverdue() {
-        return isLate && client.status === "live" && (!isNew || wait.hidesDeletion)
+        return isLate && client.status === "live" && wait.hasCommit && (!isNew || wait.hidesDeletion)
       },
-      isStarved: wait.answers >= STARVED_ANSWERS && Date.now() - wait.since >= STARVED_TIME,
+      isStarved: wait.hasCommit && wait.answers >= STARVED_ANSWERS && Date.now() - wait.since >= STARVED_TIME,
       release: () => {
         if (!isHeld) return
         isHeld = false
@@ -71,11 +83,24 @@ export class Holds {
     }
   }
 
+  /** It is called before the live queries take a change of some collection's rows. */
+  changing(deletes: boolean): void {
+    this.#hasDeleted ||= deletes && this.#isCommit
+    this.#guess = undefined
+    if (this.#isConfirmed) return
+    const guess = listsHavePublished().then(() => {
+      if (this.#guess === guess) this.#guess = undefined
+    })
+    this.#guess = guess
+  }
+
   /** It is called when the live queries have taken some changes, and have asked for what those need. */
-  published(hasDeleted: boolean): void {
+  published(): void {
+    const hasDeleted = this.#hasDeleted
+    this.#hasDeleted = false
     if (this.#count === 0) this.#wait = undefined
     if (!this.#wait || this.#wait.hidesDeletion || !hasDeleted) return
-    this.#wait.hidesDeletion = true
+    Object.assign(this.#wait, { hasCommit: true, hidesDeletion: true })
     this.onOverdue()
   }
 }

@@ -1,6 +1,6 @@
 // All that the adapter assumes of TanStack DB beyond its documents. The tests pin it, in the oldest version and the newest.
 
-import { createCollection, type LoadSubsetOptions, type SyncConfig } from "@tanstack/db"
+import { type CollectionStatus, createCollection, type LoadSubsetOptions, type SyncConfig } from "@tanstack/db"
 import { isList, termsOf } from "./sql.js"
 
 export type Key = string | number
@@ -12,8 +12,17 @@ export function isForJoin({ where, subscription }: LoadSubsetOptions): boolean {
   return Boolean(options && where && where !== options.whereExpression && isList(termsOf(where).at(-1)!))
 }
 
-const holders = new WeakMap<object, number>()
-const IS_RELOADING = "hasPendingTruncateReplacement"
+const overrides = new WeakMap<object, number>()
+
+/** Hides one inherited property of an object, until every caller has called the function that it was given. */
+function override(object: object, name: string, get: () => unknown): () => void {
+  overrides.set(object, (overrides.get(object) ?? 0) + 1)
+  Object.defineProperty(object, name, { get, configurable: true })
+  return () => {
+    overrides.set(object, overrides.get(object)! - 1)
+    if (overrides.get(object) === 0) Reflect.deleteProperty(object, name)
+  }
+}
 
 /**
  * Keeps a subscription's live query from publishing, until the function that it returns is called.
@@ -21,14 +30,19 @@ const IS_RELOADING = "hasPendingTruncateReplacement"
  * A live query takes changes, and keeps its result as it was, while a subscription says that it is being reloaded. It looks
  * again when a join's request has been answered.
  */
-export function holdBack(subscription: object): () => void {
-  holders.set(subscription, (holders.get(subscription) ?? 0) + 1)
-  Object.defineProperty(subscription, IS_RELOADING, { value: true, configurable: true })
-  return () => {
-    holders.set(subscription, holders.get(subscription)! - 1)
-    if (holders.get(subscription) === 0) Reflect.deleteProperty(subscription, IS_RELOADING)
-  }
-}
+export const holdBack = (subscription: object): (() => void) =>
+  override(subscription, "hasPendingTruncateReplacement", () => true)
+
+/** It sees through `takeRequests`. */
+export const trueStatusOf = (collection: object): CollectionStatus =>
+  Reflect.get(Object.getPrototypeOf(collection), "status", collection)
+
+/**
+ * Has a collection take requests although it has failed, until the function that it returns is called. TanStack DB would
+ * put them off until it is ready, and their lists would keep their rows. Meanwhile it says that it is loading.
+ */
+export const takeRequests = (collection: object): (() => void) =>
+  override(collection, "status", () => trueStatusOf(collection).replace("error", "loading"))
 
 const CHAIN_LENGTH = 200
 

@@ -16,6 +16,7 @@ export interface Need {
 }
 
 const ORDERING = new Map(Object.entries({ gt: ">", gte: ">=", lt: "<", lte: "<=" }))
+const MIRRORED = new Map(Object.entries({ gt: "lt", gte: "lte", lt: "gt", lte: "gte" }))
 const ARITHMETIC = new Map(Object.entries({ add: "+", subtract: "-", multiply: "*" }))
 
 /** Only TanStack DB can test the condition, so the engine is asked for the rows without it. */
@@ -155,20 +156,17 @@ class Writer {
   }
 
   #ordering(name: string, first: Expression, second: Expression): string {
-    const collation = this.#collationOf([first, second])
-    const side = (it: Expression, other: Expression, startsRange: boolean) => {
-      const field = this.#typeOf(other)
-      if (it.type !== "val" || it.value == null || !field) return this.#write(it)
-      const { value } = it
-      // JavaScript orders a number and a bigint rightly. As text, a day comes just before all the times on it.
-      if (field.isNumber && isNumber(value)) return this.#parameter(value)
-      const midnights = startsRange && typeof value === "string" ? [`${value} 00:00:00`, `${value} 00:00:00+00`] : []
-      const [text] = [value, ...midnights].flatMap((it) => field.textOf(it) ?? [])
-      if (text === undefined) throw field.refusalOf(value)
-      return this.#parameter(text)
-    }
-    const isFrom = name === "gte" || name === "lt"
-    return `(${side(first, second, !isFrom)}${collation} ${ORDERING.get(name)} ${side(second, first, isFrom)})`
+    if (first.type === "val" && second.type !== "val") return this.#ordering(MIRRORED.get(name)!, second, first)
+    const [left, field] = [`${this.#write(first)}${this.#collationOf([first, second])}`, this.#typeOf(first)]
+    const value: unknown = second.type === "val" ? second.value : undefined
+    // JavaScript orders a number and a bigint rightly.
+    if (value == null || !field || (field.isNumber && isNumber(value)))
+      return `(${left} ${ORDERING.get(name)} ${this.#write(second)})`
+    const text = field.boundOf(value, name === "gte" || name === "lt")
+    if (text !== undefined) return `(${left} ${ORDERING.get(name)} ${this.#parameter(text)})`
+    const day = field.dayOf(value)
+    if (day !== undefined) return `(${left} ${name.startsWith("gt") ? ">" : "<="} ${this.#parameter(day)})`
+    throw this.isStrict ? field.refusalOf(value) : new Untestable(field.refusalOf(value).message)
   }
 
   #likeness(ignoresCase: boolean, item: Expression, pattern: Expression): string {
@@ -176,15 +174,20 @@ class Writer {
     const lower = given?.toLowerCase()
     const [text, like] = ignoresCase
       ? [this.#inCase("lower", item, lower), this.#parameter(lower)]
-      : [this.#write(item, given), this.#write(pattern)]
+      : [this.#asText(item, given), this.#write(pattern)]
     // To TanStack DB a backslash is an ordinary character.
     return `(${text} like ${like} ESCAPE '')`
   }
 
   #inCase(wanted: Case, item: Expression, other: string | undefined): string {
-    const sql = other !== undefined && inCase(wanted, this.#write(item), other)
+    const sql = other !== undefined && inCase(wanted, this.#asText(item), other)
     if (sql) return sql
     throw new Untestable(`an on-demand collection cannot order rows by \`${wanted}\``)
+  }
+
+  /** To TanStack DB a `citext` is text like any other. */
+  #asText(item: Expression, other?: string): string {
+    return `${this.#write(item, other)}${this.#typeOf(item)?.column.type === "citext" ? "::text" : ""}`
   }
 
   #collationOf(expressions: Expression[]): string {

@@ -8,6 +8,9 @@ const NUMBER = /^(int[248]|float[48]|oid|numeric)$/
 const UNCOMPARED = /^(citext|interval|timetz|jsonb?|inet|cidr|macaddr8?|money)$/
 const SPELT = /^(int[248]|oid|bool|uuid|bytea|date|time|timestamp|timestamptz)$/
 
+const TIME_ENDINGS = ["", ":00", " 00:00:00"].flatMap((time) => [time, `${time}+00`])
+const DAY = 86_400_000
+
 /** Ascending values of each type that JavaScript can order. They show whether a parser keeps that order. */
 const SAMPLES: [type: RegExp, texts: string[]][] = [
   [/^(int[248]|oid)$/, ["2", "9", "10"]],
@@ -50,9 +53,8 @@ export class Field {
 
   /** It throws if the two would order the column differently, whatever its collation. */
   checkOrder(): void {
-    const ranks = this.#samples.map(primitiveOf) as number[]
-    if (ranks.length > 0 && ranks.every((rank, at) => typeof rank !== "object" && (at === 0 || ranks[at - 1]! < rank)))
-      return
+    const ranks = this.#samples.map(primitiveOf)
+    if (ranks.length > 0 && ranks.slice(1).every((rank, at) => isBefore(ranks[at], rank))) return
     const { name, type } = this.column
     throw new Error(
       `TanStack DB and Postgres order "${name}" differently, as this client parses a ${type}: use client.query`,
@@ -64,6 +66,24 @@ export class Field {
     const text = this.#print(value)
     const parsed = this.#isSpelling(text, value) ? this.#parsed(text) : undefined
     return typeof parsed === typeof value && [primitiveOf(parsed)].includes(primitiveOf(value)) ? text : undefined
+  }
+
+  /**
+   * The same for the bound of a range. As text, a time that is cut short comes just before the whole one, which does for
+   * `>=` and `<`. One whose fraction ends in zeros comes just after, which does for `>` and `<=`.
+   */
+  boundOf(value: unknown, mayPrecede: boolean): string | undefined {
+    if (typeof value !== "string" || !this.column.type.startsWith("time")) return this.textOf(value)
+    const others = mayPrecede ? TIME_ENDINGS.map((ending) => value + ending) : [withoutZeros(value)]
+    return [value, ...others].flatMap((it) => this.textOf(it) ?? [])[0]
+  }
+
+  /** The `date` on which an instant falls, if the column's days are parsed as the instants at which they begin. */
+  dayOf(value: unknown): string | undefined {
+    const time = primitiveOf(value)
+    if (this.column.type !== "date" || typeof time !== "number" || this.hasOtherType(value)) return
+    const days = [1, 0, -1].flatMap((count) => new Date(time + count * DAY).toJSON()?.slice(0, 10) ?? [])
+    return days.find((day) => isOnlySpelling(day, this.column) && (primitiveOf(this.#parsed(day)) as number) <= time)
   }
 
   /** The same for a join's key. That is another row's value, so it is spelt as Postgres spells it. */
@@ -91,6 +111,9 @@ export class Field {
   #print(value: unknown): string {
     const { type } = this.column
     if (typeof value === "boolean") return value ? "t" : "f"
+    // A parser may give the rows ISO's spelling.
+    if (typeof value === "string" && type.startsWith("timestamp"))
+      return withoutZeros(value.replace("T", " ").replace(/(Z|\+00:00)$/, type === "timestamp" ? "" : "+00"))
     const time = /^(date|timestamp)/.test(type) && typeof primitiveOf(value) === "number" && new Date(value as Date)
     if (!time || Number.isNaN(time.getTime())) return String(value)
     // A parser may take a time that has no zone for one in UTC, or for a local one.
@@ -125,6 +148,15 @@ export class Field {
 export const isNumber = (value: unknown): boolean => typeof value === "number" || typeof value === "bigint"
 
 const primitiveOf = (value: unknown): unknown => (value instanceof Date ? value.getTime() : value)
+
+const withoutZeros = (time: string): string => time.replace(/(?:\.0+|(\.\d*[1-9])0+)(?!\d)/, "$1")
+
+/** The only objects that TanStack DB orders by their values are dates and Temporal's. */
+function isBefore(a: unknown, b: unknown): boolean {
+  if (typeof a !== "object" && typeof b !== "object") return (a as number) < (b as number)
+  const { [Symbol.toStringTag]: tag, constructor: type } = Object(a)
+  return /^Temporal\./.test(tag) && type.compare?.(a, b) < 0
+}
 
 function shown(value: unknown): string {
   if (value instanceof Date) return `new Date(${JSON.stringify(value)})`

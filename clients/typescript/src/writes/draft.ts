@@ -5,6 +5,7 @@ import type { Column, RowKey, Table, TextRow } from "../delta.js"
 import type { Result, State } from "../state.js"
 import { print, reader } from "../values.js"
 import { definitionOf, scopeOf } from "./definition.js"
+import { printJson } from "./json.js"
 import type { Columns } from "./sql.js"
 
 export interface GuessedRow {
@@ -80,7 +81,10 @@ export class Draft {
   /** A value that cannot be parsed fails the guess here, or it would fail whoever reads the rows, even after a reload. */
   #textOf(row: Row, columns: Columns): TextRow {
     const given = Object.entries(row).filter(([, value]) => value !== undefined)
-    const text = Object.fromEntries(given.map(([name, value]) => [name, printed(value, columns.get(name))]))
+    // Without parsers, JSON is text already.
+    const textOf = (name: string, value: unknown) =>
+      !this.parsers && typeof value === "string" ? value : printed(value, columns.get(name))
+    const text = Object.fromEntries(given.map(([name, value]) => [name, textOf(name, value)]))
     reader(
       given.flatMap(([name]) => columns.get(name) ?? []),
       this.parsers ?? {},
@@ -140,12 +144,12 @@ function printed(value: unknown, column: Column | undefined): string | null {
   const type = column?.type ?? ""
   if (value === null) return null
   if (type === "json" || type === "jsonb") {
-    return column!.isArray ? print((value as unknown[]).map((item) => JSON.stringify(item))) : JSON.stringify(value)
+    return column!.isArray ? print((value as unknown[]).map(printJson)) : printJson(value)
   }
   if (value instanceof Date) {
     const text = value.toISOString().replace("T", " ")
     return type === "date" ? text.slice(0, 10) : text.replace(/(\.000|0*)Z/, type === "timestamp" ? "" : "+00")
   }
   if (typeof value === "boolean") return value ? "t" : "f"
-  return typeof value === "object" && !Array.isArray(value) ? JSON.stringify(value) : print(value as Value)
+  return typeof value === "object" && !Array.isArray(value) ? printJson(value) : print(value as Value)
 }

@@ -68,7 +68,7 @@ function followInReact(): Follower {
 /** The join is a left one, so that a card without its board would show. */
 function followInTanStack(name: string, db: TanStack): Follower {
   const link = new Link()
-  const client = link.connect({ patience: Number.POSITIVE_INFINITY })
+  const client = link.connect({ patience: 50 })
   const [boards, cards] = ["boards", "cards"].map((query) =>
     db.createCollection(db.sharedviewCollectionOptions({ client, query, getKey: (row: Row) => row.id as number })),
   )

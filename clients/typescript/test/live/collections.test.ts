@@ -3,28 +3,42 @@
 import assert from "node:assert/strict"
 import { before, describe, type TestContext, test } from "node:test"
 import { setImmediate } from "node:timers/promises"
+import { PGlite } from "@electric-sql/pglite"
 import type { ClientOptions } from "../../src/index.js"
+import { pgliteStore } from "../../src/pglite.js"
 import { createWrites } from "../../src/writes.js"
-import { seeded } from "../helpers.js"
+import { knownIssue, seeded } from "../helpers.js"
 import { Link, tanstacks } from "./adapter-support.js"
 import { WRITERS } from "./api.js"
 import { source, token, until } from "./support.js"
 
 // Users 1 and 2 have a few cards each, user 3 has many, and the boards of user 4 come and go.
 before(() =>
-  source.query(`${WRITERS};
+  source.query(`${WRITERS}; CREATE EXTENSION IF NOT EXISTS citext;
     CREATE TABLE boards (id int PRIMARY KEY, owner int, title text, code text DEFAULT ''); CREATE INDEX ON boards (owner);
     CREATE TABLE cards (
-      id int PRIMARY KEY, board int, title text COLLATE "C", code text, at timestamptz, big int8, price numeric(8, 2));
+      id int PRIMARY KEY, board int, title text COLLATE "C", code text, at timestamptz, big int8, price numeric(8, 2),
+      due date, name citext);
     CREATE INDEX ON cards (board);
     INSERT INTO boards VALUES (1, 1, 'one'), (2, 2, 'two');
     INSERT INTO cards VALUES (1, 1, 'a', '', '2027-01-05 10:00+00', 9, 1), (2, 1, 'Élan', '', '2027-01-06 10:00+00', 10, 10.5),
       (3, 1, 'ΟΔΟΣ straße', '', '2027-01-08 10:00+00', 11, 3), (4, 2, 'd', '', NULL, NULL, NULL);
+    UPDATE cards SET due = at, name = title;
     INSERT INTO boards SELECT n, 3, '', md5(n::text) || md5('x' || n) FROM generate_series(1001, 2200) n;
     INSERT INTO cards SELECT id, id, '', code FROM boards WHERE owner = 3; ANALYZE`),
 )
 
-type Item = { id: number; board?: number; title?: string; code?: string; at?: unknown; big?: unknown; price?: unknown }
+type Item = {
+  id: number
+  board?: number
+  title?: string
+  code?: string
+  at?: unknown
+  big?: unknown
+  price?: unknown
+  due?: unknown
+  name?: string
+}
 type Live = { status: string; toArray: readonly object[] }
 
 const shown = ({ status, toArray }: Live) =>
@@ -34,6 +48,22 @@ const shows = (live: Live, text: string) =>
     () => `"${shown(live)}" is "${text}"`,
     () => shown(live) === text,
   )
+
+const REFILL = "CREATE TEMP TABLE kept ON COMMIT DROP AS TABLE cards; TRUNCATE cards; INSERT INTO cards TABLE kept"
+
+/** Collects the ready states that React would render, which it does in a microtask after each event. */
+function rendered(
+  live: Live & {
+    subscribeChanges(listener: () => void, options: { includeInitialState: true }): unknown
+    on(event: "status:change", listener: () => void): unknown
+  },
+): Set<string> {
+  const states = new Set<string>()
+  const look = () => queueMicrotask(() => live.status === "ready" && states.add(shown(live)))
+  live.subscribeChanges(look, { includeInitialState: true })
+  live.on("status:change", look)
+  return states
+}
 
 for (const [version, db] of Object.entries(tanstacks)) {
   type Config = Parameters<typeof db.sharedviewCollectionOptions<Item, number>>[0]
@@ -97,6 +127,13 @@ for (const [version, db] of Object.entries(tanstacks)) {
     source.query(`INSERT INTO boards VALUES (${id}, 4); INSERT INTO cards VALUES (${id}, ${id})`)
   const removeBoards = () => source.query("DELETE FROM boards WHERE owner = 4; DELETE FROM cards WHERE id >= 5000")
 
+  /** A node that is behind may still have the card 5000 of an earlier test. */
+  async function catchUp(cards: { get(id: number): Item | undefined }) {
+    const title = crypto.randomUUID()
+    await source.query("UPDATE cards SET title = $1 WHERE id = 5000", [title])
+    await until("it has caught up", () => cards.get(5000)?.title === title)
+  }
+
   describe(version, () => {
     for (const [kind, config] of Object.entries({ "with an index": INDEXED, "with no index": {} })) {
       test(`lists and joins follow the user, ${kind}`, async (t) => {
@@ -116,6 +153,16 @@ for (const [version, db] of Object.entries(tanstacks)) {
         }
         await client.close()
         await are("error ")
+      })
+
+      test(`nothing is ready and empty, or lacks its partners, between two users, ${kind}`, async (t) => {
+        const { signIn, list, join } = app(t, "1", config)
+        const [top, joined] = [list(2), join()]
+        await Promise.all([top.preload(), joined.preload()])
+        const states = [rendered(top), rendered(joined)]
+        await signIn("2")
+        await Promise.all([shows(top, "ready 4"), shows(joined, "ready 4")])
+        assert.deepEqual(states, [new Set(["ready 1,2", "ready 4"]), new Set(["ready 1,2,3", "ready 4"])])
       })
 
       test(`a list goes on beyond the largest window, ${kind}`, async (t) => {
@@ -245,7 +292,7 @@ for (const [version, db] of Object.entries(tanstacks)) {
     test("a join that cannot load its rows within the patience fails, until it has them", async (t) => {
       t.after(removeBoards)
       await addBoard(5000)
-      const { link, join } = app(t, "4", INDEXED, { transport: "sse", patience: 50 })
+      const { link, join } = app(t, "4", { ...INDEXED, patience: 50 }, { transport: "sse" })
       const joined = join()
       await shows(joined, "ready 5000")
       const release = link.hold()
@@ -253,6 +300,100 @@ for (const [version, db] of Object.entries(tanstacks)) {
       await until("it has failed", () => joined.status === "error")
       release()
       await shows(joined, "ready 5000,5001")
+    })
+
+    async function joinOfList(t: TestContext, user: string) {
+      const { link, boards, cards, signIn } = app(t, user, INDEXED, { transport: "sse" })
+      const top = db.createLiveQueryCollection((q) =>
+        q
+          .from({ board: boards })
+          .orderBy(({ board }) => board.id)
+          .limit(1),
+      )
+      const joined = db.createLiveQueryCollection((q) =>
+        q
+          .from({ board: top })
+          .leftJoin({ card: cards }, ({ board, card }) => db.eq(board.id, card.board))
+          .select(({ board, card }) => ({ id: card.id, board: board.id })),
+      )
+      await joined.preload()
+      return { link, boards, cards, signIn, top, joined }
+    }
+
+    /** Another board takes the only place in the list, which then waits for any that tie with it. */
+    async function replaceFirst(t: TestContext) {
+      t.after(removeBoards)
+      await Promise.all([addBoard(5000), addBoard(5001)])
+      const made = await joinOfList(t, "4")
+      await catchUp(made.cards)
+      await shows(made.joined, "ready 5000")
+      const states = rendered(made.joined)
+      t.after(made.link.hold())
+      await source.query("DELETE FROM boards WHERE id = 5000; DELETE FROM cards WHERE id = 5000")
+      await until("it has come", () => made.boards.has(5001))
+      return { ...made, states }
+    }
+
+    test("a list that waits after a commit loses its rows with its user", async (t) => {
+      const { signIn, top, joined } = await replaceFirst(t)
+      await signIn("2")
+      await setImmediate()
+      assert.deepEqual([shown(top), shown(joined)], ["error ", "error "])
+    })
+
+    const isWhole = async (t: TestContext) => assert.deepEqual([...(await replaceFirst(t)).states], ["ready 5000"])
+    // The newer version waits too, but only when a row moves within the order.
+    if (version !== "tanstack-db-oldest") test("a join of a separate list is whole while that waits", isWhole)
+    else knownIssue("a join of a separate list is whole while that waits", /ready board 5000/, isWhole)
+
+    test("the next page of a list is joined only once its partners have loaded", async (t) => {
+      const { top, joined } = await joinOfList(t, "3")
+      const states = rendered(joined)
+      await top.utils.setWindow({ offset: 0, limit: 3 })
+      await shows(joined, "ready 1001,1002,1003")
+      assert.deepEqual([...states], ["ready 1001", "ready 1001,1002,1003"])
+    })
+
+    /** What an effect hears, and what a listener finds ready, through a refetch that outlasts a patience of 0. */
+    async function throughRefetch(t: TestContext, config: Partial<Config>) {
+      t.after(removeBoards)
+      await addBoard(5000)
+      const { link, cards, all, found } = app(
+        t,
+        "4",
+        { syncMode: "eager", ...config },
+        { transport: "sse", patience: 0 },
+      )
+      const [live, heard, seen] = [found(({ card }) => db.gt(card.id, 0)), [] as string[], [] as string[]]
+      await catchUp(cards)
+      await shows(live, "ready 5000")
+      live.subscribeChanges(() => live.status === "ready" && seen.push(shown(live)), { includeInitialState: true })
+      const effect = db.createEffect({
+        query: () => all,
+        onEnter: ({ key }) => void heard.push(`+${key}`),
+        onExit: ({ key }) => void heard.push(`-${key}`),
+      })
+      const [release, { firstSyncs }] = [link.hold(), link]
+      await source.query(REFILL)
+      await until("it waits", () => (config.patience === 0 ? cards.status === "error" : link.firstSyncs > firstSyncs))
+      release()
+      await addBoard(5001)
+      await shows(live, "ready 5000,5001")
+      await effect.dispose()
+      return { heard, seen: [...new Set(seen)] }
+    }
+    const UNDISTURBED = { heard: ["+5000", "+5001"], seen: ["ready 5000", "ready 5000,5001"] }
+
+    test("a refetch that outlasts only the client's patience disturbs no effect and no listener", async (t) => {
+      assert.deepEqual(await throughRefetch(t, {}), UNDISTURBED)
+    })
+
+    knownIssue("an effect goes on after its collection has failed", /the effect has ended/, async (t) => {
+      assert((await throughRefetch(t, { patience: 0 })).heard.includes("+5001"), "the effect has ended")
+    })
+
+    knownIssue("a listener finds no live query ready as its collection fails", /ready and empty/, async (t) => {
+      assert.deepEqual((await throughRefetch(t, { patience: 0 })).seen, UNDISTURBED.seen, "it was ready and empty")
     })
 
     test("a join has more keys than a URL can", async (t) => {
@@ -267,14 +408,13 @@ for (const [version, db] of Object.entries(tanstacks)) {
       const { link, boards, cards, join, signIn } = app(
         t,
         "4",
-        { syncMode: "eager" },
-        { transport: "sse", patience: 50 },
+        { syncMode: "eager", patience: 50 },
+        { transport: "sse" },
       )
       const joined = join()
       await shows(joined, "ready 5000,5001")
       const release = link.hold()
-      await source.query(`CREATE TEMP TABLE kept ON COMMIT DROP AS TABLE cards; TRUNCATE cards; INSERT INTO cards TABLE kept;
-        DELETE FROM boards WHERE id = 5001`)
+      await source.query(`${REFILL}; DELETE FROM boards WHERE id = 5001`)
       await Promise.all([shows(boards, "ready 5000"), shows(cards, "error ")])
       await signIn("2")
       await shows(joined, "error ")
@@ -331,6 +471,13 @@ for (const [version, db] of Object.entries(tanstacks)) {
         [({ card }) => db.gte(card.at, new Date(0)), /write it as the rows do/],
         [({ card }) => db.lte(card.at, "2027-01-06"), /write it as the rows do/],
         [({ card }) => db.and(db.gte(card.at, "2027-01-06"), db.lt(card.at, "2027-01-07 00:00:00+00")), "2"],
+        [({ card }) => db.gte(card.at, "2027-01-06 10:00"), "2,3"],
+        [({ card }) => db.gt("2027-01-06 10:00:00", card.at), "1"],
+        [({ card }) => db.gt(card.at, "2027-01-06 10:00:00"), /write it as the rows do/],
+        [({ card }) => db.gt(card.at, "2027-01-06 10:00:00.000+00"), "3"],
+        [({ card }) => db.gte(card.at, "2027-01-06 10:00:00.000+00"), /write it as the rows do/],
+        [({ card }) => db.ilike(card.name, "éL%"), "2"],
+        [({ card }) => db.eq(db.upper(card.name), "A"), "1"],
         [({ card }) => db.eq(card.big, 10), /such as 10n/],
         [({ card }) => db.inArray(card.big, [10]), /such as 10n/],
         [({ card }) => db.eq(card.big, 10n), "2"],
@@ -374,6 +521,31 @@ for (const [version, db] of Object.entries(tanstacks)) {
       await shows(top, "ready 1,2")
     })
 
+    test("days that are parsed as Dates can be ordered, and compared with any instant", async (t) => {
+      const { all, found } = app(t, "1", INDEXED, { parsers: { date: (text) => new Date(text) } })
+      const noon = new Date("2027-01-06T12:00Z")
+      for (const [compare, ids] of [
+        [db.lt, "1,2"],
+        [db.gte, "3"],
+      ] as const) {
+        const live = found(({ card }) => compare(card.due, noon))
+        await live.preload()
+        assert.equal(shown(live), `ready ${ids}`)
+      }
+      const top = db.createLiveQueryCollection(() => all.orderBy(({ card }) => card.due).limit(2))
+      await top.preload()
+      await setImmediate()
+      assert.equal(shown(top), "ready 1,2")
+    })
+
+    test("times that are parsed as ISO's text are compared in that spelling", async (t) => {
+      const { found } = app(t, "1", INDEXED, { parsers: { timestamptz: (text) => new Date(text).toISOString() } })
+      const live = found(({ card }) => db.gte(card.at, "2027-01-06T10:00:00.000Z"))
+      await live.preload()
+      assert.equal(shown(live), "ready 2,3")
+      await assert.rejects(found(({ card }) => db.gte(card.at, "2027-01-06T10:00:00Z")).preload(), /as the rows do/)
+    })
+
     test("parsers decide what can be ordered and compared", async (t) => {
       const { all, found } = app(t, "1", INDEXED, { parsers: { int8: String, timestamptz: (text) => new Date(text) } })
       const top = (name: "big" | "at") =>
@@ -390,3 +562,20 @@ for (const [version, db] of Object.entries(tanstacks)) {
     })
   })
 }
+
+knownIssue("PGlite loses revoked rows while another table is being refetched", /the revoked row stays/, async (t) => {
+  await source.query("INSERT INTO boards VALUES (7000, 5), (7001, 5); INSERT INTO cards VALUES (7000, 7000)")
+  const [local, link] = [await PGlite.create(), new Link()]
+  await local.exec("CREATE TABLE boards (id int PRIMARY KEY); CREATE TABLE cards (id int PRIMARY KEY)")
+  const [client, plain] = [pgliteStore(local), undefined].map((store) =>
+    link.connect({ token: () => token("5"), transport: "sse", store }),
+  )
+  t.after(() => Promise.all([client!.close(), plain!.close()]).finally(() => local.close()))
+  const queries = [plain!, client!].flatMap((it) => [it.query("boards"), it.query("cards")])
+  await until("all have loaded", () => queries.map(({ rows }) => rows.length).join() === "2,1,2,1")
+  t.after(link.hold())
+  await source.query(`${REFILL}; DELETE FROM boards WHERE id = 7001`)
+  await until("a client with no store has gone on", () => queries[0]!.rows.length === 1 && client!.status !== "live")
+  await client!.saved()
+  assert.deepEqual((await local.query("TABLE boards")).rows, [{ id: 7000 }], "the revoked row stays")
+})

@@ -1,0 +1,19 @@
+# One locked table hides a revocation from PGlite
+
+## How it showed
+
+A model found it in the second reading of [the fixes to collections](../on-demand-collections.md). Its script is `one-locked-table-hides-a-revocation-from-pglite`.
+
+While one table's refetch waits for a lock, the other tables in PGlite keep rows that have been revoked. The client and its queries say `behind`, and the tables are an exact, older state.
+
+## Cause
+
+The store's `patience` is infinite.
+
+## What was tried
+
+With a patience of 2 s the revoked rows went. But SQL then took the emptied table for the result, and a column that only the app has was lost for good. Keeping that table's old rows beside the others' new ones would show half of a transaction. No exact newer state can be had until the lock ends, so this stays open. An app that prefers the empty table can set `patience`.
+
+## Test
+
+In `clients/typescript/test/live/collections.test.ts`: "PGlite loses revoked rows while another table is being refetched", which is expected to fail.
