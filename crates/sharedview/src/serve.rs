@@ -199,7 +199,7 @@ impl Node {
         let running = match taken {
             Some(lock) => {
                 standby::wait_for_directory(lock, &arguments.source.config()?, &self.before_start).await?;
-                self.shapes.iter().try_for_each(|shapes| shapes.take_over())?;
+                self.shapes.iter().for_each(|shapes| shapes.take_over());
                 standby::inherit(async || Running::start(arguments).await).await?
             }
             None => Running::start(arguments).await?,

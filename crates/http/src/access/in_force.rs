@@ -30,30 +30,45 @@ pub struct LoadedShapes {
     pub version: Arc<ShapesVersion>,
     pub file: ShapesFile,
     names: BTreeMap<String, Arc<ShapeName>>,
+    /// Why this build cannot read the version. Its `file` then has no shapes.
+    unreadable: Option<String>,
 }
 
 impl LoadedShapes {
-    pub fn of(version: Arc<ShapesVersion>) -> Result<LoadedShapes, AccessError> {
+    fn new(version: Arc<ShapesVersion>, file: ShapesFile) -> LoadedShapes {
         let name = |(name, file): (&String, &FileId)| {
             (name.clone(), Arc::new(ShapeName { name: name.clone(), file: *file, is_relayed: false }))
         };
         let names = version.defined_in.iter().map(name).collect();
-        Ok(LoadedShapes { file: ShapesFile::parse(&version.text)?, names, version })
+        LoadedShapes { file, names, version, unreadable: None }
+    }
+
+    /// A version that some node has put in force. If this build cannot read it, it has the limits of the `known` one, and
+    /// can be replaced like any other.
+    pub fn stored(version: Arc<ShapesVersion>, known: &LoadedShapes) -> LoadedShapes {
+        match ShapesFile::parse_accepted(&version.text) {
+            Ok(file) => LoadedShapes::new(version, file),
+            Err(error) => {
+                let mut file = ShapesFile::parse("[shapes]").expect("a file may have no shapes");
+                file.limits = known.file.limits;
+                let above =
+                    version.revision.map(|it| format!(" and a `revision` above {it}")).unwrap_or_default();
+                let why = format!(
+                    "this build cannot read the shapes in force. Replace them, with SIGHUP{above}: {error}"
+                );
+                LoadedShapes { version, file, names: BTreeMap::new(), unreadable: Some(why) }
+            }
+        }
     }
 
     /// A file that replaces no other.
     pub fn first(text: String) -> Result<LoadedShapes, AccessError> {
         let id = FileId::of(&text);
-        let ShapesFile { shapes, revision, pool, .. } = ShapesFile::parse(&text)?;
-        let defined_in = shapes.into_keys().map(|name| (name, id)).collect();
-        LoadedShapes::of(Arc::new(ShapesVersion {
-            number: 0,
-            revision,
-            pool,
-            text,
-            files: vec![id],
-            defined_in,
-        }))
+        let file = ShapesFile::parse(&text)?;
+        let (revision, pool) = (file.revision, file.pool.clone());
+        let defined_in = file.shapes.keys().map(|name| (name.clone(), id)).collect();
+        let version = ShapesVersion { number: 0, revision, pool, text, files: vec![id], defined_in };
+        Ok(LoadedShapes::new(Arc::new(version), file))
     }
 
     /// The version in which this file replaces another. Its number is at least `now`, so that it also wins over changes
@@ -106,8 +121,8 @@ impl Withheld {
 }
 
 impl State {
-    fn take(&mut self, version: Arc<ShapesVersion>) -> Result<(), AccessError> {
-        let (mut new, current) = (LoadedShapes::of(version)?, &self.current);
+    fn take(&mut self, version: Arc<ShapesVersion>) {
+        let (mut new, current) = (LoadedShapes::stored(version, &self.current), &self.current);
         // A shape that has not changed keeps its count of open requests.
         let unchanged =
             current.file.shapes.iter().filter(|(it, _)| current.names.get(*it) == new.names.get(*it));
@@ -117,23 +132,19 @@ impl State {
             self.own.take_if(|own| self.has_caught_up && own.version.revision <= new.version.revision);
         }
         self.current = Arc::new(new);
-        Ok(())
     }
 
     fn decide(&mut self) {
-        self.unreadable = self.try_to_decide().err().map(|error| error.0);
-    }
-
-    fn try_to_decide(&mut self) -> Result<(), AccessError> {
         let (catalog, current) = (self.catalog.clone(), self.current.version.clone());
         // A node that starts with the file of other nodes joins them, and does not bring its former fellows along.
         let joined = self.own.as_ref().and_then(|own| catalog.shapes_for(&own.version));
         if let Some(later) =
             joined.filter(|it| !it.is_related_to(&current)).or(catalog.shapes_after(&current))
         {
-            self.take(later.clone())?;
+            self.take(later.clone());
         }
-        let LoadedShapes { version, file, .. } = &*self.current;
+        let LoadedShapes { version, file, unreadable, .. } = &*self.current;
+        self.unreadable = unreadable.clone();
         let (mut limits, mut withheld) = (file.limits.on_node_with(self.view_bytes), Withheld::default());
         let mut contest = |other: &ShapesFile, withheld: &mut BTreeSet<String>| {
             limits = limits.within(other.limits.on_node_with(self.view_bytes));
@@ -144,10 +155,11 @@ impl State {
             contest(&own.file, &mut withheld.by_own_file);
         }
         for higher in catalog.named_shapes.iter().filter(|it| it.may_replace(version)) {
-            contest(&ShapesFile::parse(&higher.text)?, &mut withheld.by_higher_revision);
+            let higher = LoadedShapes::stored(higher.clone(), &self.current);
+            contest(&higher.file, &mut withheld.by_higher_revision);
+            self.unreadable = higher.unreadable.or(self.unreadable.take());
         }
         (self.limits, self.withheld) = (limits, withheld);
-        Ok(())
     }
 }
 
@@ -182,9 +194,10 @@ impl ShapesInForce {
     }
 
     /// Takes a version that the log may lack. It ends no stream, so call it before [`ShapesInForce::follow`].
-    pub fn recall(&self, version: Arc<ShapesVersion>) -> Result<(), AccessError> {
+    pub fn recall(&self, version: Arc<ShapesVersion>) {
         let mut state = self.judge.0.write();
-        state.take(version).map(|()| state.decide())
+        state.take(version);
+        state.decide();
     }
 
     /// Says that the node has seen every change from before its start. The next one overrules the file that it started with.
@@ -205,10 +218,13 @@ impl ShapesInForce {
         self.judge.0.read().own.is_some()
     }
 
-    /// It fails only if this build cannot read the file that is in the catalog.
-    pub fn current(&self) -> Result<Arc<LoadedShapes>, AccessError> {
-        let state = self.judge.0.read();
-        state.unreadable.clone().map_or(Ok(state.current.clone()), |error| Err(AccessError(error)))
+    pub fn current(&self) -> Arc<LoadedShapes> {
+        self.judge.0.read().current.clone()
+    }
+
+    /// It fails while the node serves no shape, because this build cannot read a file that is in the catalog.
+    pub fn check_readable(&self) -> Result<(), String> {
+        self.judge.0.read().unreadable.clone().map_or(Ok(()), Err)
     }
 
     pub fn withheld(&self) -> Withheld {
@@ -274,14 +290,14 @@ mod tests {
     }
 
     fn apply(shapes: &ShapesInForce, catalog: &mut Arc<Catalog>, new: &LoadedShapes) {
-        Arc::make_mut(catalog).change_shapes(new.replacing(&shapes.current().unwrap(), 0));
+        Arc::make_mut(catalog).change_shapes(new.replacing(&shapes.current(), 0));
         shapes.judge.take_catalog(catalog);
     }
 
     #[test]
     fn a_shape_is_withdrawn_however_many_files_it_has_outlasted() {
         let (shapes, mut catalog) = (ShapesInForce::new(file(0, "").into(), None, 0), Arc::default());
-        let name = shapes.current().unwrap().names["tasks"].clone();
+        let name = shapes.current().names["tasks"].clone();
         for revision in 1..1100 {
             apply(&shapes, &mut catalog, &file(revision, ""));
             assert!(shapes.judge.serves(&name));

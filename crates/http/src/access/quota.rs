@@ -119,10 +119,10 @@ fn some_size<'de, D: Deserializer<'de>>(from: D) -> Result<Option<usize>, D::Err
 }
 
 fn some_duration<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Duration>, D::Error> {
-    parse_duration(&String::deserialize(from)?).map(Some).map_err(serde::de::Error::custom)
+    parsed::<D, humantime::Duration>(from).map(|duration| Some(duration.into()))
 }
 
-/// Reads a time such as `15m`, in the file of shapes or in a flag.
+/// Reads a time such as `15m`, in a new file of shapes or in a flag.
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
     // `humantime` takes it for months.
     if text.split(|it: char| !it.is_alphabetic()).any(|unit| unit == "M") {

@@ -11,7 +11,7 @@ use toml::de::{DeTable, DeValue};
 use super::error::AccessError;
 use super::named::{Definition, NamedShape};
 use super::parameters::Parameters;
-use super::quota::Limits;
+use super::quota::{Limits, parse_duration};
 use super::relations;
 use super::subqueries::{Subqueries, Subquery};
 use crate::transport::problem::Problem;
@@ -42,7 +42,18 @@ pub struct ShapesFile {
 }
 
 impl ShapesFile {
+    /// Reads a file that the operator gives.
     pub fn parse(text: &str) -> Result<ShapesFile, AccessError> {
+        let file = ShapesFile::parse_accepted(text)?;
+        if let Some(age) = file.written.get("limits").and_then(|it| it.get("max_offset_age")?.as_str()) {
+            parse_duration(age)
+                .map_err(|error| AccessError(file.at(["limits", "max_offset_age", ""], &error)))?;
+        }
+        Ok(file)
+    }
+
+    /// Reads a file that some build has put in force. It must keep its meaning, so a new refusal belongs in [`Self::parse`].
+    pub(crate) fn parse_accepted(text: &str) -> Result<ShapesFile, AccessError> {
         let malformed = |error: toml::de::Error| AccessError(error.to_string());
         let Contents { revision, pool, limits, subqueries, shapes } =
             toml::from_str(text).map_err(malformed)?;

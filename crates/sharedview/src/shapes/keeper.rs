@@ -89,9 +89,9 @@ struct Given {
 }
 
 impl Given {
-    fn now(shapes: &ShapesInForce) -> Result<Given> {
-        let version = shapes.current()?.version.clone();
-        Ok(Given { number: now().max(version.number + 1), in_force: version.files[0] })
+    fn now(shapes: &ShapesInForce) -> Given {
+        let version = shapes.current().version.clone();
+        Given { number: now().max(version.number + 1), in_force: version.files[0] }
     }
 
     /// It is no change if the file that was in force has merely been logged.
@@ -163,11 +163,11 @@ impl Keeper {
         let record = recall(&data_dir);
         let earlier = record.clone().flatten().map(|it| it.in_force);
         let earlier =
-            earlier.filter(|it| !is_other_pool(it, &own.version)).and_then(|it| LoadedShapes::of(it).ok());
+            earlier.filter(|it| !is_other_pool(it, &own.version)).map(|it| LoadedShapes::stored(it, &own));
         let (tables, max_window_rows) = (&arguments.access.tables, arguments.limits.max_window_rows);
         let in_force = Arc::new(ShapesInForce::new(own.clone(), earlier, arguments.limits.view_bytes));
         Ok(Keeper {
-            started: Given::now(&in_force)?,
+            started: Given::now(&in_force),
             in_force,
             own,
             record,
@@ -222,25 +222,22 @@ impl Keeper {
     }
 
     /// Takes the changes that the directory's last owner saw while this process stood by.
-    pub fn take_over(&self) -> Result<()> {
+    pub fn take_over(&self) {
         let (current, saved) =
-            (self.in_force.current()?, recall(&self.data_dir).flatten().map(|it| it.in_force));
+            (self.in_force.current(), recall(&self.data_dir).flatten().map(|it| it.in_force));
         let is_later =
             |it: &Arc<ShapesVersion>| it.is_related_to(&current.version) && it.is_after(&current.version);
         if let Some(saved) = saved.filter(is_later) {
-            self.in_force.recall(saved)?;
+            self.in_force.recall(saved);
             if current.version.text == self.own.version.text {
                 self.in_force.confirm();
             }
         }
-        Ok(())
     }
 
     /// The warnings, or why the node must take no clients. A deploy then stops at the first node that has a bad file.
     pub fn health(&self) -> Result<Vec<String>, String> {
-        self.in_force
-            .current()
-            .map_err(|error| format!("this build cannot read the shapes in force: {error}"))?;
+        self.in_force.check_readable()?;
         let Report { start, file, refused } = &*self.report.lock();
         let start = start.clone().unwrap_or(Err("it has yet to be checked".into()));
         start.map_err(|reason| self.not_in_force(&reason))?;
@@ -324,20 +321,21 @@ impl Keeper {
                 };
             }
             let on_disk = self.file_on_disk();
-            if let Ok(shapes) = self.in_force.current() {
-                let is_in_force = on_disk == Some(shapes.version.files[0]);
-                if is_in_force && own != shapes.version.files[0] {
-                    own = shapes.version.files[0];
-                    self.in_force.confirm();
-                }
-                start = if self.in_force.is_own_file_open() { start } else { Ok(()) };
-                // A file that was refused must still look new at the next start.
-                let record = Some(Record { own, in_force: shapes.version.clone() });
-                if start.is_ok() && saved != record && save(&self.data_dir, record.as_ref()).is_ok() {
-                    saved = record;
-                }
-                let reason = reason.as_deref().filter(|_| on_disk == last_tried);
-                let reason = reason.unwrap_or("bring it up to date, or send SIGHUP to apply it");
+            let shapes = self.in_force.current();
+            let is_in_force = on_disk == Some(shapes.version.files[0]);
+            if is_in_force && own != shapes.version.files[0] {
+                own = shapes.version.files[0];
+                self.in_force.confirm();
+            }
+            start = if self.in_force.is_own_file_open() { start } else { Ok(()) };
+            // A file that was refused must still look new at the next start.
+            let record = Some(Record { own, in_force: shapes.version.clone() });
+            if start.is_ok() && saved != record && save(&self.data_dir, record.as_ref()).is_ok() {
+                saved = record;
+            }
+            let reason = reason.as_deref().filter(|_| on_disk == last_tried);
+            let reason = reason.unwrap_or("bring it up to date, or send SIGHUP to apply it");
+            {
                 let mut report = self.report.lock();
                 (report.start, report.file) =
                     (Some(start.clone()), (!is_in_force).then(|| self.not_in_force(reason)));
@@ -359,7 +357,7 @@ impl Keeper {
     async fn apply(&self, occasion: Occasion, serving: &Serving) -> Result<Outcome> {
         let (new, given) = match occasion {
             Occasion::Start => (self.own.clone(), self.started),
-            Occasion::Request => (Arc::new(load(&self.path)?), Given::now(&self.in_force)?),
+            Occasion::Request => (Arc::new(load(&self.path)?), Given::now(&self.in_force)),
         };
         check_limits(&new.file, self.heartbeat)?;
         let mut has_warned = self.report.lock().start.is_none();
@@ -388,7 +386,7 @@ impl Keeper {
             serve.health()?;
             serve.pass_source(serve.epoch().unwrap_or_default()).await?;
             self.in_force.note_caught_up();
-            let (old, catalog) = (self.in_force.current()?, serve.catalog());
+            let (old, catalog) = (self.in_force.current(), serve.catalog());
             let (version, is_first) =
                 (new.replacing(&old, given.number), old.version.text == new.version.text);
             if has_arrived(new, &old) || is_first && !catalog.lacks_shapes(&version) {
@@ -412,7 +410,7 @@ impl Keeper {
             // Only what changes is checked: a shape that a migration has broken must not keep another from being tightened,
             // and an engine often starts before the migration that makes its tables.
             let lower = catalog.named_shapes.iter().find(|it| is_first && version.may_replace(it));
-            let lower = lower.cloned().map(LoadedShapes::of).transpose()?;
+            let lower = lower.map(|it| LoadedShapes::stored(it.clone(), new));
             let replaced = if is_first { lower.as_ref() } else { Some(&*old) };
             // A first revision stops the nodes whose files have none, and the log does not have those files.
             let may_replace_unknown =
@@ -432,11 +430,9 @@ impl Keeper {
     /// The log and Postgres can both have lost the version in force, as when a dump is restored beside a new log.
     async fn keep_logged(&self, (serve, ingest): &Serving) -> Infallible {
         loop {
-            if let Ok(LoadedShapes { version, .. }) = self.in_force.current().as_deref()
-                && version.number > 0
-                && serve.catalog().lacks_shapes(version)
-            {
-                _ = ingest.change_shapes((**version).clone()).await;
+            let version = self.in_force.current().version.clone();
+            if version.number > 0 && serve.catalog().lacks_shapes(&version) {
+                _ = ingest.change_shapes((*version).clone()).await;
             }
             sleep(ROUND).await;
         }
@@ -446,7 +442,7 @@ impl Keeper {
         let (mut checked, mut has_passed, mut due) = ((None, Weak::new()), false, Instant::now());
         loop {
             sleep(ROUND).await;
-            let (Ok(shapes), Ok(())) = (self.in_force.current(), serving.0.health()) else { continue };
+            let (shapes, Ok(())) = (self.in_force.current(), serving.0.health()) else { continue };
             let now = (Some(shapes.version.files[0]), Arc::downgrade(&serving.0.catalog()));
             if checked.0 == now.0 && (Instant::now() < due || has_passed && checked.1.ptr_eq(&now.1)) {
                 continue;

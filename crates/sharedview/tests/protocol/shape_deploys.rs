@@ -88,6 +88,54 @@ async fn a_tightening_outlasts_the_log_the_slot_and_every_data_directory() -> Re
     Ok(())
 }
 
+/// An engine that is stopped, where another build has put in force a tight file with this line. Its own is still `LOOSE`.
+async fn after_another_build(postgres: &Postgres, line: &str) -> Result<(NamedTempFile, Engine)> {
+    postgres.execute(TASKS).await?;
+    let (file, flags) = file_of(LOOSE)?;
+    let mut engine = Engine::start_with(flags.flag("--database-url", postgres.url())).await?;
+    change(&engine, &file, &format!("revision = 7\n# the line\n{}", tight()))?;
+    serves(&engine, &[1]).await?;
+    engine.wipe()?;
+    drop_slots(postgres).await?;
+    let rewrite = format!(
+        "UPDATE sharedview.facts SET message = replace(message::text, '# the line', $${line}$$)::json"
+    );
+    postgres.execute(&rewrite).await?;
+    fs::write(&file, LOOSE)?;
+    Ok((file, engine))
+}
+
+#[tokio::test]
+async fn a_file_in_force_is_still_served_although_a_new_one_may_not_write_months_so() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let (_file, mut engine) = after_another_build(&postgres, "limits.max_offset_age = '1M'").await?;
+    engine.restart().await?;
+    assert_eq!(first_rows(&engine).await?, [1]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_file_in_force_that_cannot_be_read_serves_nothing_until_it_is_replaced() -> Result<()> {
+    for by_signal in [true, false] {
+        let postgres = Postgres::start().await?;
+        let (file, mut engine) = after_another_build(&postgres, "limits.of_a_later_build = 1").await?;
+        engine.respawn()?;
+        is_unhealthy(&engine, "of_a_later_build").await?;
+        assert!(rows(&engine, "mine").await.is_err());
+        let replacement = format!("revision = 8{LOOSE}");
+        if by_signal {
+            change(&engine, &file, &replacement)?;
+        } else {
+            stop_once_recorded(&mut engine).await?;
+            fs::write(&file, replacement)?;
+            engine.respawn()?;
+        }
+        engine.wait_until_healthy().await?;
+        serves(&engine, &[1, 2]).await?;
+    }
+    Ok(())
+}
+
 #[tokio::test]
 async fn a_node_that_slept_through_a_change_and_a_restore_takes_the_change() -> Result<()> {
     let (postgres, mut cluster) = cluster().await?;
