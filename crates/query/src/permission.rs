@@ -118,7 +118,8 @@ impl<'a> Names<'a> {
 
     /// Returns the columns that each side reads. The first is compared with each of the others.
     ///
-    /// Whoever writes `m.rank >= rank` or `rank >= rank` in a subquery means one side to be the outer table's.
+    /// Whoever writes `m.rank >= rank` or `rank >= rank` in a subquery means one to be the outer table's. So does whoever
+    /// writes a column in both ways on one side, as in `m.rights & rights <> 0`.
     fn check_comparison(
         &mut self,
         sides: impl IntoIterator<Item = &'a Node>,
@@ -133,7 +134,11 @@ impl<'a> Names<'a> {
         for (side, other) in [(&first, &rest), (&rest, &first)] {
             let qualified = BTreeSet::from_iter(other.iter().filter(|it| it.1.len() > 1).map(|it| it.0));
             let is_slip = |it: &&(&str, &[String])| {
-                it.1.len() == 1 && (qualified.contains(it.0) || other.contains(*it))
+                let is_its_other_name = |(relation, names): &(&str, &[String])| {
+                    *relation == it.0 && names.len() > 1 && names.last() == it.1.last()
+                };
+                it.1.len() == 1
+                    && (qualified.contains(it.0) || other.contains(*it) || side.iter().any(is_its_other_name))
             };
             if let Some((relation, [name])) = side.iter().find(is_slip) {
                 return Err(format!(

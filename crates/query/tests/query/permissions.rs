@@ -53,6 +53,8 @@ fn any_comparison_that_was_meant_for_the_outer_table_is_refused() {
         "(m.id, m.project_id) = (id, project_id)",
         "m.project_id >= project_id",
         "project_id >= project_id",
+        "m.project_id - project_id >= 0",
+        "0 <> (project_id & m.project_id)",
         "m.project_id IS NOT DISTINCT FROM project_id",
         "project_id BETWEEN m.project AND 9",
         "project_id IN (m.project_id, 9)",
