@@ -29,8 +29,10 @@ pub struct Claim {
 #[derive(Clone, Copy, PartialEq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 enum Form {
-    /// What Postgres's `->>` gives.
+    /// What Postgres's `->>` gives of a `jsonb`.
     Text,
+    /// The same of a `json`, which keeps a list or an object as PostgREST wrote it, with no spaces.
+    Compact,
     /// What `->` gives.
     Json,
     /// What `jsonb_array_elements_text` gives, as an array.
@@ -69,7 +71,7 @@ impl Claim {
     /// The claim as a Postgres literal, which is `None` for NULL.
     pub fn read(&self, claims: &Value) -> Result<Option<(String, Origin)>, Unusable> {
         let literal = match (self.form, find(claims, &self.name)) {
-            (_, None) | (None | Some(Form::Text | Form::Array), Some(Value::Null)) => {
+            (_, None) | (None | Some(Form::Text | Form::Compact | Form::Array), Some(Value::Null)) => {
                 return if self.is_optional { Ok(None) } else { Err(Unusable) };
             }
             (None, Some(Value::Array(items))) if !items.iter().all(is_plain) => return Err(Unusable),
@@ -79,6 +81,9 @@ impl Claim {
             (Some(Form::Array), Some(Value::String(text))) => (text.clone(), Origin::ClaimList),
             (None, Some(value)) if is_plain(value) => (text(value)?, Origin::Claim),
             (Some(Form::Text), Some(value)) => (text(value)?, Origin::Claim),
+            (Some(Form::Compact), Some(value)) if !may_be_rounded(value) => {
+                (value.as_str().map_or_else(|| value.to_string(), String::from), Origin::Claim)
+            }
             (Some(Form::Json), Some(value)) => (json(value)?, Origin::Claim),
             _ => return Err(Unusable),
         };
@@ -87,7 +92,8 @@ impl Claim {
 
     /// The origin of a literal that an operator gives in place of a token.
     pub fn origin_of(&self, literal: &str) -> Origin {
-        let is_list = literal.starts_with('{') && !matches!(self.form, Some(Form::Text | Form::Json));
+        let is_list =
+            literal.starts_with('{') && !matches!(self.form, Some(Form::Text | Form::Compact | Form::Json));
         if is_list { Origin::ClaimList } else { Origin::Claim }
     }
 }

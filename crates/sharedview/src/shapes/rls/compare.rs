@@ -214,7 +214,8 @@ fn session_of(
     };
     let general = general.map(|(name, value)| (name, Value::from(value)));
     let general = general.iter().map(|(name, value)| (name.to_string(), value));
-    let settings = single.chain(own).chain([("request.jwt.claims".into(), claims)]).chain(general);
+    let compact = Value::from(claims.to_string());
+    let settings = single.chain(own).chain([("request.jwt.claims".into(), &compact)]).chain(general);
     let role = ["SET LOCAL row_security = on".into(), format!("SET LOCAL ROLE {}", quoted(role))];
     settings.filter(|(_, value)| !value.is_null()).map(set).chain(role).collect()
 }

@@ -26,11 +26,13 @@ const FOREIGN_OPERATOR: &str =
   WHERE o >= 16384 AND NOT EXISTS (SELECT FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
     WHERE classid = 'pg_operator'::regclass AND objid = o AND deptype = 'e' AND extname = 'citext')";
 
-/// Whether any of the functions `$1` is not known to give the same result in every deterministic collation.
+/// Whether any of the functions `$1` is not known to give the same result in every deterministic collation, or
+/// any of the collations `$2` is not deterministic.
 const MAY_MIND_COLLATION: &str = "SELECT to_json(EXISTS (
   SELECT FROM unnest(string_to_array($1::text, ',')::oid[]) id LEFT JOIN pg_proc p ON p.oid = id LEFT JOIN pg_language l ON l.oid = prolang
   WHERE (id >= 16384 AND lanname IN ('sql', 'plpgsql')
-    OR proname ~ '^(text(eq|ne|cat|like|nlike)|citext_(eq|ne)|current_setting|jsonb?_.*)$') IS NOT TRUE))";
+    OR proname ~ '^(text(eq|ne|cat|like|nlike)|citext_(eq|ne)|current_setting|jsonb?_.*)$') IS NOT TRUE)
+  OR EXISTS (SELECT FROM pg_collation WHERE oid = ANY (string_to_array($2::text, ',')::oid[]) AND NOT collisdeterministic))";
 
 /// The ids that stand for no collation, and for the database's.
 const USUAL_COLLATIONS: [&str; 2] = ["0", "100"];
@@ -72,15 +74,22 @@ impl Tree {
             .any(|(id, collation)| *id == function && !USUAL_COLLATIONS.contains(collation))
     }
 
-    pub fn has_own_collation(&self) -> bool {
+    fn own_collations(&self) -> Vec<&str> {
         let is_collation = |name: &str| name.ends_with("collid") || name == "collOid" || name == "collation";
-        self.numbers().any(|(name, id)| is_collation(name) && !USUAL_COLLATIONS.contains(&id))
+        let own = self.numbers().filter(|(name, id)| is_collation(name) && !USUAL_COLLATIONS.contains(id));
+        own.map(|(_, id)| id).collect()
     }
 
-    /// Whether it may order text or change its case.
+    pub fn has_own_collation(&self) -> bool {
+        !self.own_collations().is_empty()
+    }
+
+    /// Whether it may order text, change its case, or take different texts to be equal.
     pub async fn may_mind_collation(&self, database: &mut Describer) -> Result<bool> {
         let functions = Vec::from_iter(self.calls_on_text().into_iter().map(|(function, _)| function));
-        Ok(database.json(MAY_MIND_COLLATION, &[&functions.join(",")]).await?)
+        Ok(database
+            .json(MAY_MIND_COLLATION, &[&functions.join(","), &self.own_collations().join(",")])
+            .await?)
     }
 }
 

@@ -26,6 +26,7 @@ enum Form {
     /// A setting of the application's. We cannot know how that would write a list or an object, unless a cast says.
     Scalar,
     Text,
+    Compact,
     Json,
     Elements,
     Array,
@@ -42,6 +43,7 @@ impl fmt::Display for Claim {
             Form::Scalar | Form::Text if name == "sub" => return write!(out, r#"{{ claim = "sub" }}"#),
             Form::Scalar => "",
             Form::Text => r#", as = "text""#,
+            Form::Compact => r#", as = "compact""#,
             Form::Json => r#", as = "json""#,
             Form::Elements => r#", as = "elements""#,
             Form::Array => r#", as = "array""#,
@@ -56,8 +58,8 @@ enum SessionValue {
     Null,
     /// The text of all the claims, which is never empty.
     Token,
-    /// A part of the token by its path, and whether its type is `json` or `jsonb`.
-    Json(Vec<String>, String),
+    /// A part of the token by its path, whether its type is `json` or `jsonb`, and what `->>` gives of it.
+    Json(Vec<String>, String, Form),
     Text(Claim),
     /// The same, but NULL if it is empty.
     UnlessEmpty(Claim),
@@ -75,6 +77,11 @@ impl Session<'_> {
     pub fn bind(&mut self, items: &[Item]) -> Result<Vec<Item>> {
         let (mut done, mut rest) = (Vec::new(), items);
         while let Some(first) = rest.first() {
+            ensure!(
+                !self.tests_for_null(rest),
+                "a setting that a request leaves out is NULL on a new connection, but '' on one that has had it: use \
+                NULLIF(…, ''), if a token without the claim is meant to pass this test"
+            );
             // An operator has its own parentheses, so a value is a call, or is in parentheses, or is all of the items.
             let lengths = [
                 done.is_empty().then_some(rest.len()),
@@ -88,7 +95,7 @@ impl Session<'_> {
                 });
             let (taken, bound) = match (found, rest) {
                 (Some((length, SessionValue::Text(claim))), _) => (length, self.text(claim, &rest[length..])),
-                (Some((length, SessionValue::Json(path, ty))), _) => {
+                (Some((length, SessionValue::Json(path, ty, _))), _) => {
                     ensure!(
                         !path.is_empty(),
                         "it uses the token other than by `->` or `->>` and a claim's name"
@@ -121,6 +128,28 @@ impl Session<'_> {
         Ok(done)
     }
 
+    /// Whether the items begin with an `IS NULL` or a `COALESCE` that tells the two values of a missing setting apart.
+    fn tests_for_null(&self, items: &[Item]) -> bool {
+        match items {
+            [value @ .., is, null] if is.is("is") && null.is("null") && self.may_be_unset(value) => true,
+            [function, Item::Parentheses(given), ..] if function.is("coalesce") => arguments(given)
+                .windows(2)
+                .any(|it| self.may_be_unset(it[0]) && constant(it[1], "text") != Some("")),
+            _ => false,
+        }
+    }
+
+    /// Whether it is a setting of the application's that may be missing, or a cast of one.
+    fn may_be_unset(&self, expression: &[Item]) -> bool {
+        match (self.value(expression), bare(expression)) {
+            (Some(SessionValue::Text(it)), _) => {
+                it.form == Form::Scalar && it.is_optional && it.path != ["sub"]
+            }
+            (_, [value, cast, ..]) if cast.is("::") => self.may_be_unset(std::slice::from_ref(value)),
+            _ => false,
+        }
+    }
+
     fn param(&mut self, claim: Claim) -> String {
         let index =
             self.claims.iter().position(|it| it.to_string() == claim.to_string()).unwrap_or_else(|| {
@@ -151,7 +180,7 @@ impl Session<'_> {
     /// The claim in `SELECT jsonb_array_elements_text(claim)`.
     fn list(&self, select: &[Item]) -> Option<Claim> {
         let [function, Item::Parentheses(list)] = selected(select)? else { return None };
-        let SessionValue::Json(path, _) = self.value(list)? else { return None };
+        let SessionValue::Json(path, ..) = self.value(list)? else { return None };
         (function.is_any(ELEMENTS) && !path.is_empty()).then_some(Claim {
             path,
             form: Form::Elements,
@@ -185,16 +214,17 @@ impl Session<'_> {
                 _ => None,
             },
             [value, cast, ty] if cast.is("::") && ty.is_any("json jsonb") => {
-                match self.value(std::slice::from_ref(value))? {
-                    Token => Some(Json(Vec::new(), ty.name()?.into())),
-                    Json(path, _) => Some(Json(path, ty.name()?.into())),
-                    _ => None,
-                }
+                let (path, form) = match self.value(std::slice::from_ref(value))? {
+                    Token => (Vec::new(), Form::Compact),
+                    Json(path, _, form) => (path, form),
+                    _ => return None,
+                };
+                Some(Json(path, ty.name()?.into(), if ty.is("jsonb") { Form::Text } else { form }))
             }
             operation => {
                 let at = operation.iter().position(|it| it.is_any("-> ->> #> #>>"))?;
                 let (operator, key) = (&operation[at], &operation[at + 1..]);
-                let Json(mut path, ty) = self.value(&operation[..at])? else { return None };
+                let Json(mut path, ty, form) = self.value(&operation[..at])? else { return None };
                 if operator.is_any("-> ->>") {
                     path.push(constant(key, "text")?.into());
                 } else {
@@ -207,8 +237,12 @@ impl Session<'_> {
                 let is_clear =
                     path.iter().all(|name| name.trim().parse::<i64>().is_err() && !name.starts_with('/'));
                 is_clear.then(|| match operator.is_any("-> #>") {
-                    true => Json(path, ty),
-                    false => Text(Claim { path, form: Form::Text, is_optional: true }),
+                    true => Json(path, ty, form),
+                    false => Text(Claim {
+                        form: if path == ["sub"] { Form::Text } else { form },
+                        path,
+                        is_optional: true,
+                    }),
                 })
             }
         }

@@ -3,7 +3,6 @@
 use jsonwebtoken::{EncodingKey, Header, get_current_timestamp};
 use serde_json::{Value, json};
 use sv_testbed::{Postgres, PostgresOptions};
-use tokio_postgres::error::SqlState;
 
 use super::with_file;
 use crate::client::Client;
@@ -79,7 +78,8 @@ pub async fn assert_exact(postgres: &Postgres, policies: &[(&str, &str)]) -> Vec
             };
             let wanted = session.query(&format!("SELECT id::oid FROM {table} ORDER BY id"), &[]).await;
             // Postgres's planner fails on a few comparisons of a claim with itself, and then there is nothing to compare with.
-            if wanted.as_ref().is_err_and(|it| it.code() == Some(&SqlState::INTERNAL_ERROR)) {
+            let failure = wanted.as_ref().err().and_then(|it| it.as_db_error());
+            if failure.is_some_and(|it| it.message() == "cannot cope with variable-free clause") {
                 continue;
             }
             let wanted = wanted.map(|rows| Vec::from_iter(rows.iter().map(|row| row.get::<_, u32>(0))));
@@ -141,6 +141,50 @@ async fn a_claim_that_is_absent_empty_or_json_means_what_it_does_in_postgres() {
         &cases,
     )
     .await;
+}
+
+#[tokio::test]
+async fn a_claim_that_is_read_as_json_is_not_printed_as_jsonb() {
+    let cases = [
+        (r#"token() ->> 'groups' <> '["ann","é"]'"#, ""),
+        (r#"token() #>> '{app}' NOT LIKE '%"open":true%'"#, ""),
+        (r#"token()::jsonb::json ->> 'groups' <> '["ann", "é"]'"#, ""),
+        (r#"(token() -> 'groups')::text <> '["ann","é"]'"#, "not supported"),
+        ("name = token() ->> 'email' OR team = (token() -> 'app' ->> 'team')::int", ""),
+    ];
+    let function = "CREATE FUNCTION token() RETURNS json RETURN current_setting('request.jwt.claims')::json";
+    assert_cases(function, &cases).await;
+}
+
+#[tokio::test]
+async fn a_test_whose_answer_depends_on_the_connections_past_is_left_out() {
+    let cases = [
+        ("current_setting('app.team', true) IS NULL OR open", "on a new connection"),
+        ("my_team() IS NULL OR team = my_team()", "on a new connection"),
+        ("team = coalesce(my_team(), team)", "on a new connection"),
+        ("my_team() IS NOT NULL AND team = my_team()", ""),
+        ("name = coalesce(current_setting('app.team', true), '')", ""),
+        ("nullif(current_setting('app.team', true), '') IS NULL", ""),
+    ];
+    assert_cases(
+        "CREATE FUNCTION my_team() RETURNS int RETURN current_setting('app.team', true)::int",
+        &cases,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn a_function_is_not_written_out_of_a_collation_that_ignores_case() {
+    let functions = "CREATE COLLATION nocase (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+        ALTER TABLE members ADD title text COLLATE nocase;
+        CREATE FUNCTION differs(a text, b text) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN RETURN a <> 'ann'; END $$;
+        CREATE FUNCTION former(a text, b text) RETURNS text RETURN a";
+    let cases = [
+        ("differs(name, code)", ""),
+        ("differs(name, title)", "change the collation"),
+        ("former(name, title) <> 'ann'", "change the collation"),
+    ];
+    assert_cases(functions, &cases).await;
 }
 
 #[tokio::test]
