@@ -21,3 +21,7 @@ A file or a flag that meant months by `M` must now spell them out.
 ## Test
 
 `a_time_with_a_capital_m_is_not_taken_for_months`, in [`shape_tools.rs`](../../crates/sharedview/tests/protocol/shape_tools.rs), fails on the program of `e2cbe868`.
+
+## Second reading
+
+Another model upgraded clusters of `e2cbe868` that had such a file in force. [The refusal broke them](upgrade-with-months-in-force-serves-no-shape.md), and now applies only to new files.

@@ -21,3 +21,7 @@ Every comparison in a subquery is refused if one side has an unqualified column,
 ## Test
 
 `any_comparison_that_was_meant_for_the_outer_table_is_refused`, in [`permissions.rs`](../../crates/query/tests/query/permissions.rs).
+
+## Second reading
+
+Another model ran 17 conditions through `shapes check`, before and after. [A slip within one side](subquery-that-combines-a-column-with-itself-is-served.md) was still served, and is now refused. `path = lower(path)` is refused although it can be meant, and `m.rank >= m.rank` is accepted.

@@ -24,3 +24,15 @@ Seeds 2 to 25 (`SV_POLICY_SEED`) made 1,440 policies, of which 83 were left out.
 ## What is left
 
 The engine casts a claim before it tests any row. So a token whose claim cannot be cast is refused, even where Postgres might not have reached the cast. A table is left out if a `CASE` tests the very claim that it casts. A claim with a float of 2^53 or more is refused too, since it may be a rounded id.
+
+## Second reading
+
+Another model imported about 100 more policies, and compared three users' rows with Postgres's. They had domains, length limits, views, partitions, scalar subqueries and odd names of claims. On tables of 120,000 rows, tokens that lacked an optional claim got the right rows, also with a filter, a window or a relation. Three things leaked, and are fixed:
+
+- [a collation that ignores case](../bugs/imported-function-loses-a-collation-that-ignores-case.md)
+- [a test for a missing setting](../bugs/imported-policy-opens-every-tenant-to-a-token-with-none.md)
+- [the text of a `json`](../bugs/imported-policy-prints-json-as-jsonb.md)
+
+`an_expiry_in_local_time_is_imported_only_from_a_database_in_utc` kept every assertion, and is stricter than before. It is right to pass over a comparison to which Postgres's planner gives no answer. But any internal error was passed over, and now only that one message is.
+
+One regression is open. The example of a text parameter is no longer `1`, so `shapes check` can only warn about a filter such as `nullif($1, '')::bool`, and misses a misspelt column after it.
