@@ -1,49 +1,73 @@
 //! Whether a transaction that comes in blocks was replicated from another database.
 //!
 //! Postgres goes by such a transaction's first change, and a change to the catalog never has an origin. So a first block
-//! that names no origin proves nothing, unless its first change is a row. If the server has any replication origin, the
-//! transaction is then in doubt, and the next session asks for it whole.
+//! that names no origin proves nothing, unless its first change is a row. If a replicated transaction could have written
+//! to the same tables, this one is then in doubt, and the next session asks for it whole.
+
+use std::collections::BTreeSet;
 
 use foldhash::HashMap;
-use sv_model::{Position, Xid};
+use sv_model::{Position, TableId, Xid};
 
 use crate::catalog_check;
+use crate::client::array;
 use crate::error::Result;
 use crate::session::SessionState;
 
+/// What a transaction's blocks have shown of its origin.
+pub enum Evidence {
+    Local,
+    Replicated,
+    /// Only that it wrote rows to these tables.
+    Wrote(BTreeSet<TableId>),
+}
+
+impl Default for Evidence {
+    fn default() -> Evidence {
+        Evidence::Wrote(BTreeSet::new())
+    }
+}
+
 #[derive(Default)]
 pub struct StreamedOrigins {
-    /// Whether each open transaction is replicated, if that is known.
-    open: HashMap<Xid, Option<bool>>,
-    /// The transaction whose first block is arriving, and the position of its first change.
-    first_block: Option<(Xid, Position)>,
+    open: HashMap<Xid, Evidence>,
+    /// The transaction whose block is arriving.
+    current: Xid,
+    /// The position of its first change, if that is in this block.
+    first_change: Option<Position>,
 }
 
 impl StreamedOrigins {
     pub fn note_block(&mut self, xid: Xid, first_change: Position) {
-        self.first_block = (!self.open.contains_key(&xid)).then_some((xid, first_change));
+        (self.current, self.first_change) = (xid, (!self.open.contains_key(&xid)).then_some(first_change));
         self.open.entry(xid).or_default();
     }
 
     pub fn note_origin(&mut self) {
-        self.open.extend(self.first_block.take().map(|(xid, _)| (xid, Some(true))));
+        self.open.insert(self.current, Evidence::Replicated);
     }
 
-    pub fn note_row(&mut self, written_at: Position) {
-        if let Some((xid, _)) = self.first_block.take_if(|(_, first_change)| *first_change == written_at) {
-            self.open.insert(xid, Some(false));
+    /// `table` is `None` for the engine's own, to which its triggers write in any transaction.
+    pub fn note_row(&mut self, table: Option<TableId>, written_at: Position) {
+        let Some(evidence) = self.open.get_mut(&self.current) else { return };
+        match evidence {
+            Evidence::Wrote(_) if self.first_change == Some(written_at) => *evidence = Evidence::Local,
+            Evidence::Wrote(tables) => tables.extend(table),
+            Evidence::Local | Evidence::Replicated => {}
         }
     }
 
-    /// Forgets the transaction, and returns whether it was replicated, if its blocks have shown that.
-    pub fn remove(&mut self, xid: Xid) -> Option<bool> {
-        self.open.remove(&xid).flatten()
+    pub fn remove(&mut self, xid: Xid) -> Evidence {
+        self.open.remove(&xid).unwrap_or_default()
     }
 }
 
-pub async fn server_has_any(session: &SessionState) -> Result<bool> {
-    // A role that may not read the list must assume that it is not empty.
-    let may_read = "SELECT to_json(has_table_privilege('pg_replication_origin', 'SELECT'))";
+/// Whether a replicated transaction can have written rows to all of the tables.
+pub async fn can_write(session: &SessionState, tables: &BTreeSet<TableId>) -> Result<bool> {
+    // A role that may not read the lists must assume so.
+    let may_read = "SELECT to_json(has_table_privilege('pg_replication_origin', 'SELECT') \
+        AND has_table_privilege('pg_subscription_rel', 'SELECT'))";
+    let tables = array(tables.iter().map(|table| table.0.to_string()));
     Ok(!catalog_check::call::<bool>(session, may_read, &[]).await?
-        || catalog_check::call(session, "SELECT to_json(EXISTS (TABLE pg_replication_origin))", &[]).await?)
+        || catalog_check::call(session, include_str!("../sql/origins.sql"), &[&tables]).await?)
 }

@@ -23,7 +23,7 @@ use crate::decoder::Decoder;
 use crate::error::{Error, Result};
 use crate::gate::{self, Decoded};
 use crate::message::EventTable;
-use crate::origins::{self, StreamedOrigins};
+use crate::origins::{self, Evidence, StreamedOrigins};
 use crate::pgoutput::{Announcement, Frame, Output, POSTGRES_EPOCH_MICROS};
 use crate::replay::{Outline, Replay, RolledBackWrites};
 use crate::savepoints::Savepoints;
@@ -341,8 +341,8 @@ impl Stream<'_> {
                         Frame::InBlock { writer, kind, rest } => {
                             let origin = Origin { lsn, writer };
                             let output = Output::parse_body(kind, Reader(rest))?;
-                            if matches!(output, Output::Change(..)) {
-                                self.origins.note_row(lsn);
+                            if let Output::Change(table, _) = output {
+                                self.origins.note_row((!decoder.is_event_table(table)).then_some(table), lsn);
                             }
                             match output {
                                 Output::Change(table, change)
@@ -394,22 +394,24 @@ impl Stream<'_> {
     /// Makes the events that this transaction would have made if Postgres had sent it whole, but with its changes
     /// sorted. One that has nothing left but what was rolled back would not have been sent at all.
     async fn replay(&mut self, anchor: Anchor, decoder: &mut Decoder) -> Result<()> {
-        let is_replicated = self.origins.remove(anchor.xid);
+        let evidence = self.origins.remove(anchor.xid);
         let Some(blocks) = self.cut_blocks.remove(anchor.xid) else { return Ok(()) };
         // The changes of a transaction that is in the catalog are not used.
         if !decoder.is_in_catalog(anchor) {
             self.keeping_alive(blocks.check(self.session, anchor.xid, decoder.definitions())).await??;
         }
         let Some(spooled) = self.spools.commit(anchor.xid) else { return Ok(()) };
-        if is_replicated.is_none() && self.checking(origins::server_has_any(self.session)).await? {
+        let is_replicated = matches!(evidence, Evidence::Replicated);
+        if let Evidence::Wrote(tables) = evidence
+            && self.checking(origins::can_write(self.session, &tables)).await?
+        {
             return Err(Error::BlocksInDoubt("it may have been replicated from another database"));
         }
         counter!("sharedview_source_streamed_transactions_total").increment(1);
         let turn =
             self.keeping_alive(self.replay_turn.clone().acquire_owned()).await?.expect("it is never closed");
         let mut outline = Outline::of(&spooled)?;
-        let mut replay =
-            Replay::new(anchor, is_replicated == Some(true), spooled, self.spools.directory.clone(), turn);
+        let mut replay = Replay::new(anchor, is_replicated, spooled, self.spools.directory.clone(), turn);
         let (mut savepoints, mut tables, session) = (Savepoints::default(), BTreeSet::new(), self.session);
         while let Some(records) = outline.next_part()? {
             self.hand_on(decoder).await?;

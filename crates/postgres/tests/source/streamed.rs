@@ -26,6 +26,7 @@ on_each_version!(
     a_label_that_is_renamed_during_a_rolled_back_savepoint_is_not_printed,
     a_file_that_is_made_during_a_rolled_back_savepoint_does_not_cost_the_slot,
     a_replicated_transaction_is_marked_however_it_comes,
+    only_what_a_subscription_can_have_written_is_asked_for_whole,
     random_interleavings,
     postgres_keeps_what_the_spool_cannot
 );
@@ -483,5 +484,38 @@ async fn a_replicated_transaction_is_marked_however_it_comes(options: PostgresOp
     let error = marked(end).await.unwrap_err().to_string();
     assert!(error.contains("may have been replicated"), "{error}");
     assert_eq!(marked(end).await?, (3, 0));
+    Ok(())
+}
+
+async fn only_what_a_subscription_can_have_written_is_asked_for_whole(
+    options: PostgresOptions,
+) -> Result<()> {
+    let publisher = Postgres::start().await?;
+    publisher.execute(&format!("{SCHEMA}; CREATE PUBLICATION p FOR TABLE u")).await?;
+    let (postgres, mut follower) = start(options).await?;
+    let url = publisher.url();
+    postgres
+        .execute(&format!("CREATE SUBSCRIPTION s CONNECTION '{url}' PUBLICATION p WITH (copy_data = false)"))
+        .await?;
+    follower.news().await?;
+    follower.stop(&postgres).await?;
+    let read_after = async |rows: &str, mark| {
+        postgres.execute(&format!("{PADDING}; {rows}")).await?;
+        let end = Position(postgres.end_of_log().await?);
+        postgres.execute(&insert(mark, mark)).await?;
+        events(&PostgresSource::new(source_config(postgres.url()))?, &Catalog::default(), end).await
+    };
+    let is_doubt = |error: anyhow::Error| error.to_string().contains("may have been replicated");
+
+    let (seen, sorted_count) = read_after(&format!("INSERT INTO u VALUES (1); {}", insert(1, 1)), 2).await?;
+    assert!(sorted_count == 1 && !seen.iter().any(|event| event == "replicated"));
+
+    let trigger = "CREATE TRIGGER own BEFORE UPDATE ON u FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
+        ALTER TABLE u ENABLE REPLICA TRIGGER own";
+    postgres.execute(trigger).await?;
+    assert!(read_after(&insert(3, 3), 4).await.is_err_and(is_doubt));
+    postgres.execute("DROP TRIGGER own ON u").await?;
+    read_after(&insert(5, 5), 6).await?;
+    assert!(read_after("INSERT INTO u VALUES (2)", 7).await.is_err_and(is_doubt));
     Ok(())
 }
