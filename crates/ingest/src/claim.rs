@@ -73,12 +73,15 @@ impl Claim {
         if self.directory.is_none() {
             return true;
         }
-        let Ok(LogEnd { followed: Some((identity, last)), addresses, .. }) = log.tail().await else {
+        let Ok(LogEnd { followed: Some((identity, last)), addresses, former_addresses, .. }) =
+            log.tail().await
+        else {
             return false;
         };
         let is_same_database = source.held_slot_database().is_none_or(|held| held == database_of(&identity));
-        if is_same_database && source.kinship(last) != Kinship::Unknown {
-            self.add_addresses(&addresses);
+        // A copy's nodes stand by for each other, so only one that has itself reached the log's server counts.
+        if is_same_database && matches!(source.kinship(last), Kinship::SameAddress | Kinship::Replica) {
+            self.add_addresses(&[addresses, former_addresses].concat());
         }
         true
     }
@@ -108,15 +111,19 @@ impl Claim {
     ) -> Result<(), StepDown> {
         let Some((identity, last)) = &tail.followed else { return Ok(()) };
         let is_same_database = opened.is_same_database(identity);
-        let shares_address =
-            tail.addresses.is_empty() || tail.addresses.iter().any(|it| self.addresses.contains(it));
+        let order = opened.server.timeline.cmp(&last.timeline);
+        let knows_any = |addresses: &[u64]| addresses.iter().any(|it| self.addresses.contains(it));
+        // An operator takes a standby out of the URL so that it can be promoted without being followed.
+        let may_be_former_standby = is_same_database && order == Ordering::Greater;
+        let shares_address = tail.addresses.is_empty()
+            || knows_any(&tail.addresses)
+            || !may_be_former_standby && knows_any(&tail.former_addresses);
         let kinship = match source.kinship(*last) {
             _ if !is_same_database => Kinship::Unknown,
             Kinship::Promoted if shares_address => Kinship::Replica,
             Kinship::Promoted => Kinship::Unknown,
             seen => seen,
         };
-        let order = opened.server.timeline.cmp(&last.timeline);
         let is_successor = matches!(
             (kinship, order),
             (Kinship::SameAddress, Ordering::Equal | Ordering::Greater)

@@ -294,8 +294,9 @@ impl LogWriter for BatchLog {
         let number = saved_number.max(self.0.heard.borrow().highest_epoch_number()).wrapping_add(1);
         let epoch = Epoch { number, nonce: xxh3_64_with_seed(&seal(&(number, anchor)), self.0.config.seed) };
         let tip = Tip { epoch, to: Mark::whole(anchor.position), anchor };
-        let (catalog, addresses, clock) = Default::default();
-        let summary = Summary { tip, source: source.clone(), server, catalog, addresses, clock };
+        let (catalog, addresses, former_addresses, clock) = Default::default();
+        let summary =
+            Summary { tip, source: source.clone(), server, catalog, addresses, former_addresses, clock };
         let summary = summary.with_addresses(&self.0.addresses.lock());
         let mut end = End { sequence: revision, summary: summary.clone() };
         end.append_summary(&*self.0.records, summary).await?;

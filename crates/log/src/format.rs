@@ -146,9 +146,12 @@ pub struct Summary {
     pub server: SourceServer,
     /// Where to find the catalog at the tip's frontier. `None` stands for the empty catalog.
     pub catalog: Option<Pointer>,
-    /// See [`sv_ports::LogEnd::addresses`]. The newest come first.
+    /// See [`sv_ports::LogEnd::addresses`].
     #[serde(default)]
     pub addresses: Vec<u64>,
+    /// See [`sv_ports::LogEnd::former_addresses`]. The newest come first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_addresses: Vec<u64>,
     /// As it is at the tip's frontier. A leader that does not know of it would leave out its ticks.
     #[serde(rename = "!clock", default, skip_serializing_if = "Clock::is_stopped")]
     pub clock: Clock,
@@ -158,8 +161,10 @@ impl Summary {
     const MAX_ADDRESSES: usize = 12;
 
     pub fn with_addresses(self, newest: &[u64]) -> Summary {
-        let older = self.addresses.iter().filter(|address| !newest.contains(address));
-        Summary { addresses: newest.iter().chain(older).take(Self::MAX_ADDRESSES).copied().collect(), ..self }
+        let addresses = Vec::from_iter(newest.iter().take(Self::MAX_ADDRESSES).copied());
+        let older = self.addresses.iter().chain(&self.former_addresses).filter(|it| !newest.contains(it));
+        let former_addresses = older.take(Self::MAX_ADDRESSES - addresses.len()).copied().collect();
+        Summary { addresses, former_addresses, ..self }
     }
 }
 
@@ -335,6 +340,7 @@ mod tests {
             server,
             catalog,
             addresses: Vec::new(),
+            former_addresses: Vec::new(),
             clock: Clock(None),
         };
         Record { summary, payload, start: u64::MAX, part: part() }
@@ -343,6 +349,11 @@ mod tests {
     fn record_with_addresses() -> Record {
         let record = record(Payload::Catalog, SERVER);
         Record { summary: record.summary.with_addresses(&[u64::MAX; 100]), ..record }
+    }
+
+    fn record_with_former_addresses() -> Record {
+        let record = record_with_addresses();
+        Record { summary: record.summary.with_addresses(&[u64::MAX - 1]), ..record }
     }
 
     #[test]
@@ -362,6 +373,7 @@ mod tests {
         golden::check("log-records", &records);
         golden::check("log-record-with-server", &record(Payload::Envelopes, SERVER));
         golden::check("log-record-with-addresses", &record_with_addresses());
+        golden::check("log-record-with-former-addresses", &record_with_former_addresses());
         let mut with_clock = record(Payload::Envelopes, SERVER);
         with_clock.summary.clock = Clock(Some(i64::MAX));
         golden::check("log-record-with-clock", &with_clock);
@@ -386,5 +398,6 @@ mod tests {
         assert!(format::encode(&envelope()).len() <= envelope().bytes());
         assert!(seal(&record(Payload::Catalog, SERVER)).len() <= MESSAGE_OVERHEAD_BYTES / 2);
         assert!(seal(&record_with_addresses()).len() <= MESSAGE_OVERHEAD_BYTES * 2 / 3);
+        assert!(seal(&record_with_former_addresses()).len() <= MESSAGE_OVERHEAD_BYTES * 2 / 3);
     }
 }

@@ -162,8 +162,10 @@ pub struct LogEnd {
     pub saved: Option<SavedLog>,
     /// [`SavedLog::source`] and [`SavedLog::server`], which are known even if the epoch must end.
     pub followed: Option<(String, SourceServer)>,
-    /// The [addresses](crate::Source::addresses) that the latest leaders of the epoch were given.
+    /// The [addresses](crate::Source::addresses) that the last leader was given.
     pub addresses: Vec<u64>,
+    /// Those that only earlier leaders of the epoch were given.
+    pub former_addresses: Vec<u64>,
 }
 
 /// How often a standby calls [`LogWriter::refresh_tail`].
@@ -189,7 +191,7 @@ pub trait LogWriter: Send + Sync + 'static {
     /// The epoch and the server that the saved log names now. Any other leader has been replaced.
     async fn current_writer(&self) -> Result<Option<(Epoch, SourceServer)>, LogError>;
 
-    /// Has this process add these to [`LogEnd::addresses`] whenever it leads.
+    /// Has this process record these as [`LogEnd::addresses`] whenever it leads.
     fn set_addresses(&self, addresses: Vec<u64>);
 
     /// Begins a new epoch, provided that the log is still at `revision`. The epoch starts just after `anchor`, with

@@ -123,3 +123,35 @@ async fn a_standby_that_is_promoted_at_an_address_that_no_leader_was_given_is_a_
     let successor = copy_of(&world, 3, Kinship::Promoted, PRODUCTION);
     assert!(comes_to_lead(&start(&world, &successor, None)).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_of_a_promoted_copy_gains_nothing_by_standing_by_for_another() {
+    let ((world, leader, _reader), directory) = (production().await, tempfile::tempdir().unwrap());
+    let staging = copy_of(&world, 3, Kinship::Promoted, ELSEWHERE);
+    let slot = staging.connection(world.last_process()).open(false).await.unwrap();
+    let second = start(&world, &staging, Some(directory.path()));
+    sleep(seconds(5)).await;
+    drop(slot);
+    assert!(!comes_to_lead(&second).await && leader.is_leader());
+    assert!(timeout(seconds(1), second.misplaced()).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_that_was_taken_out_of_the_url_before_its_promotion_is_a_copy() {
+    let (world, mut leader, reader) = production().await;
+    for addresses in [vec![PRODUCTION, ELSEWHERE], vec![PRODUCTION]] {
+        drop(leader);
+        world.database.set(|state| state.addresses = addresses);
+        leader = world.ingester();
+        reader.reach(world.database.commit([])).await;
+        sleep(seconds(5)).await;
+    }
+    let staging = |kinship| start(&world, &copy_of(&world, 3, kinship, ELSEWHERE), None);
+    assert!(!comes_to_lead(&staging(Kinship::Promoted)).await && leader.is_leader());
+    drop(leader);
+    for kinship in [Kinship::Promoted, Kinship::Unknown] {
+        assert!(!comes_to_lead(&staging(kinship)).await);
+    }
+    // An earlier leader may have had an address of its own for a primary that has only been restarted.
+    assert!(comes_to_lead(&start(&world, &copy_of(&world, 2, Kinship::Unknown, ELSEWHERE), None)).await);
+}
