@@ -244,9 +244,16 @@ async fn poll(hosts: watch::Sender<Vec<Host>>, sightings: Sightings, index: usiz
     let (address, mut kept) = (hosts.borrow()[index].address.clone(), None);
     loop {
         let ask = async {
-            let (mut connection, expiry) = match kept.take().filter(|(_, expiry)| Instant::now() < *expiry) {
-                Some(kept) => kept,
-                None => (Connection::open(&address).await?, Instant::now() + ADDRESS_INTERVAL),
+            let (mut connection, expiry) = match kept.take() {
+                Some((connection, expiry)) if Instant::now() < expiry => (connection, expiry),
+                old => {
+                    // A standby that takes no new connection can still be promoted.
+                    let opened = Connection::open(&address).await;
+                    (
+                        opened.or_else(|error| old.map(|(old, _)| old).ok_or(error))?,
+                        Instant::now() + ADDRESS_INTERVAL,
+                    )
+                }
             };
             let answer = timeout(POLL_TIMEOUT, connection.json(&question, &[])).await;
             let answer: Answer = answer.map_err(|_| Error::Timeout)??;

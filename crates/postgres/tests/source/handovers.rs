@@ -174,3 +174,24 @@ async fn no_new_stream_begins_on_a_primary_that_has_just_been_replaced() -> Resu
     };
     tokio::try_join!(run(true), run(false)).map(drop)
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_promotion_of_a_standby_that_takes_no_new_connection_is_noticed() -> Result<()> {
+    let old = Postgres::start().await?;
+    let standby = old.standby(free_port()?, &[]).await?;
+    let name = sv_testbed::Proxy::start(standby.port())?;
+    let source = PostgresSource::new(source_config(Postgres::url_of_ports(&[old.port(), name.port()])))?;
+    let follower = Follower::take(&source, Catalog::default()).await?;
+    let is_polled = "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'sharedview')";
+    until(&standby, is_polled).await?;
+    let refuser = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    name.redirect(refuser.local_addr()?.port());
+    drop(refuser.accept().await?);
+    tokio::spawn(async move { while refuser.accept().await.is_ok() {} });
+    standby.promote().await?;
+    let has_ended = async || {
+        anyhow::ensure!(follower.opened.session.head().await.is_err());
+        Ok(())
+    };
+    sv_testbed::eventually("the end of the old primary's session", crate::follower::LIMIT, has_ended).await
+}
