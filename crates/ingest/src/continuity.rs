@@ -54,6 +54,10 @@ impl Proof {
         Ok(Proof { anchor: Some(saved.anchor), broadcast: saved.broadcast })
     }
 
+    pub fn awaits(&self, transaction: Anchor) -> bool {
+        self.anchor == Some(transaction)
+    }
+
     /// Checks the next transaction of the stream, and returns whether the proof is now complete.
     pub fn transaction(&mut self, transaction: Anchor) -> Result<bool, Discontinuity> {
         if self.anchor.is_none() && transaction.position <= self.broadcast {

@@ -179,9 +179,13 @@ impl Leader {
                         self.commit_anchor();
                     }
                 }
-                SourceEvent::Begin(anchor) => {
-                    let (anchor, origin) = self.replicated_times.next(anchor);
-                    self.prove(|proof| proof.transaction(anchor)).await?;
+                SourceEvent::Begin(sent) => {
+                    let (anchor, origin) = self.replicated_times.next(sent);
+                    // An earlier release saved a replicated transaction as it was sent. If it was only broadcast, this
+                    // leader could not broadcast it again alike.
+                    let is_saved = sent.position <= self.batcher.frontier();
+                    let logged = |proof: &Proof| if is_saved && proof.awaits(sent) { sent } else { anchor };
+                    self.prove(|proof| proof.transaction(logged(proof))).await?;
                     self.end_incarnation_at_gap(anchor, origin).await?;
                     self.begin(anchor, origin);
                 }

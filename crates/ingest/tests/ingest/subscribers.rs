@@ -1,7 +1,7 @@
 //! A source that applies another database's transactions, which keep their times.
 
 use sv_model::{Arrangement, Clock, CommitTime, Position};
-use sv_ports::Ingest;
+use sv_ports::{Ingest, SourceEvent};
 use tokio::time::{Instant, sleep};
 
 use crate::database::*;
@@ -82,4 +82,28 @@ async fn the_slot_keeps_up_with_a_source_that_commits_nothing_of_its_own() {
         sleep(millis(100)).await;
     }
     assert!(world.database.state().slot > applied[70]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_an_earlier_release_ended_with_a_publishers_time_goes_on() {
+    let (world, mut leader, reader) = World::running(config()).await;
+    let slot = world.database.state().slot;
+    // That release saw no marks, and in a cluster its slot was some way behind.
+    let last = world.database.commit([write("", "1 a")]);
+    reader.reach(last).await;
+    sleep(seconds(1)).await;
+    for round in 0..2 {
+        drop(leader);
+        if round == 0 {
+            world.database.set(|state| {
+                let begin = state.log.iter().position(|(position, _)| *position == last).unwrap();
+                state.log.insert(begin, (last, SourceEvent::Replicated));
+                state.slot = slot;
+            });
+        }
+        leader = world.ingester();
+        until_leading(&leader).await;
+        reader.reach(world.database.apply(seconds(5), [])).await;
+        assert_eq!(reader.epochs(), 1);
+    }
 }
