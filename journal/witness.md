@@ -111,7 +111,7 @@ So a client that saw A sends the same request as one that saw B, and a server mu
 | after the position, as `200_777777777` | None. `BigInt` throws, and nothing catches it, so the process ends. |
 | as white space before the position | **It comes back,** since `BigInt` skips white space and the offset is made from the text. |
 
-So one way exists, by giving up the proof's premise. We did not take it. `global_last_seen_lsn` is documented as a decimal number, and applications, caches and the libraries of other languages parse and compare it. Breaking them all is worse than the rare restore.
+So one way exists, by giving up the proof's premise. We did not take it then, but [did later](bugs/event-stream-keeps-a-row-that-a-restore-undid.md). `global_last_seen_lsn` is documented as a decimal number, and applications, caches and the libraries of other languages parse and compare it. Breaking them all is worse than the rare restore.
 Leading zeros would be safer to parse, but carry only their count. A client that needs the guarantee can use long polls, which are Electric's default.
 
 **What a stream still gets** is the witness of where it opened, in its cursor, as before but exact and with 31 bits. That shows a restore if the stream opened after the snapshot.

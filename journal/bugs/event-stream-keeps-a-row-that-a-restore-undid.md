@@ -35,3 +35,11 @@ A client that resumes from a bare `<lsn>_0` still has only the witness in its cu
 ## Tests
 
 `a_restore_that_only_clients_remember_is_noticed_by_their_witnesses`, in `protocol/witnesses.rs`, now has both kinds of offset. The checker's SSE clients send the white space back, so every test that allows no refetch would find a false mismatch.
+
+## Second reading
+
+Another model repeated the restore behind HAProxy and nginx (`r-history/restore-behind-proxies`). Electric's client 1.5.28 and TanStack's collection, eager and on demand, all ended with Postgres's rows. Release 1.0.14 opened no event stream under Node, so it has no verdict.
+
+In [the runs on a real subscriber](restored-subscriber-passes-the-proof-of-continuity.md#second-reading), about 800 padded offsets went through those proxies. One client with subsets refetched once, 14 s after a restart of Postgres. The guarantees allow that just after a subset, but we did not trace it.
+
+The checker's changed rule is as strict about the position, and demands the very witness of a padded offset. After a subset's offset it accepts any witness or none, since the token is opaque. A wrong one would show as a refetch, but a lost one would not.

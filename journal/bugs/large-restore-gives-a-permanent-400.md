@@ -21,3 +21,7 @@ A program that makes up its offsets refetches, and is no longer told that they a
 ## Tests
 
 `an_offset_however_far_beyond_the_log_is_a_refetch_unless_no_log_has_it`, in `end_to_end/restarts.rs`. It replaces a test that demanded the 400 at 2 GiB.
+
+## Second reading
+
+Another model read the change and found nothing. The new test is as strict: it keeps the 409 at 512 MiB and a case of the 400, and the 400 that it drops was the bug.

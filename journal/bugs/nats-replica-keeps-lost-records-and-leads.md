@@ -25,3 +25,7 @@ The bad replica keeps its records until they are trimmed, so that stretch has on
 ## Tests
 
 `a_reader_gets_from_another_replica_what_the_leader_lacks`, in `jetstream/tests/servers.rs`.
+
+## Second reading
+
+Another model read the change and found nothing. It did not test it on the real system.

@@ -27,3 +27,7 @@ The old window remains if the old primary still counts the standby, as when the 
 ## Tests
 
 `no_new_stream_begins_on_a_primary_that_has_just_been_replaced`, in `handovers.rs` of `postgres`.
+
+## Second reading
+
+Another model read the change and found nothing beyond what is left above. It did not test the window on the real system.

@@ -28,3 +28,9 @@ Two databases behind the very same address, such as a proxy on `localhost`, stil
 ## Tests
 
 `a_standby_that_is_promoted_at_an_address_that_no_leader_was_given_is_a_copy`, in `claims.rs` of `ingest`.
+
+## Second reading
+
+Another model broke the fix in two ways, both now fixed: with [several nodes on staging](staging-cluster-takes-over-the-log.md), and with [a standby that production had once listed](formerly-listed-standby-takes-over-the-log.md). A promotion under load, with both hosts listed, caused no refetch.
+
+Both changed tests are as strict as before. In `a_leader_on_the_old_primary_gives_way_to_one_on_the_new`, only the second node's start is awaited, and no assertion has changed. `a_copied_slot_shows_a_promotion_only_until_a_leader_has_used_it` expects the same fact under its new name.

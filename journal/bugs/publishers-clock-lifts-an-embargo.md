@@ -17,3 +17,7 @@ Only the database's own commits move `now()`. The leader already makes one each 
 ## Tests
 
 `leaders_agree_on_replicated_transactions_and_take_no_time_from_them`, in `subscribers.rs` of `ingest`.
+
+## Second reading
+
+In [the runs on a real subscriber](restored-subscriber-passes-the-proof-of-continuity.md#second-reading), a query with `now()` got no row early, lost none and kept up. Both servers had the same clock there.

@@ -21,3 +21,7 @@ Each ingest node makes one more connection to each listed host every 5 s.
 ## Tests
 
 `a_server_that_takes_the_name_of_a_standby_that_is_still_running_is_seen`, in `end_to_end/strangers.rs`.
+
+## Second reading
+
+Another model found that [the promotion of a standby with no free connection went unnoticed](full-standbys-promotion-goes-unnoticed.md), and fixed that.

@@ -29,8 +29,7 @@ Only a server with a replication origin pays.
 
 - The metrics overstate a replicated transaction's delay by up to 0.26 s.
 - The leader commits up to once a second.
-- A large transaction that begins with DDL, a TOASTed value or a table that is not synced makes the stream reconnect, and do without blocks for ten minutes.
-- If the log ends with a replicated transaction when the engine is upgraded, every client may refetch once.
+- A large transaction that begins with DDL, a TOASTed value or a table that is not synced makes the stream reconnect, and do without blocks for ten minutes, [if a subscription could have written it](bulk-job-stalls-a-subscribers-clients.md).
 
 ## What is left
 
@@ -41,3 +40,9 @@ Only a server with a replication origin pays.
 ## Tests
 
 `subscribers.rs` in `ingest`, and `a_replicated_transaction_is_marked_however_it_comes` in `postgres`.
+
+## Second reading
+
+Another model ran three nodes on a real subscriber of Postgres 18, in three runs of 50 to 110 s (`r-history/subscriber-under-load`). Between them they had large and prepared transactions, savepoints, first copies of tables, kills, pauses, restarts of Postgres and one promotion. Each of about 35,000 states kept the workload's invariant, every client ended with Postgres's rows, and no epoch ended.
+
+It found and fixed two regressions: [a stall after a local bulk job](bulk-job-stalls-a-subscribers-clients.md), and [a new epoch at the upgrade](upgrade-of-a-subscriber-ends-the-epoch.md).

@@ -33,3 +33,7 @@ A check of a large schema also reads `pg_index`. A table's clients refetch if it
 ## Tests
 
 `undone_edits.rs` in `postgres`.
+
+## Second reading
+
+Another model ran 34 kinds of maintenance of indexes, partitions and extensions on this build and on `e2cbe868`, with the engine up and down (`r-history/maintenance-refetches-nothing`). The only new refetches were of one table, when its key's index was marked for `CLUSTER` or as the replica identity, and unmarked before the next check. That looks just like the edit, so we left it. The cost with thousands of partitions was not measured.

@@ -17,3 +17,7 @@ Its time in the log now includes a hash of the commits before it. [The entry on 
 ## Tests
 
 `a_replicated_transactions_witness_depends_on_the_commits_before_it`, in `subscribers.rs` of `ingest`.
+
+## Second reading
+
+In [the runs on a real subscriber](restored-subscriber-passes-the-proof-of-continuity.md#second-reading), clients moved between nodes and went back to old offsets across changes of leader. None without subsets was told to refetch.
