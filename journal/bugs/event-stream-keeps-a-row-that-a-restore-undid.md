@@ -40,6 +40,6 @@ A client that resumes from a bare `<lsn>_0` still has only the witness in its cu
 
 Another model repeated the restore behind HAProxy and nginx (`r-history/restore-behind-proxies`). Electric's client 1.5.28 and TanStack's collection, eager and on demand, all ended with Postgres's rows. Release 1.0.14 opened no event stream under Node, so it has no verdict.
 
-In [the runs on a real subscriber](restored-subscriber-passes-the-proof-of-continuity.md#second-reading), about 800 padded offsets went through those proxies. One client with subsets refetched once, 14 s after a restart of Postgres. The guarantees allow that just after a subset, but we did not trace it.
+In [the runs on a real subscriber](restored-subscriber-passes-the-proof-of-continuity.md#second-reading), about 800 padded offsets went through those proxies. A client with subsets refetched after a restart of Postgres, once there and once in a later run, as the guarantees allow. One did on `e2cbe868` too, and none did in a run with more subsets and no such restart.
 
 The checker's changed rule is as strict about the position, and demands the very witness of a padded offset. After a subset's offset it accepts any witness or none, since the token is opaque. A wrong one would show as a refetch, but a lost one would not.
