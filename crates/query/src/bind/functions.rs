@@ -4,7 +4,7 @@ use sv_expr::{Function, Op, StringFunction};
 
 use super::calls::{Found, is_int4, is_textual, make_array, text};
 use super::collation::Derivation;
-use super::{Binder, Typed};
+use super::{Binder, Typed, ZoneUse};
 use crate::parse::Checked;
 use crate::value::numeric::Rounding;
 use crate::value::time::Field;
@@ -138,6 +138,9 @@ fn calendar(name: &str, field: &Typed, instant: Typed) -> Checked<Typed> {
         | ("date_part()", Field::Second | Field::Epoch) => Err(unsupported()),
         ("EXTRACT", Field::Hour | Field::Minute | Field::Second) if instant.ty == Ty::Date => Err(unsupported()),
         ("date_trunc()", _) => {
+            if instant.ty == Ty::Date {
+                instant.note(ZoneUse::TruncatedDate);
+            }
             let instant = as_timestamp(&Ty::Timestamptz)?;
             instant.note_field(field, true);
             let ty = instant.ty.clone();

@@ -18,6 +18,7 @@ pub enum ZoneUse {
     Constant,
     Text,
     LocalTime,
+    TruncatedDate,
     Days,
 }
 
@@ -37,6 +38,9 @@ impl ZoneUse {
                 "a timestamptz is converted to or from a date, a local time, a field or text. Compare it with times that \
                 have an offset, or write `at AT TIME ZONE 'UTC'` and add any offset, as in `+ interval '11 hours'`"
             }
+            ZoneUse::TruncatedDate => {
+                "date_trunc() makes a timestamptz of a date. Cast the date first, as in date_trunc('month', day::timestamp)"
+            }
             ZoneUse::Days => {
                 "an interval that may have days or months is added to a timestamptz. Write it in hours, as in \
                 interval '168 hours', or write (at AT TIME ZONE 'UTC' + interval '1 month') AT TIME ZONE 'UTC'"
@@ -46,7 +50,7 @@ impl ZoneUse {
 }
 
 impl Typed {
-    fn note(&self, zone_use: ZoneUse) {
+    pub(super) fn note(&self, zone_use: ZoneUse) {
         if let Some(binding) = self.binding.as_ref().filter(|_| self.literal() != Some(None)) {
             binding.zone_use.update(|noted| noted.max(Some(zone_use)));
         }

@@ -85,3 +85,12 @@ fn a_clients_filter_an_aggregate_and_a_subset_are_refused_too() {
         assert!(refusal.message.contains("Asia/Tokyo"), "{refusal}");
     }
 }
+
+#[test]
+fn the_advice_for_a_truncated_date_can_be_followed() {
+    let plan = |left| plan(&in_zone(Some("Asia/Tokyo")), &shape("t", &format!("{left} = '2027-01-01'"), &[]));
+    let (refusal, advised) =
+        (plan("date_trunc('month', day)").unwrap_err(), "date_trunc('month', day::timestamp)");
+    assert!(refusal.message.contains(advised), "{refusal}");
+    plan(advised).unwrap();
+}
