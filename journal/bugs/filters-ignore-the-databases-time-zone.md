@@ -27,3 +27,9 @@ The monitor makes one more small query each second. For about that long after th
 ## Tests
 
 `zones.rs` in `sv-query` lists what is refused and what is not. The differential test now also runs its random filters in another zone, and fails if Postgres's answer changes for one that was not noted. `a_filter_that_depends_on_the_zone_is_refused_for_as_long_as_the_database_is_not_in_utc` in the protocol tests changes the zone under open streams.
+
+## Second reading
+
+Another model compared about 70 more filters with Postgres in Sydney's zone, and each was right or refused. No value was printed in a local zone across five reloads. Clients of `e2cbe868` that stayed connected through the upgrade got the 400, as did one behind an edge when the zone changed. Two things were wrong, and are fixed: [the engine's own zone hid the server's](engines-own-zone-hides-the-servers.md), and [one refusal's advice could not be followed](advice-for-a-truncated-date-is-refused.md). The refusal of an aggregate still names `where` as its parameter.
+
+The changed tests are as strict as before. The differential test and the test of formats only gained a check, and the clock's test escapes its URLs as it did.

@@ -15,7 +15,17 @@ const SETTINGS: &str = "WITH overrides AS (
   SELECT json_build_object(
     'of_role', (SELECT zone FROM overrides WHERE setrole <> 0 ORDER BY setdatabase DESC LIMIT 1),
     'of_database', (SELECT zone FROM overrides WHERE setrole = 0 ORDER BY setdatabase DESC LIMIT 1),
-    'of_session', (SELECT reset_val FROM pg_settings WHERE name = 'TimeZone'), 'of_log', current_setting('log_timezone'))";
+    'of_session', (SELECT reset_val FROM pg_settings WHERE name = 'TimeZone'),
+    'is_superuser', (SELECT rolsuper FROM pg_roles WHERE rolname = current_user))";
+
+/// The zone on the server's command line, or else in its files. Only a superuser can read those.
+const CONFIGURED: &str = r#"SELECT to_json(coalesce(
+  substring(encode(pg_read_binary_file('postmaster.opts', 0, 1 << 20, true), 'escape') FROM '(?i).*"(?:--|-c)?timezone=([^"]*)'),
+  (SELECT setting FROM pg_file_settings WHERE lower(name COLLATE "C") = 'timezone' ORDER BY seqno DESC LIMIT 1), 'GMT'))"#;
+
+/// It stands for the zone's name in refusals.
+const HIDDEN: &str =
+    "hidden by that of the engine's role or URL (name it with ALTER DATABASE ... SET timezone)";
 
 #[derive(Deserialize)]
 struct Settings {
@@ -23,9 +33,9 @@ struct Settings {
     of_role: Option<String>,
     of_database: Option<String>,
     /// What the session had before it set its own. That is the server's present zone, unless the session began under one
-    /// of the two above.
+    /// of the two above, or the URL has a zone.
     of_session: String,
-    of_log: String,
+    is_superuser: bool,
 }
 
 impl Settings {
@@ -33,17 +43,23 @@ impl Settings {
         self.of_role.is_some() || self.of_database.is_some()
     }
 
-    /// The application may or may not have the engine's role, so both must be in UTC. A setting of that role hides the
-    /// server's, and that of its log then stands for it: `initdb` sets the two alike.
-    fn other_than_utc(self) -> Option<String> {
-        let of_server = if self.of_role.is_some() { self.of_log } else { self.of_session };
-        self.of_role.into_iter().chain([self.of_database.unwrap_or(of_server)]).find(|zone| !is_utc(zone))
+    /// The application may or may not have the engine's role and URL, so those and the database must all be in UTC.
+    async fn other_than_utc(self, connection: &mut Connection) -> Result<Option<String>> {
+        let of_url = connection.has_zone_option.then(|| self.of_session.clone());
+        let own = Vec::from_iter(self.of_role.into_iter().chain(of_url));
+        let of_database = match self.of_database {
+            Some(zone) => zone,
+            None if own.is_empty() => self.of_session,
+            None if self.is_superuser => connection.json(CONFIGURED, &[]).await?,
+            None => HIDDEN.into(),
+        };
+        Ok(own.into_iter().chain([of_database]).find(|zone| !is_utc(zone)))
     }
 }
 
 /// The database's zone, unless that is UTC.
 pub async fn find(connection: &mut Connection) -> Result<Option<String>> {
-    Ok(connection.json::<Settings>(SETTINGS, &[]).await?.other_than_utc())
+    connection.json::<Settings>(SETTINGS, &[]).await?.other_than_utc(connection).await
 }
 
 /// The monitor's part, which keeps the catalog's zone current.
@@ -61,7 +77,7 @@ impl ZoneWatch {
             settings = connection.json(SETTINGS, &[]).await?;
         }
         self.was_overridden = settings.is_overridden();
-        announce(settings.other_than_utc(), connection, session).await
+        announce(settings.other_than_utc(connection).await?, connection, session).await
     }
 }
 

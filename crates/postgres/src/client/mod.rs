@@ -55,6 +55,8 @@ pub struct Connection {
     pub received: Arc<AtomicU64>,
     /// How to call the temporary functions that this session has made, by the oid of their table.
     pub temporary_functions: HashMap<u32, String>,
+    /// Whether the URL's `options` set the time zone, which hides the server's from the session.
+    pub has_zone_option: bool,
 }
 
 impl Connection {
@@ -69,6 +71,7 @@ impl Connection {
             backend: 0,
             received: Arc::default(),
             temporary_functions: HashMap::new(),
+            has_zone_option: false,
         }
     }
 

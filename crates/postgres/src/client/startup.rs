@@ -42,6 +42,8 @@ impl Connection {
             let (mut connection, peer) = open_socket(address, rest).await?;
             let login = [("user", &*address.user), ("database", &*address.database)];
             let options = address.options.as_deref().map(|options| ("options", options));
+            connection.has_zone_option =
+                options.is_some_and(|(_, it)| it.to_ascii_lowercase().contains("timezone"));
             let parameters = settings::AT_STARTUP.iter().copied().chain(login).chain(options).chain(extra);
             frontend::startup_message(parameters, &mut connection.output)?;
             connection.authenticate(address, peer).await?;

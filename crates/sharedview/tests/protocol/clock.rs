@@ -109,3 +109,30 @@ async fn a_filter_that_depends_on_the_zone_is_refused_for_as_long_as_the_databas
         assert_eq!(world.shape(&format!("{absolute}&{}", kept.place())).await.status, 200);
     }
 }
+
+#[tokio::test]
+async fn the_zone_of_the_engines_role_or_url_is_never_taken_for_the_servers() {
+    let (superuser, plain) =
+        ("ALTER ROLE postgres SET timezone = 'UTC'", "ALTER ROLE plain SET timezone = 'UTC'");
+    let named = format!("{plain}; ALTER DATABASE postgres SET timezone = 'UTC'");
+    for ([zone, of_log], sql, url_options, refusal) in [
+        (["JST-9", "UTC"], superuser, "", Some("JST-9")),
+        (["JST-9", "JST-9"], "", "?options=-c%20TimeZone%3DUTC", Some("JST-9")),
+        (["UTC", "JST-9"], superuser, "", None),
+        (["JST-9", "UTC"], plain, "", Some("ALTER DATABASE")),
+        (["JST-9", "UTC"], &named, "", None),
+    ] {
+        let settings = PostgresOptions::default().set("timezone", zone).set("log_timezone", of_log);
+        let postgres = Postgres::start_with(settings).await.unwrap();
+        postgres.execute(SHARES).await.unwrap();
+        let url = if sql.contains("plain") { postgres.admit("plain").await.unwrap() } else { postgres.url() };
+        postgres.execute(sql).await.unwrap();
+        let engine = Engine::start_with(options(&["--database-url", &(url + url_options)])).await.unwrap();
+        let world = World { client: Client::new(engine.port()), engine, postgres };
+        let filter = encoded("ends >= '2027-01-05'");
+        let page = world.shape(&format!("table=shares&offset=-1&where={filter}")).await;
+        let is_right =
+            refusal.map_or(page.status == 200, |it| page.status == 400 && page.text().contains(it));
+        assert!(is_right, "{zone}, {sql}: {page:?}");
+    }
+}
