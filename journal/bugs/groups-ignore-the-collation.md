@@ -14,8 +14,12 @@ The key is made in the expression's collation, as for a window. If the node cann
 
 ## Cost
 
-These aggregates refetch once at the upgrade. Like windows, they need the collation's library on an edge, and Postgres must be reachable when a node first uses that collation. A group whose text has over 2 KiB of symbols in a row now gets a 400, unless it has `COLLATE "C"`.
+These aggregates refetch once at the upgrade. Like windows, they need the collation's library on an edge, and Postgres must be reachable when a node first uses that collation.
 
 ## Tests
 
 `groups_are_ordered_by_their_collation_where_the_node_has_it` in the end-to-end tests.
+
+## Second reading
+
+Another model kept sixteen aggregates open in the old client and the new, through an upgrade from `e2cbe868`, two new labels of an enum and a restart of Postgres. One label was added while the engine was down. Each then had Postgres's values and order, or was rightly refused for its time zone. But [one odd text ended a count](one-odd-text-ends-a-count-by-text.md), which is fixed.

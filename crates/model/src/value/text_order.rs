@@ -130,6 +130,11 @@ impl TextOrder {
         Ok(())
     }
 
+    /// The text if it passes [`TextOrder::check`], and otherwise a start of it that does.
+    pub fn orderable_start<'t>(&self, text: &'t str) -> &'t str {
+        if self.check(text).is_ok() { text } else { &text[..text.floor_char_boundary(BLOCK_BYTES - 1)] }
+    }
+
     /// Checks a value's text, or that of its items.
     pub fn check_value(&self, value: &Value<'_>) -> Evaluated<()> {
         match value {

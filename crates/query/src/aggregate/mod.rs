@@ -10,7 +10,7 @@ mod formula;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use sv_expr::Op;
-use sv_model::{EvalError, Key, Order, Row, Slot, SortKey, SortType};
+use sv_model::{EvalError, Key, Order, Row, Slot, SortKey};
 
 pub use self::fold::{Difference, Fold, Part};
 pub(crate) use self::formula::Formula;
@@ -129,13 +129,8 @@ impl Aggregate {
         let steps = STEPS_PER_ROW + STEPS_PER_BYTE * bytes;
         let allowance = &Allowance::new(steps);
         let mut cells = SmallVec::<[_; 8]>::new();
-        for (formula, column) in self.by.iter().zip(&self.order.columns) {
-            let text = formula.text(row, allowance)?;
-            // The group's sort key is made as it is sent, where no error can be reported.
-            if let (SortType::Collated { order, .. }, Some(text)) = (&column.ty, &text) {
-                order.check(&String::from_utf8_lossy(text))?;
-            }
-            cells.push(text);
+        for formula in &self.by {
+            cells.push(formula.text(row, allowance)?);
         }
         let group = Key::new(cells.iter().map(Option::as_deref));
         cells.clear();
@@ -165,9 +160,15 @@ impl Aggregate {
         self.measures.iter().any(|it| it.order.is_some())
     }
 
-    /// Bytes by which a client can put the groups in order.
+    /// Bytes by which a client can put the groups in order. A text that is too costly to order is placed by its start, so
+    /// that it does not take away everybody's totals.
     pub fn sort_key(&self, group: &Key) -> Evaluated<Vec<u8>> {
-        self.order.key(&Row::new(group.cells()))?.to_bytes().ok_or(NO_SORT_KEYS)
+        let cells =
+            group.cells().zip(&self.order.columns).map(|(cell, column)| match str::from_utf8(cell?) {
+                Ok(text) => Some(column.ty.text_order().orderable_start(text).as_bytes()),
+                Err(_) => cell,
+            });
+        self.order.key(&Row::new(cells))?.to_bytes().ok_or(NO_SORT_KEYS)
     }
 
     /// The orders of text that came from another node, and must be opened before they can be used.

@@ -350,21 +350,21 @@ async fn groups_are_ordered_by_their_collation_where_the_node_has_it() -> Result
     let postgres = source(18).await?;
     let engine =
         Engine::start_with(having(libraries::environment()?).flag("--database-url", postgres.url())).await?;
-    for (by, order) in
-        ["word", "word COLLATE \"sv-x-icu\"", "word COLLATE \"C\""].map(|it| (format!("{it} AS word"), it))
-    {
-        let answer = ask(&engine, &[("group_by", &by)], None).await?;
+    let check_order = async |order: &str| {
+        let answer = ask(&engine, &[("group_by", &format!("{order} AS word"))], None).await?;
         let mut groups: Vec<Value> = serde_json::from_str(&answer.body)?;
         groups.sort_by_key(|it| it["headers"]["sort_key"].as_str().map(String::from));
         let words = Vec::from_iter(groups.iter().filter_map(|it| it["value"]["word"].as_str()));
-        assert_eq!(words, select(&postgres, &format!("ORDER BY {order}")).await?, "{by}");
+        assert_eq!(words, select(&postgres, &format!("ORDER BY {order}")).await?, "{order}");
+        anyhow::Ok(())
+    };
+    for order in ["word", "word COLLATE \"sv-x-icu\"", "word COLLATE \"C\""] {
+        check_order(order).await?;
     }
     let without_keys = "CREATE COLLATION identic (provider = icu, locale = 'en-u-ks-identic');
         ALTER TABLE words ADD other text COLLATE identic DEFAULT 'a'; INSERT INTO words VALUES ('long', 1, repeat('😀', 1000))";
     postgres.execute(without_keys).await?;
     answers(&engine, "id = 'long'", None, (200, "😀")).await?;
     assert_eq!(ask(&engine, &[("group_by", "other AS word")], None).await?.words()?, ["a"]);
-    let Answer { status, body, .. } = ask(&engine, &[("group_by", "word")], None).await?;
-    assert!(status == 400 && body.contains("too costly"), "{body}");
-    Ok(())
+    check_order("word").await
 }
