@@ -22,8 +22,10 @@ Changes that arrive late still end with `up-to-date` in Electric's protocol, sin
 
 An idle client learns of a stall at its next heartbeat, which is 4 s on a channel. A client whose changes are over two seconds late for any reason, a slow connection included, is `behind` until they are not.
 
-A node cannot tell that the stream from Postgres is itself behind, as during a large backfill, unless the log falls silent.
-
 ## Tests
 
 `a_channel_is_behind_for_as_long_as_a_move_holds_it_up_and_its_neighbour_is_not` and `a_channel_is_behind_while_its_node_delivers_nothing_for_it` in `sv-serve`, and `a_stream_that_a_locked_table_holds_up_is_not_told_that_it_is_up_to_date` in the protocol tests.
+
+## Second reading
+
+Another model held a shape up for 35 s, on one process and behind an edge, under Electric's client 1.5.28 with long polls and with SSE. None of that shape's clients was told `up-to-date` or failed, their neighbours got no 503, and all were right half a second after the lock ended. Our client's rows, windows and aggregates were `behind` within 4 s. But [a slow stream from Postgres was still called live](slow-stream-from-postgres-is-called-live.md), which is fixed. No existing test was changed.

@@ -34,7 +34,7 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
 const HEAD_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(50);
 /// A change is promised within this long. A client that lacks an older one is not told that it is current.
-const PROMISED_DELAY: Duration = Duration::from_secs(2);
+pub const PROMISED_DELAY: Duration = Duration::from_secs(2);
 /// The engine's SQL keeps positions as `int8`, so no node has ever given out a greater one.
 const LAST_POSITION: Position = Position(i64::MAX as u64);
 /// How many responses may be encoding a long run of rows at once.
@@ -61,6 +61,8 @@ pub(crate) struct Front {
     at_ticks: [Frontier; 2],
     /// How far every client should be by now. It is beyond the log while the node itself is late.
     due: Frontier,
+    /// While the log reaches the node late, a position that the source is known to have. Otherwise it is zero.
+    pub awaited: Frontier,
     pub commits: Mutex<Commits>,
     pub outboxes: Outboxes,
     pub hearing: Hearing,
@@ -100,6 +102,7 @@ impl Front {
             frontier: Frontier::default(),
             at_ticks: Default::default(),
             due: Frontier::default(),
+            awaited: Frontier::default(),
             dictionaries: Dictionaries::default(),
             named_shapes: NamedShapes::default(),
             shapes_judge: Default::default(),

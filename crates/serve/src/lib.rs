@@ -75,6 +75,7 @@ pub use channel::{Admitted, Changes, Channel, ChannelShape, Checkpoint, ShapeId,
 pub use collations::{TextOrderPolicy, unicode_collation};
 pub use config::Config;
 pub use feed::Feed;
+pub use front::PROMISED_DELAY;
 pub use kept_shape::KeptShape;
 pub use lag::{Lag, Overload, Stall};
 pub use named_shapes::ShapesJudge;

@@ -146,6 +146,17 @@ impl Serve {
         self.lag()?.stall
     }
 
+    /// Takes a position that the source has, for as long as the log reaches this node late, and then `None`. The node cannot
+    /// see that for itself. Until it gets there its channels are behind.
+    pub fn await_source(&self, position: Option<Position>) {
+        let was_late = self.front.awaited.get() != Position::default();
+        self.front.awaited.set(position.unwrap_or_default());
+        if was_late && position.is_none() {
+            let all = Vec::from_iter(self.front.registry.read().all().cloned());
+            all.iter().for_each(|shared| shared.wake_clients());
+        }
+    }
+
     /// Sends the clients away, and takes no more until the log is heard again. It is for a process that knows that
     /// another has taken its place.
     pub fn let_clients_go(&self) {

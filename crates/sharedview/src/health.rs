@@ -204,8 +204,12 @@ impl HealthCheck {
         loop {
             let served = self.roles.serve.as_ref().map(|(serve, _)| serve.status().frontier);
             let stored = || Some(self.roles.store.as_ref()?.status().frontier?.1);
-            let progress = self.ingest.lock().health.progress;
+            let Health { progress, outage, .. } = self.ingest.lock().health.clone();
             self.delay.lock().note(progress, served.or_else(stored));
+            if let Some(((serve, _), frontier)) = self.roles.serve.as_ref().zip(served) {
+                let is_held_up = progress.is_none() && matches!(outage, Some(Outage::Delayed(_)));
+                serve.await_source(self.delay.lock().awaited(frontier, is_held_up));
+            }
             sleep(POLL_INTERVAL).await;
         }
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use sv_model::Position;
 use sv_ports::{HeadAges, LeaderProgress};
+use sv_serve::PROMISED_DELAY;
 use tokio::time::Instant;
 
 const LIMIT: Duration = Duration::from_secs(5);
@@ -19,6 +20,9 @@ pub struct Delay {
     pub behind_leader: Duration,
     of_leader: Duration,
     of_node: Duration,
+    head: Position,
+    /// Where the node has stood while the leader's stream has been held up, and since when.
+    standstill: Option<(Position, Instant)>,
 }
 
 impl Delay {
@@ -26,6 +30,7 @@ impl Delay {
     pub fn note(&mut self, progress: Option<LeaderProgress>, frontier: Option<Position>) {
         self.of_leader = Duration::ZERO;
         if let Some(LeaderProgress { head, broadcast }) = progress {
+            self.head = head;
             self.until_broadcast.note(head);
             self.until_here.note(head);
             self.since_broadcast.note(broadcast);
@@ -36,6 +41,15 @@ impl Delay {
         self.behind_leader =
             frontier.map_or(Duration::ZERO, |frontier| self.since_broadcast.lag(frontier, Instant::now()));
         metrics::gauge!("sharedview_delay_seconds").set(self.of_node);
+    }
+
+    /// If the node is later than promised, the position that it must reach. A leader whose stream `is_held_up`, as by a large
+    /// transaction, does not say where the WAL ends.
+    pub fn awaited(&mut self, frontier: Position, is_held_up: bool) -> Option<Position> {
+        let unmoved = self.standstill.filter(|(at, _)| *at == frontier);
+        self.standstill = is_held_up.then(|| unmoved.unwrap_or((frontier, Instant::now())));
+        let stood_for = self.standstill.map_or(Duration::ZERO, |(_, since)| since.elapsed());
+        (self.of_node.max(stood_for) > PROMISED_DELAY).then(|| self.head.max(Position(frontier.0 + 1)))
     }
 
     pub fn of_leader(&self) -> Option<String> {

@@ -1,14 +1,14 @@
 //! Channels, as `docs/protocol.md` describes them. `attacks/channels.rs` is about who may have what.
 
 use serde_json::{Value, json};
-use sv_testbed::{Balancer, eventually, free_port};
+use sv_testbed::{Balancer, Engine, Link, Postgres, Proxy, eventually, free_port};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::channel::{Channel, Checkpoint, Transport, entry};
 use crate::client::{Client, PATIENCE};
-use crate::{World, ids};
+use crate::{World, ids, options};
 
 const SCHEMA: &str = "CREATE TABLE projects (id int PRIMARY KEY, owner int);
                       CREATE TABLE tasks (id int PRIMARY KEY, project int, title text);
@@ -288,5 +288,30 @@ async fn long_changes_arrive_whole_by_every_transport() {
                 titles.eq(counts.map(|count| "é😀z".repeat(count))) && messages[3]["headers"]["last"] == true
             );
         }
+    }
+}
+
+#[tokio::test]
+async fn a_channel_is_behind_for_as_long_as_the_stream_from_postgres_is() {
+    let postgres = Postgres::start().await.unwrap();
+    postgres.execute(SCHEMA).await.unwrap();
+    let proxy = Proxy::start(postgres.port()).unwrap();
+    let url = postgres.url().replace(&format!(":{}/", postgres.port()), &format!(":{}/", proxy.port()));
+    let flags = ["--database-url", &url, "--channel-heartbeat", "300ms"];
+    let engine = Engine::start_with(options(&flags)).await.unwrap();
+    let mut channel = Channel::of(&Client::new(engine.port()), Transport::WebSocket, None, &[TASKS]).await;
+    // Either would take over three minutes. The log advances during the first, and stands still during the second.
+    for ending in ["COMMIT;", ""] {
+        proxy.set(Link { bytes_per_second: Some(50_000), ..Link::default() });
+        let write = "UPDATE tasks SET title = repeat(md5(n::text), 30) WHERE id = 2";
+        let backlog = format!("DO $$ BEGIN FOR n IN 1..5000 LOOP {write}; {ending} END LOOP; END $$");
+        postgres.execute(&backlog).await.unwrap();
+        postgres.execute("UPDATE tasks SET title = title || '!' WHERE id = 1").await.unwrap();
+        channel.until(|_, checkpoint| checkpoint.filter(|it| it.is_behind)).await;
+        // What the proxy has already taken would stay slow.
+        proxy.set(Link::default());
+        proxy.reset();
+        assert_eq!(channel.changes().await.rows(), [(0, vec![1])]);
+        channel.until(|_, checkpoint| checkpoint.filter(|it| !it.is_behind)).await;
     }
 }
