@@ -21,3 +21,7 @@ The same lists are refused for a plain array with a modifier, where the item cou
 ## Tests
 
 `a_list_that_an_array_of_a_domain_would_round_or_trim_is_refused` in the protocol tests.
+
+## Second reading
+
+Another model read the change and found no fault, but tried no new case on the real system.

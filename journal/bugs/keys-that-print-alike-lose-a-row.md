@@ -21,3 +21,7 @@ Such a table needs another primary key. The SQL schema has a new version.
 ## Tests
 
 `a_table_whose_keys_can_print_alike_is_refused` in the protocol tests.
+
+## Second reading
+
+Another model read the change and found no fault, but tried no new case on the real system.

@@ -23,3 +23,7 @@ Those aggregates refetch at each new label, as they already did in our client. T
 ## Tests
 
 `a_new_label_makes_only_the_aggregates_that_send_its_rank_refetch` in the protocol tests.
+
+## Second reading
+
+Another model kept sixteen aggregates open in the old client and the new, through an upgrade from `e2cbe868`, two new labels of an enum and a restart of Postgres. One label was added while the engine was down. Each then had Postgres's values and order, or was rightly refused for its time zone.

@@ -19,3 +19,7 @@ Such a subquery is read whole for each user, as it is outside a relation. These 
 ## Tests
 
 `a_related_shape_ignores_the_padding_of_a_key_that_it_matches_against_a_char` in the protocol tests.
+
+## Second reading
+
+Another model read the change and found no fault, but tried no new case on the real system.

@@ -21,3 +21,7 @@ A client that saved such a relation under an earlier build may have wrong rows. 
 ## Tests
 
 `a_relation_with_a_limit_follows_keys_that_change_only_their_text` in the protocol tests.
+
+## Second reading
+
+Another model read the change and found no fault, but tried no new case on the real system.

@@ -21,3 +21,7 @@ Such a query makes one more lookup in memory for each page of a first sync, and 
 ## Tests
 
 `an_uncorrelated_subquery_with_a_second_row_fails_even_if_no_row_equals_either` in `sv-engine`.
+
+## Second reading
+
+Another model kept 24 such queries open as rows, windows and aggregates, with `=` and `<>`. Exactly those failed that Postgres fails, also where both rows were equal or NULL. A duplicate that lasted only within a large transaction failed none.

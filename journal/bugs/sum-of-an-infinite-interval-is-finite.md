@@ -19,3 +19,7 @@ A `sum` or `avg` of intervals refetches once at the upgrade, since a saved total
 ## Tests
 
 `an_infinite_interval_is_counted_and_not_added_up` in the protocol tests.
+
+## Second reading
+
+Another model changed a value to `infinity` and then to `-infinity` under a live `sum`, `avg` and `min`, and all were right.
