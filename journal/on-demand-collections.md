@@ -57,4 +57,6 @@ Another model tried both versions against a real node: about forty filters and o
 
 **The changed tests.** Giving the test under faults an infinite patience made it less strict, since it no longer held collections to their default. It is as it was again, and passes. The demo's check only gained a step. The test of writes closes its API after its last assertion, and is as strict. Two tests of collections now give their patience of 50 ms to the collection and not to the client, with the same assertions.
 
+**Two failures on busy cores.** "Lists and joins follow the user" once found a live query ready and empty. Pausing the process after a sign-in repeats that for the join before its fix, and not after. A test in `narrowing.test.ts` waited in vain for a row, in a list that had no subscriber. TanStack DB empties such a list after 5 s, which we confirmed, and that wait began at about 3 s. The tests' live queries are now never collected. No assertion changed.
+
 Collections with a store or several tabs were not tried. The placing of guesses was only read.

@@ -14,7 +14,7 @@ A guess writes a bigint with all its digits, and with `raw` takes a string for t
 
 ## What is left
 
-The default still rounds. We wrote a parser that gives a bigint for a whole number that would be rounded. It took the client to 20,187 bytes, past its tested limit of 20,000, so it was left out.
+The default still rounds. We wrote a parser that gives a bigint for a whole number that would be rounded. Its 200 compressed bytes took the client past its tested limit of 20 KB, so it was left out.
 
 ## Test
 

@@ -95,5 +95,9 @@ for (const name of ["tanstack-db-oldest", "@tanstack/db"]) {
     write: false,
   })
   const url = `data:text/javascript,${encodeURIComponent(`${outputFiles[0]!.text}//# sourceURL=${name}`)}`
-  tanstacks[name] = await import(url)
+  const db = await import(url)
+  // TanStack DB empties a live query that has had no subscriber for 5 s, which a step of a test can outlast on busy cores.
+  const createLiveQueryCollection = (given: object) =>
+    db.createLiveQueryCollection({ gcTime: 0, ...(typeof given === "function" ? { query: given } : given) })
+  tanstacks[name] = { ...db, createLiveQueryCollection }
 }
