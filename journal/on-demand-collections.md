@@ -4,7 +4,7 @@ At `e2cbe868` the adapter for TanStack DB opened one query for each request of a
 
 ## How TanStack DB behaves
 
-We read versions 0.9.2 and 0.15.2, and `clients/typescript/test/live/collections.test.ts` runs on both.
+We read versions 0.9.2 and 0.15.2, and `clients/typescript/test/live/collections.ts` runs on both.
 
 - A live query publishes nothing while an ordered request is unanswered, and nothing more once one has been rejected.
 - It takes no changes while any of its sources has failed, and keeps its rows.

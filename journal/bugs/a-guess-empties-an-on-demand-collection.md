@@ -20,4 +20,4 @@ None.
 
 ## Test
 
-In `clients/typescript/test/live/collections.test.ts`: "a guess is shown at once, in a row that two queries hold and in a join".
+In `clients/typescript/test/live/collections.ts`: "a guess is shown at once, in a row that two queries hold and in a join".

@@ -24,4 +24,4 @@ Filters that compare a `citext`, an `interval`, JSON, a network address or a `nu
 
 ## Test
 
-In `clients/typescript/test/live/collections.test.ts`: "a filter gives Postgres's rows, or is refused", and the two tests after it.
+In `clients/typescript/test/live/collections.ts`: "a filter gives Postgres's rows, or is refused", and the two tests after it.

@@ -20,4 +20,4 @@ A join takes a query for about every 130 `uuid` keys. Beyond 200 queries, it loa
 
 ## Test
 
-In `clients/typescript/test/live/collections.test.ts`: "a join has more keys than a URL can".
+In `clients/typescript/test/live/collections.ts`: "a join has more keys than a URL can".

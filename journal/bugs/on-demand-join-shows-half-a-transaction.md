@@ -20,4 +20,4 @@ Such a commit is shown one round trip later. A join whose keys keep coming faste
 
 ## Test
 
-In `clients/typescript/test/live/collections.test.ts`: "a join shows whole transactions, and keeps few queries, however its keys arrive", and the three tests after it.
+In `clients/typescript/test/live/collections.ts`: "a join shows whole transactions, and keeps few queries, however its keys arrive", and the three tests after it.

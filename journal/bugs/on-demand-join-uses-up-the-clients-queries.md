@@ -20,4 +20,4 @@ A key's rows are downloaded again at each merge, which is up to about nine times
 
 ## Test
 
-In `clients/typescript/test/live/collections.test.ts`: "a join shows whole transactions, and keeps few queries, however its keys arrive".
+In `clients/typescript/test/live/collections.ts`: "a join shows whole transactions, and keeps few queries, however its keys arrive".

@@ -20,4 +20,4 @@ A list that outgrows the largest window loads every matching row. A later reques
 
 ## Test
 
-In `clients/typescript/test/live/collections.test.ts`: "lists and joins follow the user", "a list goes on beyond the largest window" and "a list that waits for a further page loses its rows with its user".
+In `clients/typescript/test/live/collections.ts`: "lists and joins follow the user", "a list goes on beyond the largest window" and "a list that waits for a further page loses its rows with its user".

@@ -22,7 +22,7 @@ A refetch of over 10 s now shows as an error that passes, and [ends effects](slo
 
 ## Test
 
-In `clients/typescript/test/live/collections.test.ts`: "a slow refetch hides no revocation, and a join that it has failed still loses its rows".
+In `clients/typescript/test/live/collections.ts`: "a slow refetch hides no revocation, and a join that it has failed still loses its rows".
 
 ## Second reading
 

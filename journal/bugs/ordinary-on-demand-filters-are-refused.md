@@ -16,4 +16,4 @@ A bound is accepted wherever both sides choose the same rows by it, and a later 
 
 ## Test
 
-In `clients/typescript/test/live/collections.test.ts`: "a filter gives Postgres's rows, or is refused", and the two tests of parsed days and times. `clients/typescript/test/parsing.test.ts` has a stand-in for Temporal.
+In `clients/typescript/test/live/collections.ts`: "a filter gives Postgres's rows, or is refused", and the two tests of parsed days and times. `clients/typescript/test/parsing.test.ts` has a stand-in for Temporal.

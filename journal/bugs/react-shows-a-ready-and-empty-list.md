@@ -20,4 +20,4 @@ Listeners hear of several failures for one withdrawal. One that reads a live que
 
 ## Test
 
-In `clients/typescript/test/live/collections.test.ts`: "nothing is ready and empty, or lacks its partners, between two users". "A listener finds no live query ready as its collection fails" is expected to fail.
+In `clients/typescript/test/live/collections.ts`: "nothing is ready and empty, or lacks its partners, between two users". "A listener finds no live query ready as its collection fails" is expected to fail.

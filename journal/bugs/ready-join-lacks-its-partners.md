@@ -20,4 +20,4 @@ A list that is a live query of its own may keep its old rows while it loads othe
 
 ## Test
 
-In `clients/typescript/test/live/collections.test.ts`: "nothing is ready and empty, or lacks its partners, between two users" and "the next page of a list is joined only once its partners have loaded". "A join of a separate list is whole while that waits" is expected to fail.
+In `clients/typescript/test/live/collections.ts`: "nothing is ready and empty, or lacks its partners, between two users" and "the next page of a list is joined only once its partners have loaded". "A join of a separate list is whole while that waits" is expected to fail.

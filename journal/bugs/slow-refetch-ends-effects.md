@@ -20,4 +20,4 @@ A locked table can hide a revocation for 10 s. A longer refetch, or a change of 
 
 ## Test
 
-In `clients/typescript/test/live/collections.test.ts`: "a refetch that outlasts only the client's patience disturbs no effect and no listener". The test after it is expected to fail.
+In `clients/typescript/test/live/collections.ts`: "a refetch that outlasts only the client's patience disturbs no effect and no listener". The test after it is expected to fail.

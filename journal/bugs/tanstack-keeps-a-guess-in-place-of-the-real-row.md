@@ -20,4 +20,4 @@ With 0.9.2, a handler that does not wait for a position now loses its guess befo
 
 ## Test
 
-In `clients/typescript/test/live/collections.test.ts`: "the guess of TanStack DB's own write gives way to the real row".
+In `clients/typescript/test/live/collections.ts`: "the guess of TanStack DB's own write gives way to the real row".

@@ -154,6 +154,11 @@ async fn a_live_query_of_tanstack_db_that_is_ready_is_exact() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_live_query_of_tanstack_db_is_exact_in_its_oldest_version() -> Result<()> {
+    run("collections-oldest", None).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn react_has_lists_mutations_and_pages_from_a_server() -> Result<()> {
     run("react", None).await
 }

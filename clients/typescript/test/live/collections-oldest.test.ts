@@ -1,0 +1,3 @@
+import { testCollections } from "./collections.js"
+
+testCollections("tanstack-db-oldest")

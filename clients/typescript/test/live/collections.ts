@@ -1,0 +1,565 @@
+// A live query of TanStack DB that is ready has the present user's rows, as Postgres had them after one commit.
+
+import assert from "node:assert/strict"
+import { before, describe, type TestContext, test } from "node:test"
+import { setImmediate } from "node:timers/promises"
+import type { ClientOptions } from "../../src/index.js"
+import { createWrites } from "../../src/writes.js"
+import { knownIssue, seeded } from "../helpers.js"
+import { Link, tanstacks } from "./adapter-support.js"
+import { WRITERS } from "./api.js"
+import { source, token, until } from "./support.js"
+
+// Users 1 and 2 have a few cards each, user 3 has many, and the boards of user 4 come and go.
+before(() =>
+  source.query(`${WRITERS}; CREATE EXTENSION IF NOT EXISTS citext;
+    CREATE TABLE boards (id int PRIMARY KEY, owner int, title text, code text DEFAULT ''); CREATE INDEX ON boards (owner);
+    CREATE TABLE cards (
+      id int PRIMARY KEY, board int, title text COLLATE "C", code text, at timestamptz, big int8, price numeric(8, 2),
+      due date, name citext);
+    CREATE INDEX ON cards (board);
+    INSERT INTO boards VALUES (1, 1, 'one'), (2, 2, 'two');
+    INSERT INTO cards VALUES (1, 1, 'a', '', '2027-01-05 10:00+00', 9, 1), (2, 1, 'Élan', '', '2027-01-06 10:00+00', 10, 10.5),
+      (3, 1, 'ΟΔΟΣ straße', '', '2027-01-08 10:00+00', 11, 3), (4, 2, 'd', '', NULL, NULL, NULL);
+    UPDATE cards SET due = at, name = title;
+    INSERT INTO boards SELECT n, 3, '', md5(n::text) || md5('x' || n) FROM generate_series(1001, 2200) n;
+    INSERT INTO cards SELECT id, id, '', code FROM boards WHERE owner = 3; ANALYZE`),
+)
+
+type Item = {
+  id: number
+  board?: number
+  title?: string
+  code?: string
+  at?: unknown
+  big?: unknown
+  price?: unknown
+  due?: unknown
+  name?: string
+}
+type Live = { status: string; toArray: readonly object[] }
+
+const shown = ({ status, toArray }: Live) =>
+  `${status} ${(toArray as Partial<Item>[]).map(({ id, board }) => id ?? `board ${board}`).sort()}`
+const shows = (live: Live, text: string) =>
+  until(
+    () => `"${shown(live)}" is "${text}"`,
+    () => shown(live) === text,
+  )
+
+export const REFILL =
+  "CREATE TEMP TABLE kept ON COMMIT DROP AS TABLE cards; TRUNCATE cards; INSERT INTO cards TABLE kept"
+
+/** Collects the ready states that React would render, which it does in a microtask after each event. */
+function rendered(
+  live: Live & {
+    subscribeChanges(listener: () => void, options: { includeInitialState: true }): unknown
+    on(event: "status:change", listener: () => void): unknown
+  },
+): Set<string> {
+  const states = new Set<string>()
+  const look = () => queueMicrotask(() => live.status === "ready" && states.add(shown(live)))
+  live.subscribeChanges(look, { includeInitialState: true })
+  live.on("status:change", look)
+  return states
+}
+
+/** Each version has a file of tests, and so a cluster, to itself. */
+export function testCollections(version: string): void {
+  const db = tanstacks[version]!
+  type Config = Parameters<typeof db.sharedviewCollectionOptions<Item, number>>[0]
+  const INDEXED = { autoIndex: "eager", defaultIndexType: db.BTreeIndex } as const
+
+  function app(
+    t: TestContext,
+    first: string | undefined,
+    config: Partial<Config> = INDEXED,
+    options?: Partial<ClientOptions>,
+  ) {
+    let user = first
+    const link = new Link()
+    const client = link.connect({ token: () => user && token(user), patience: Number.POSITIVE_INFINITY, ...options })
+    t.after(() => client.close())
+    const collection = (query: string) =>
+      db.createCollection(
+        db.sharedviewCollectionOptions<Item, number>({
+          client,
+          query,
+          syncMode: "on-demand",
+          getKey: ({ id }) => id,
+          ...config,
+        }),
+      )
+    const [boards, cards] = [collection("boards"), collection("cards")]
+    const follow = <Made extends { subscribeChanges(listener: () => void): unknown }>(live: Made) => {
+      live.subscribeChanges(() => {})
+      return live
+    }
+    const all = new db.Query().from({ card: cards })
+    return {
+      client,
+      link,
+      boards,
+      cards,
+      all,
+      collection,
+      list: (limit: number) =>
+        follow(db.createLiveQueryCollection(() => all.orderBy(({ card }) => card.id).limit(limit))),
+      found: (filter: Parameters<typeof all.where>[0]) => follow(db.createLiveQueryCollection(() => all.where(filter))),
+      join: (byCode = false) =>
+        follow(
+          db.createLiveQueryCollection((q) =>
+            q
+              .from({ board: boards })
+              .leftJoin({ card: cards }, ({ board, card }) =>
+                byCode ? db.eq(board.code, card.code) : db.eq(board.id, card.board),
+              )
+              .select(({ board, card }) => ({ id: card.id, board: board.id })),
+          ),
+        ),
+      signIn(next: string | undefined) {
+        user = next
+        return client.refresh()
+      },
+    }
+  }
+
+  const addBoard = (id: number) =>
+    source.query(`INSERT INTO boards VALUES (${id}, 4); INSERT INTO cards VALUES (${id}, ${id})`)
+  const removeBoards = () => source.query("DELETE FROM boards WHERE owner = 4; DELETE FROM cards WHERE id >= 5000")
+
+  /** A node that is behind may still have the card 5000 of an earlier test. */
+  async function catchUp(cards: { get(id: number): Item | undefined }) {
+    const title = crypto.randomUUID()
+    await source.query("UPDATE cards SET title = $1 WHERE id = 5000", [title])
+    await until("it has caught up", () => cards.get(5000)?.title === title)
+  }
+
+  describe(version, () => {
+    for (const [kind, config] of Object.entries({ "with an index": INDEXED, "with no index": {} })) {
+      test(`lists and joins follow the user, ${kind}`, async (t) => {
+        const { client, signIn, list, join } = app(t, undefined, config)
+        const [top, joined] = [list(2), join()]
+        const are = (...texts: string[]) => Promise.all([shows(top, texts[0]!), shows(joined, texts.at(-1)!)])
+        await are("error ")
+        for (const between of [undefined, "1"]) {
+          await signIn("1")
+          await are("ready 1,2", "ready 1,2,3")
+          await signIn(between)
+          if (!between) await are("error ")
+          await signIn("2")
+          await setImmediate()
+          for (const live of [top, joined]) assert.match(shown(live), /^(error (board 2|4)?|ready 4)$/)
+          await are("ready 4")
+        }
+        await client.close()
+        await are("error ")
+      })
+
+      test(`nothing is ready and empty, or lacks its partners, between two users, ${kind}`, async (t) => {
+        const { signIn, list, join } = app(t, "1", config)
+        const [top, joined] = [list(2), join()]
+        await Promise.all([top.preload(), joined.preload()])
+        const states = [rendered(top), rendered(joined)]
+        await signIn("2")
+        await Promise.all([shows(top, "ready 4"), shows(joined, "ready 4")])
+        assert.deepEqual(states, [new Set(["ready 1,2", "ready 4"]), new Set(["ready 1,2,3", "ready 4"])])
+      })
+
+      test(`a list goes on beyond the largest window, ${kind}`, async (t) => {
+        const top = app(t, "3", config).list(990)
+        await top.preload()
+        await top.utils.setWindow({ offset: 0, limit: 1020 })
+        assert.equal(top.size, 1020)
+        await source.query("UPDATE cards SET title = $1 WHERE id = 1001", [version + kind])
+        await until("it has changed", () => top.toArray[0]!.title === version + kind)
+      })
+    }
+
+    test("a list that waits for a further page loses its rows with its user", async (t) => {
+      const { link, signIn, list } = app(t, "1", INDEXED, { transport: "sse" })
+      const top = list(1)
+      await top.preload()
+      const release = link.hold()
+      const grown = Promise.resolve(top.utils.setWindow({ offset: 0, limit: 2 }))
+      await signIn("2")
+      await shows(top, "error ")
+      release()
+      await Promise.all([grown, shows(top, "ready 4")])
+    })
+
+    test("a join shows whole transactions, and keeps few queries, however its keys arrive", async (t) => {
+      t.after(removeBoards)
+      const { client, cards, join } = app(t, "4")
+      const [joined, torn] = [join(), [] as object[]]
+      await joined.preload()
+      joined.subscribeChanges(() => torn.push(...joined.toArray.filter(({ id }) => id === undefined)))
+      let count = 0
+      while (count < 32) {
+        await addBoard(5000 + count++)
+        await until("it has come", () => cards.size === count && joined.size === count)
+      }
+      assert.deepEqual(torn, [])
+      await until("the keys share a query", () => client.state().queries.size === 4)
+      while (count < 200) await addBoard(5000 + count++)
+      await until("all have come", () => joined.size === count)
+      await source.query(
+        "DELETE FROM boards WHERE id = 5000; INSERT INTO boards VALUES (6000, 4); INSERT INTO cards VALUES (6000, 6000)",
+      )
+      await until("it has come", () => joined.toArray.some(({ id }) => id === 6000))
+      assert.deepEqual([torn, joined.size], [[], count])
+    })
+
+    test("joins of lists, joins of joins and subqueries are whole through random commits and cut connections", async (t) => {
+      t.after(removeBoards)
+      const { link, boards, cards, collection, signIn } = app(t, "4")
+      const [random, owners, from] = [
+        seeded(Number(process.env.SEED ?? 1)),
+        collection("boards"),
+        new db.Query().from({ board: boards }),
+      ]
+      const joined = from.leftJoin({ card: cards }, ({ board, card }) => db.eq(board.id, card.board))
+      const lives: (Live & {
+        preload(): Promise<void>
+        subscribeChanges(listener: () => void): { unsubscribe(): void }
+      })[] = [
+        db.createLiveQueryCollection(() =>
+          joined
+            .orderBy(({ board }) => board.id)
+            .limit(3)
+            .select(({ board, card }) => ({ board: board.id, id: card.id })),
+        ),
+        db.createLiveQueryCollection(() =>
+          joined
+            .leftJoin({ owner: owners }, ({ card, owner }) => db.eq(card.id, owner.id))
+            .select(({ board, owner }) => ({ board: board.id, id: owner.id })),
+        ),
+        db.createLiveQueryCollection((q) =>
+          from.select(({ board }) => ({
+            board: board.id,
+            id: db.toArray(
+              q
+                .from({ card: cards })
+                .where(({ card }) => db.eq(card.board, board.id))
+                .select(({ card }) => card.id),
+            ),
+          })),
+        ),
+      ]
+      await Promise.all(lives.map((live) => live.preload()))
+      const present = new Set<number>()
+      const expected = (at: number) => `ready ${[...present].sort().slice(0, at === 0 ? 3 : undefined)}`
+      const [real, unreal] = [lives.map((_, at) => new Set([expected(at)])), [] as string[]]
+      const subscriptions = lives.map((live, at) =>
+        live.subscribeChanges(() => real[at]!.has(shown(live)) || unreal.push(`${at}: ${shown(live)}`)),
+      )
+      for (let step = 1; step <= 60; step++) {
+        const id = 5000 + random(12)
+        const isNew = !present.delete(id) && present.add(id)
+        for (const [at, states] of real.entries()) states.add(expected(at))
+        await (isNew
+          ? addBoard(id)
+          : source.query(`DELETE FROM boards WHERE id = ${id}; DELETE FROM cards WHERE id = ${id}`))
+        if (step % 25 === 0) link.cut()
+        if (step === 60 || random(2) === 0) await Promise.all(lives.map((live, at) => shows(live, expected(at))))
+      }
+      assert.deepEqual(unreal, [])
+      await signIn(undefined)
+      await Promise.all(lives.map((live) => shows(live, "error ")))
+      for (const subscription of subscriptions) subscription.unsubscribe()
+    })
+
+    test("a join publishes although each answer brings another key", async (t) => {
+      t.after(removeBoards)
+      let count = 0
+      const { boards, join } = app(t, "4", INDEXED, {
+        transport: "sse",
+        async fetch(url, init) {
+          if (url.includes("ANY") && url.includes("offset=-1")) {
+            const id = 5000 + ++count
+            await addBoard(id)
+            await until("the next key is known", () => joined.size > 0 || boards.has(id))
+          }
+          return fetch(url, init)
+        },
+      })
+      const joined = join()
+      await joined.preload()
+      await addBoard(5000)
+      await until("it has published", () => joined.size > 0)
+      assert(joined.toArray.every(({ id, board }) => id === board))
+    })
+
+    test("a join that cannot load its rows within the patience fails, until it has them", async (t) => {
+      t.after(removeBoards)
+      await addBoard(5000)
+      const { link, join } = app(t, "4", { ...INDEXED, patience: 50 }, { transport: "sse" })
+      const joined = join()
+      await shows(joined, "ready 5000")
+      const release = link.hold()
+      await addBoard(5001)
+      await until("it has failed", () => joined.status === "error")
+      release()
+      await shows(joined, "ready 5000,5001")
+    })
+
+    async function joinOfList(t: TestContext, user: string) {
+      const { link, boards, cards, signIn } = app(t, user, INDEXED, { transport: "sse" })
+      const top = db.createLiveQueryCollection((q) =>
+        q
+          .from({ board: boards })
+          .orderBy(({ board }) => board.id)
+          .limit(1),
+      )
+      const joined = db.createLiveQueryCollection((q) =>
+        q
+          .from({ board: top })
+          .leftJoin({ card: cards }, ({ board, card }) => db.eq(board.id, card.board))
+          .select(({ board, card }) => ({ id: card.id, board: board.id })),
+      )
+      await joined.preload()
+      return { link, boards, cards, signIn, top, joined }
+    }
+
+    /** Another board takes the only place in the list, which then waits for any that tie with it. */
+    async function replaceFirst(t: TestContext) {
+      t.after(removeBoards)
+      await Promise.all([addBoard(5000), addBoard(5001)])
+      const made = await joinOfList(t, "4")
+      await catchUp(made.cards)
+      await shows(made.joined, "ready 5000")
+      const states = rendered(made.joined)
+      t.after(made.link.hold())
+      await source.query("DELETE FROM boards WHERE id = 5000; DELETE FROM cards WHERE id = 5000")
+      await until("it has come", () => made.boards.has(5001))
+      return { ...made, states }
+    }
+
+    test("a list that waits after a commit loses its rows with its user", async (t) => {
+      const { signIn, top, joined } = await replaceFirst(t)
+      await signIn("2")
+      await setImmediate()
+      assert.deepEqual([shown(top), shown(joined)], ["error ", "error "])
+    })
+
+    const isWhole = async (t: TestContext) => assert.deepEqual([...(await replaceFirst(t)).states], ["ready 5000"])
+    // The newer version waits too, but only when a row moves within the order.
+    if (version !== "tanstack-db-oldest") test("a join of a separate list is whole while that waits", isWhole)
+    else knownIssue("a join of a separate list is whole while that waits", /ready board 5000/, isWhole)
+
+    test("the next page of a list is joined only once its partners have loaded", async (t) => {
+      const { top, joined } = await joinOfList(t, "3")
+      const states = rendered(joined)
+      await top.utils.setWindow({ offset: 0, limit: 3 })
+      await shows(joined, "ready 1001,1002,1003")
+      assert.deepEqual([...states], ["ready 1001", "ready 1001,1002,1003"])
+    })
+
+    /** What an effect hears, and what a listener finds ready, through a refetch that outlasts a patience of 0. */
+    async function throughRefetch(t: TestContext, config: Partial<Config>) {
+      t.after(removeBoards)
+      await addBoard(5000)
+      const { link, cards, all, found } = app(
+        t,
+        "4",
+        { syncMode: "eager", ...config },
+        { transport: "sse", patience: 0 },
+      )
+      const [live, heard, seen] = [found(({ card }) => db.gt(card.id, 0)), [] as string[], [] as string[]]
+      await catchUp(cards)
+      await shows(live, "ready 5000")
+      live.subscribeChanges(() => live.status === "ready" && seen.push(shown(live)), { includeInitialState: true })
+      const effect = db.createEffect({
+        query: () => all,
+        onEnter: ({ key }) => void heard.push(`+${key}`),
+        onExit: ({ key }) => void heard.push(`-${key}`),
+      })
+      const [release, { firstSyncs }] = [link.hold(), link]
+      await source.query(REFILL)
+      await until("it waits", () => (config.patience === 0 ? cards.status === "error" : link.firstSyncs > firstSyncs))
+      release()
+      await addBoard(5001)
+      await shows(live, "ready 5000,5001")
+      await effect.dispose()
+      return { heard, seen: [...new Set(seen)] }
+    }
+    const UNDISTURBED = { heard: ["+5000", "+5001"], seen: ["ready 5000", "ready 5000,5001"] }
+
+    test("a refetch that outlasts only the client's patience disturbs no effect and no listener", async (t) => {
+      assert.deepEqual(await throughRefetch(t, {}), UNDISTURBED)
+    })
+
+    knownIssue("an effect goes on after its collection has failed", /the effect has ended/, async (t) => {
+      assert((await throughRefetch(t, { patience: 0 })).heard.includes("+5001"), "the effect has ended")
+    })
+
+    knownIssue("a listener finds no live query ready as its collection fails", /ready and empty/, async (t) => {
+      assert.deepEqual((await throughRefetch(t, { patience: 0 })).seen, UNDISTURBED.seen, "it was ready and empty")
+    })
+
+    test("a join has more keys than a URL can", async (t) => {
+      const joined = app(t, "3").join(true)
+      await joined.preload()
+      assert.equal(joined.toArray.filter(({ id, board }) => id === board).length, 1200)
+    })
+
+    test("a slow refetch hides no revocation, and a join that it has failed still loses its rows", async (t) => {
+      t.after(removeBoards)
+      await Promise.all([addBoard(5000), addBoard(5001)])
+      const { link, boards, cards, join, signIn } = app(
+        t,
+        "4",
+        { syncMode: "eager", patience: 50 },
+        { transport: "sse" },
+      )
+      const joined = join()
+      await shows(joined, "ready 5000,5001")
+      const release = link.hold()
+      await source.query(`${REFILL}; DELETE FROM boards WHERE id = 5001`)
+      await Promise.all([shows(boards, "ready 5000"), shows(cards, "error ")])
+      await signIn("2")
+      await shows(joined, "error ")
+      assert.equal(joined.size, 0)
+      release()
+      await shows(joined, "ready 4")
+    })
+
+    test("a guess is shown at once, in a row that two queries hold and in a join", async (t) => {
+      const { client, link, list, found, join } = app(t, "1", INDEXED, { transport: "sse" })
+      const writes = createWrites(client, {
+        send: () => new Promise<never>(() => {}),
+        guesses: {
+          edit(tables) {
+            tables.update("cards", { id: 2, title: "guess" })
+            tables.insert("boards", { id: 7 })
+          },
+        },
+      })
+      const [top, one, joined] = [list(2), found(({ card }) => db.eq(card.id, 2)), join()]
+      await Promise.all([top.preload(), one.preload(), joined.preload()])
+      await setImmediate()
+      link.hold()
+      writes.run("edit")
+      await until("it is shown", () => joined.size === 4)
+      assert.deepEqual([shown(top), top.get(2)?.title, one.get(2)?.title], ["ready 1,2", "guess", "guess"])
+    })
+
+    for (const syncMode of ["eager", "on-demand"] as const) {
+      test(`the guess of TanStack DB's own write gives way to the real row, when ${syncMode}`, async (t) => {
+        t.after(removeBoards)
+        await addBoard(5000)
+        const { client, cards, list } = app(t, "4", {
+          syncMode,
+          async onUpdate() {
+            await source.query("UPDATE cards SET title = 'real' WHERE id = 5000")
+            await until("it has come", () => real.rows[0]?.title === "real")
+          },
+        })
+        const [real, top] = [client.query("cards"), list(2)]
+        await top.preload()
+        // The second write changes nothing in Postgres.
+        for (const title of ["guess", "another"]) {
+          await cards.update(5000, (card) => Object.assign(card, { title })).isPersisted.promise
+          await until("the guess has gone", () => top.status === "ready" && top.get(5000)?.title === "real")
+        }
+      })
+    }
+
+    test("a filter gives Postgres's rows, or is refused", async (t) => {
+      const { found } = app(t, "1")
+      const filters: [Parameters<typeof found>[0], string | RegExp][] = [
+        [({ card }) => db.gte(card.at, "2027-01-06T00:00:00.000Z"), /such as "2000-01-02 09:00:00.5\+00"/],
+        [({ card }) => db.gte(card.at, new Date(0)), /write it as the rows do/],
+        [({ card }) => db.lte(card.at, "2027-01-06"), /write it as the rows do/],
+        [({ card }) => db.and(db.gte(card.at, "2027-01-06"), db.lt(card.at, "2027-01-07 00:00:00+00")), "2"],
+        [({ card }) => db.gte(card.at, "2027-01-06 10:00"), "2,3"],
+        [({ card }) => db.gt("2027-01-06 10:00:00", card.at), "1"],
+        [({ card }) => db.gt(card.at, "2027-01-06 10:00:00"), /write it as the rows do/],
+        [({ card }) => db.gt(card.at, "2027-01-06 10:00:00.000+00"), "3"],
+        [({ card }) => db.gte(card.at, "2027-01-06 10:00:00.000+00"), /write it as the rows do/],
+        [({ card }) => db.ilike(card.name, "éL%"), "2"],
+        [({ card }) => db.eq(db.upper(card.name), "A"), "1"],
+        [({ card }) => db.eq(card.big, 10), /such as 10n/],
+        [({ card }) => db.inArray(card.big, [10]), /such as 10n/],
+        [({ card }) => db.eq(card.big, 10n), "2"],
+        [({ card }) => db.gt(card.big, 9), "2,3"],
+        [({ card }) => db.lte(card.big, 10), "1,2"],
+        [({ card }) => db.eq(card.price, 10.5), /such as "2.00"/],
+        [({ card }) => db.eq(card.price, "10.5"), /such as "2.00"/],
+        [({ card }) => db.eq(card.price, "10.50"), "2"],
+        [({ card }) => db.ilike(card.title, "éL%"), "2"],
+        [({ card }) => db.not(db.eq(db.lower(card.title), "élan")), "1,3"],
+        [({ card }) => db.like(db.upper(card.title), "%STRASSE"), "3"],
+        [({ card }) => db.ilike(card.title, "οδος%"), "3"],
+      ]
+      // At first each is alone, and then the collection has every row already.
+      for (const isAlone of [true, false]) {
+        if (!isAlone) await found(({ card }) => db.gt(card.id, 0)).preload()
+        for (const [filter, expected] of filters) {
+          const live = found(filter)
+          const outcome = await live.preload().then(() => shown(live), String)
+          assert.match(
+            outcome,
+            typeof expected === "string" ? RegExp(`^ready ${expected}$`) : expected,
+            `${filter}: ${outcome}`,
+          )
+          await live.cleanup()
+          await setImmediate()
+        }
+      }
+    })
+
+    test("a join of a number with a bigint is refused, and the collection goes on once it has ended", async (t) => {
+      const { boards, cards, list } = app(t, "1")
+      const top = list(2)
+      await top.preload()
+      const joined = db.createLiveQueryCollection((q) =>
+        q.from({ board: boards }).leftJoin({ card: cards }, ({ board, card }) => db.eq(board.id, card.big)),
+      )
+      await assert.rejects(joined.preload())
+      await assert.rejects(cards.preload(), /such as 10n/)
+      await joined.cleanup()
+      await shows(top, "ready 1,2")
+    })
+
+    test("days that are parsed as Dates can be ordered, and compared with any instant", async (t) => {
+      const { all, found } = app(t, "1", INDEXED, { parsers: { date: (text) => new Date(text) } })
+      const noon = new Date("2027-01-06T12:00Z")
+      for (const [compare, ids] of [
+        [db.lt, "1,2"],
+        [db.gte, "3"],
+      ] as const) {
+        const live = found(({ card }) => compare(card.due, noon))
+        await live.preload()
+        assert.equal(shown(live), `ready ${ids}`)
+      }
+      const top = db.createLiveQueryCollection(() => all.orderBy(({ card }) => card.due).limit(2))
+      await top.preload()
+      await setImmediate()
+      assert.equal(shown(top), "ready 1,2")
+    })
+
+    test("times that are parsed as ISO's text are compared in that spelling", async (t) => {
+      const { found } = app(t, "1", INDEXED, { parsers: { timestamptz: (text) => new Date(text).toISOString() } })
+      const live = found(({ card }) => db.gte(card.at, "2027-01-06T10:00:00.000Z"))
+      await live.preload()
+      assert.equal(shown(live), "ready 2,3")
+      await assert.rejects(found(({ card }) => db.gte(card.at, "2027-01-06T10:00:00Z")).preload(), /as the rows do/)
+    })
+
+    test("parsers decide what can be ordered and compared", async (t) => {
+      const { all, found } = app(t, "1", INDEXED, { parsers: { int8: String, timestamptz: (text) => new Date(text) } })
+      const top = (name: "big" | "at") =>
+        db.createLiveQueryCollection(() => all.orderBy(({ card }) => card[name]).limit(2))
+      await assert.rejects(top("big").preload(), /order "big" differently/)
+      assert.deepEqual(
+        (await top("at").toArrayWhenReady()).map(({ id }) => id),
+        [1, 2],
+      )
+      await shows(
+        found(({ card }) => db.and(db.eq(card.big, "10"), db.gt(card.at, new Date(0)))),
+        "ready 2",
+      )
+    })
+  })
+}
