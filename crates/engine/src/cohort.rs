@@ -391,8 +391,15 @@ impl Cohort {
             Some(&worker.subscriptions.get(id).filter(|_| is_needed)?.params)
         };
         let in_order = reading.in_order.as_deref();
-        let locator =
-            Locator { router, empty: &shared.empty, sizes: &shared.sizes, span, params: &params, in_order };
+        let locator = Locator {
+            router,
+            empty: &shared.empty,
+            sizes: &shared.sizes,
+            span,
+            params: &params,
+            in_order,
+            listed: Default::default(),
+        };
         let changed = reading.reach.changed_in(&shared.views, span);
         let changed =
             changed.filter(|view| self.summarised.is_none() || SummarisedSpan::locates(router, view));

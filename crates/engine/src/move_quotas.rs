@@ -64,6 +64,14 @@ impl MoveQuotas {
         self.rows.iter().zip(&self.ends).map(|(rows, end)| if end.is_some() { 1 } else { *rows }).sum()
     }
 
+    /// Whether so many rows of a page, which were found so many further times, may have met the quotas. A page has as many
+    /// rows as all its moves want, which is far too many if they share their groups.
+    pub fn may_be_met_by(&self) -> impl Fn(usize, usize) -> bool + use<> {
+        let greatest = self.rows.iter().copied().max().unwrap_or(0);
+        let all = self.rows.iter().copied().fold(0, usize::saturating_add);
+        move |rows, repeats| rows >= greatest && rows + repeats >= all
+    }
+
     /// Notes that a move is of one part in `parts` of a view, whose summary ends at the key.
     pub fn expect_none_before(&mut self, cause: usize, parts: usize, end: &SortKey) {
         self.ends[cause] = (self.rows[cause] <= parts).then(|| end.clone());

@@ -136,12 +136,15 @@ impl MovedRows {
         let mut groups = vec![0; self.readers.len()];
         self.needs.iter().for_each(|(_, cause)| groups[*cause] += 1);
         for (cause, lists) in self.readers.iter().enumerate() {
-            let (path, key) = &self.views[lists.start][0];
-            if let Some(id) = shared.views.id_of(router.plan.family(*path), key)
-                && let Some(summary) = shared.summaries.get(router, (plan, id), shared.frontier())
-                && let Some(view) = shared.views.get(id).filter(|_| !summary.has_all_rows())
+            let summarised = |(path, key): &ViewKey| {
+                let id = shared.views.id_of(router.plan.family(*path), key)?;
+                let summary = shared.summaries.get(router, (plan, id), shared.frontier())?;
+                Some((shared.views.get(id).filter(|_| !summary.has_all_rows())?.values.len(), summary.end()))
+            };
+            let all = self.views[lists.clone()].iter().flatten().map(summarised).collect::<Option<Vec<_>>>();
+            if let Some((values, end)) = all.into_iter().flatten().reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
             {
-                quotas.expect_none_before(cause, view.values.len() / groups[cause].max(1), summary.end());
+                quotas.expect_none_before(cause, values / groups[cause].max(1), end);
             }
         }
         self.scan.change_rows(|_| quotas.next_rows());
@@ -215,13 +218,9 @@ impl MovedRows {
     }
 
     /// Takes the page that answers the scan's last read.
-    pub fn take_page(&mut self, router: Router<'_>, asked: &[Group], page: Page, budget: &mut Budget) {
-        budget.charge(asked.len() + 4 * page.items.len());
+    pub fn take_page(&mut self, router: Router<'_>, asked: &[Group], mut page: Page, budget: &mut Budget) {
         let end = self.end.clone();
-        for item in &page.items {
-            let row = item.new.as_ref().expect("a page of rows has only rows");
-            self.consider(router, &asked[item.group as usize], row, None);
-        }
+        self.consider_page(router, asked, &mut page, budget);
         self.scan.advance(asked, &page, &router.plan.tuning);
         if self.quotas.is_some() && page.more.is_some() {
             self.consider_unsent_copies(router, asked, &page, budget);
@@ -230,6 +229,30 @@ impl MovedRows {
         if self.end != end || self.end.cursor().is_some() {
             self.drop_groups_past_end(router);
         }
+    }
+
+    /// A row is found once for each move that needs it, so the page's size is no bound on the work. The page is therefore
+    /// ended early, as the store might have ended it, once a step's work is done or the quotas are due to be looked at.
+    fn consider_page(&mut self, router: Router<'_>, asked: &[Group], page: &mut Page, budget: &mut Budget) {
+        let (tuning, may_be_met) = (&router.plan.tuning, self.quotas.as_ref().map(MoveQuotas::may_be_met_by));
+        let (mut rows, mut repeats) = (0, 0);
+        for item in &page.items {
+            let (group, row) =
+                (&asked[item.group as usize], item.new.as_ref().expect("a page of rows has only rows"));
+            rows += 1;
+            repeats += self.consider(router, group, row, None).saturating_sub(1);
+            let is_enough = repeats > tuning.turn.get()
+                && (repeats > tuning.values_per_step.get()
+                    || may_be_met.as_ref().is_some_and(|by| by(rows, repeats)));
+            if is_enough && rows < page.items.len() {
+                let primary_key = router.plan.plan.table.primary_key_of(row);
+                page.more = Some(Cursor { position: item.position, group: group.clone(), primary_key });
+                page.last_seen = None;
+                break;
+            }
+        }
+        page.items.truncate(rows);
+        budget.charge(asked.len() + 4 * rows + repeats);
     }
 
     /// Takes one of a group's rows at the end of the span, from a caller that has them all and will not use the scan.
@@ -318,7 +341,11 @@ impl MovedRows {
 
     fn needs_of(needs: &[(Need, Cause)], group: &Group) -> Range<usize> {
         let first = needs.partition_point(|(need, _)| need.group < *group);
-        first..first + needs[first..].iter().take_while(|(need, _)| need.group == *group).count()
+        // Nearly every group has one need, but one may have thousands.
+        let is_its = |(need, _): &(Need, Cause)| need.group == *group;
+        let end =
+            if needs.get(first + 1).is_some_and(is_its) { needs.len() } else { needs.len().min(first + 1) };
+        first..first + needs[first..end].partition_point(is_its)
     }
 
     fn earliest(&self, need: &Need) -> Position {
@@ -326,15 +353,21 @@ impl MovedRows {
     }
 
     /// Makes the candidates for one version of a row in a group. The version lasted until a transaction replaced
-    /// it, or else to the end of the span.
-    fn consider(&mut self, router: Router<'_>, group: &Group, row: &Row, replaced: Option<Position>) {
+    /// it, or else to the end of the span. Returns how many moves it was considered for.
+    fn consider(
+        &mut self,
+        router: Router<'_>,
+        group: &Group,
+        row: &Row,
+        replaced: Option<Position>,
+    ) -> usize {
         let (plan, span) = (router.plan, Span { after: self.start.complete(), through: self.end.begun() });
         let needs = &self.needs[Self::needs_of(&self.needs, group)];
         if needs.is_empty() || !plan.outer().admits(row) {
-            return;
+            return 0;
         } else if !router.sifts_in(row) {
             plan.unwanted_rows.fetch_add(router.within.is_none().into(), Relaxed);
-            return;
+            return 0;
         }
         let mut moves = SmallVec::<[(Position, Xid, bool, Readers); 2]>::new();
         let is_null = |term| plan.term(term).index.as_ref().is_none_or(|index| index.by.key(row).has_null());
@@ -349,7 +382,7 @@ impl MovedRows {
                 moves.extend(all.map(|&(at, xid)| (at, xid, *is_access_group, readers)));
             }
         }
-        let primary_key = plan.plan.table.primary_key_of(row);
+        let (considered, primary_key) = (moves.len(), plan.plan.table.primary_key_of(row));
         moves.retain(|(at, ..)| match self.writes.next(&primary_key, *at) {
             next if planted!("moved-row-of-a-later-version") => next != Some(*at) && replaced.is_none(),
             next => next == replaced && replaced != Some(*at),
@@ -376,6 +409,7 @@ impl MovedRows {
         if self.bytes > self.limit_bytes {
             self.keep_first_half();
         }
+        considered
     }
 
     fn keep_first_half(&mut self) {

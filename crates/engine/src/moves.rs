@@ -12,10 +12,12 @@
 //! A tick of the clock is located [by time](by_time).
 //!
 //! The third way may need all of a subscription's groups, and the first all of a view's. If they are too many to list in
-//! one step, the move is left [`Unlisted`].
+//! one step, beside those that the step has listed already, the move is left [`Unlisted`].
 
 mod by_time;
+mod shared_flips;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -24,6 +26,7 @@ use sv_model::{Group, Key, Position, SortKey, Xid, planted};
 use sv_query::{EvalError, Params, Plan, SelectId};
 
 pub use self::by_time::ticks_leave_alone;
+use self::shared_flips::{share_flips, values};
 use crate::budget::{Budget, cheaper_of};
 use crate::bundle::{Bundle, Cut};
 use crate::empty_groups::EmptyGroups;
@@ -41,6 +44,8 @@ use crate::views::{Delta, View};
 
 /// Finding a subscription and its constants costs about as much as reading this many rows.
 const READER_COST: usize = 8;
+/// A list of values is short if one step may make this many like it.
+const SHORT_LISTS_PER_STEP: usize = 4096;
 
 /// A group that must be read.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -58,8 +63,9 @@ pub struct Need {
 /// Groups whose rows may have moved for the readers of some views. There is at least one of each.
 #[derive(Clone)]
 pub struct Located {
-    /// The views in each list have the same flips. If there are several lists, they flipped the same values in
-    /// different transactions, and the needs leave it to a [trail](crate::trail) to say in which.
+    /// The views in each list all have the flips that the needs are for, and may each have others. If there are several
+    /// lists, they flipped the same values in different transactions, and the needs leave it to a [trail](crate::trail)
+    /// to say in which.
     pub views: Vec<Vec<ViewKey>>,
     pub needs: Vec<Need>,
 }
@@ -83,6 +89,8 @@ pub struct Locator<'a> {
     /// order of the stream, or every page would have to read them all. It has every group of the subscriptions' access
     /// paths that the page covers.
     pub in_order: Option<&'a [Group]>,
+    /// How many of the views' values it has listed so far.
+    pub listed: Cell<usize>,
 }
 
 /// The subscriptions whose moves were not located.
@@ -147,8 +155,7 @@ impl<'a> Locator<'a> {
     ) -> (Vec<Located>, Failures) {
         let (Router { views, plan, .. }, mut unnamed) = (self.router, Vec::new());
         let (mut memos, mut failures) = (Map::default(), Failures::default());
-        // A thousand users who join a team in one transaction have the same flips, which are followed once.
-        let (mut by_flips, mut located) = (BTreeMap::new(), Vec::new());
+        let (mut named, mut located) = (Vec::new(), Vec::new());
         for (path, key) in changed {
             let Some(view) = views.find(plan.family(path), &key) else { continue };
             if let Some(select) = plan.timed_by(path) {
@@ -176,30 +183,22 @@ impl<'a> Locator<'a> {
                 (!others.is_empty()).then(|| ((path, key.clone()), others.into_iter().cloned().collect())),
             );
             if names_rows {
-                let flips = plan
-                    .path_through(select)
-                    .map(|_| self.flipped(view).map(|it| (it.position, &it.value)).collect::<Vec<_>>());
-                let own = flips.is_none().then(|| key.clone());
-                by_flips.entry((path, flips, own)).or_insert((view, Vec::new())).1.push((path, key));
+                named.push((self.flipped(view).collect(), vec![(path, key)]));
             }
         }
         // Users who join a team one commit at a time flip the same value, each at a position of their own.
         let mut by_values = BTreeMap::<_, Vec<_>>::new();
-        for ((path, flips, own), same) in by_flips {
-            let values = BTreeSet::from_iter(flips.into_iter().flatten().map(|(_, value)| value));
-            by_values.entry((path, values, own)).or_default().push(same);
+        for (flips, views) in share_flips(self.router, named) {
+            let path = views[0].0;
+            let values = plan.path_through(plan.select_of(path)).map(|_| values(&flips));
+            by_values.entry((path, values)).or_default().push((flips, views));
         }
-        for ((path, values, _), alike) in by_values {
-            match (alike.len() > 1).then(|| self.for_all_windows(path, values)).flatten() {
+        for ((path, values), alike) in by_values {
+            match values.filter(|_| alike.len() > 1).and_then(|values| self.for_all_windows(path, values)) {
                 Some(needs) => located
                     .push(Located { views: alike.into_iter().map(|(_, views)| views).collect(), needs }),
-                None => located.extend(alike.into_iter().map(|(view, views)| Located {
-                    needs: self.by_name(
-                        &Vec::from_iter(self.flipped(view)),
-                        &views,
-                        &mut memos,
-                        &mut failures.unlisted,
-                    ),
+                None => located.extend(alike.into_iter().map(|(flips, views)| Located {
+                    needs: self.by_name(&flips, &views, &mut memos, &mut failures.unlisted),
                     views: vec![views],
                 })),
             }
@@ -214,16 +213,16 @@ impl<'a> Locator<'a> {
 
     /// The groups that some values lead to at any time in the span, if they are more than a window has rows. Listing
     /// them for each transaction would then cost more than all that the windows are given.
-    fn for_all_windows(&self, path: PathId, mut values: BTreeSet<&'a Key>) -> Option<Vec<Need>> {
+    fn for_all_windows(&self, path: PathId, values: Vec<&'a Key>) -> Option<Vec<Need>> {
         let Router { views, plan, .. } = self.router;
         if Operator::of(plan).order().is_none() || plan.has_own_groups() || self.in_order.is_some() {
             return None;
         }
-        let mut select = plan.select_of(path);
+        let (mut select, mut values) = (plan.select_of(path), BTreeSet::from_iter(values));
         let arrangement = plan.outer_term(select).expect("the values name rows").1.arrangement;
         while let Some(path) = plan.path_through(select) {
             let next = values.iter().filter_map(|value| views.find(plan.family(path), value));
-            if self.are_too_large(next.clone()) {
+            if !self.may_list(next.clone()) {
                 return None;
             }
             (select, values) =
@@ -236,19 +235,28 @@ impl<'a> Locator<'a> {
         is_large.then(|| groups.map(need).collect())
     }
 
-    /// Whether the views have too many values to list, or more than the page has groups. An aggregate stops before it joins or
-    /// leaves a large team, since its client may rather refetch from the tallies than have the rows read.
-    fn are_too_large(&self, views: impl Iterator<Item = &'a View>) -> bool {
+    /// Counts the views' values as listed, unless they are too many, or more than the page has groups. An aggregate stops before
+    /// it joins or leaves a large team, since its client may rather refetch from the tallies than have the rows read.
+    fn may_list(&self, views: impl Iterator<Item = &'a View>) -> bool {
         let (plan, values) = (self.router.plan, views.map(|view| view.values.len()).sum());
-        match self.in_order {
+        let are_too_many = match self.in_order {
             Some(groups) => values > groups.len(),
             None if tallied_path(plan).is_some()
                 && plan.tuning.values_tallied_for_one.is_exceeded_by(values) =>
             {
                 true
             }
-            None => plan.tuning.values_per_step.is_exceeded_by(values),
-        }
+            None => plan.tuning.values_per_step.count(values > self.longest_list()),
+        };
+        self.listed.update(|listed| if are_too_many { listed } else { listed + values });
+        !are_too_many
+    }
+
+    /// How many values the next list may have. Short ones are made even when the step has had its share, because leaving
+    /// one [`Unlisted`] would cost more.
+    fn longest_list(&self) -> usize {
+        let most = self.router.plan.tuning.values_per_step.get();
+        if self.listed.get() < most { most } else { most / SHORT_LISTS_PER_STEP }
     }
 
     /// The deltas that may have flipped their values for somebody.
@@ -344,7 +352,7 @@ impl<'a> Locator<'a> {
                 values.sort_unstable();
                 values.dedup();
                 let next = values.iter().filter_map(|value| views.find(plan.family(path), value));
-                if let Some(large) = large.as_mut().filter(|_| self.are_too_large(next.clone())) {
+                if let Some(large) = large.as_mut().filter(|_| !self.may_list(next.clone())) {
                     large.push((position, xid));
                     values = Vec::new();
                     break;
@@ -482,8 +490,8 @@ impl<'a> Locator<'a> {
             true => (&plan.tuning.values_before_cut, None),
             false => (&plan.tuning.values_per_step, self.in_order),
         };
-        let most = page.map_or(bound.get(), <[_]>::len);
         for (id, reader) in readers {
+            let most = page.map_or(bound.get().min(self.longest_list()), <[_]>::len);
             let probe = reader.at(position, memo);
             if probe.before().has_more_values_than(most)? || probe.has_more_values_than(most)? {
                 bound.count(page.is_none());
@@ -501,7 +509,10 @@ impl<'a> Locator<'a> {
                 let (probe, listed) =
                     (reader.at(position, memo), listed.entry((position, null_side)).or_default());
                 [probe.before(), probe].iter().try_for_each(|probe| {
-                    probe.each_new_group(listed, |group| need(group, true, null_side))
+                    probe.each_new_group(listed, |group| {
+                        self.listed.update(|listed| listed + 1);
+                        need(group, true, null_side)
+                    })
                 })?;
             }
         }

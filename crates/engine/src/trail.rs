@@ -11,8 +11,8 @@ use crate::routing::Router;
 use crate::ticks::{Crossings, ticks};
 use crate::views::Delta;
 
-/// When each value flipped in some views that have the same flips. It is a copy, since the view that stands for them
-/// all is dropped if its readers go away while the rows are being read.
+/// When each value flipped in some views that share their flips, and perhaps more. It is a copy, since the view that
+/// stands for them all is dropped if its readers go away while the rows are being read.
 #[derive(Default)]
 pub struct Trail {
     select: SelectId,

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use sv_model::{Group, planted};
 use sv_query::{Plan, SelectId};
 
+use super::shared_flips::share_flips;
 use super::{Located, Locator, Need, READER_COST, Unlisted, Unnamed};
 use crate::budget::{Budget, cheaper_of};
 use crate::ids::{Map, SubscriptionId};
@@ -83,12 +84,11 @@ impl Locator<'_> {
             return Vec::new();
         }
         // A thousand memberships that end at midnight are followed once.
-        let mut by_flips = BTreeMap::new();
-        for (view @ (path, _), deltas) in &crossed {
+        let mut lists = Vec::new();
+        for (view, deltas) in &crossed {
             let mut deltas = Vec::from_iter(deltas);
             deltas.sort_by_key(|it| (it.position, &it.value));
-            let flips = Vec::from_iter(deltas.iter().map(|it| (it.position, &it.value)));
-            by_flips.entry((path, flips)).or_insert((deltas, Vec::new())).1.push(view.clone());
+            lists.push((deltas, vec![view.clone()]));
         }
         let locate = |(flips, views): (Vec<&Delta>, Vec<_>)| {
             // A trail knows only of the views' own deltas, so each need must name its tick.
@@ -99,7 +99,7 @@ impl Locator<'_> {
             }
             Located { needs, views: vec![views] }
         };
-        by_flips.into_values().map(locate).collect()
+        share_flips(self.router, lists).into_iter().map(locate).collect()
     }
 
     fn crossed_rows(&self, key: ViewKey, crossings: &Crossings) -> Option<Located> {

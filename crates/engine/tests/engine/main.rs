@@ -12,6 +12,7 @@ mod large_views;
 mod long_absences;
 mod long_arrays;
 mod long_texts;
+mod mass_moves;
 mod moves;
 mod node;
 #[expect(dead_code, reason = "the simulation uses the rest")]
