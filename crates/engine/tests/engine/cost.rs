@@ -20,14 +20,15 @@ fn pairs(table: u32, firsts: i64, seconds: i64) -> impl Iterator<Item = Write> {
     (0..firsts * seconds).map(move |id| (table, id, Some(vec![Some(id / seconds), Some(id % seconds)])))
 }
 
-/// Every user is in every team. Returns the turns that it takes to give all the teams the same projects.
-fn turns_to_share_projects(teams: i64) -> usize {
+/// Every user is in every team. Returns the turns that it takes to give all the teams the same projects. If they
+/// `differ`, each also gains an empty project of its own, so that their views cannot share one move.
+fn turns_to_share_projects(teams: i64, tasks_each: i64, differ: bool) -> usize {
     let mut node = Node::new(Database::new(&TABLES), LIMITS);
     let commit = |node: &mut Node, writes: Vec<Write>| {
         node.log.extend(node.database.commit(writes, usize::MAX));
         node.follow_all();
     };
-    commit(&mut node, pairs(0, PROJECTS, TASKS_EACH).chain(pairs(2, teams, USERS)).collect());
+    commit(&mut node, pairs(0, PROJECTS, tasks_each).chain(pairs(2, teams, USERS)).collect());
     for user in 0..USERS {
         let subscription = node.subscribe("tasks", &VISIBLE.replace('?', &user.to_string()));
         let (request, at) = (node.new_request(), node.engine.mark().frontier());
@@ -35,18 +36,29 @@ fn turns_to_share_projects(teams: i64) -> usize {
         node.settle();
     }
     (node.turns, node.effects) = Default::default();
-    commit(&mut node, pairs(1, teams, PROJECTS).collect());
+    let own = |team| (1, teams * PROJECTS + team, Some(vec![Some(team), Some(PROJECTS + team)]));
+    commit(&mut node, pairs(1, teams, PROJECTS).chain((0..teams).filter(|_| differ).map(own)).collect());
     node.settle();
     let delivered =
         |effect: &Effect| if let Effect::Deliver { events, .. } = effect { events.len() } else { 0 };
-    assert_eq!(node.effects.iter().map(delivered).sum::<usize>() as i64, USERS * PROJECTS * TASKS_EACH);
+    assert_eq!(node.effects.iter().map(delivered).sum::<usize>() as i64, USERS * PROJECTS * tasks_each);
     node.turns
 }
 
 #[test]
 fn a_row_that_many_views_move_together_is_not_decided_once_for_each() {
-    let (few, many) = (turns_to_share_projects(16), turns_to_share_projects(256));
+    let [few, many] = [16, 256].map(|teams| turns_to_share_projects(teams, TASKS_EACH, true));
     assert!(many <= 4 * few, "{few} turns with 16 teams, and {many} with 256");
+}
+
+#[test]
+fn views_with_the_same_flips_share_one_move_whose_rows_cost_no_more_for_many() {
+    let [few, many] = [16, 256].map(|teams| turns_to_share_projects(teams, TASKS_EACH, false));
+    assert!(few <= 20 && many <= 120, "{few} turns with 16 teams, and {many} with 256");
+    // Each changed view costs something however few rows it moves, so this compares what further rows add.
+    let few = turns_to_share_projects(16, 2 * TASKS_EACH, false) - few;
+    let many = turns_to_share_projects(256, 2 * TASKS_EACH, false) - many;
+    assert!(few > 0 && many <= 2 * few, "the rows add {few} turns with 16 teams, and {many} with 256");
 }
 
 #[test]
