@@ -27,3 +27,11 @@ Routing a finished move still cannot pause. Only the buffer's limit in bytes bou
 ## Test
 
 In `crates/engine/tests/engine/mass_moves.rs`: `windows_that_gain_a_large_project_take_only_its_first_rows`, `plain_shapes_that_gain_a_large_project_together_share_its_rows` and `a_page_whose_rows_many_moves_need_is_taken_in_several_turns`.
+
+## Second reading
+
+A second model found no wrong answer. On a real node it moved 60 users at a time among projects and teams, with pauses, a restart and small buffers. Their windows and plain shapes used one or two levels of subqueries, `OR` and `NOT IN`, and some resumed from old offsets. All 44,000 states that they showed were Postgres's answer at that commit. 300 seeds of the simulation and 700 of streams passed.
+It removed a shortcut in routing that had no measured effect.
+
+The fix broke the ratio in `cost::a_row_that_many_views_move_together_is_not_decided_once_for_each`: 16 teams went from 59 turns to 11, and 256 teams from 129 to 82. The author proposed fixed bounds in its place. That was weaker, since those teams now share one move, and the test passed even with the joint routing in `MovedRows::route` switched off.
+So the test keeps its ratio, and each team now also gains an empty project of its own, which keeps the moves apart. Without joint routing it fails, with 97 and 813 turns. The former workload is in `views_with_the_same_flips_share_one_move_whose_rows_cost_no_more_for_many`, which fails without `share_flips`.

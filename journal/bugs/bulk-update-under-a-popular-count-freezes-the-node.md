@@ -23,3 +23,7 @@ Clients share a run only if it starts at the same event for them. Others add up 
 ## Test
 
 The tests in `crates/http/src/stream/runs.rs` count the runs that 20 clients make, and compare each client's text with what it is sent without runs.
+
+## Second reading
+
+A second model followed counts, sums, `min` and `max` over several channels of a real node, through updates of up to 15,000 rows, some of which ended near the edge of a run. After each round, all matched Postgres.

@@ -26,3 +26,7 @@ Once a step has listed 262,144 values, a window with a further list of over 64 r
 
 In `crates/engine/tests/engine/mass_moves.rs`: `users_who_come_from_different_teams_share_the_list_of_the_large_team_s_groups`, `users_who_resume_after_changing_teams_share_the_list_too` and `the_lists_of_one_step_have_a_bound_together`.
 The first two took 22 million units of work in one step, and now take under 80,000.
+
+## Second reading
+
+It was [read together with the fix for adding many users](adding-many-users-to-a-project-freezes-the-node.md#second-reading), and nothing broke. The bound on all of a step's lists was tried only in the engine's tests and the simulation.

@@ -23,3 +23,8 @@ If one batch keeps the caches of more than four plans fully busy, the later ones
 ## Test
 
 `crates/engine/tests/engine/cache_work.rs`. Before the fix, 1,000 rows and 300 members took 300,000 visits, and the work of tallies doubled with the number of plans.
+
+## Second reading
+
+A second model opened new aggregates and windows on a real node, for users with up to 3,000 projects, between updates of up to 15,000 rows. All matched Postgres. It did not check answers while the shared budget was exhausted.
+Two links in a comment made the check for circles of imports fail, and were removed.

@@ -21,3 +21,7 @@ Those members' next reads go to the store.
 ## Test
 
 `a_change_to_a_row_with_many_members_is_not_kept_for_each_of_them`, in `crates/serve/tests/serve/hot_groups.rs`. It shows the bound in bytes, and that members who enter or leave get the right rows. It does not count how often an array is parsed.
+
+## Second reading
+
+A second model changed arrays of up to 300 members on a real node, in descending order and with duplicates and NULLs. Live and new queries matched Postgres. The script's peak memory is still about 500 MB above its control's.
