@@ -21,3 +21,7 @@ Under a short `deadlock_timeout`, a busy table can take more attempts to join.
 ## Tests
 
 `a_join_does_not_queue_behind_an_index_build` and `a_join_gives_up_before_another_session_would_find_a_deadlock`, in `crates/postgres/tests/source/maintenance.rs`.
+
+## Second reading
+
+The shorter wait [kept a busy table out for good](busy-table-never-joins-under-a-short-deadlock-timeout.md), so it now applies only where a cycle can form. The test of it used a plain reader, which can close none. It now uses a holder of `SHARE UPDATE EXCLUSIVE`, and a reader beside a build on another table.

@@ -66,7 +66,7 @@ BEGIN
   PERFORM set_config('lock_timeout', patience, true);
   IF relation IS NOT NULL THEN
     mode := @name@.preparation_lock_mode(relation);
-    PERFORM @name@.queue_for_lock(relation, mode);
+    PERFORM @name@.queue_for_lock(relation, mode, holds_nothing => true);
     -- A migration may have committed during that wait.
     IF mode <> 'ACCESS EXCLUSIVE' THEN PERFORM @name@.lock_without_queueing(relation, @name@.preparation_lock_mode(relation)); END IF;
   END IF;

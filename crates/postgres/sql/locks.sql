@@ -29,7 +29,9 @@ END $$;
 -- - A concurrent index build waits for this statement's snapshot, which closes a cycle.
 -- - Postgres looks for a cycle once in each wait, and cancels whoever looks. One that closes after our look is found by the other
 --   session, no sooner than twice `deadlock_timeout` from now. Autovacuum gives way at our look.
-CREATE OR REPLACE FUNCTION @name@.queue_for_lock(relation oid, mode text) RETURNS void LANGUAGE plpgsql AS $$
+--
+-- A caller that `holds_nothing` is in a cycle only if an index build waits for its snapshot. While there is none, it may wait longer.
+CREATE OR REPLACE FUNCTION @name@.queue_for_lock(relation oid, mode text, holds_nothing bool DEFAULT false) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   patience text := current_setting('lock_timeout');
 BEGIN
@@ -47,7 +49,8 @@ BEGIN
   END IF;
   -- A caller may have lowered `deadlock_timeout` for itself alone.
   PERFORM set_config('lock_timeout', least(nullif(wait.setting::int8, 0), look.setting::int8 + look.reset_val::int8 / 2)::text, true)
-    FROM pg_settings wait, pg_settings look WHERE wait.name = 'lock_timeout' AND look.name = 'deadlock_timeout';
+    FROM pg_settings wait, pg_settings look WHERE wait.name = 'lock_timeout' AND look.name = 'deadlock_timeout'
+      AND (NOT holds_nothing OR EXISTS (SELECT FROM pg_stat_progress_create_index WHERE datname = current_database()));
   EXECUTE format('LOCK ONLY %s IN %s MODE', relation::regclass, mode);
   PERFORM set_config('lock_timeout', patience, true);
 END $$;
