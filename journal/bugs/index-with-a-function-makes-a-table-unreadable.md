@@ -23,3 +23,7 @@ They also fail if planning evaluates a function that `PUBLIC` may not execute, o
 ## Test
 
 `an_index_may_call_what_only_the_tables_owner_may`, in `crates/postgres/tests/source/readers.rs`.
+
+## Second reading
+
+A wrapper whose body was `'"' || extensions.f($1) || '"'` still made its table unreadable, since all that lay between the two marks counted as one name. Now every word counts, and so does the text between any two marks. The test is `a_quotation_mark_in_a_function_hides_no_schema`.

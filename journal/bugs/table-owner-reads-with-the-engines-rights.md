@@ -26,3 +26,11 @@ The owner of a table that is read as its owner cannot be dropped while a pooled 
 
 `without_a_reader_role_a_table_is_read_as_its_owner`, `a_table_that_cannot_be_read_in_isolation_is_refused_untouched` and `an_engine_that_gives_its_table_away_stops_lending_its_rights`, in `crates/postgres/tests/source/readers.rs`.
 `the_doctor_says_which_table_is_refused_for_want_of_a_reader` replaces the protocol test of the warning.
+
+## Second reading
+
+A model upgraded from `e2cbe868` on Postgres 15 and 18, with nine kinds of table. The engine was the owner, a login under `SET role`, an administrator with and without `CREATEROLE` and event triggers, and a role that owns nothing.
+
+One case broke. An administrator with `CREATEROLE` who owned the database, and had revoked all rights on it from `PUBLIC`, lost every table to a 503. A reader must have `TEMP` to be given its temporary function, and the advice was to grant that to everybody. The installer now grants it to the reader if it may, and `doctor` asks only for the right to do so. A table with policies also gets a reader if its owner lacks `TEMP`. The test is `the_databases_owner_needs_no_rights_for_public`.
+
+The protocol test that replaced that of the warning is as strict: it requires the doctor's finding, the refusal, and a sync once the right is given.

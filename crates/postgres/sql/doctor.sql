@@ -36,7 +36,8 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_roles owner 
   -- As `isolate_reads` there. A role that cannot install the schema leaves that to an administrator.
   LATERAL (SELECT installer.rolsuper OR to_regnamespace('@name@') IS NULL AND NOT has_database_privilege(current_database(), 'CREATE')
     OR (SELECT bool_and(pg_has_role(author, session_user, 'MEMBER')) FROM unnest(authors) author)
-    OR installer.rolcreaterole AND has_database_privilege('public', current_database(), 'TEMP')
+    OR installer.rolcreaterole AND (has_database_privilege('public', current_database(), 'TEMP')
+        OR has_database_privilege(installer.oid, current_database(), 'TEMP WITH GRANT OPTION'))
       AND has_table_privilege(installer.oid, c.oid, 'SELECT WITH GRANT OPTION')
       AND (SELECT bool_and(has_schema_privilege('public', used, 'USAGE') OR has_schema_privilege(installer.oid, used, 'USAGE WITH GRANT OPTION'))
         FROM unnest(schemas) used)
@@ -78,7 +79,7 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_roles owner 
     (7, is_on_offer AND NOT can_be_isolated,
       '%s cannot be synced without a role of its own, since the owner of that table or of one of its types could run code as the engine',
       'ALTER ROLE %5$I CREATEROLE' || CASE WHEN relrowsecurity THEN ' BYPASSRLS' ELSE '' END
-        || '; GRANT SELECT ON %1$s TO %5$I WITH GRANT OPTION; GRANT USAGE ON SCHEMA %6$s TO %5$I WITH GRANT OPTION; GRANT TEMP ON DATABASE %7$I TO PUBLIC;'
+        || '; GRANT SELECT ON %1$s TO %5$I WITH GRANT OPTION; GRANT USAGE ON SCHEMA %6$s TO %5$I WITH GRANT OPTION; GRANT TEMP ON DATABASE %7$I TO %5$I WITH GRANT OPTION;'
         || ' -- or have a superuser run what `sharedview doctor --install-sql` prints')
   ) finding(step, applies, problem, fix)
 WHERE applies AND relkind IN ('r', 'p') AND NOT relispartition AND c.oid >= 16384

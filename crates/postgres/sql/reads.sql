@@ -260,8 +260,10 @@ DECLARE
 BEGIN
   WHILE found_now <> '{}' LOOP
     functions := functions || found_now;
-    words := ARRAY(SELECT DISTINCT coalesce(word[1], lower(word[2])) FROM pg_proc,
-      regexp_matches(concat_ws(' ', prosrc, array_to_string(proconfig, ' ')), '"([^"]+)"|((?:[_$]|[^[:space:][:punct:]])+)', 'g') word
+    -- A string or a comment can hold a quotation mark, so any of them may open a name, or none.
+    words := ARRAY(SELECT DISTINCT word FROM pg_proc, concat_ws(' ', prosrc, array_to_string(proconfig, ' ')) body,
+      LATERAL (SELECT regexp_split_to_table(body, '"')
+        UNION ALL SELECT lower(bare[1]) FROM regexp_matches(body, '(?:[_$]|[^[:space:][:punct:]])+', 'g') bare) it(word)
       WHERE oid = ANY (found_now));
     RETURN QUERY SELECT oid FROM pg_namespace WHERE nspname = ANY (words) AND nspname !~ '^(pg_|sharedview)';
     found_now := ARRAY(SELECT oid FROM pg_proc WHERE proname = ANY (words) AND oid >= 16384
@@ -284,7 +286,7 @@ DECLARE
   role pg_roles := (SELECT r FROM pg_roles r WHERE rolname = reader);
   may_bypass bool := @name@.authors_bypass_policies(root);
 BEGIN
-  RETURN ARRAY(SELECT format(template, reader, root::regclass) FROM pg_class c, pg_roles me, LATERAL (VALUES
+  RETURN ARRAY(SELECT format(template, reader, root::regclass, current_database()) FROM pg_class c, pg_roles me, LATERAL (VALUES
         (1, 'CREATE ROLE %I', role.oid IS NULL),
         -- Only a superuser can give a function to a role without being a member of it. It then takes the role's rights
         -- to say who may call the function.
@@ -292,7 +294,10 @@ BEGIN
           role.oid IS NULL AND NOT me.rolsuper),
         (3, 'ALTER ROLE %I BYPASSRLS', relrowsecurity AND may_bypass AND role.rolbypassrls IS NOT TRUE),
         (3, 'ALTER ROLE %I NOBYPASSRLS', role.rolbypassrls AND NOT may_bypass),
-        (4, 'GRANT SELECT ON %2$s TO %1$I', has_table_privilege(role.oid, root, 'SELECT') IS NOT TRUE)
+        (4, 'GRANT SELECT ON %2$s TO %1$I', has_table_privilege(role.oid, root, 'SELECT') IS NOT TRUE),
+        -- Only a superuser can give a temporary function to a role that could not have made it.
+        (5, 'GRANT TEMP ON DATABASE %3$I TO %1$I',
+          NOT me.rolsuper AND NOT has_database_privilege(coalesce(role.rolname, 'public'), current_database(), 'TEMP'))
       ) s(step, template, needed) WHERE c.oid = root AND me.rolname = current_user AND needed ORDER BY step)
     || ARRAY(SELECT format('GRANT USAGE ON SCHEMA %s TO %I', namespace, reader) FROM unnest(@name@.reader_schemas(root)) namespace
       WHERE NOT has_schema_privilege(coalesce(role.rolname, 'public'), namespace, 'USAGE'))
@@ -378,6 +383,7 @@ DECLARE
   -- The table's owner gets past its policies, and past no others.
   harmless_owner name := (SELECT pg_get_userbyid(relowner) FROM pg_class WHERE oid = root AND NOT (relrowsecurity AND relforcerowsecurity)
     AND has_schema_privilege(relowner, relnamespace, 'USAGE')
+    AND (has_database_privilege(relowner, current_database(), 'TEMP') OR (SELECT rolsuper FROM pg_roles WHERE rolname = current_user))
     AND pg_has_role(caller_name, relowner, 'USAGE') AND pg_has_role(relowner, 'USAGE') AND @name@.is_harmless_reader(root, relowner));
   reader name;
 BEGIN
@@ -401,7 +407,7 @@ BEGIN
   END LOOP;
   RAISE USING ERRCODE = 'SV002', MESSAGE = format('the engine cannot read %1$s as a role of its own, so the owner of that table or of one of '
     'its types could run code as the engine. Fix, as a superuser: ALTER ROLE %2$I CREATEROLE%3$s; GRANT SELECT ON %1$s TO %2$I WITH GRANT OPTION; '
-    'GRANT USAGE ON SCHEMA %4$s TO %2$I WITH GRANT OPTION; GRANT TEMP ON DATABASE %5$I TO PUBLIC', root::regclass, current_user,
+    'GRANT USAGE ON SCHEMA %4$s TO %2$I WITH GRANT OPTION; GRANT TEMP ON DATABASE %5$I TO %2$I WITH GRANT OPTION', root::regclass, current_user,
     CASE WHEN row_security_active(root) THEN ' BYPASSRLS' END, array_to_string(@name@.reader_schemas(root), ', '), current_database());
 END $$;
 

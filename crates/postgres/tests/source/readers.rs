@@ -18,6 +18,8 @@ on_each_version!(
     a_table_that_cannot_be_read_in_isolation_is_refused_untouched,
     an_engine_that_gives_its_table_away_stops_lending_its_rights,
     an_index_may_call_what_only_the_tables_owner_may,
+    a_quotation_mark_in_a_function_hides_no_schema,
+    the_databases_owner_needs_no_rights_for_public,
 );
 
 const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)";
@@ -232,5 +234,47 @@ async fn an_index_may_call_what_only_the_tables_owner_may(options: PostgresOptio
         follower.join(table).await?;
         assert_eq!(follower.scan(table).await?, ["1"]);
     }
+    Ok(())
+}
+
+async fn a_quotation_mark_in_a_function_hides_no_schema(options: PostgresOptions) -> Result<()> {
+    let (postgres, mut follower) = start(options, "").await?;
+    for (table, schema) in [("a", "Extensions"), ("b", r#""Text tools""#)] {
+        let create = format!(
+            r#"CREATE SCHEMA {schema}; CREATE FUNCTION {schema}.f(int) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+            CREATE FUNCTION quoted_{table}(int) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT '"' || {schema}.f($1) || '"'$$;
+            CREATE TABLE {table} (id int PRIMARY KEY); INSERT INTO {table} VALUES (1); CREATE INDEX ON {table} (quoted_{table}(id))"#
+        );
+        postgres.execute(&create).await?;
+        follower.join(table).await?;
+        assert_eq!(follower.scan(table).await?, ["1"]);
+    }
+    Ok(())
+}
+
+/// A hosted database's administrator is no superuser, and often takes every right from `PUBLIC`.
+async fn the_databases_owner_needs_no_rights_for_public(options: PostgresOptions) -> Result<()> {
+    sync_without_rights_for_public(options.clone(), "").await?;
+    // Such a table is usually read as its owner, who here may not have a temporary function.
+    sync_without_rights_for_public(options, "ALTER TABLE reports.t ENABLE ROW LEVEL SECURITY").await
+}
+
+async fn sync_without_rights_for_public(options: PostgresOptions, migration: &str) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    let hardened = "ALTER ROLE engine CREATEROLE; ALTER DATABASE postgres OWNER TO engine;
+        ALTER SCHEMA reports OWNER TO engine; REVOKE ALL ON DATABASE postgres FROM PUBLIC";
+    postgres.execute(&format!("{BORROWED_TABLE}; {TRAP}; {hardened}; {migration}")).await?;
+    let url = url_as(&postgres, "engine");
+    let mut follower = Follower::open(&url, Catalog::default()).await?;
+    follower.join("reports.t").await?;
+    assert_eq!(follower.scan("reports.t").await?, ["1"]);
+    assert!(!warns_of_isolation(&url).await?);
+    let log = postgres.log();
+    assert!(log.contains("planned as sharedview_reader_") && !log.contains("planned as engine"), "{log}");
+
+    follower.stop(&postgres).await?;
+    sv_postgres::uninstall(&Config::new(url)).await?;
+    let readers = "SELECT FROM pg_roles WHERE rolname LIKE 'sharedview%'";
+    assert!(postgres.connect().await?.query(readers, &[]).await?.is_empty());
     Ok(())
 }
