@@ -21,3 +21,7 @@ Under `--refuse-scans`, empty groups are read from Postgres by their index, unle
 ## Tests
 
 `a_scan_of_keys_gives_way_to_a_migration` in `crates/postgres/tests/source/reads.rs`, and `empty_groups_lead_to_no_directory_of_a_table_that_may_not_be_scanned` in `crates/serve/tests/serve/unreadable.rs`.
+
+## Second reading
+
+A model read the change and found no fault, but ran no case of its own. Under `SET role` the cancellation may be refused, and the scan then ends only when Postgres notices its closed connection.

@@ -22,3 +22,7 @@ The table is refused even if the publisher logs whole rows, which would be harml
 ## Tests
 
 `a_table_keeps_the_identity_by_which_a_subscription_finds_its_rows` and `a_later_subscription_gets_that_identity_back`, in `crates/postgres/tests/source/subscribers.rs`.
+
+## Second reading
+
+A model made the subscription after the first sync on Postgres 18: with and without event triggers, with two engines, under `SERIALIZABLE`, and while the table was locked. Each time it applied an update, and the table came back once it was dropped. Nothing broke.

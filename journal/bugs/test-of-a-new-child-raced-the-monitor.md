@@ -14,3 +14,7 @@ The next session has the same history. Every table leaves, as the manual says of
 ## Fix
 
 On those versions the test waits for the session to end, and opens the next. It requires the same history, that neither session passes on a change of the parent, and that the parent leaves.
+
+## Second reading
+
+The test is as strict as before. It keeps both assertions on every version, and before Postgres 17 it adds the reason for the session's end and the history's identity.
