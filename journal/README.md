@@ -108,6 +108,8 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Saved state and tabs](saved-state.md): checksummed segments for each query, nothing read until the user is known, and tabs that can each lead from memory.
 - [The real clients](clients.md): what four libraries needed, how a first sync confirms a write, and Electric's own test suites.
 - [Adapters](adapters.md): TanStack DB's collections change inside one listener, and the PGlite store keeps its own copy and writes as a replica does.
+- [On-demand collections](on-demand-collections.md): how TanStack DB's live queries stay exact through joins, failures and changes of user.
+- [The outbox](outbox.md): the store is the only truth about pending writes, and a write's author is fixed when it is made.
 - [Optimistic writes](optimistic-writes.md): each page load numbers its own writes, and only a row that is synced with the others settles one.
 - [A refetch that is not a download](comparing-rows.md): an invertible table of hashes costs only what differs, where hashes of ranges could not meet the target.
 - [A second reading of the client](client-second-reading.md): the five rules held, and the faults were in listeners, in changes of user and in who owns a store. Sort keys stay on for every client.
@@ -157,6 +159,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [The fixes, read together](fixes-together.md): the random tests with the thresholds of the rare paths lowered, which found nothing, and the Postgres side under mixed faults, which found a stall.
 - [A short manual](manual.md): what went where, and where the long one was wrong.
 - [The documents, tried by an outsider](documents.md): every command worked, but steps were missing between pages, and five claims were too strong.
+- [The 250 promises of `e2cbe868`](promises-at-e2cbe868.md), and [three searches for bugs](searches-of-e2cbe868.md) in that build, with their leads.
 - [The promises](promises.md): a frozen list of 114, with the verdict of an independent check on each build.
 
 ## Speed
@@ -169,6 +172,8 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Related rows](related-rows.md): why they are a stage after the engine's effects, and what they cost.
 - [Errors that told of hidden related rows](hidden-related-rows.md): each limit that counted them, and the followers that keep only what they may see.
 - [Parties](parties.md): what a second reading of related rows found, and how equal lists share their counts and work.
+- [The shapes in force](shapes-in-force.md): Postgres keeps them, one judge on each node applies them, and a node in doubt refuses.
+- [Imported policies](design/imported-policies.md): what `import-rls` can prove, and what it leaves out.
 - [The file of shapes](shapes-file.md): what may stop a start, and why the log says which file replaced which.
 - [A unique index as a key](unique-keys.md): no trigger announces its loss in time, so the table is put in doubt.
 - [Opening a query](opening-a-query.md): one frame halves the cost, and first syncs share their encoded rows by content.

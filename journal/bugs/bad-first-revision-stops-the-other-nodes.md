@@ -1,6 +1,6 @@
 # A bad file with the first revision stopped the other nodes
 
-Found by a model's second reading of [the shapes in force](../shapes-in-force.md). Its script is `r-shapes/bad-first-revision-stops-the-other-nodes`.
+Found by a model's second reading of [the shapes in force](../shapes-in-force.md). Its script is `second-reading/bad-first-revision-stops-the-other-nodes`.
 
 ## How it showed
 

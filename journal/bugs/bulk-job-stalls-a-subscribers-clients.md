@@ -1,6 +1,6 @@
 # A local bulk job stalled all the clients of a subscriber
 
-A model found this in its second reading of [another fix](restored-subscriber-passes-the-proof-of-continuity.md). Its script is `r-history/bulk-job-stalls-a-subscribers-clients`.
+A model found this in its second reading of [another fix](restored-subscriber-passes-the-proof-of-continuity.md). Its script is `second-reading/bulk-job-stalls-a-subscribers-clients`.
 
 ## How it showed
 

@@ -38,7 +38,7 @@ A client that resumes from a bare `<lsn>_0` still has only the witness in its cu
 
 ## Second reading
 
-Another model repeated the restore behind HAProxy and nginx (`r-history/restore-behind-proxies`). Electric's client 1.5.28 and TanStack's collection, eager and on demand, all ended with Postgres's rows. Release 1.0.14 opened no event stream under Node, so it has no verdict.
+Another model repeated the restore behind HAProxy and nginx (`second-reading/restore-behind-proxies`). Electric's client 1.5.28 and TanStack's collection, eager and on demand, all ended with Postgres's rows. Release 1.0.14 opened no event stream under Node, so it has no verdict.
 
 In [the runs on a real subscriber](restored-subscriber-passes-the-proof-of-continuity.md#second-reading), about 800 padded offsets went through those proxies. A client with subsets refetched after a restart of Postgres, once there and once in a later run, as the guarantees allow. One did on `e2cbe868` too, and none did in a run with more subsets and no such restart.
 

@@ -1,6 +1,6 @@
 # A standby that had been taken out of the URL took production's log
 
-A model found this in its second reading of [another fix](promoted-staging-standby-takes-over-the-log.md). Its script is `r-history/formerly-listed-standby-takes-over-the-log`.
+A model found this in its second reading of [another fix](promoted-staging-standby-takes-over-the-log.md). Its script is `second-reading/formerly-listed-standby-takes-over-the-log`.
 
 ## How it showed
 

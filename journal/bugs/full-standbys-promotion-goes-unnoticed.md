@@ -1,6 +1,6 @@
 # The promotion of a standby with no free connection went unnoticed
 
-A model found this in its second reading of [another fix](restored-server-behind-a-listed-name-is-never-seen.md). Its script is `r-history/full-standbys-promotion-goes-unnoticed`.
+A model found this in its second reading of [another fix](restored-server-behind-a-listed-name-is-never-seen.md). Its script is `second-reading/full-standbys-promotion-goes-unnoticed`.
 
 ## How it showed
 

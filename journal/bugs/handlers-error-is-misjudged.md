@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A model found it in a second reading of [the new outbox](../outbox.md#second-reading), which caused it. Its script is `r-writes/handlers-error-is-misjudged`.
+A model found it in a second reading of [the new outbox](../outbox.md#second-reading), which caused it. Its script is `second-reading/handlers-error-is-misjudged`.
 
 An error of another service with the code 20503 refused a write for good, where `e2cbe868` tried again. Also, as in that build, a value that `ltree` or `hstore` could not parse blocked all later writes.
 

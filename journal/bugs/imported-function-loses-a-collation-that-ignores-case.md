@@ -1,6 +1,6 @@
 # An imported function lost a collation that ignores case
 
-A model found it in a second reading of the fixes to permissions. Its script is `r-rls/imported-function-loses-a-collation-that-ignores-case`.
+A model found it in a second reading of the fixes to permissions. Its script is `second-reading/imported-function-loses-a-collation-that-ignores-case`.
 
 ## How it showed
 

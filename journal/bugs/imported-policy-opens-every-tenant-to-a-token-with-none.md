@@ -1,6 +1,6 @@
 # An imported policy gave every tenant's rows to a token with none
 
-A model found it in a second reading of the fixes to permissions. Its script is `r-rls/imported-policy-opens-every-tenant-to-a-token-with-none`.
+A model found it in a second reading of the fixes to permissions. Its script is `second-reading/imported-policy-opens-every-tenant-to-a-token-with-none`.
 
 ## How it showed
 

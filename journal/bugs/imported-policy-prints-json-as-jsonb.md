@@ -1,6 +1,6 @@
 # An imported policy printed `json` as `jsonb`
 
-A model found it in a second reading of the fixes to permissions. Its script is `r-rls/imported-policy-prints-json-as-jsonb`.
+A model found it in a second reading of the fixes to permissions. Its script is `second-reading/imported-policy-prints-json-as-jsonb`.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A seventeenth pool made the cluster forget the first
 
-Found by a model's second reading of [the shapes in force](../shapes-in-force.md). Its script is `r-shapes/many-files-in-one-cluster`.
+Found by a model's second reading of [the shapes in force](../shapes-in-force.md). Its script is `second-reading/many-files-in-one-cluster`.
 
 ## How it showed
 

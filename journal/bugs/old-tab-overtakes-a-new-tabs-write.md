@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A model found it in a second reading of [the new outbox](../outbox.md#second-reading), which caused it. Its script is `r-writes/old-tab-overtakes-a-new-tabs-write`.
+A model found it in a second reading of [the new outbox](../outbox.md#second-reading), which caused it. Its script is `second-reading/old-tab-overtakes-a-new-tabs-write`.
 
 A new tab saved three renames offline and was closed. A tab that still ran `e2cbe868` then made a fourth. They were applied in the order 4, 1, 2, 3.
 

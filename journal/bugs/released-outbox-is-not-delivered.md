@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A model found it in a second reading of [the new outbox](../outbox.md#second-reading), which caused it. Its script is `r-writes/released-outbox-is-not-delivered`.
+A model found it in a second reading of [the new outbox](../outbox.md#second-reading), which caused it. Its script is `second-reading/released-outbox-is-not-delivered`.
 
 An app with `user` had tokens that `e2cbe868` could not read. After the upgrade its saved writes, and all later ones, waited for ever, since the token had "another iss".
 

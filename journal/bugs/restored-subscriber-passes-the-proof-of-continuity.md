@@ -43,6 +43,6 @@ Only a server with a replication origin pays.
 
 ## Second reading
 
-Another model ran three nodes on a real subscriber of Postgres 18, in three runs of 50 to 110 s (`r-history/subscriber-under-load`). Between them they had large and prepared transactions, savepoints, first copies of tables, kills, pauses, restarts of Postgres and one promotion. Each of about 35,000 states kept the workload's invariant, every client ended with Postgres's rows, and no epoch ended.
+Another model ran three nodes on a real subscriber of Postgres 18, in three runs of 50 to 110 s (`second-reading/subscriber-under-load`). Between them they had large and prepared transactions, savepoints, first copies of tables, kills, pauses, restarts of Postgres and one promotion. Each of about 35,000 states kept the workload's invariant, every client ended with Postgres's rows, and no epoch ended.
 
 It found and fixed two regressions: [a stall after a local bulk job](bulk-job-stalls-a-subscribers-clients.md), and [a new epoch at the upgrade](upgrade-of-a-subscriber-ends-the-epoch.md).

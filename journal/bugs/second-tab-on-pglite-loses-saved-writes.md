@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A model found it in a second reading of [the new outbox](../outbox.md#second-reading), which caused it. Its script is `r-writes/second-tab-on-pglite-loses-saved-writes`.
+A model found it in a second reading of [the new outbox](../outbox.md#second-reading), which caused it. Its script is `second-reading/second-tab-on-pglite-loses-saved-writes`.
 
 Two tabs opened one `idb://` database, as the manual's recipe does. Each made a write offline, and `saved` resolved. After both had closed, only the later write was left.
 

@@ -1,6 +1,6 @@
 # SIGHUP killed a node that takes no clients
 
-Found by a model's second reading of [the shapes in force](../shapes-in-force.md). Its script is `r-shapes/sighup-kills-a-node-that-takes-no-clients`.
+Found by a model's second reading of [the shapes in force](../shapes-in-force.md). Its script is `second-reading/sighup-kills-a-node-that-takes-no-clients`.
 
 ## How it showed
 

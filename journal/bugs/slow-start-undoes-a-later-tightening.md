@@ -1,6 +1,6 @@
 # A node that was cut off undid a later tightening
 
-Found by a model's second reading of [the shapes in force](../shapes-in-force.md). Its script is `r-shapes/slow-start-undoes-a-later-tightening`.
+Found by a model's second reading of [the shapes in force](../shapes-in-force.md). Its script is `second-reading/slow-start-undoes-a-later-tightening`.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A staging cluster of three nodes took production's log
 
-A model found this in its second reading of [another fix](promoted-staging-standby-takes-over-the-log.md). Its script is `r-history/staging-cluster-takes-over-the-log`.
+A model found this in its second reading of [another fix](promoted-staging-standby-takes-over-the-log.md). Its script is `second-reading/staging-cluster-takes-over-the-log`.
 
 ## How it showed
 

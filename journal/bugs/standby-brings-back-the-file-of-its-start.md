@@ -1,6 +1,6 @@
 # A standby brought back the file of its start
 
-Found by a model's second reading of [the shapes in force](../shapes-in-force.md). Its script is `r-shapes/standby-brings-back-the-file-of-its-start`.
+Found by a model's second reading of [the shapes in force](../shapes-in-force.md). Its script is `second-reading/standby-brings-back-the-file-of-its-start`.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A subquery that combined a column with itself was served
 
-A model found it in a second reading of the fixes to permissions. Its script is `r-rls/subquery-that-combines-a-column-with-itself-is-served`.
+A model found it in a second reading of the fixes to permissions. Its script is `second-reading/subquery-that-combines-a-column-with-itself-is-served`.
 
 ## How it showed
 

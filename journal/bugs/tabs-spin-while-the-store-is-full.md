@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A model found it in a second reading of [the new outbox](../outbox.md#second-reading), which caused it. Its script is `r-writes/tabs-spin-while-the-store-is-full`.
+A model found it in a second reading of [the new outbox](../outbox.md#second-reading), which caused it. Its script is `second-reading/tabs-spin-while-the-store-is-full`.
 
 In a Chromium that blocked site data, two offline tabs that each had a write made 6,307 attempts to save in 5 s.
 

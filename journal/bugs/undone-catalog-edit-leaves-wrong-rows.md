@@ -36,4 +36,4 @@ A check of a large schema also reads `pg_index`. A table's clients refetch if it
 
 ## Second reading
 
-Another model ran 34 kinds of maintenance of indexes, partitions and extensions on this build and on `e2cbe868`, with the engine up and down (`r-history/maintenance-refetches-nothing`). The only new refetches were of one table, when its key's index was marked for `CLUSTER` or as the replica identity, and unmarked before the next check. That looks just like the edit, so we left it. The cost with thousands of partitions was not measured.
+Another model ran 34 kinds of maintenance of indexes, partitions and extensions on this build and on `e2cbe868`, with the engine up and down (`second-reading/maintenance-refetches-nothing`). The only new refetches were of one table, when its key's index was marked for `CLUSTER` or as the replica identity, and unmarked before the next check. That looks just like the edit, so we left it. The cost with thousands of partitions was not measured.

@@ -1,6 +1,6 @@
 # The upgrade of a busy subscriber's cluster made everybody refetch
 
-A model found this in its second reading of [another fix](restored-subscriber-passes-the-proof-of-continuity.md). Its script is `r-history/subscriber-under-load`, with `UPGRADE`.
+A model found this in its second reading of [another fix](restored-subscriber-passes-the-proof-of-continuity.md). Its script is `second-reading/subscriber-under-load`, with `UPGRADE`.
 
 ## How it showed
 

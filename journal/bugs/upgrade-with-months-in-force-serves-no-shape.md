@@ -1,6 +1,6 @@
 # A file in force with a capital M stopped an upgrade
 
-A model found it in a second reading of the fixes to permissions. Its script is `r-rls/upgrade-with-months-in-force-serves-no-shape`.
+A model found it in a second reading of the fixes to permissions. Its script is `second-reading/upgrade-with-months-in-force-serves-no-shape`.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A model found it in a second reading of [the new outbox](../outbox.md#second-reading), which caused it. Its script is `r-writes/write-is-applied-on-another-server`.
+A model found it in a second reading of [the new outbox](../outbox.md#second-reading), which caused it. Its script is `second-reading/write-is-applied-on-another-server`.
 
 One app let its user choose between two servers, each with its own database, engine and API. A write that was saved for the first was applied on the second, and never reached the first.
 

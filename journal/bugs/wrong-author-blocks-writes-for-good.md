@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A model found it in a second reading of [the new outbox](../outbox.md#second-reading), which caused it. Its script is `r-writes/wrong-author-blocks-writes-for-good`.
+A model found it in a second reading of [the new outbox](../outbox.md#second-reading), which caused it. Its script is `second-reading/wrong-author-blocks-writes-for-good`.
 
 A write that was made while the option `author` gave a wrong id was never accepted. Neither was its cancellation, so later writes waited for ever.
 
