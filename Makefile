@@ -9,6 +9,7 @@ lint: clients/typescript/node_modules examples/boards/node_modules
 	cd clients/typescript && npm run --silent lint
 	clients/typescript/node_modules/.bin/biome lint --error-on-warnings --skip=a11y \
 		examples/boards/*.ts examples/boards/*/*.ts* examples/todos/*.js examples/todos/web/*.js* tools/benchmarks/peer/zero/*.mts
+	cd tests/known-issues && ../../clients/typescript/node_modules/.bin/biome check --error-on-warnings
 	clients/typescript/node_modules/.bin/tsc -p examples/boards
 	@cargo clippy --version >/dev/null 2>&1 && cargo fmt --version >/dev/null 2>&1 || rustup component add clippy rustfmt
 	cargo fmt --all --check
@@ -16,7 +17,7 @@ lint: clients/typescript/node_modules examples/boards/node_modules
 
 # The open bugs, each of which is expected to fail (tests/known-issues): make known-issues ONLY=late/
 .PHONY: known-issues
-known-issues:
+known-issues: clients/typescript/dist
 	cargo build --release --locked -p sharedview -p sv-testbed --bin sharedview --bin known-issues
 	$(RELEASE)/known-issues tests/known-issues $(ONLY)
 

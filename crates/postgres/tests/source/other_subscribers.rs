@@ -141,3 +141,15 @@ async fn known_issue_beside_another_subscriber_a_column_list_holds_up_writers() 
         .await
         .expect("the trigger kept a lock");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "an update failed beside an open writer")]
+async fn known_issue_a_column_list_makes_updates_fail_while_a_writer_is_open() {
+    let (postgres, mut follower) = start(PostgresOptions::default(), SCHEMA).await.unwrap();
+    follower.join("t").await.unwrap();
+    postgres.execute(SUBSCRIBE).await.unwrap();
+    let writer = postgres.connect().await.unwrap();
+    writer.batch_execute("BEGIN; INSERT INTO t VALUES (2)").await.unwrap();
+    postgres.execute(COLUMN_LIST).await.unwrap();
+    postgres.execute("UPDATE t SET body = 'x'").await.expect("an update failed beside an open writer");
+}

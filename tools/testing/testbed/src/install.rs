@@ -144,13 +144,15 @@ pub fn chromium() -> Result<Command> {
     own.map_or_else(|| debian_program_at("chromium", "usr/lib/chromium/chromium"), Ok)
 }
 
-fn debian_program_at(name: &str, path_in_package: &str) -> Result<Command> {
+/// [`debian_program`] for one that is not named after its package, or is not in `usr/sbin`.
+pub fn debian_program_at(package: &str, path_in_package: &str) -> Result<Command> {
+    let name = Path::new(path_in_package).file_name().context("it must be a file")?;
     let path = std::env::var_os("PATH").unwrap_or_default();
     let folders = std::env::split_paths(&path).chain([PathBuf::from("/usr/sbin")]);
     if let Some(program) = folders.map(|folder| folder.join(name)).find(|program| program.is_file()) {
         return Ok(Command::new(program));
     }
-    let root = debian_package(name)?;
+    let root = debian_package(package)?;
     let native = format!("lib/{}-linux-gnu", std::env::consts::ARCH);
     let libraries = [format!("usr/{native}"), format!("usr/{native}/pulseaudio"), native, "usr/lib".into()];
     let mut command = Command::new(root.join(path_in_package));

@@ -68,8 +68,8 @@ fn the_list_of_metrics_is_the_codes() {
 }
 
 #[test]
-fn every_known_issue_is_on_their_page() {
-    let page = fs::read_to_string(root().join("docs/known-issues.md")).unwrap();
+fn every_known_issue_is_in_the_readme() {
+    let page = fs::read_to_string(root().join("README.md")).unwrap();
     let expected = fs::read_to_string(root().join("tests/known-issues/expected.json")).unwrap();
     let scripts = files("tests/known-issues", ".mjs").into_iter().map(|file| file.path.display().to_string());
     // A file whose name has no hyphen is a library.
@@ -79,7 +79,9 @@ fn every_known_issue_is_on_their_page() {
     assert_none("add these to tests/known-issues/expected.json", never_run.cloned());
 
     let tests = files("crates", ".rs").into_iter().filter(|file| file.text.contains("fn known_issue_"));
+    let client_tests = files("clients/typescript/test", ".test.ts").into_iter();
+    let tests = tests.chain(client_tests.filter(|file| file.text.contains("knownIssue(")));
     let all = scripts.into_iter().chain(tests.map(|file| file.path.display().to_string()));
-    let unlisted = all.filter(|path| !page.contains(&format!("](../{path})")));
-    assert_none("describe these in docs/known-issues.md", unlisted);
+    let unlisted = all.filter(|path| !page.contains(&format!("]({path})")));
+    assert_none("describe these in the README's known issues", unlisted);
 }

@@ -1,8 +1,8 @@
 //! `make known-issues`: runs the scripts in `tests/known-issues`. Each shows an open bug, and is expected to fail.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Mutex;
@@ -14,11 +14,13 @@ use serde_json::{Map, Value};
 use sv_testbed::{Process, Scratch, engine_binary, free_port, install};
 
 /// No script starts servers on more ports than this.
-const PORTS: usize = 40;
+const PORTS: usize = 200;
 const PATIENCE: Duration = Duration::from_secs(600);
-/// The cores that a script gets, and those that it gets if it measures time.
-const CORES: usize = 3;
-const CORES_IF_TIMED: usize = 8;
+/// The cores that a script gets, unless `expected.json` says.
+const CORES: u64 = 3;
+/// Scripts load subsets with Electric's client, read the metrics, and leave Postgres's limit on slots unset.
+const SWITCHES: [&str; 3] =
+    ["SHAREDVIEW_ELECTRIC_SUBSETS", "SHAREDVIEW_OPEN_METRICS", "SHAREDVIEW_UNBOUNDED_SLOT"];
 /// What scripts say if even their control is late.
 const TOO_SLOW: [&str; 2] = ["the machine is too busy", "the control"];
 
@@ -37,6 +39,9 @@ struct Script {
     says: String,
     /// Its verdict depends on how fast the machine is.
     is_timed: bool,
+    /// What a timed script says, besides [`TOO_SLOW`], if the machine did not keep the pace that its set-up needs.
+    if_busy: Option<String>,
+    needs_namespaces: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -54,7 +59,10 @@ impl Script {
         match status {
             Some(1) if failure.is_some_and(|line| line.contains(&self.says)) => Verdict::FailedAsExpected,
             Some(0) if self.is_timed => Verdict::Inconclusive,
-            Some(2) if self.is_timed && TOO_SLOW.iter().any(|it| output.contains(it)) => {
+            Some(2)
+                if self.is_timed
+                    && TOO_SLOW.into_iter().chain(self.if_busy.as_deref()).any(|it| output.contains(it)) =>
+            {
                 Verdict::Inconclusive
             }
             Some(0) => Verdict::Passed,
@@ -66,32 +74,72 @@ impl Script {
 /// A copy of the scripts, beside the packages that they import, and the programs that they start.
 struct Bench {
     copy: Scratch,
-    programs: [(&'static str, PathBuf); 3],
+    variables: Vec<(&'static str, PathBuf)>,
+    /// Whether this user may make network and mount namespaces.
+    has_namespaces: bool,
+}
+
+/// A cached folder with the packages that this one's `package.json` names.
+fn packages(folder: &Path) -> Result<PathBuf> {
+    let read = |name| fs::read_to_string(folder.join(name));
+    let (manifest, lock) = (read("package.json")?, read("package-lock.json")?);
+    let files = [("package.json", &manifest[..]), ("package-lock.json", &lock[..])];
+    install::built(&files, "npm ci --ignore-scripts --no-audit")
+}
+
+/// Writes a program that runs the command with its variables.
+fn write_launcher(path: &Path, command: &Command) -> Result<()> {
+    let variables = command
+        .get_envs()
+        .filter_map(|(name, value)| Some(format!("{}='{}' ", name.display(), value?.display())));
+    let (variables, program) = (String::from_iter(variables), command.get_program().display());
+    fs::write(path, format!("#!/bin/sh\n{variables}exec '{program}' \"$@\"\n"))?;
+    Ok(fs::set_permissions(path, fs::Permissions::from_mode(0o755))?)
 }
 
 impl Bench {
     fn new(folder: &Path) -> Result<Bench> {
-        let read = |name| fs::read_to_string(folder.join(name));
-        let (manifest, lock) = (read("package.json")?, read("package-lock.json")?);
-        let files = [("package.json", &manifest[..]), ("package-lock.json", &lock[..])];
-        let packages = install::built(&files, "npm ci --ignore-scripts --no-audit")?;
-        let copy = Scratch::new("known-issues")?;
-        symlink(packages.join("node_modules"), copy.join("node_modules"))?;
+        let (copy, project) = (Scratch::new("known-issues")?, folder.join("../..").canonicalize()?);
+        symlink(packages(folder)?.join("node_modules"), copy.join("node_modules"))?;
         let copied = Command::new("cp").arg("-rn").arg(folder.join(".")).arg(copy.path()).status()?;
         ensure!(copied.success(), "cannot copy {}", folder.display());
-        let programs = [
+        let programs = copy.join("programs");
+        fs::create_dir(&programs)?;
+        for (name, command) in [
+            ("chromium", install::chromium()?),
+            ("haproxy", install::debian_program("haproxy")?),
+            ("nginx", install::debian_program("nginx")?),
+            ("nft", install::debian_program_at("nftables", "usr/sbin/nft")?),
+            ("ip", install::debian_program_at("iproute2", "bin/ip")?),
+        ] {
+            write_launcher(&programs.join(name), &command)?;
+        }
+        let variables = vec![
             ("SHAREDVIEW", engine_binary()?.canonicalize()?),
+            ("SHAREDVIEW_CLIENT", project.join("clients/typescript")),
+            ("CLIENTS", packages(&project.join("tests/clients"))?),
+            ("PROJECT", project),
             ("PG_BIN", install::postgres(18)?),
+            ("FULL_PG_BIN", install::postgres_clients()?),
+            ("OLD_PG_BIN", install::upgradable_postgres()?),
             ("NATS_SERVER", install::nats_server()?),
+            ("CHROMIUM", programs.join("chromium")),
+            ("PATH", format!("{}:{}", programs.display(), std::env::var("PATH")?).into()),
         ];
-        Ok(Bench { copy, programs })
+        let has_namespaces = Command::new("unshare").args(["-nm", "true"]).output()?.status.success();
+        Ok(Bench { copy, variables, has_namespaces })
     }
 
     fn run(&self, script: &Script, ports: &str) -> Result<Verdict> {
+        if script.needs_namespaces && !self.has_namespaces {
+            println!("{}: not run, since it needs root", script.name);
+            return Ok(Verdict::Inconclusive);
+        }
         let (scratch, began) = (Scratch::new("known-issue")?, Instant::now());
         let mut node = Command::new("node");
         node.arg(format!("{}.mjs", script.name)).current_dir(self.copy.path());
-        node.envs(self.programs.clone()).env("PORTS", ports).env("SCRATCH", scratch.path());
+        node.envs(self.variables.clone()).env("PORTS", ports).env("SCRATCH", scratch.path());
+        node.envs(SWITCHES.map(|name| (name, "true")));
         let mut node = Process::spawn(&mut node, &scratch.join("log"))?;
         let status = loop {
             match node.exit_status() {
@@ -136,18 +184,22 @@ impl Bench {
 fn main() -> Result<()> {
     let Options { folder, only } = Options::parse();
     let expected: Map<String, Value> = serde_json::from_slice(&fs::read(folder.join("expected.json"))?)?;
-    let (mut timed, mut untimed) = (VecDeque::new(), VecDeque::new());
+    let mut by_cores = BTreeMap::<u64, VecDeque<Script>>::new();
     for (name, entry) in expected {
         let says = entry["says"].as_str().with_context(|| format!("{name} has no `says`"))?.to_owned();
-        let is_timed = entry["timed"] == true;
+        let if_busy = entry["if_busy"].as_str().map(String::from);
+        let (is_timed, needs_namespaces) = (entry["timed"] == true, entry["root"] == true);
         if only.is_empty() || only.iter().any(|part| name.contains(part)) {
-            (if is_timed { &mut timed } else { &mut untimed }).push_back(Script { name, says, is_timed });
+            let queue = by_cores.entry(entry["cores"].as_u64().unwrap_or(CORES)).or_default();
+            queue.push_back(Script { name, says, is_timed, if_busy, needs_namespaces });
         }
     }
-    ensure!(only.is_empty() || timed.len() + untimed.len() > 0, "no script has such a name");
+    ensure!(only.is_empty() || !by_cores.is_empty(), "no script has such a name");
     let bench = Bench::new(&folder)?;
-    let mut verdicts = bench.run_all(untimed, CORES)?;
-    verdicts.extend(bench.run_all(timed, CORES_IF_TIMED)?);
+    let mut verdicts = Vec::new();
+    for (cores, scripts) in by_cores {
+        verdicts.extend(bench.run_all(scripts, cores as usize)?);
+    }
 
     let count = |wanted| verdicts.iter().filter(|verdict| **verdict == wanted).count();
     let (as_expected, inconclusive) = (count(Verdict::FailedAsExpected), count(Verdict::Inconclusive));
@@ -163,7 +215,13 @@ fn main() -> Result<()> {
 
 #[test]
 fn a_script_must_fail_for_its_own_reason() {
-    let script = |is_timed| Script { name: "a".into(), says: "got a 400".into(), is_timed };
+    let script = |is_timed| Script {
+        name: "a".into(),
+        says: "got a 400".into(),
+        is_timed,
+        if_busy: None,
+        needs_namespaces: false,
+    };
     for script in [script(false), script(true)] {
         assert_eq!(script.judge(Some(1), "FAIL a: it got a 400\n"), Verdict::FailedAsExpected);
         assert_eq!(script.judge(Some(1), "FAIL a: it got a wrong row\n"), Verdict::FailedOtherwise);

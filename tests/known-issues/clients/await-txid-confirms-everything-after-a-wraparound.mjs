@@ -1,0 +1,44 @@
+// When Postgres's 32-bit transaction ids wrap around, `awaitTxId` in every page that was opened before resolves at once for every new
+// write, until the page is reloaded: here for a transaction that is still open, and is then rolled back. At the customer's 25,000
+// commits a second that happens every two days. No fault is needed.
+//
+// Promise: D22 (`awaitTxId` resolves only once the write is in the client's rows), with the id that docs/from-electric.md prescribes.
+// Trigger: the counter passes 2^32. Control: the same page just before that.
+// Cause: `snapshot-end` has 32-bit ids (`Snapshot::for_clients` in crates/serve/src/snapshot.rs). The collection keeps it for ever, and takes
+// every id below its `xmin`, about 4,294,967,000, for visible. `for_clients` thinks only of a snapshot taken after the wraparound.
+import { createRequire } from 'node:module';
+import { Postgres, env, sleep, until } from '../lib.mjs';
+import { broken, engine, verdict } from '../common.mjs';
+const require = createRequire(`${env.CLIENTS}/package.json`),
+  { createCollection } = require('@tanstack/db'),
+  { electricCollectionOptions } = require('@tanstack/electric-db-collection');
+env.XID = String(2 ** 32 - 2000);
+env.PG_BIN = env.FULL_PG_BIN; // an old database, made with pg_resetwal
+const pg = new Postgres(),
+  db = await pg.database('app', 'CREATE TABLE tasks (id int PRIMARY KEY); CREATE TABLE other (n int)');
+const node = await engine(pg.url('app'));
+await until(async () => (await node.shape({ table: 'tasks' })).text.includes('snapshot-end'), 30000);
+await sleep(1000);
+const tasks = createCollection(
+  electricCollectionOptions({
+    getKey: (row) => row.id,
+    shapeOptions: { url: `http://127.0.0.1:${node.port}/v1/shape`, params: { table: 'tasks' }, onError: () => ({}) },
+  }),
+);
+tasks.subscribeChanges(() => {});
+await tasks.preload();
+
+async function isConfirmedEarly(id) {
+  await db.query(`INSERT INTO tasks VALUES (${id})`);
+  if (!(await until(() => tasks.has(id), 30000))) broken('the collection gets no changes');
+  const xid = Number(await db.one(`BEGIN; INSERT INTO tasks VALUES (${-id}); SELECT pg_current_xact_id()::xid::text`));
+  const isConfirmed = await tasks.utils.awaitTxId(xid, 2000).then(
+    () => true,
+    () => false,
+  );
+  await db.query('ROLLBACK');
+  return isConfirmed && `awaitTxId(${xid}) resolved while that transaction was open, and it was then rolled back`;
+}
+if (await isConfirmedEarly(1)) broken('the control failed');
+for (let n = 0; n < 2100; n++) await db.query('INSERT INTO other VALUES (1)');
+verdict(await isConfirmedEarly(2));
