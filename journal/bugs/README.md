@@ -278,13 +278,26 @@ Each script begins with its bug's cause.
 | `writes.test.ts`, and the client's model of the API and the browser | The mutants moved with the source, and the API marks its refusals. The live test closes its API before its pool. | yes |
 | `adapters-under-faults.test.ts`, `hydrate` in `react.test.ts` | Each was made less strict, and its reader restored it. | yes |
 | The import's test of time zones; the random policies | The first has one more case. The second skips one internal error of Postgres's planner. | yes |
-| Two stories in `saving.test.ts` and `ownership.test.ts` | Saved rows show before the token only with a `user`. The old story demanded the leak. | only the first |
-| `groups_are_ordered_by_their_collation_where_the_node_has_it`, and two in `collections.test.ts` | These new tests now expect Postgres's order in place of a 400, and give `patience` to the collection. | no |
-| `narrowing.test.ts` | Its lists have `gcTime: 0`, so that a slow run cannot empty them. | no |
-| The size of the client | **The limit rose from 20,000 to 20,480 bytes,** since the fixes took it from 19,242 to about 20,340. | no |
-| The convention on known issues | It now wants each in the README, and counts the client's. | no |
-| `a_row_that_many_views_move_together_is_not_decided_once_for_each` | Both cases became cheaper, which broke its ratio. It keeps the ratio on a workload in which each team also gains an empty project, and the old workload is a test of its own. | no |
-| `a_join_gives_up_before_another_session_would_find_a_deadlock` | This new test required a short wait that kept a busy table from joining. | no |
+| Two stories in `saving.test.ts` and `ownership.test.ts` | Saved rows show before the token only with a `user`. The old story demanded the leak. | yes |
+| `groups_are_ordered_by_their_collation_where_the_node_has_it`, and two in `collections.test.ts` | These new tests now expect Postgres's order in place of a 400, and give `patience` to the collection. | yes |
+| `adapter-support.ts` | Its lists have `gcTime: 0`, so that a slow run cannot empty them. | yes |
+| The size of the client | **The limit rose from 20,000 to 20,480 bytes,** since the fixes took it from 19,242 to about 20,340. | yes, as a real easing |
+| The convention on known issues | It now wants each in the README, and counts the client's. | yes, and two holes were then closed |
+| `a_row_that_many_views_move_together_is_not_decided_once_for_each` | Both cases became cheaper, which broke its ratio. It keeps the ratio on a workload in which each team also gains an empty project, and the old workload is a test of its own. | yes |
+| `a_join_gives_up_before_another_session_would_find_a_deadlock` | This new test required a short wait that kept a busy table from joining. | yes |
+
+The unit test of versions of shapes asks `shapes_after` in place of a deleted function, with the same expectations. The scripts' Postgres no longer limits its slots. Of the 91 scripts, 43 are `timed`, so a run in which one passes does not fail CI.
+
+## Promises that these fixes narrowed
+
+The manual now states these more weakly than at `e2cbe868`. Each buys a right answer with a refusal, a refetch or some size.
+
+- The client takes under 20 KiB, and not 20 KB.
+- A stream that is held up gets no `up-to-date` every 20 s.
+- A new label of an enum makes some aggregates refetch.
+- Queries that depend on the zone, some tables, and some on-demand filters are refused.
+- A collection fails after a refetch of 10 s, and fewer guesses are placed in an order.
+- A saved write needs the engine's URL or the API's to stay the same.
 
 ## Runs that failed while fixing
 
@@ -296,6 +309,7 @@ Up to nine builds and test runs shared 32 cores, with a load average of 80 to 14
 - The conventions test failed twice on imports, and both were mended.
 - The checker of offline writes gave no verdict twice for seed 3, and passed in 183 s when it had no time limit.
 - Two open bugs' scripts gave no verdict: `admitted/node-outside-the-balancer-empties-a-late-one` and `searches/moving-projects-makes-filtered-windows-late`.
+- In a second run of the open bugs' scripts, two in `core` used an interval of days in a database outside UTC, which is now refused, and one had another wording than expected. They now use hours, and expect both wordings. Both in `searches` had a late control, and `history/import-outruns-the-store-and-everybody-refetches` passed.
 - No cause was found for the earlier failures in `covered_up.rs`, or of `a_fill_is_one_statement_on_an_index`. The other [earlier failures](#failed-runs) were not looked into.
 
 # The bugs found earlier

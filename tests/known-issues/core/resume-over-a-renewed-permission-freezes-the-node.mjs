@@ -11,7 +11,7 @@ import { JWT_SECRET, broken, verdict } from '../common.mjs';
 import { start } from '../related/support.mjs';
 import { PULSE, age, beat, commits, cpuSeconds, network } from './support.mjs';
 const UPDATES = Number(process.env.UPDATES ?? 20000),
-  SINCE = process.env.SINCE ?? `now() - interval '30 days'`;
+  SINCE = process.env.SINCE ?? `now() - interval '720 hours'`;
 const shape = (column) =>
   `[shapes.${column}]\ntable = "task"\nwhere = "project IN (SELECT p.id FROM project p WHERE p.team = $1 AND p.${column} > ${SINCE})"\nparams = [{ claim = "sub" }]\n`;
 const { postgres, db, node, connect } = await start(

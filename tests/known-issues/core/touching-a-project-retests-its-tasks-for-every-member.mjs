@@ -10,7 +10,7 @@ import { start } from '../related/support.mjs';
 import { PULSE, age, beat, cpuSeconds } from './support.mjs';
 const USERS = Number(process.env.USERS ?? 60);
 const shape = (column) => `[shapes.${column}]\ntable = "task"\nparams = [{ claim = "sub" }]
-where = "project IN (SELECT p.id FROM project p WHERE p.team IN (SELECT m.team FROM member m WHERE m.usr = $1) AND p.${column} > now() - interval '30 days')"\n`;
+where = "project IN (SELECT p.id FROM project p WHERE p.team IN (SELECT m.team FROM member m WHERE m.usr = $1) AND p.${column} > now() - interval '720 hours')"\n`;
 const { postgres, db, node, connect } = await start(
   `${PULSE.sql} CREATE TABLE member (usr int, team int, PRIMARY KEY (usr, team)); CREATE TABLE task (id serial PRIMARY KEY, project int);
   CREATE TABLE project (id int PRIMARY KEY, team int, created_at timestamptz DEFAULT now(), active_at timestamptz DEFAULT now()); CREATE INDEX ON task (project); CREATE INDEX ON project (team);

@@ -90,7 +90,7 @@ await sleep(1000);
 const { served, seconds, growth, probes, refused, unhealthy } = await openFeeds(1);
 verdict([
   served === 0 && `none of ${USERS} users had the feed after ${seconds} s (control: all in ${control.seconds} s)`,
-  growth > MOST_GROWTH_MIB && `the node grew by ${growth} MiB (control: ${control.growth})`,
+  growth > MOST_GROWTH_MIB && `for ${USERS} users the node grew by ${growth} MiB (control: ${control.growth})`,
   refused > 20 && `${refused} of ${probes} new queries of other users were refused (control: ${control.refused})`,
   unhealthy > 60 && `${unhealthy} of ${probes} health checks failed`,
 ]);

@@ -79,8 +79,15 @@ fn every_known_issue_is_in_the_readme() {
     assert_none("add these to tests/known-issues/expected.json", never_run.cloned());
 
     let tests = files("crates", ".rs").into_iter().filter(|file| file.text.contains("fn known_issue_"));
-    let client_tests = files("clients/typescript/test", ".test.ts").into_iter();
-    let tests = tests.chain(client_tests.filter(|file| file.text.contains("knownIssue(")));
+    let marks_one = |text: &str| {
+        let is_marked = ["knownIssue(", "knownStory("].iter().any(|mark| text.contains(mark));
+        is_marked
+            && !["function known", "const known"]
+                .iter()
+                .any(|definition| text.contains(&format!("export {definition}")))
+    };
+    let client_tests = files("clients/typescript/test", ".ts").into_iter();
+    let tests = tests.chain(client_tests.filter(|file| marks_one(&file.text)));
     let all = scripts.into_iter().chain(tests.map(|file| file.path.display().to_string()));
     let unlisted = all.filter(|path| !page.contains(&format!("]({path})")));
     assert_none("describe these in the README's known issues", unlisted);
