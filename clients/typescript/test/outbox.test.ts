@@ -7,7 +7,7 @@ import { knownIssue, sign } from "./helpers.js"
 import { scriptWith } from "./model/browser.js"
 import { type Delivery, deliver, direct, offline, type Page, type Session, tokenFor } from "./model/delivery.js"
 import { ENGINE } from "./model/engine.js"
-import type { World } from "./model/world.js"
+import { throughGateway, type World } from "./model/world.js"
 
 const SCRIPT = await scriptWith()
 const [ADA, BEN] = [{ sub: "ada" }, { sub: "ben" }]
@@ -489,29 +489,23 @@ story("writes go on in every tab when the engine no longer refuses the query of 
 // What earlier builds have saved
 
 for (const format of [1, 2]) {
-  story(
-    `a recorded outbox of format ${format} is delivered, each write as its author, also to another engine`,
-    async (api) => {
-      const recorded = JSON.parse(readFileSync(new URL(`recorded/outbox-${format}.json`, import.meta.url), "utf8"))
-      for (const [owner, head] of Object.entries<string>(recorded))
-        api.browser.records.byOwner.set(
-          owner.replace('engine.test user "ben"', 'former.test user "ben"'),
-          new Map([["head", head]]),
-        )
-      // Format 2 has a cancellation of the second write.
-      const personal = format === 1 ? [1, 2] : [1]
-      const page = api.open(ADA)
-      await goOnline(api, personal)
-      page.become({ ...ADA, org_id: "acme", role: "admin" })
-      await goOnline(api, [...personal, 3, 4])
-      api.open({ ...BEN, org_id: "acme" }, { user: () => "ben" })
-      await goOnline(api, [...personal, 3, 4, 5, 6, 7, 8])
-      assert.deepEqual(
-        [api.applied.map(({ sub }) => sub), api.stored],
-        [api.marks.map((it) => (it < 5 ? "ada" : "ben")), []],
-      )
-    },
-  )
+  story(`a recorded outbox of format ${format} is delivered, each write as its author`, async (api) => {
+    const recorded = JSON.parse(readFileSync(new URL(`recorded/outbox-${format}.json`, import.meta.url), "utf8"))
+    for (const [owner, head] of Object.entries<string>(recorded))
+      api.browser.records.byOwner.set(owner, new Map([["head", head]]))
+    // Format 2 has a cancellation of the second write.
+    const personal = format === 1 ? [1, 2] : [1]
+    const page = api.open(ADA)
+    await goOnline(api, personal)
+    page.become({ ...ADA, org_id: "acme", role: "admin" })
+    await goOnline(api, [...personal, 3, 4])
+    api.open({ ...BEN, org_id: "acme" }, { user: () => "ben" })
+    await goOnline(api, [...personal, 3, 4, 5, 6, 7, 8])
+    assert.deepEqual(
+      [api.applied.map(({ sub }) => sub), api.stored],
+      [api.marks.map((it) => (it < 5 ? "ada" : "ben")), []],
+    )
+  })
 }
 
 /** Saves the write of this mark as the build of format 1 did. */
@@ -528,6 +522,53 @@ story("a write of format 1 is delivered for its `user`, although that build coul
   await goOnline(api, [1])
 })
 
+story("a write of format 1 is not sent to another server, and waits for its own", async (api, world) => {
+  const url = "http://second.test"
+  saveInFormat1(api, `${url} [null,"ada"]`, 7)
+  const other = api.open(ADA)
+  other.write()
+  await goOnline(api, [1])
+  assert.match(`${other.pending}${other.told}`, /^Error: the device has pending writes/)
+  other.erase()
+  await world.run()
+  api.open(ADA, { url, fetch: (to, init) => world.engine.fetch(to.replace(url, ENGINE), init) })
+  await goOnline(api, [1, 7])
+})
+
+story("a write of format 1 whose token was no JWT goes only with a user who has its writer", async (api, world) => {
+  const record = saveInFormat1(api, `${ENGINE} {"exp":0,"iat":0,"nbf":0,"jti":0}`, 2, "[null,null]")
+  record.set("head", record.get("head")!.replace('"number":1', '"number":2'))
+  await api.apply({ writer: "w", number: 1, after: 0, name: "mark", args: { mark: 1 } }, tokenFor(ADA))
+  const told: unknown[] = []
+  function open(sub: string) {
+    const onError = (error: unknown) => told.push(error)
+    const { script, client } = api.browser.open(sub, [], { ...throughGateway(world, sub), onError })
+    return script.createWrites(client, { send: (write) => api.apply(write, tokenFor({ sub })), guesses: { mark() {} } })
+  }
+  const his = open("ben")
+  await goOnline(api, [1])
+  assert.match(`${his.pending}${told}`, /^Error: the device has pending writes/)
+  open("ada")
+  await goOnline(api, [1, 2])
+  assert.equal(api.applied[1]!.sub, "ada")
+})
+
+story("a tab of the build of format 1 is told to wait for each write of format 2", async (api) => {
+  const heard: { writer: string; number: number; tenant?: string }[] = []
+  const { tab } = api.open(BEN)
+  const name = `sharedview "app" writes ${ENGINE} [null,"ada"] `
+  api.browser.channels.add({ name, tab, onmessage: ({ data }) => heard.push(...JSON.parse(`${data}`).writes) })
+  await writeOffline(api, await writeOffline(api, api.open(ADA)))
+  await goOnline(api, [1, 2])
+  // That build sends no write whose `tenant` is not its token's, nor any later one until the writer's row has that number.
+  const [{ writer } = {}] = api.browser.world.database.result({ name: "writers", user: "ada" })
+  assert.deepEqual(
+    heard.map((it) => [it.writer, it.number, /^[^/].*reload/.test(`${it.tenant}`)]),
+    [1, 2].map((number) => [writer, number, true]),
+  )
+  tab.crash()
+})
+
 // What is still open
 
 const openStory = (name: string, reason: RegExp, tell: Parameters<typeof story>[1]) =>
@@ -539,37 +580,10 @@ openStory("a stale `user` is believed on a device that remembers nothing", /as a
   api.judge()
 })
 
-openStory("a tab of the build of format 1 overtakes a write of format 2", /overtook/, async (api, world) => {
-  ;(await writeOffline(api, api.open(ADA))).crash()
-  // That build sends the writes that it can read, and then its own.
-  const readable = api.stored.filter((owner) => owner.startsWith(`writes ${ENGINE} `))
-  const earlier = readable.flatMap((owner) => JSON.parse(api.browser.records.byOwner.get(owner)!.get("head")!).writes)
-  for (const write of [...earlier, { writer: "w", number: 1, name: "mark", args: '{"mark":2}' }])
-    await api.apply({ ...write, after: 0, user: "ada", args: JSON.parse(write.args) }, tokenFor(ADA))
-  api.route = direct
-  api.open(ADA)
-  await world.run(15_000)
-  assert.notDeepEqual(api.marks, [2, 1], "write 2 overtook 1")
-})
-
 openStory("a wrong digit in a write of format 1 goes unseen", /other values/, async (api, world) => {
   const record = saveInFormat1(api, `${ENGINE} [null,"ada"]`, 1)
   record.set("head", record.get("head")!.replace(":1}", ":3}"))
   api.open(ADA)
   await world.run(15_000)
   assert.deepEqual(api.marks, [], "it was applied with other values")
-})
-
-openStory("a write of format 1 is sent to whichever server the app has now", /another server/, async (api, world) => {
-  saveInFormat1(api, 'http://second.test [null,"ada"]', 1)
-  api.open(ADA)
-  await world.run(15_000)
-  assert.deepEqual(api.marks, [], "it was applied on another server")
-})
-
-openStory("a write of format 1 whose token was no JWT goes with any such token", /another user/, async (api, world) => {
-  saveInFormat1(api, `${ENGINE} {"exp":0,"iat":0,"nbf":0,"jti":0}`, 1, "[null,null]")
-  const page = api.open(BEN, { token: "ben", fetch: offline, transport: "sse" })
-  await world.run()
-  assert.deepEqual(page.pending, [], "it is taken for another user's")
 })

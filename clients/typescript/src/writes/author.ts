@@ -15,6 +15,8 @@ export interface Author {
   claims?: Claims
   /** Format 1 recorded only the claims whose paths match this pattern, and no lists. */
   recorded?: string
+  /** Format 1 recorded nothing of them, so only their row of the table of writers can show who they are. */
+  isUnknown?: boolean
 }
 
 /** Says whether a write must wait while the claim at this path differs, or leaves that to the claim's name. */
@@ -80,6 +82,12 @@ export function isSameUser(author: Author, present: Author, verdicts: Verdicts):
   if (author.subject !== undefined) return !differences(author, present, verdicts).includes("/iss")
   if (author.claims && present.claims) return differences(author, present, () => true).length === 0
   return !author.claims && !present.claims && author.user === present.user
+}
+
+/** Whether a `user` is the subject, or has it as a part, as `"ada/acme"` has. A number in it may be an organization's. */
+export function names(user: string, subject = ""): boolean {
+  const text = `${JSON.parse(user)}`
+  return text === subject || (/\D/.test(subject) && text.split(/[\s/:,]/).includes(subject))
 }
 
 /** The core reads a token's claims as bytes, since it only compares them. Those that JSON had escaped are text already. */

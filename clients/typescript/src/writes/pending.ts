@@ -14,6 +14,7 @@ import { Refusal } from "./api.js"
 import { pack, unpack } from "./args.js"
 import type { Author } from "./author.js"
 import { Draft } from "./draft.js"
+import { tellEarlierTabs } from "./earlier-tabs.js"
 import { Floor } from "./floor.js"
 import { Outbox } from "./outbox.js"
 import { Placing } from "./placing.js"
@@ -243,7 +244,13 @@ export class PendingWrites implements Writes, Overlay {
   }
 
   #owns(entry: Entry): boolean {
-    return isFor(entry, this.#server) && this.#present.owns(entry.author)
+    if (!isFor(entry, this.#server) || !this.#present.owns(entry.author)) return false
+    return !entry.author.isUnknown || (this.#areWritersConfirmed && this.#writers.rows().has(entry.writer))
+  }
+
+  /** Whether the engine has given the rows of the writers for the present token. */
+  get #areWritersConfirmed(): boolean {
+    return this.#writers.areKnown && this.#writers.areLive && !this.parts.ownership.isInDoubt
   }
 
   #describe(): WritesSnapshot {
@@ -272,7 +279,13 @@ export class PendingWrites implements Writes, Overlay {
     if (present.identity === undefined) return
     if (!this.#floor || this.#floor !== this.#floors.get(present.identity)) this.#changeUser(present.identity)
     if (!this.#isRefreshing) this.#admitEarly()
-    const basis = [outbox.entries, present.revision, this.#writers.areKnown, this.#writers.error]
+    const basis = [
+      outbox.entries,
+      present.revision,
+      this.#writers.areKnown,
+      this.#areWritersConfirmed,
+      this.#writers.error,
+    ]
     if (isSame(basis, this.#basis)) return
     this.#basis = basis
     this.#revise()
@@ -297,9 +310,12 @@ export class PendingWrites implements Writes, Overlay {
     })
     this.#drop("nobody was signed in when it was made", () => present.isNobody)
     this.#drop("the token names another user than `user` does", () => present.isTorn)
+    const [{ url, store }, { identity }] = [this.parts.options, present]
+    const tabs = store && !("load" in store) && store.device.tabs
     for (const { content, saved, confirmed } of this.#early.splice(0)) {
       const added = this.#outbox.add({ ...content, author: present.author })
       saved.settle(added.saved)
+      if (tabs) added.saved.then(() => tellEarlierTabs(tabs.name, url, identity!, added.entry)).catch(() => {})
       this.#promised.set(added.entry, confirmed)
       this.#recent.add(added.entry)
     }
@@ -346,7 +362,9 @@ export class PendingWrites implements Writes, Overlay {
     // A write is not sent before its writer's row can be seen, or rows might have to be hidden until it can.
     this.#queue = writers.areKnown ? kept.filter((entry) => !mayBePassed(entry)) : []
     const isAstray = (entry: Entry) =>
-      isFor(entry, this.#server) ? present.resembles(entry.author) : present.owns(entry.author)
+      present.owns(entry.author)
+        ? !this.#owns(entry) && (!entry.author.isUnknown || this.#areWritersConfirmed)
+        : isFor(entry, this.#server) && present.resembles(entry.author)
     if (outbox.entries.some(isAstray)) {
       const message =
         "the device has pending writes that may be this user's, but were made under another `url`, `user`, `iss` or token"

@@ -5,7 +5,7 @@
 
 import type { ClientParts } from "../device/attachment.js"
 import { rightsOf } from "../identity.js"
-import { type Author, authorOf, differences, isSameUser, type Verdicts } from "./author.js"
+import { type Author, authorOf, differences, isSameUser, names, type Verdicts } from "./author.js"
 import type { Outbox } from "./outbox.js"
 import { type Entry, ownerOfAuthor, type Saved } from "./saved.js"
 
@@ -223,10 +223,4 @@ export class Present {
       this.outbox.note(ownerOfAuthor(user), () => ({ author: bearer }))
     ;[this.author, this.#isProven] = [bearer, true]
   }
-}
-
-/** Whether a `user` is the subject, or has it as a part, as `"ada/acme"` has. A number in it may be an organization's. */
-function names(user: string, subject = ""): boolean {
-  const text = `${JSON.parse(user)}`
-  return text === subject || (/\D/.test(subject) && text.split(/[\s/:,]/).includes(subject))
 }

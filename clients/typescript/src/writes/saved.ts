@@ -92,14 +92,15 @@ const ISSUER_OR_TENANT =
 
 /** It has no checksum, so all that can be checked is that each write is well formed. */
 function fromFormat1(owner: string, { writes, position }: Format1): Saved {
-  const identity = owner.split(" ").slice(2, -1).join(" ")
+  const [, engine = "", ...rest] = owner.split(" ")
+  const identity = rest.slice(0, -1).join(" ")
   const user = /^user (?!null$)(.*)/s.exec(identity)?.[1]
   const entries = writes.map(({ writer, number, time, name, args, kinds, tenant, user: named }): Entry => {
     unpack({ args, kinds })
     const isWhole = owner.endsWith(` ${writer}`) && [name, kinds].every((it) => typeof it === "string")
     if (!isWhole || ![number, time].every(Number.isSafeInteger)) throw new TypeError("a write lacks a field")
     const author = { user, ...authorInFormat1(identity, named, tenant) }
-    return { writer, number, time, name, args, kinds, author, madeAt: time }
+    return { writer, number, time, name, args, kinds, author, server: { engine }, madeAt: time }
   })
   return { writes: entries, position: position && `${BigInt(position)}` }
 }
@@ -107,8 +108,8 @@ function fromFormat1(owner: string, { writes, position }: Format1): Saved {
 function authorInFormat1(identity: string, named = identity, tenant = ""): Author {
   if (identity.startsWith("{")) {
     const author = authorWith(JSON.parse(identity))
-    // Nothing was recorded of a token that could not be read, so any other such token carries the write.
-    return Object.keys(author.claims!).length > 0 ? author : { ...author, recorded: "^(?!/opaque$)" }
+    // Nothing was recorded of a token that could not be read.
+    return Object.keys(author.claims!).length > 0 ? author : { ...author, recorded: "^(?!/opaque$)", isUnknown: true }
   }
   const pair = lenientJson(named)
   if (!Array.isArray(pair)) return {}

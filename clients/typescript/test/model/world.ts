@@ -178,3 +178,13 @@ export class World {
     }
   }
 }
+
+/** The options of a client whose token is no JWT, behind a gateway that exchanges it for one. */
+export function throughGateway({ engine }: World, sub: string): Partial<ClientOptions> {
+  const [token, jwt] = [`session-${sub}`, tokenOf(sub)]
+  const fetch: ClientOptions["fetch"] = (url, init) => {
+    const body = init.body && `${init.body}`.replaceAll(token, jwt)
+    return engine.fetch(url, { ...init, body, headers: { authorization: `Bearer ${jwt}` } })
+  }
+  return { token, fetch, transport: "sse" }
+}
