@@ -1,30 +1,15 @@
 // Open bugs of the client. Each test states the right behaviour, and is expected to fail.
 
 import assert from "node:assert/strict"
-import { deviceStore } from "../src/device.js"
 import { pgliteStore } from "../src/pglite.js"
 import { MemoryStore } from "./helpers.js"
 import { Browser, scriptWith } from "./model/browser.js"
 import { ENGINE } from "./model/engine.js"
-import { MemoryRecords } from "./model/records.js"
 import { knownStory } from "./model/story.js"
 import { tokenOf } from "./model/world.js"
 
 const SCRIPT = await scriptWith()
 const never = () => new Promise<never>(() => {})
-
-knownStory("a late first token's rows are saved under a `user` that is out of date", /Ben's rows/, async (world) => {
-  let isOffline = true
-  const options = { store: deviceStore(new MemoryRecords()), user: () => "ada", onError() {} }
-  const token = async () => (isOffline ? assert.fail("offline") : tokenOf("ben"))
-  world.start({ ...options, token }).query("mine")
-  await world.run()
-  isOffline = false
-  await world.run(5000)
-  const query = world.start({ ...options, token: never }).query("mine")
-  await world.clock.pass(1000)
-  assert.equal(query.status, "loading", "Ada is shown Ben's rows")
-})
 
 knownStory("a saved state with no label is taken for the present claims'", /former team/, async (world) => {
   const store = new MemoryStore()

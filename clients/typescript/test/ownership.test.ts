@@ -259,3 +259,37 @@ story("with `user`, rows outlast the renewal of a token that is not a JWT", asyn
   await world.clock.pass(15_000)
   assert.equal(query.status, "behind")
 })
+
+for (const [sub, status] of [
+  ["ben", "loading"],
+  ["ada", "behind"],
+] as const) {
+  story(`after a late first token for ${sub}, the next visit of the \`user\` ada is ${status}`, async (world) => {
+    let isOffline = true
+    const options = { store: deviceStore(new MemoryRecords()), user: () => "ada", onError() {} }
+    const token = async () => (isOffline ? assert.fail("offline") : tokenOf(sub))
+    const first = world.start({ ...options, token }).query("mine")
+    await world.run()
+    isOffline = false
+    await world.run(5000)
+    assert.equal(first.status, "live")
+    const query = world.start({ ...options, token: () => new Promise(() => {}) }).query("mine")
+    await world.clock.pass(1000)
+    assert.equal(query.status, status)
+  })
+}
+
+story("rows are saved if the app names its next user before it has their token", async (world) => {
+  let [user, sub] = [1, "ada" as string | undefined]
+  const options = { store: deviceStore(new MemoryRecords()), user: () => user }
+  world.start({ ...options, token: () => sub && tokenOf(sub) }).query("mine")
+  for ([user, sub] of [
+    [1, "ada"],
+    [2, undefined],
+    [2, "ben"],
+  ] as const)
+    await Promise.all([world.client.refresh(), world.run(6000)])
+  const query = world.start({ ...options, token: () => new Promise(() => {}) }).query("mine")
+  await world.clock.pass(1000)
+  assert.equal(query.status, "behind")
+})

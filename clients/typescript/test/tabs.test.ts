@@ -7,7 +7,7 @@ import { Browser, scriptWith, type Tab } from "./model/browser.js"
 import type { Patch } from "./model/bundle.js"
 import { NAMES, nameOf } from "./model/database.js"
 import { story } from "./model/story.js"
-import { tokenOf, World } from "./model/world.js"
+import { throughGateway, tokenOf, World } from "./model/world.js"
 
 const SCRIPT = await scriptWith()
 const seeds = Array.from(
@@ -440,4 +440,14 @@ tabStory("tabs that switch organization together go on sharing", async (browser,
   for (org of ["2", "3", "4"]) for (let second = 0; second < 7; second++) await browser.world.run()
   await browser.agrees()
   assert.deepEqual([browser.world.engine.links.size, browser.records.byOwner.size], [1, 1])
+})
+
+tabStory("tabs with no `user` share no rows if their tokens differ and are no JWTs", async (browser, ...tabs) => {
+  for (const tab of tabs) tab.crash()
+  // The judge of the store could not tell whose the rows are.
+  browser.records.after = () => {}
+  for (const sub of ["ada", "ben"]) {
+    browser.open(sub, ["mine"], throughGateway(browser.world, sub))
+    await browser.agrees(7000)
+  }
 })

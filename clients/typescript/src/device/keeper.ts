@@ -3,10 +3,10 @@
 
 import { compareRows } from "../comparison.js"
 import type { QueryKey } from "../delta.js"
-import { rightsOf } from "../identity.js"
+import { claimsOf, rightsOf } from "../identity.js"
 import { isProxied, urlOf } from "../keys.js"
 import { backOff, type Timer } from "../timing.js"
-import { type Author, authorOf, differences } from "../writes/author.js"
+import { type Author, authorOf, differences, names } from "../writes/author.js"
 import type { Attachment, ClientParts, DeviceStore, Publication } from "./attachment.js"
 import type { Announcement } from "./messages.js"
 import { type Records, withTimeLimits } from "./records.js"
@@ -21,13 +21,13 @@ const AGREEING_TIME = 4000
 
 /** Whom the tokens under one identity name. */
 interface Binding {
-  readonly since: number
+  since: number
   /** The token's `misses` at that time. */
-  readonly misses: number
+  misses: number
+  /** Whether the app has changed its user without a reload. */
+  readonly isSwitch: boolean
   user?: string
-  /** Whether only a late token says so. */
-  isLate?: boolean
-  /** What the last token said, if the identity is the app's `user`. */
+  /** What the last token said, if the identity lacks that. */
   author?: Author
 }
 
@@ -100,15 +100,14 @@ class Keeper implements Attachment {
     this.#identity = identity
     if (isOther && !ownership.account && user === former && token.subject !== undefined) this.#changeClaims()
     else if (isOther) {
-      this.#binding = { since: Date.now(), misses: token.misses }
+      this.#binding = { since: Date.now(), misses: token.misses, isSwitch: this.#binding !== undefined }
       this.#changeUser(identity)
     }
     if (user !== undefined) this.#takeToken(this.#user!)
     if (former && former !== this.#user) this.#signOut(former)
     else if (isOther && bound && identity === "user null") this.#signOut(bound)
     if (user && (user !== former || bound === undefined) && user === this.#binding?.user) {
-      const account = this.#binding.isLate ? undefined : ownership.account
-      if (!this.#isClosed) this.#announcements?.postMessage({ type: "signed in", user, account })
+      if (!this.#isClosed) this.#announcements?.postMessage({ type: "signed in", user })
     }
   }
 
@@ -118,6 +117,8 @@ class Keeper implements Attachment {
   }
 
   refreshed() {
+    // The app may have its next user's token only by now.
+    if (this.#binding?.isSwitch) Object.assign(this.#binding, { since: Date.now(), misses: this.client.token.misses })
     this.#session?.tabs?.refreshed()
   }
 
@@ -150,19 +151,13 @@ class Keeper implements Attachment {
   }
 
   #hear(announcement: Announcement) {
-    const [{ ownership, refresh }, session] = [this.client, this.#session ?? this.#former]
+    const [{ refresh }, session] = [this.client, this.#session ?? this.#former]
     const isOwn = announcement.user !== undefined && announcement.user === session?.user
     if (announcement.type === "signed out") {
       if (isOwn) void session?.erase()
       // The client reports a token that fails.
       if (isOwn || !announcement.user) refresh().catch(() => {})
-    } else if (announcement.type === "signed in" && isOwn) {
-      const { account = ownership.account } = announcement
-      if (!this.#binding?.isLate || account === ownership.account) return this.#session?.revive()
-      // The late token was that of whoever has signed in in the other tab, so no token is believed under this `user`.
-      Object.assign(this.#binding, { user: "", isLate: false })
-      this.#goAlone()
-    }
+    } else if (announcement.type === "signed in" && isOwn) this.#session?.revive()
   }
 
   #askForToken(failures: number) {
@@ -173,14 +168,20 @@ class Keeper implements Attachment {
     })
   }
 
-  /** The first user whom a token names is taken for the identity's, and gets its session back after any other or none. */
+  /**
+   * The first user whom a token names is taken for the identity's, and gets its session back after any other or none. A
+   * late token may be that of somebody who has signed in since, so it counts only if the app's `user` has its `sub`.
+   */
   #takeToken(user: string) {
     const [{ ownership, token }, binding, session] = [this.client, this.#binding!, this.#session]
     if (!session) return
-    if (ownership.account) binding.author = { ...authorOf(token.text), user: ownership.account }
+    const { account } = ownership
+    if (account || !claimsOf(token.text)) binding.author = { ...authorOf(token.text), user: account }
     if (user && binding.user === undefined) {
       const isLate = token.misses > binding.misses || Date.now() - binding.since > PROMPT_TIME
-      Object.assign(binding, { user, isLate: isLate && ownership.account !== undefined })
+      const named = /^user (.*)/s.exec(account ?? "")?.[1]
+      if (!named || !isLate || names(named, binding.author?.subject)) binding.user = user
+      else if (session.user === undefined) return this.#goAlone("leave")
     }
     session.user ??= user
     if (session.user === user) return
@@ -216,8 +217,8 @@ class Keeper implements Attachment {
   }
 
   /** Tokens that name two users under one `user` show that it is wrong, so the client goes on under a name of its own. */
-  #goAlone() {
-    this.#changeUser(`${Math.random()}`)
+  #goAlone(rows?: "leave") {
+    this.#changeUser(`${Math.random()}`, rows)
     if (this.#session) this.#session.user = this.#user
   }
 

@@ -36,7 +36,7 @@ export type Notice =
  * It goes to all the tabs of a store, whatever their claims or their build, so it can only gain fields and types. `user` is
  * whom a token names. A tab that signs out before it has had a token does not know that.
  */
-export type Announcement = { type: "signed in"; user: string; account?: string } | { type: "signed out"; user?: string }
+export type Announcement = { type: "signed in"; user: string } | { type: "signed out"; user?: string }
 
 /** It goes from the leader to one follower. */
 export interface Report {
