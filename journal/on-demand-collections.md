@@ -53,7 +53,7 @@ Another model tried both versions against a real node: about forty filters and o
 | [A ready join lacked its partners](bugs/ready-join-lacks-its-partners.md) | Fixed, except over a separate list |
 | [Ordinary filters were refused](bugs/ordinary-on-demand-filters-are-refused.md) | Fixed |
 | [A locked table hides a revocation from PGlite](bugs/one-locked-table-hides-a-revocation-from-pglite.md) | Open |
-| [Large numbers in JSON are rounded](bugs/large-numbers-in-json-are-rounded.md) | Open, but guesses keep an exact value exact |
+| [Large numbers in JSON are rounded](bugs/large-numbers-in-json-are-rounded.md) | Fixed for whole numbers |
 
 **The changed tests.** Giving the test under faults an infinite patience made it less strict, since it no longer held collections to their default. It is as it was again, and passes. The demo's check only gained a step. The test of writes closes its API after its last assertion, and is as strict. Two tests of collections now give their patience of 50 ms to the collection and not to the client, with the same assertions.
 

@@ -62,12 +62,16 @@ These broke, and are fixed:
 - [A handler's error was misjudged.](bugs/handlers-error-is-misjudged.md)
 - [Two tabs that could not save kept each other trying.](bugs/tabs-spin-while-the-store-is-full.md)
 
-These are open, and each has a test that is expected to fail, in `test/outbox.test.ts` or `test/live/guesses.test.ts`:
+These were fixed later:
 
-- [A tab of the earlier build overtakes a new tab's writes.](bugs/old-tab-overtakes-a-new-tabs-write.md)
-- A write of format 1 has no checksum, and goes to whichever server the app has now. If the app has no `user` and its token was no JWT, any such token carries it, as in that build.
-- A stale `user` is believed on a device that remembers nothing.
-- A frozen API process holds up its user's writes until Postgres ends its session. A limit on idle transactions would also end every handler that waits for a slow service.
+- [A tab of the earlier build overtook a new tab's writes.](bugs/old-tab-overtakes-a-new-tabs-write.md)
+- [A write of format 1 went with any token that is no JWT.](bugs/released-write-goes-with-any-opaque-token.md)
+- [A frozen API process held up its user's writes.](bugs/frozen-api-fills-the-pool.md)
+
+These have no fix, and each has a test in `test/outbox.test.ts` that is expected to fail:
+
+- A write of format 1 has no checksum. One with a wrong digit is byte for byte what that build saves for another write, which must be delivered.
+- [A stale `user` is believed on a device that remembers nothing.](bugs/write-is-applied-as-the-next-user.md#what-no-client-can-fix)
 
 The tests that the change altered are as strict as before:
 

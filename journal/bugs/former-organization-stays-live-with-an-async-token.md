@@ -25,3 +25,19 @@ They are in `clients/typescript/test`. `ownership.test.ts`: "a named shape follo
 ## Second reading
 
 The check [overlapped other calls](check-of-the-token-spends-a-refresh-token-twice.md), [starved slow pages](token-with-a-time-in-it-starves-a-slow-query.md) and [missed a nested claim](organization-beside-a-counter-is-never-noticed.md). Its interval stays, since no longer one keeps the promise of 8 s. But a check that took over 5 s is now followed by a rest of 10 s.
+
+## Why the calls cannot be fewer
+
+With 1.5 million tabs and a `token` that asks a server each time, the check makes 500,000 requests a second. We looked for a design without that load, and found none that keeps the promise.
+
+A switch with no `refresh()` changes nothing that the client can see but the answer of `token`. The engine cannot tell either, since the former token is still valid. So if rows must go within 8 s of a switch, no two calls can be over 8 s apart.
+
+| way | verdict |
+|---|---|
+| Call only a function that answers from a cache | One that asks a server, as for a cookie's token, has the bug again. |
+| Call only `user`, if there is one | One that leaves out the organization has the bug again. |
+| Skip hidden tabs | Their listeners and stores go on taking the former organization's rows. |
+| Let one tab call for all | Tabs can have tokens for different organizations. |
+| Call every 6 s | It only halves the load, and leaves 2 s for the call and the engine's confirmation. Slow networks would lose their rows at each harmless change of claims. |
+
+The load can go only if the promise counts from `refresh()`. Until then the manual asks apps to cache the token.

@@ -12,10 +12,12 @@ Rows are read with `JSON.parse`, and guesses were written with `JSON.stringify`.
 
 A guess writes a bigint with all its digits, and with `raw` takes a string for the column's text.
 
-## What is left
+The default parser gives a bigint for a whole number that a `number` would print with other digits. Whatever JavaScript wrote comes back as it was. The claims of a token are read by the same code.
 
-The default still rounds. We wrote a parser that gives a bigint for a whole number that would be rounded. Its 200 compressed bytes took the client past its tested limit of 20 KB, so it was left out.
+## Cost and limits
 
-## Test
+`JSON.stringify` throws on such a row, as it does on one with an `int8`. A field of long ids has bigints, and a number wherever that prints the same. `parsers: { jsonb: JSON.parse }` gives the former behaviour. A fraction is still the nearest `number`, since JavaScript has no exact type for it.
 
-In `clients/typescript/test/parsing.test.ts`: "a guess keeps JSON exact, if it is raw or its parser gives bigints". "A large number in JSON keeps its digits" is expected to fail.
+## Tests
+
+In `clients/typescript/test/parsing.test.ts`: "a guess keeps JSON exact, if it is raw or its parser gives bigints" and "a large number in JSON keeps its digits, and all else is as JavaScript reads it".

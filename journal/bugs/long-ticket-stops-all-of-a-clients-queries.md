@@ -1,9 +1,23 @@
-# Long ticket stops all of a clients queries (open)
+# A long ticket stopped all of a client's queries
 
-Found by a model's test of the clients and connectors at `e2cbe868`. Its script, [`clients/long-ticket-stops-all-of-a-clients-queries`](../../tests/known-issues/clients/long-ticket-stops-all-of-a-clients-queries.mjs), is expected to fail. The cause comes from reading the code, and no fix has been tried.
+A model's test of the clients and connectors at `e2cbe868` found this. Its script is `clients/long-ticket-stops-all-of-a-clients-queries`.
 
-- Harm: all of a client's queries stay `behind`, with no error (watched 30 s).
-- Takes: a proxy's query that grows past about 54 KB (1,500 uuids), under the documented 64 KiB. Seen once without a script: under Node a ticket for 300 uuids overflows the 16 KB of headers, and the query never loads.
-- Promise: B4, D39, D41.
-- Cause: `Ticket::issue` (crates/http/src/access/tickets.rs) has the whole query in base64, which exceeds the 72 KiB frame. `Core.#reject` fails only joining queries at a 413.
-- Suggested fix: refuse to issue such a ticket (400), and have the client fail just the query whose entry cannot fit a frame.
+## How it showed
+
+A proxy's query grew to 1,500 uuids. All of that client's queries then stayed `behind`, with no error.
+
+## Cause
+
+A ticket has its whole query in base64, and this one was longer than a channel's frame. The node closed every channel that brought it.
+
+## Fix
+
+The engine issues no ticket that a frame cannot hold. The request gets a 400 with advice, which ends only that query.
+
+## Cost and limits
+
+A proxied query can have 52 KiB. Node's `fetch` takes only 16 KiB of headers, so there a query of over about 11 KiB stays `loading` with that error, unless Node has `--max-http-header-size`. It holds up no other.
+
+## Test
+
+`crates/sharedview/tests/protocol/long_headers.rs`: `no_ticket_is_too_long_for_a_frame`.

@@ -12,16 +12,16 @@ The first token under a `user` was believed, however late it came, and a sign-ou
 
 ## Fix
 
-Tabs announce sign-ins and sign-outs to the whole store. A sign-out erases every owner whose rows that user's token has fetched. A token that comes after a failure, or over 5 s late, is believed only until another tab announces the same user under another `user`. The tab then erases its rows, and goes on under a name that is never read.
+Tabs announce sign-ins and sign-outs to the whole store. A sign-out erases every owner whose rows that user's token has fetched. A first token that comes after a failure, or over 5 s late, is believed only if `user` has its `sub`, or if that user's saved rows or another tab's name the same. Otherwise the tab goes on under a name that is never read.
 
 ## Cost and limits
 
-Such a tab saves nothing useful until it is reloaded, also if the other tab is the same user's in another organization. If the next user never runs a client, nothing shows that the token is not that of `user`, and the rows stay.
+Such a tab saves nothing useful, and shares no connection, until it is reloaded. It takes a device with none of that user's rows. A prompt first token is still believed, [as it is for writes](write-is-applied-as-the-next-user.md#what-no-client-can-fix).
 
 ## Tests
 
-They are in `clients/typescript/test`. `tabs.test.ts`: "a tab whose first token is the next user's does not keep their rows under its own".
+They are in `clients/typescript/test`. `tabs.test.ts`: "a tab whose first token is the next user's does not keep their rows under its own". `ownership.test.ts`: "after a late first token for ben…" and the story after it.
 
 ## Second reading
 
-The remaining case stays open, and `known-issues.test.ts` shows it. The client sees the same calls and answers when Ada's own first token is late. So the only fix is to save nothing after any start without a token, which would cost apps whose `user` is right their offline rows.
+The first fix believed a late token until another tab announced the same user under another `user`. If the next user never ran a client, the rows stayed.

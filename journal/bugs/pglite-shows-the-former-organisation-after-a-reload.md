@@ -40,3 +40,4 @@ The fixes did not fit in 20,000 bytes, so the bundle's limit is now 20,480.
 The change had altered two tests. The model of the engine is stricter than it was. React's `hydrate` had ceased to wait for a live page, so the two tests that relied on that now wait themselves.
 
 [`known-issues.test.ts`](../../clients/typescript/test/known-issues.test.ts) shows what is still open. One is the state with no label. Doubting it would empty the store of every user who first starts this build offline.
+Such a state is the same whichever claims it was saved under, but for handles that only the engine can judge. So offline, a client must show both the right state and the wrong one, or neither. Online, the engine refuses the wrong one at the first resume.

@@ -16,7 +16,7 @@ Two nulls mean that nothing is known of the token, so the app's `user` alone say
 
 ## Cost
 
-None. Without `user`, nothing says whose such a write is, so it is kept and reported.
+None. Without `user`, nothing says whose such a write is, so it is kept and reported, as is [one whose token was no JWT](released-write-goes-with-any-opaque-token.md).
 
 ## Test
 

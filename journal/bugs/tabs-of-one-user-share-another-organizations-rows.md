@@ -21,3 +21,7 @@ Such a tab waits 4 s for its rows, and a reload does not find them in the store.
 ## Tests
 
 They are in `clients/typescript/test`. `tabs.test.ts`: "tabs with one `user` share rows only within an organization" and "tabs that switch organization together go on sharing".
+
+## Why the rest stays open
+
+Tabs with `trace: 1` and `trace: 2` must share, and tabs with `clinic: 1` and `clinic: 2` must not. Only the file of shapes tells those apart, so no rule in the client can meet both tests. A follower could have the engine confirm each query for its own token before it copies. That was not built: it costs each such tab a request for each query, and no rows offline. An app avoids the bug by putting the organization in `user`, as the manual asks.

@@ -21,3 +21,7 @@ On a first visit whose first call of `token` fails, writes wait for a reload, un
 ## Test
 
 In `clients/typescript/test/outbox.test.ts`: "a write that was made lapsed is not given to the user who signs in in another tab".
+
+## What no client can fix
+
+A page says that its `user` is 7, its first call of `token` at once gives Ben's, and the device remembers nothing. If 7 is Ada, the write is misfiled. If 7 is Ben, this is every user's first visit, and the write must be delivered. The client gets the same calls, answers and records in both cases, so it must do the same in both. Only the API knows who 7 is, and it checks that if the app gives an `author`. "A stale `user` is believed on a device that remembers nothing" is expected to fail.

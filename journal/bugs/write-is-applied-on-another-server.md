@@ -18,8 +18,8 @@ A write records the addresses of its engine and its API. A client takes it if ei
 
 Writes wait for their former address after a deploy that changes both at once, or that changes the engine's in an app with `send`.
 
-The bug is still open for writes of format 1, which have no record of their API and go to whichever server the app has. That has a test that is expected to fail.
+A write of format 1 has only its engine's address, in its record's name. At first that was ignored, and such a write went to any server. It now waits for that engine, as it did in `e2cbe868`. So an app must not move its engine in the deploy that upgrades its client.
 
 ## Test
 
-In `clients/typescript/test/outbox.test.ts`: "a write is not sent to another server, and waits for its own" and "a write follows its API to another engine".
+In `clients/typescript/test/outbox.test.ts`: "a write is not sent to another server, and waits for its own", "a write follows its API to another engine" and "a write of format 1 is not sent to another server, and waits for its own".

@@ -69,7 +69,7 @@ export class LiveClient implements Client {
       listeners: new Set(),
       isSaved: options.store !== undefined,
       open: (key, raw, patience) => this.#open(key, raw, patience),
-      release: (query, keep) => this.#release(query, keep),
+      release: (query, key, keep) => this.#release(query, key, keep),
       call: (listeners, argument) => this.#call(listeners, argument),
     }
     const { store } = options
@@ -179,14 +179,11 @@ export class LiveClient implements Client {
     return {
       options: this.#options,
       core: this.#core,
-      results: this.#host.results,
       host: this.#host,
       token: this.#network.token,
       ownership: this.#ownership,
       network: this.#network,
       dispatch: this.#dispatch,
-      change: this.#dispatch,
-      call: this.#host.call,
       report: this.#report,
       open: () => this.#patiences(),
       refresh: () => this.#refresh(),
@@ -196,7 +193,8 @@ export class LiveClient implements Client {
   async #restore(store: Store) {
     this.#saver = new Saver(store, () => this.state(), this.#report)
     const saved = await this.#saver.load()
-    const [{ token }, { signal }] = [this.#network, this.#closed]
+    const { token } = this.#network
+    const { signal } = this.#closed
     const needsToken = saved && !this.#options.user && [...saved.queries.keys()].some(isPersonal)
     while (saved && !signal.aborted) {
       const patience = sleep(USER_PATIENCE, signal)
@@ -206,11 +204,11 @@ export class LiveClient implements Client {
     this.#dispatch({ type: "restore", saved, isDisowned: saved && this.#ownership.disowns(saved.resume) })
   }
 
-  #release(query: LiveQuery, keep = this.#options.keep ?? 0) {
+  #release(query: LiveQuery, key: QueryKey, keep = this.#options.keep ?? 0) {
     this.#queries.delete(query)
     this.#device?.changed()
     this.#setHold(this.#held)
-    if (--this.#uses.get(query.heldKey)!.count === 0) this.#closeIn(query.heldKey, keep)
+    if (--this.#uses.get(key)!.count === 0) this.#closeIn(key, keep)
   }
 
   #closeIn(key: QueryKey, time: number) {

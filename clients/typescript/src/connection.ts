@@ -166,7 +166,9 @@ export class Connection {
       const isRepeat = frame.position === this.#position && !this.#isSettled
       if (!isRepeat) this.#silentSockets = 0
       this.#isCatchingUp = isRepeat && frame.behind
-      ;[this.#failures, this.#timeouts, this.#position] = [0, 0, frame.position]
+      this.#failures = 0
+      this.#timeouts = 0
+      this.#position = frame.position
     }
     if (frame.type === "checkpoint" || frame.type === "heartbeat") this.#isSettled = true
     this.#hasFirstWorked ||= this.#isSettled && this.#transport === 0

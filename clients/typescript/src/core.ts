@@ -88,7 +88,7 @@ export interface Entry {
 }
 
 export type Effect =
-  /** Asks for a page, after a wait that grows with `failures`. It is answered by `page` or `refused`. */
+  /** Asks for a page, after a wait that grows with `failures` and `refusals`. It is answered by `page` or `refused`. */
   | {
       type: "fetch"
       id: number
@@ -98,6 +98,7 @@ export type Effect =
       growsFrom?: number
       spare?: number
       failures: number
+      refusals?: number
     }
   | ({ type: "add" } & Entry)
   /** The life has ended. */
@@ -145,6 +146,8 @@ interface QueryRecord {
   error?: QueryError
   /** Its requests that have failed since it was last a member. */
   failures: number
+  /** How often in a row it has been refused. Its status is `error` meanwhile, although a life may be trying again. */
+  refusals?: number
   wasUnauthorized?: boolean
   /** How many values of each `min` and `max` to ask for, if the usual number has run out. */
   spare?: number
@@ -156,6 +159,7 @@ interface QueryRecord {
 const MAX_RESUMES = 3
 /** The same for a member that waits for a ticket. It outlasts a restart of the app's proxy. */
 const MAX_TICKET_RESUMES = 20
+const UNTROUBLED = { failures: 0, refusals: 0, error: undefined, wasUnauthorized: false }
 const UNKNOWN_ORDER = "."
 const NO_SORT_KEYS =
   'this collation has no exact sort keys, so the rows cannot be put in order: add COLLATE "C" or sharedview.unicode'
@@ -192,7 +196,7 @@ export class Core {
     const query = this.#queries.get(key)
     if (this.state.results.has(key)) return this.#isCurrent && this.#awaited.length === 0 ? "live" : "behind"
     if (query?.isLoadingElsewhere) return "loading"
-    return query?.error && !query.life ? "error" : "loading"
+    return query?.error && (query.refusals || !query.life) ? "error" : "loading"
   }
 
   error(key: QueryKey): QueryError | undefined {
@@ -216,7 +220,7 @@ export class Core {
     else if (event.type === "open") this.#open(event.query)
     else if (event.type === "close") this.#close(event.query)
     else if (event.type === "user") this.#changeUser(event.user, event.isNewUser)
-    else if (event.type === "retry") this.#restart(({ life, error }) => !life && isDenial(error?.status))
+    else if (event.type === "retry") this.#restart(({ refusals, error }) => refusals && isDenial(error?.status))
     else if (event.type === "unconfirmed") this.#restart((query) => this.#isUnconfirmed(query))
     else if (event.type === "refresh") this.#refresh()
     else if (event.type === "heartbeat") this.#isCurrent = false
@@ -226,14 +230,15 @@ export class Core {
     else if ((event.type === "refused" || event.type === "ended") && life) this.#takeRefusal(life, event)
     else if (event.type === "disconnected") this.#disconnect(event.isPlanned)
     else if (event.type === "rejected") this.#reject(event.error)
-    else if (event.type === "revoked" && life) this.#fail(life.query, errorOf(event))
+    else if (event.type === "revoked" && life) this.#fail(life.query, errorOf(event), true)
     else if (event.type === "impatient") {
       for (const key of event.queries) if (this.#awaited.includes(key)) this.#withdrawn.add(key)
     }
   }
 
   #restore(saved: Delta | undefined, isDisowned?: boolean) {
-    ;[this.#cursor, this.#isCurrent] = [{}, false]
+    this.#cursor = {}
+    this.#isCurrent = false
     for (const key of this.#queries.keys()) this.#queries.set(key, { key, failures: 0 })
     if (saved || this.state.results.size > 0) {
       const isWhole = !saved || this.state.restore(saved)
@@ -271,7 +276,9 @@ export class Core {
   #follow(isNewUser = false) {
     for (const query of this.#queries.values()) this.#end(query)
     for (const key of this.#queries.keys()) this.#queries.set(key, { key, failures: 0 })
-    ;[this.#isRestored, this.#hasNewCheckpoint, this.#awaited] = [false, false, []]
+    this.#isRestored = false
+    this.#hasNewCheckpoint = false
+    this.#awaited = []
     this.#effects.push({ type: "hold", queries: [] })
     if (isNewUser) this.#user = undefined
     this.#copy(isNewUser ? { isWhole: true, resume: { ...this.state.resume, user: undefined } } : {})
@@ -292,7 +299,9 @@ export class Core {
   }
 
   #open(key: QueryKey) {
-    if (this.#queries.get(key)?.life) return
+    const former = this.#queries.get(key)
+    if (former?.refusals) this.#end(former)
+    if (former?.life) return
     const query = { key, failures: 0 }
     this.#queries.set(key, query)
     const seed = seedOf(key, this.state)
@@ -318,7 +327,7 @@ export class Core {
    * under way would bring the former user's rows with the former user's ticket.
    */
   #refresh() {
-    this.#restart(({ key, life }) => !life || (isProxied(key) && !isAtCursor(life)))
+    this.#restart(({ key, life, refusals }) => !life || refusals || (isProxied(key) && !isAtCursor(life)))
   }
 
   /** A first sync that is under way can go on, since its next page is asked for with the new token. */
@@ -327,11 +336,11 @@ export class Core {
   }
 
   /** Withdraws some queries, and begins them as if they were new. */
-  #restart(isChosen: (query: QueryRecord) => boolean) {
+  #restart(isChosen: (query: QueryRecord) => unknown) {
     for (const query of this.#queries.values()) {
       if (!isChosen(query)) continue
       this.#withdrawn.add(query.key)
-      Object.assign(query, { failures: 0, error: undefined, wasUnauthorized: false })
+      Object.assign(query, UNTROUBLED)
       this.#begin(query)
     }
   }
@@ -359,17 +368,21 @@ export class Core {
     this.#effects.push({ type: "end", id: life.id, isOnChannel: life.stage === "joining" || life.stage === "member" })
   }
 
-  #fail(query: QueryRecord, error: QueryError) {
+  /** A refusal `mayPass` if a deploy could end it, of which nothing tells the client. The query then keeps asking, seldom. */
+  #fail(query: QueryRecord, error: QueryError, mayPass?: boolean) {
     this.#end(query)
-    query.error = error
+    if (error.message !== query.error?.message) query.error = error
+    query.refusals = (query.refusals ?? 0) + 1
     this.#withdrawn.add(query.key)
+    if (mayPass) this.#begin(query)
   }
 
   #fetch(life: Life) {
     const { id, query, handle, offset, growsFrom } = life
-    const { spare, failures } = query
-    ;[life.stage, life.aside] = ["fetching", []]
-    this.#effects.push({ type: "fetch", id, query: query.key, handle, offset, growsFrom, spare, failures })
+    const { spare, failures, refusals } = query
+    life.stage = "fetching"
+    life.aside = []
+    this.#effects.push({ type: "fetch", id, query: query.key, handle, offset, growsFrom, spare, failures, refusals })
   }
 
   #takePage(life: Life, { handle, offset, schema, messages, isUpToDate }: Page) {
@@ -382,7 +395,7 @@ export class Core {
       (asksFor(life.query.key, "group_by|select") && !life.groups) ||
       (asksFor(life.query.key, "include") && !life.relations)
     ) {
-      return this.#fail(life.query, new QueryError("the engine is too old for this query", 400))
+      return this.#fail(life.query, new QueryError("the engine is too old for this query", 400), true)
     }
     for (const [number, own] of [schema, ...(described ?? []).map((relation) => relation.schema)].entries()) {
       life.parts[number] = { edits: new Map(), ...life.parts[number], columns: life.groups?.columns ?? columnsIn(own) }
@@ -443,7 +456,7 @@ export class Core {
       const life = this.#lives.get(id)
       if (life?.stage !== "joining" && life?.stage !== "member") continue
       Object.assign(life, { stage: "member", handle })
-      Object.assign(life.query, { failures: 0, error: undefined, wasUnauthorized: false })
+      Object.assign(life.query, UNTROUBLED)
     }
     const members = this.#onChannel().filter(({ stage }) => stage === "member")
     // With no member there is no handle to say which history the position is in.
@@ -452,7 +465,9 @@ export class Core {
     for (const life of members) for (const messages of life.aside.splice(0)) applyMessages(life, messages)
     for (const life of members) if (life.groups) this.#settle(life, life.groups)
     this.#cursor = { cursor: position, cursor_handle: members[0]!.handle, cursor_check: check }
-    ;[this.#hasNewCheckpoint, this.#isCurrent, this.#resumes] = [true, !behind, 0]
+    this.#hasNewCheckpoint = true
+    this.#isCurrent = !behind
+    this.#resumes = 0
   }
 
   /** The cursor is about to move without a member, which then catches up from there by itself, with a copy of its rows. */
@@ -477,13 +492,15 @@ export class Core {
       if (headers["sharedview-refetch-reason"] === "other_query") this.#doubtUser(query)
       this.#refetch(query, headers["electric-handle"])
     } else if (!isTransient(status) && (status !== 401 || (!isEnded && query.wasUnauthorized))) {
-      this.#fail(query, error)
+      // The engine marks a first sync's refusal if it may pass. Any other is a proxy's verdict, or has cost a read of rows.
+      const wasServed = wasMember || (life.offset !== "-1" && !query.refusals)
+      this.#fail(query, error, wasServed || status === 404 || "retry-after" in headers)
     } else if (isEnded && wasMember) {
       this.#resumeWithout(life, status)
     } else {
       // A 401 may only mean that the token expired on its way.
       query.wasUnauthorized ||= status === 401 && !isEnded
-      query.error = error
+      if (!query.refusals) query.error = error
       query.failures++
       this.#fetch(life)
     }

@@ -24,7 +24,8 @@ function print(units: bigint, scale: number): string {
 }
 
 export function add(first: string, second: string): string {
-  const [a, b] = [read(first), read(second)]
+  const a = read(first)
+  const b = read(second)
   const scale = Math.max(a.scale, b.scale)
   return print(unitsAt(a, scale) + unitsAt(b, scale), scale)
 }
@@ -42,8 +43,10 @@ function leadingDigit({ units, scale }: Decimal): [number, number] {
 
 /** Divides to about 16 significant digits. The scale is estimated from the leading digits, as Postgres does. */
 export function divide(text: string, count: number): string {
-  const [dividend, divisor] = [read(text), BigInt(count)]
-  const [a, b] = [leadingDigit(dividend), leadingDigit({ units: divisor, scale: 0 })]
+  const dividend = read(text)
+  const divisor = BigInt(count)
+  const a = leadingDigit(dividend)
+  const b = leadingDigit({ units: divisor, scale: 0 })
   const place = a[0] - b[0] - Number(a[1] <= b[1])
   const scale = Math.min(Math.max(16 - 4 * place, dividend.scale), 1000)
   const tenths = unitsAt(dividend, scale + 1) / divisor

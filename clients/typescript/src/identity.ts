@@ -1,5 +1,7 @@
 // Whom a token names. Nothing here checks a signature: that is for the engine and the app's API.
 
+import { parseJson } from "./json.js"
+
 type Text = string | null | undefined
 
 /** Sign-in services change these claims whenever they renew a token. */
@@ -12,8 +14,8 @@ export const isVolatile = (claim: string): boolean => PER_TOKEN.test(claim) || P
 export function claimsOf(token: Text): { sub?: unknown; iss?: unknown; exp?: number } | undefined {
   try {
     const payload = atob(token!.split(".")[1]!.replace(/-/g, "+").replace(/_/g, "/"))
-    // Parsing rounds a long number, and could make two users' the same. Strings are matched so as to be left alone.
-    return JSON.parse(payload.replace(/"(?:[^"\\]|\\.)*"|[\d.eE+-]+/g, (it) => (/^\d{16,}$/.test(it) ? `"${it}"` : it)))
+    // Rounding a long number could make two users' the same.
+    return parseJson(payload, String) as object
   } catch {
     return undefined
   }
@@ -24,6 +26,9 @@ export function userOf(token: Text): string {
   const claims = claimsOf(token)
   return token ? JSON.stringify([claims?.iss, claims?.sub]) : ""
 }
+
+/** Without one, other claims may mean another user. */
+export const hasSubject = (token: Text): boolean => claimsOf(token)?.sub != null
 
 /** All that rows can depend on, since a shape may filter by any claim. It is the same for a token that was only renewed. */
 export const rightsOf = (token: Text): string => JSON.stringify({ ...claimsOf(token), exp: 0, iat: 0, nbf: 0, jti: 0 })

@@ -6,7 +6,7 @@ import { Connection } from "./connection.js"
 import type { Core, Effect, Entry, Event } from "./core.js"
 import type { QueryKey } from "./delta.js"
 import { isPersonal, isProxied, urlOf, withParameters } from "./keys.js"
-import { Openings } from "./openings.js"
+import { kindOf, suitsChannel } from "./openings.js"
 import { type Answer, ask, type Fetch, refusal } from "./pages.js"
 import { isTransient, openFrames, type ShapeEntry } from "./protocol.js"
 import { backOff, sleep, type Timer } from "./timing.js"
@@ -16,6 +16,7 @@ import { Token } from "./token.js"
 const REQUEST_PATIENCE = 10_000
 /** How long a new link waits for tickets. */
 const TICKET_PATIENCE = 2000
+const MOST_LARGE_KINDS = 1000
 
 /** What one life has on the network. */
 interface Requests {
@@ -24,6 +25,10 @@ interface Requests {
   readonly ended: AbortController
   patience: number
   retryAfter?: number
+  /** While the channel has been asked for the first sync: asks over HTTP instead, whatever has gone wrong. */
+  retry?: () => void
+  /** Whether a request has failed. Its headers may have been too long for this runtime, or for a gateway. */
+  hasFailed?: "true"
   ticket?: string
   /** What `#era` was when the ticket was asked for. */
   era?: number
@@ -47,7 +52,8 @@ export class Network {
   readonly #lives = new Map<number, Requests>()
   /** For the queries that are being refetched. One outlasts the rows that were shown, and any lives that fail. */
   readonly #comparisons = new Map<QueryKey, Comparison>()
-  readonly #openings = new Openings()
+  /** The kinds of query whose first syncs were too large for the channel. */
+  readonly #largeKinds = new Set<string>()
   readonly #closed = new AbortController()
   /** It rises whenever the credentials that have been sent so far cease to say who the user is. */
   #era = 0
@@ -66,7 +72,7 @@ export class Network {
     report: (error: unknown) => void,
     identify: (user?: string, age?: number) => void,
   ) {
-    const { transport, fetch = (url, init) => globalThis.fetch(url, init) } = options
+    const { transport } = options
     const WebSocket = (options.WebSocket ?? globalThis.WebSocket) as typeof globalThis.WebSocket | undefined
     if (transport === "websocket" && !WebSocket) throw new TypeError("this runtime has no WebSocket: pass one")
     if (transport && !["websocket", "sse"].includes(transport)) throw new TypeError("`transport` is websocket or sse")
@@ -75,7 +81,7 @@ export class Network {
     this.#secret = options.secret
     this.#compare = options.compare ?? options.store?.compare
     // A browser's `fetch` refuses to be called as a method of anything else.
-    this.#fetch = (url, init) => fetch(url, init)
+    this.#fetch = (url, init) => (options.fetch ?? fetch)(url, init)
     this.#hasOwnFetch = options.fetch !== undefined
     this.#core = core
     this.#dispatch = dispatch
@@ -100,7 +106,7 @@ export class Network {
         frame: (frame) => {
           if (frame.type === "page")
             return dispatch({ type: "page", id: frame.id, page: { ...frame, isUpToDate: true } })
-          if (frame.type === "ended" && this.#openings.refuse(frame.id, frame.status)) return
+          if (frame.type === "ended" && this.#refuseOpening(frame.id, frame.status)) return
           if (frame.type === "checkpoint") {
             identify()
             this.token.checkUser()
@@ -110,7 +116,7 @@ export class Network {
           if (frame.type === "checkpoint") this.#reopenIfStale()
         },
         disconnected: (isPlanned) => {
-          this.#openings.refuseAll()
+          for (const id of this.#lives.keys()) this.#refuseOpening(id)
           dispatch({ type: "disconnected", isPlanned })
         },
         rejected: (error) => dispatch({ type: "rejected", error }),
@@ -124,10 +130,10 @@ export class Network {
       void this.#fetchPage(effect)
     } else if (effect.type === "add") {
       this.#comparisons.delete(effect.query)
-      if (!this.#openings.finish(effect.id)) this.#connection.send({ type: "add", ...this.#shapeOf(effect) })
+      if (!this.#endOpening(effect.id)) this.#connection.send({ type: "add", ...this.#shapeOf(effect) })
       this.#connection.start()
     } else if (effect.type === "end") {
-      const isOnChannel = this.#openings.finish(effect.id) || effect.isOnChannel
+      const isOnChannel = this.#endOpening(effect.id) || effect.isOnChannel
       this.#forget(effect.id)
       if (this.#lives.size === 0) this.#connection.stop()
       else if (isOnChannel) this.#connection.send({ type: "remove", id: effect.id })
@@ -206,9 +212,9 @@ export class Network {
   }
 
   #sendToken(token: string) {
-    const isNamed = ({ query }: { query: QueryKey }) => isPersonal(query) && !isProxied(query)
-    const shapes = [...this.#core.opening().entries, ...this.#openings.all()]
-    if (shapes.some(isNamed)) this.#connection.send({ type: "token", token })
+    const needsIt = ({ id, query, retry }: Requests) =>
+      isPersonal(query) && !isProxied(query) && (retry || this.#core.isOnChannel(id))
+    if ([...this.#lives.values()].some(needsIt)) this.#connection.send({ type: "token", token })
   }
 
   async #prepare() {
@@ -219,11 +225,20 @@ export class Network {
     await Promise.race([Promise.all(due.map((life) => this.#renew(life))), sleep(TICKET_PATIENCE, this.#closed.signal)])
   }
 
-  async #fetchPage({ failures, handle, offset, growsFrom, spare, ...entry }: Extract<Effect, { type: "fetch" }>) {
-    const [life, { query }] = [this.#requestsOf(entry), entry]
+  async #fetchPage({
+    failures,
+    refusals,
+    handle,
+    offset,
+    growsFrom,
+    spare,
+    ...entry
+  }: Extract<Effect, { type: "fetch" }>) {
+    const life = this.#requestsOf(entry)
+    const { query } = entry
     const comparison = offset === "-1" && (this.#comparisons.get(query) ?? this.#compare?.(query, this.#core.state))
     if (comparison) this.#comparisons.set(query, comparison)
-    if (failures > 0) await sleep((life.retryAfter ?? 0) + backOff(failures), life.ended.signal)
+    if (failures || refusals) await sleep((life.retryAfter ?? 0) + backOff(failures, refusals), life.ended.signal)
     // A cache may hold a stale first page, or one that was cut short.
     const buster = failures > 1 && offset === "-1" ? Math.random().toString(36).slice(2) : undefined
     const place = {
@@ -248,12 +263,29 @@ export class Network {
   }
 
   /** Returns whether the channel has been asked for the first sync. */
-  #openOnChannel({ id, query }: Requests, askHttp: () => void): boolean {
-    if (!this.#connection.canOpen || !this.#openings.suits(query)) return false
+  #openOnChannel(life: Requests, askHttp: () => void): boolean {
+    const { query } = life
+    if (!this.#connection.canOpen || !suitsChannel(query) || this.#largeKinds.has(kindOf(query))) return false
     const token = isPersonal(query) ? (this.token.text ?? "") : undefined
-    this.#openings.begin(id, query, askHttp)
-    this.#connection.send({ type: "add", id, url: this.#pathOf(query), token, offset: "-1" })
+    life.retry = askHttp
+    this.#connection.send({ type: "add", id: life.id, url: this.#pathOf(query), token, offset: "-1" })
     return true
+  }
+
+  /** Both return something only if the life was being opened, and so is on the channel. */
+  #endOpening(id: number): Requests["retry"] {
+    const life = this.#lives.get(id)
+    const retry = life?.retry
+    delete life?.retry
+    return retry
+  }
+
+  #refuseOpening(id: number, status?: number): Requests["retry"] {
+    const retry = this.#endOpening(id)
+    if (this.#largeKinds.size >= MOST_LARGE_KINDS) this.#largeKinds.clear()
+    if (retry && status === 413) this.#largeKinds.add(kindOf(this.#lives.get(id)!.query))
+    retry?.()
+    return retry
   }
 
   /** Returns nothing if the life has ended before the request could be made, or `divert` has taken it. */
@@ -274,7 +306,10 @@ export class Network {
       if (this.token.text) init.headers = { authorization: `Bearer ${this.token.text}` }
     }
     if (ended.signal.aborted || divert?.()) return
-    const url = withParameters((isProxied(query) ? "" : this.#url) + this.#pathOf(query), place)
+    const url = withParameters((isProxied(query) ? "" : this.#url) + this.#pathOf(query), {
+      ...place,
+      schema_in_body: life.hasFailed,
+    })
     if (!this.#hasOwnFetch && !resolve(url)) return refusal(id, 400, `${urlOf(query)} is not a whole URL`)
     const era = this.#era
     const answer = await ask(this.#fetch, { id, query, url, init, patience, signal: ended.signal })
@@ -284,10 +319,12 @@ export class Network {
       const renewal = await this.#ask(life, { offset: "now" }, {})
       return renewal?.event.type === "page" ? answer : renewal
     }
+    if (answer.event.type !== "page") life.hasFailed = "true"
     if (answer.hasTimedOut) life.patience *= 2
     life.retryAfter = answer.retryAfter
     if (answer.ticket && isProxied(query)) {
-      ;[life.ticket, life.era] = [answer.ticket, era]
+      life.ticket = answer.ticket
+      life.era = era
       // A ticket begins with its lifetime.
       const time = Math.min(Number.parseInt(answer.ticket, 10) / 2, 3_600_000)
       life.renewAt = Date.now() + time

@@ -46,14 +46,16 @@ export class Ownership {
   identify(user?: string, age = 0) {
     if (this.#isClosed) return
     const { token, dispatch } = this.#client
-    const [former, account] = [this.account, this.#askApp()]
+    const former = this.account
+    const account = this.#askApp()
     if (user === undefined && account === former) return
     const isNewUser = account !== former && former !== undefined
     if (isNewUser || (user ?? this.#user) !== (this.#user ?? user)) {
       this.#claims = undefined
       this.#endDoubt()
     }
-    ;[this.account, this.#user] = [account, user ?? this.#user]
+    this.account = account
+    this.#user = user ?? this.#user
     // A token that is not a JWT has no claims to compare, so `user` alone says whose it is.
     if (user && account && !claimsOf(token.text)) this.#claims = undefined
     else if (user !== undefined) this.#compare(this.#claims, token.claims, age)

@@ -68,25 +68,29 @@ function interpret(id: number, query: QueryKey, { status, headers }: Response, t
     const retryAfter = Math.min(Number(headers.get("retry-after")) || 0, 60) * 1000
     return { ...refusal(id, status, lenientJson(text), Object.fromEntries(headers)), retryAfter }
   }
-  const [handle, offset, schema] = ["handle", "offset", "schema"].map((name) => headers.get(`electric-${name}`))
+  const [handle, offset, header] = ["handle", "offset", "schema"].map((name) => headers.get(`electric-${name}`))
   const ticket = headers.get("sharedview-ticket") ?? undefined
   const hint = "A proxy must pass on the engine's headers, and expose them to other origins"
-  if (!handle || !offset || !schema) return refusal(id, 400, `the response is not a shape's. ${hint}`)
+  // A proxy may end a body cleanly although the node did not, and then only its syntax shows that.
+  const given = handle && offset && JSON.parse(text)
+  // A long schema comes beside the body, if the request allows that.
+  const schema = given && (given.schema ?? JSON.parse(header!))
+  if (!schema) return refusal(id, 400, `the response is not a shape's. ${hint}`)
   if (isProxied(query) && !ticket) {
     return refusal(id, 400, `no ticket came: set --ticket-lifetime, and have the proxy add ticket_for. ${hint}`)
   }
-  // A proxy may end a body cleanly although the node did not, and then only its syntax shows that.
-  const body = JSON.parse(text)
+  const { body = given } = given
   const [messages, comparison] = typeof body.table === "string" ? [[], body] : [body]
   const isUpToDate = messages.at(-1)?.headers.control === "up-to-date"
-  const page = { handle, offset, schema: JSON.parse(schema), messages, isUpToDate, comparison }
+  const page = { handle, offset, schema, messages, isUpToDate, comparison }
   return { event: { type: "page", id, page }, ticket }
 }
 
 export async function readText(response: Response, take: (text: string) => void): Promise<void> {
   // React Native has no streams.
   if (!response.body) return take(await response.text())
-  const [reader, decoder] = [response.body.getReader(), new TextDecoder()]
+  const reader = response.body.getReader()
+  const decoder = new TextDecoder()
   for (let read = await reader.read(); !read.done; read = await reader.read()) {
     take(decoder.decode(read.value, { stream: true }))
   }

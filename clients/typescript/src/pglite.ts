@@ -23,6 +23,8 @@ export interface PGliteStoreOptions {
 
 /** PGlite has no autovacuum, so the store vacuums after this many changes, or as many as it has rows if that is more. */
 const CHANGES_PER_VACUUM = 10_000
+/** In milliseconds. It is long, since the rows of a store that has failed to load are downloaded again. */
+const LOAD_PATIENCE = 60_000
 
 export function pgliteStore(
   database: Pick<PGliteInterface, "exec" | "transaction">,
@@ -58,7 +60,10 @@ export function pgliteStore(
     records: pgliteRecords(database, schema),
 
     load: () =>
-      database.transaction(async (transaction) => {
+      transactionsOf(
+        database,
+        LOAD_PATIENCE,
+      )(async (transaction) => {
         const saved = new SavedState(transaction, schema)
         await saved.create()
         await transaction.exec("SAVEPOINT filling")

@@ -2,11 +2,11 @@
 
 import type { Query, Row, Snapshot } from "./api.js"
 import type { Core } from "./core.js"
-import type { Column, QueryKey } from "./delta.js"
+import type { QueryKey } from "./delta.js"
 import { limitOf, withLimit } from "./keys.js"
 import { Nest, resultKeys } from "./related.js"
 import type { Results, Rows } from "./results.js"
-import type { Result, SharedRow } from "./state.js"
+import type { Result } from "./state.js"
 
 const NO_ROWS: Rows = { rows: Object.freeze([]), keys: Object.freeze([]), sources: [] }
 
@@ -38,7 +38,8 @@ export interface Host {
   /** Whether the client has a store. */
   isSaved: boolean
   open(key: QueryKey, isRaw: boolean, patience: number): LiveQuery
-  release(query: LiveQuery, keep?: number): void
+  /** `key` is the one that it has kept open, which lags behind its own while it grows. */
+  release(query: LiveQuery, key: QueryKey, keep?: number): void
   call<Argument>(listeners: Set<(argument: Argument) => void>, argument: Argument): void
 }
 
@@ -80,16 +81,6 @@ export class LiveQuery implements Query {
       if (this.#host.core.state.results.has(larger.#key) && limitOf(larger.#key)! > limitOf(key)!) key = larger.#key
     }
     return key
-  }
-
-  /** The key that it keeps open, which lags behind `key` while it grows. */
-  get heldKey(): QueryKey {
-    return this.#key
-  }
-
-  /** What one of its rows would have for this text of Postgres's. */
-  parse(column: Column, text: string): unknown {
-    return this.#host.results.read({ text: { [column.name]: text } } as SharedRow, [column], this.#isRaw)[column.name]
   }
 
   async grow(limit: number): Promise<void> {
@@ -170,7 +161,8 @@ export class LiveQuery implements Query {
   /** A closed query keeps no rows, since nothing would withdraw them. `keep` replaces the client's option. */
   end(keep?: number) {
     if (this.#closed) return
-    ;[this.#lists, this.#nest] = [[], undefined]
+    this.#lists = []
+    this.#nest = undefined
     this.#closed = {
       status: "error",
       rows: NO_ROWS.rows,
@@ -181,7 +173,7 @@ export class LiveQuery implements Query {
     this.#listeners.clear()
     this.#settle()
     for (const other of [...this.#larger, this.#first]) other?.end(keep)
-    this.#host.release(this, keep)
+    this.#host.release(this, this.#key, keep)
   }
 
   /** The client calls it whenever the core has published. */
@@ -203,7 +195,8 @@ export class LiveQuery implements Query {
 
   /** Its own result and those of its relations, if they are known. */
   #results(): [QueryKey, Result][] {
-    const [{ key }, { results }] = [this, this.#host.core.state]
+    const { key } = this
+    const { results } = this.#host.core.state
     const own = results.get(key)
     return own ? resultKeys(key, own.saved).map((part) => [part, results.get(part)!]) : []
   }
@@ -222,7 +215,8 @@ export class LiveQuery implements Query {
   }
 
   #settle() {
-    const [{ status }, waiting] = [this, this.#waiting]
+    const { status } = this
+    const waiting = this.#waiting
     if (!waiting || status === "loading") return
     waiting.outcome ??= status === "error" ? "error" : "live"
     if (status === "error") waiting.reject(this.error)

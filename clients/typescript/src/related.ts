@@ -43,7 +43,9 @@ export class Nest {
     for (let number = lists.length - 1; number >= 0; number--) {
       if (!hasChanged[number]) continue
       this.#levels[number] ??= { nested: NONE, groups: new Map(), known: new WeakMap() }
-      const [level, flat, own] = [this.#levels[number]!, lists[number]!, relations[number - 1]]
+      const level = this.#levels[number]!
+      const flat = lists[number]!
+      const own = relations[number - 1]
       level.flat = flat
       level.nested = this.#nested(level, flat, relations, number)
       if (!own) continue

@@ -85,7 +85,8 @@ function patched(former: Rows, patch: Patch, read: (source: SharedRow) => Row, o
   const hasMoved = (at: number) => patch.moves.has(former.keys[at]!)
   /** Finds the former place before which a row belongs. Only the rows that have stayed are known to be in order. */
   const placeFor = (sortKey: string) => {
-    let [low, high] = [order ? 0 : former.keys.length, former.keys.length]
+    let low = order ? 0 : former.keys.length
+    let high = former.keys.length
     while (order && low < high) {
       const middle = (low + high) >> 1
       let at = middle
@@ -135,7 +136,8 @@ function placesOf(sources: readonly SharedRow[], changed: Patch["rows"]): number
 }
 
 function project(shared: SharedRow, { columns, read, rows }: Projection): Row {
-  const [{ text }, known] = [shared, rows.get(shared)]
+  const { text } = shared
+  const known = rows.get(shared)
   if (known?.text === text) return known.row
   const row = known && columns.every(({ name }) => known.text[name] === text[name]) ? known.row : read(text)
   rows.set(shared, { text, row })

@@ -34,7 +34,8 @@ export class Saver {
     try {
       return await this.#store.load()
     } catch (error) {
-      ;[this.#isUnknown, this.#failures] = [true, 1]
+      this.#isUnknown = true
+      this.#failures = 1
       this.#report(error)
       this.add(EMPTY)
     }
@@ -71,7 +72,9 @@ export class Saver {
     this.#writing = writing
     writing.then(
       () => {
-        ;[this.#writing, this.#failures, this.#hasWritten] = [undefined, 0, true]
+        this.#writing = undefined
+        this.#failures = 0
+        this.#hasWritten = true
         this.#write()
       },
       (error) => {
@@ -108,7 +111,9 @@ export class Saver {
         throw failure
       }
       if (this.#waiting) delta.add(this.#waiting)
-      ;[this.#waiting, this.#lead, this.#isUnknown] = [undefined, saved.seq + 1 - delta.seq, true]
+      this.#waiting = undefined
+      this.#lead = saved.seq + 1 - delta.seq
+      this.#isUnknown = true
       return this.#state()
     })
     this.#isUnknown = false

@@ -22,6 +22,8 @@ export type Handler = (database: Connection, args: any, user: string) => unknown
 
 /** How long a repeat waits for the first request. If that one's server has frozen, repeats would otherwise fill the pool. */
 const LOCK_TIME = "5s"
+/** How long Postgres keeps the transaction of a server that has frozen, and so holds up the writer's other requests. */
+const IDLE_TIME = "30s"
 const MAX_REASON = 300
 
 /**
@@ -57,8 +59,9 @@ export async function applyWrite(
   async function transact(reason: string | undefined) {
     await database.query("BEGIN")
     const settings = await database.query(
-      "SELECT current_setting('lock_timeout') AS former, set_config('lock_timeout', $1, true)",
-      [LOCK_TIME],
+      `SELECT current_setting('lock_timeout') AS former, set_config('lock_timeout', $1, true),
+         CASE current_setting($2) WHEN '0' THEN set_config($2, $3, true) END AS idle`,
+      [LOCK_TIME, "idle_in_transaction_session_timeout", IDLE_TIME],
     )
     // The update locks the row, so a repeat of the write waits here for the first to end.
     const { rows } = await database.query(
@@ -81,7 +84,8 @@ export async function applyWrite(
     if (reason === undefined) {
       // While a new version is being deployed, another server may know it.
       if (!Object.hasOwn(handlers, name)) throw new Error(`there is no handler for the write ${name}`)
-      await runHandler(database, (lent) => handlers[name]!(lent, args, user))
+      // A limit that the app has set itself must still end a handler that hangs.
+      await runHandler(database, (lent) => handlers[name]!(lent, args, user), settings.rows[0]!.idle !== null)
     }
     await database.query("COMMIT")
   }

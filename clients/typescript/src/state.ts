@@ -54,7 +54,8 @@ export class State {
 
   /** Takes on a saved state. Returns false if that is not whole, in which case the caller must withdraw all of it. */
   restore({ seq, resume, rows, queries, members }: Delta): boolean {
-    ;[this.seq, this.resume] = [seq, resume]
+    this.seq = seq
+    this.resume = resume
     let isWhole = true
     for (const [key, { table, after }] of rows) if (after) this.rows.set(key, { table, text: after, holders: NOBODY })
     for (const [query, saved] of queries) {
@@ -100,7 +101,8 @@ export class State {
       const result: Result | null =
         known ?? (advance && { saved: advance.saved, members: new Map<RowKey, string>(), revision: 0 })
       if (!result) continue
-      const [moves, alone] = [new Map<RowKey, string | null>(), [result]]
+      const moves = new Map<RowKey, string | null>()
+      const alone = [result]
       const leave = (key: RowKey) => {
         const row = this.rows.get(key)
         if (!result.members.delete(key)) return
@@ -120,7 +122,8 @@ export class State {
         const row = held ?? { table: edit.table, text: edit.text, holders: NOBODY }
         if (held) {
           touch(key, row)
-          ;[row.table, row.text] = [edit.table, { ...row.text, ...edit.text }]
+          row.table = edit.table
+          row.text = { ...row.text, ...edit.text }
         } else {
           this.rows.set(key, row)
           rows.set(key, { table: row.table, before: undefined, after: row.text })

@@ -7,7 +7,8 @@ import { sleep, type Timer } from "./timing.js"
 
 /** In milliseconds. The interval for a token that is missing, or that this machine's clock takes for expired. */
 const POLL_TIME = 10_000
-const [MIN_RENEWAL_TIME, MAX_RENEWAL_TIME] = [250, 3_600_000]
+const MIN_RENEWAL_TIME = 250
+const MAX_RENEWAL_TIME = 3_600_000
 /** How long others share, or wait for, a call that has not answered. */
 const SHARING_TIME = 5000
 /** How long a check that has not answered, or was slow to, holds up the next. Its server may be overloaded. */
@@ -61,11 +62,6 @@ export class Token {
   constructor(source: ClientOptions["token"], events: TokenEvents) {
     this.#source = source
     this.#events = events
-  }
-
-  /** Without one, other claims may mean another user. */
-  get subject(): string | undefined {
-    return claimsOf(this.text)?.sub?.toString()
   }
 
   /** Asks the app, or shares a call that is under way. It rejects if the app's function does. */
@@ -142,7 +138,9 @@ export class Token {
    * counter or a time in it, so a claim that has changed twice in a row counts only once it holds still.
    */
   #note(text: string | null | undefined): boolean {
-    const [present, now, moving] = [lastingClaims(text), Date.now(), this.#moving]
+    const present = lastingClaims(text)
+    const now = Date.now()
+    const moving = this.#moving
     let isNews = userOf(text) !== this.user
     if (isNews) moving.clear()
     for (const name of isNews ? [] : changedClaims(this.#last, present)) {
@@ -185,7 +183,8 @@ export class Token {
     if (this.#announcing || this.#closed.signal.aborted) return
     const time = Math.min(Math.max(this.#announcedAt + POLL_TIME - Date.now(), 0), POLL_TIME)
     this.#announcing = setTimeout(() => {
-      ;[this.#announcing, this.#announcedAt] = [undefined, Date.now()]
+      this.#announcing = undefined
+      this.#announcedAt = Date.now()
       this.#events.renewed()
     }, time)
   }

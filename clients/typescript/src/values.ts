@@ -3,6 +3,12 @@
 import { NO_NAME } from "./aggregates.js"
 import type { Parsers, Row, Value } from "./api.js"
 import type { Column, TextRow } from "./delta.js"
+import { parseJson } from "./json.js"
+
+/** A whole number is a `bigint` only if a `number` would print other digits, so whatever JavaScript wrote comes back. */
+const json = (text: string) => parseJson(text, (it) => (significant(it) === significant(`${+it}`) ? +it : BigInt(it)))
+
+const significant = (number: string) => /\d*[1-9]/.exec(number.replace(".", ""))?.[0]
 
 /** Any other type stays text, since a number or a `Date` would round a `numeric` or a timestamp. */
 const PARSERS: Parsers = {
@@ -13,8 +19,8 @@ const PARSERS: Parsers = {
   int8: BigInt,
   float4: Number,
   float8: Number,
-  json: JSON.parse,
-  jsonb: JSON.parse,
+  json,
+  jsonb: json,
 }
 
 /** The engine describes an array whose `typdelim` is not a comma as a plain type. The last two are PostGIS's. */
@@ -52,7 +58,8 @@ export function reader(all: readonly Column[], parsers?: Parsers): Reader {
 function parseArray(text: string, separator: string, parse: (item: string) => unknown): unknown[] {
   const open: unknown[][] = [[]]
   for (let at = text.indexOf("{"); at < text.length; at++) {
-    const [items, first] = [open.at(-1)!, text[at]]
+    const items = open.at(-1)!
+    const first = text[at]
     let end = at + 1
     if (first === "{") {
       open.push([])

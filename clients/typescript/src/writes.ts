@@ -46,6 +46,6 @@ function lay(client: LiveClient, make: (parts: ClientParts) => PendingWrites): P
   if (parts.host.overlay) throw new Error("a client can have only one createWrites: give it all the guesses")
   const overlay = make(parts)
   parts.host.overlay = overlay
-  parts.change(() => overlay.published(false))
+  parts.dispatch(() => overlay.published(false))
   return overlay
 }

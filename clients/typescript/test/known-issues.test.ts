@@ -1,7 +1,6 @@
 // Open bugs of the client. Each test states the right behaviour, and is expected to fail.
 
 import assert from "node:assert/strict"
-import { pgliteStore } from "../src/pglite.js"
 import { MemoryStore } from "./helpers.js"
 import { Browser, scriptWith } from "./model/browser.js"
 import { ENGINE } from "./model/engine.js"
@@ -9,7 +8,6 @@ import { knownStory } from "./model/story.js"
 import { tokenOf } from "./model/world.js"
 
 const SCRIPT = await scriptWith()
-const never = () => new Promise<never>(() => {})
 
 knownStory("a saved state with no label is taken for the present claims'", /former team/, async (world) => {
   const store = new MemoryStore()
@@ -59,18 +57,4 @@ knownStory("a client stays shut out of its store after the later one has closed"
   await later.close()
   await world.agrees()
   await earlier.saved()
-})
-
-knownStory("nothing is fetched or reported while PGlite's `load` hangs", /still waiting/, async (world) => {
-  const query = world.start({ store: pgliteStore({ exec: never, transaction: never }), onError() {} }).query("mine")
-  await world.run(120_000)
-  assert.equal(query.status, "live", "the client is still waiting")
-})
-
-knownStory("a query that an engine was too old for is never tried again", /asked only once/, async (world) => {
-  const query = world.client.query("mine", { groupBy: ["owner"] })
-  await world.run()
-  assert.match(`${query.error}`, /too old/)
-  await world.run(600_000)
-  assert(world.firstSyncs > 1, "the client has asked only once")
 })

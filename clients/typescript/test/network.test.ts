@@ -579,3 +579,72 @@ story("a query that the others have gone on without catches up, and downloads no
   await world.agrees(15_000)
   assert.equal(world.firstSyncs, 2)
 })
+
+/** Refuses every request for so many seconds, and returns how many there were. */
+async function refuseFor(world: World, seconds: number, init: ResponseInit, each = () => {}): Promise<number> {
+  let count = 0
+  for (let halves = 0; halves < 2 * seconds; halves++, await world.clock.pass(500)) {
+    count += world.engine.requests.length
+    for (const request of [...world.engine.requests]) request.answer(Response.json({ message: "no" }, init))
+    each()
+  }
+  return count
+}
+
+const UNPLANNED = { status: 400, headers: { "retry-after": "1" } }
+const WRONG_SECRET = { status: 401, headers: { "retry-after": "0" } }
+
+for (const init of [UNPLANNED, WRONG_SECRET, { status: 404 }]) {
+  story(
+    `a query that gets a ${init.status} keeps its error, asks seldom, and is live when that ends`,
+    async (world) => {
+      world.start({ token: tokenOf("ada") })
+      const query = world.open("mine", { isProxied: init.status === 401 })
+      await refuseFor(world, 2, init)
+      const { snapshot } = query
+      assert.equal(`${snapshot.status} ${snapshot.error?.message}`, `error ${init.status} no`)
+      const isUnchanged = () => assert.equal(query.snapshot, snapshot)
+      const count = await refuseFor(world, 1800, init, isUnchanged)
+      assert(count + (await refuseFor(world, 200, { status: 503 }, isUnchanged)) < 70, `${count} requests`)
+      await world.agrees(70_000)
+    },
+  )
+}
+
+story("a query that a migration has ended comes back with its shape", async (world) => {
+  const query = world.open("mine")
+  await world.agrees()
+  for (const link of world.engine.links) {
+    for (const id of link.members.keys()) link.endShape(id, 400)
+    link.deliver()
+  }
+  await refuseFor(world, 5, UNPLANNED)
+  assert.equal(query.status, "error")
+  await world.agrees(10_000)
+})
+
+story("a query whose proxy has refused a ticket comes back when it gives one", async (world) => {
+  const query = world.open("mine", { isProxied: true })
+  await world.agrees()
+  await Promise.all([world.client.refresh(), refuseFor(world, 4, WRONG_SECRET)])
+  assert.equal(query.status, "error")
+  await world.agrees(10_000)
+})
+
+story("a query that fails on its rows, which may be costly to read, is asked for only once", async (world) => {
+  world.open("mine")
+  assert.equal(await refuseFor(world, 200, { status: 400 }), 1)
+})
+
+story("a query whose proxy refuses its user is not given to the next one who has the cookie", async (world) => {
+  world.open("mine", { isProxied: true })
+  assert.equal(await refuseFor(world, 200, { status: 403 }), 1)
+})
+
+story("a query that an engine was too old for is tried again", async (world) => {
+  const query = world.client.query("mine", { groupBy: ["owner"] })
+  await world.run()
+  assert.match(`${query.error}`, /too old/)
+  await world.run(600_000)
+  assert(world.firstSyncs > 1, "the client has asked only once")
+})

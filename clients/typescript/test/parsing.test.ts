@@ -6,7 +6,6 @@ import { State } from "../src/state.js"
 import { Field } from "../src/tanstack/values.js"
 import { reader } from "../src/values.js"
 import { Draft } from "../src/writes/draft.js"
-import { knownIssue } from "./helpers.js"
 
 test("a parser that throws for a related row leaves the list whole", (t) => {
   const parsers = { text: (text: string) => (text === "bad" ? assert.fail("cannot parse") : text) }
@@ -44,8 +43,21 @@ test("a parser that throws for a related row leaves the list whole", (t) => {
 const LARGE = "9007199254740993"
 const DATA = { name: "data", type: "jsonb", isArray: false }
 
-knownIssue("a large number in JSON keeps its digits", /9007199254740992/, () => {
-  assert.equal(`${reader([DATA], {})({ data: LARGE }).data}`, LARGE)
+test("a large number in JSON keeps its digits, and all else is as JavaScript reads it", () => {
+  const read = (data: string) => reader([DATA], {})({ data }).data
+  assert.equal(`${read(LARGE)}`, LARGE)
+  const others = [
+    LARGE,
+    `\\", ${LARGE} \\`,
+    { [LARGE]: 2 ** 53 },
+    0.1 + 0.2,
+    2 ** 60,
+    -(2 ** 70),
+    true,
+    "a".repeat(2e7),
+  ]
+  const text = `[${JSON.stringify(others)}, {"id": -${LARGE}}, 1${"0".repeat(400)}, 1${"0".repeat(23)}, 0.${LARGE}]`
+  assert.deepEqual(read(text), [others, { id: -BigInt(LARGE) }, 10n ** 400n, 1e23, Number(`0.${LARGE}`)])
 })
 
 test("a guess keeps JSON exact, if it is raw or its parser gives bigints", () => {

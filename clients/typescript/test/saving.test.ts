@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict"
 import type { Delta } from "../src/index.js"
+import { pgliteStore } from "../src/pglite.js"
 import { resultsIn } from "./helpers.js"
 import { ENGINE } from "./model/engine.js"
 import { story } from "./model/story.js"
@@ -267,3 +268,12 @@ story(
   },
   ONCE,
 )
+
+story("a PGlite that hangs as it loads is reported, and the client goes on without it", async (world) => {
+  const [never, told] = [() => new Promise<never>(() => {}), [] as unknown[]]
+  const database = { exec: never, transaction: never }
+  const query = world.start({ store: pgliteStore(database), onError: (error) => told.push(error) }).query("mine")
+  await world.run(120_000)
+  assert.match(`${query.status} ${told}`, /^live Error: PGlite has not answered/)
+  await Promise.all([world.client.close(), world.run(600_000)])
+})

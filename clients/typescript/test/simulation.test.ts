@@ -68,8 +68,8 @@ const MUTANTS: Record<string, Patch[]> = {
   "rule 5: a query is ready once HTTP says that it is up to date": [
     [
       "core.ts",
-      "return query?.error && !query.life ?",
-      'if (query?.life?.stage === "joining") return "live"\nreturn query?.error && !query.life ?',
+      "return query?.error &&",
+      'if (query?.life?.stage === "joining") return "live"\nreturn query?.error &&',
     ],
   ],
   "rule 5: the others go on while a query that is shown is refetched": [["core.ts", " && lagging.length === 0", ""]],

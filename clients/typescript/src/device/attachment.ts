@@ -6,7 +6,6 @@ import type { QueryKey } from "../delta.js"
 import type { Network } from "../network.js"
 import type { Ownership } from "../ownership.js"
 import type { Host } from "../query.js"
-import type { Results } from "../results.js"
 import type { Token } from "../token.js"
 import type { Device } from "./session.js"
 
@@ -23,15 +22,12 @@ export interface DeviceStore {
 export interface ClientParts {
   readonly options: ClientOptions
   readonly core: Core
-  readonly results: Results
   readonly host: Host
   readonly token: Token
   readonly ownership: Ownership
   readonly network: Pick<Network, "isFresh" | "isConfirmed" | "refreshTickets">
-  dispatch(event: Event): void
-  /** Does something that changes what queries show, as soon as no listener is running, and then tells the listeners. */
-  change(action: () => void): void
-  call<Argument>(listeners: Set<(argument: Argument) => void>, argument: Argument): void
+  /** A function changes what queries show. It runs as soon as no listener is running, and then the listeners are told. */
+  dispatch(step: Event | (() => void)): void
   report(error: unknown): void
   /** The queries that are open, each with its patience. */
   open(): Map<QueryKey, number>

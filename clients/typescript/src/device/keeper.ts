@@ -3,7 +3,7 @@
 
 import { compareRows } from "../comparison.js"
 import type { QueryKey } from "../delta.js"
-import { claimsOf, rightsOf } from "../identity.js"
+import { claimsOf, hasSubject, rightsOf } from "../identity.js"
 import { isProxied, urlOf } from "../keys.js"
 import { backOff, type Timer } from "../timing.js"
 import { type Author, authorOf, differences, names } from "../writes/author.js"
@@ -98,7 +98,7 @@ class Keeper implements Attachment {
     this.#user = user ?? former
     const isOther = identity !== this.#identity
     this.#identity = identity
-    if (isOther && !ownership.account && user === former && token.subject !== undefined) this.#changeClaims()
+    if (isOther && !ownership.account && user === former && hasSubject(token.text)) this.#changeClaims()
     else if (isOther) {
       this.#binding = { since: Date.now(), misses: token.misses, isSwitch: this.#binding !== undefined }
       this.#changeUser(identity)

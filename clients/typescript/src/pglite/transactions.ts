@@ -10,8 +10,8 @@ export type Statements = Pick<Transaction, "exec" | "query">
 type Transact = <Result>(work: (transaction: Statements) => Promise<Result>) => Promise<Result>
 
 /** A transaction in PGlite's worker never ends if the tab that runs the worker closes meanwhile. */
-export function transactionsOf(database: Pick<PGliteInterface, "exec" | "transaction">): Transact {
-  let patience = PATIENCE
+export function transactionsOf(database: Pick<PGliteInterface, "exec" | "transaction">, least = PATIENCE): Transact {
+  let patience = least
   return (work) =>
     new Promise((resolve, reject) => {
       let [timer, hasEnded, mayHaveWritten] = [undefined as Timer | undefined, false, false]
@@ -41,7 +41,7 @@ export function transactionsOf(database: Pick<PGliteInterface, "exec" | "transac
         // PGlite copies its files to IndexedDB after a statement that is outside a transaction, and not after a commit.
         await watched(() => database.exec("SELECT"))
         clearTimeout(timer)
-        patience = PATIENCE
+        patience = least
         return result
       }
       watched(run).then(resolve, fail)

@@ -6,7 +6,10 @@
 
 import type { LoadSubsetOptions } from "@tanstack/db"
 import type { Client, Narrowing, Query, Snapshot } from "../api.js"
+import type { LiveClient } from "../client.js"
+import type { Column } from "../delta.js"
 import type { LiveQuery } from "../query.js"
+import { reader } from "../values.js"
 import type { Hold, Holds } from "./holds.js"
 import { isForJoin } from "./internals.js"
 import { type Need, needOf } from "./sql.js"
@@ -32,7 +35,7 @@ export interface Condition {
 
 export class Demands<T> {
   /** All of an eager collection's rows. On demand it has none, and tells only the status and the columns. */
-  readonly #base: Query<T> & Pick<LiveQuery, "parse" | "patience">
+  readonly #base: Query<T> & Pick<LiveQuery, "patience">
   /** It is called whenever anything may have changed, and must call `answer` once the rows have been copied. */
   onChange = (): unknown => this.answer()
   /** How many there have been. */
@@ -209,10 +212,13 @@ export class Demands<T> {
 
   #plan(request: LoadSubsetOptions, { isFirst, isJoin }: Demand<T>): Demand<T>["plan"] {
     const base = this.#base
+    const { raw, parsers = {} } = (this.client as LiveClient).parts().options
+    const parse = (column: Column, text: string) =>
+      reader([column], raw ? undefined : parsers)({ [column.name]: text })[column.name]
     this.#fields ??= this.client
       .state()
       .queries.get(base.key)!
-      .columns.map((column) => new Field(column, base.parse.bind(base)))
+      .columns.map((column) => new Field(column, parse))
     try {
       const need = needOf(request, this.#fields, { isFirst, isJoin })
       const name = JSON.stringify(need.choice)

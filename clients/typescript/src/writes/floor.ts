@@ -22,7 +22,7 @@ export class Floor {
   constructor(
     private readonly owner: string,
     private readonly outbox: Outbox,
-    private readonly parts: Pick<ClientParts, "core" | "change">,
+    private readonly parts: Pick<ClientParts, "core" | "dispatch">,
   ) {}
 
   /** The floor is read after the writes, so it covers each one that was removed before those were. */
@@ -34,7 +34,7 @@ export class Floor {
         if (BigInt(position) > this.#height) [this.#height, this.#raisedAt] = [BigInt(position), raisedAt]
       })
     }
-    this.parts.change(() => {
+    this.parts.dispatch(() => {
       this.isLoading = false
     })
   }
@@ -58,7 +58,7 @@ export class Floor {
     if (isLive && this.parts.core.isLeading && (position < this.#liveAt || isOverdue)) this.drop()
     if (isLive) this.#liveAt = position
     if (isLive && position < this.#height)
-      this.#timer ??= setTimeout(() => this.parts.change(() => this.drop()), FLOOR_TIME)
+      this.#timer ??= setTimeout(() => this.parts.dispatch(() => this.drop()), FLOOR_TIME)
     else this.#stopWaiting()
   }
 

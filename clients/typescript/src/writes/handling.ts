@@ -11,6 +11,8 @@ interface Failure {
   cause?: Failure
 }
 
+/** In milliseconds. */
+const HEARTBEAT = 5000
 const IN_FAILED_TRANSACTION = "25P02"
 /**
  * A wrapper may keep only the code. But Node's own codes, such as EPIPE, and other services', such as 20503, have no severity
@@ -38,8 +40,14 @@ export function isRejection(error: Failure | undefined): boolean {
 /**
  * Lends a handler the connection until it has ended. A branch of it may run on, as under `Promise.all` when another has
  * thrown. That branch's statements would come after the `ROLLBACK`, and commit by themselves or join another request's.
+ *
+ * With `keepsAlive`, an empty statement shows Postgres that a handler which waits for another service has not frozen.
  */
-export async function runHandler(database: Connection, handle: (lent: Connection) => unknown): Promise<void> {
+export async function runHandler(
+  database: Connection,
+  handle: (lent: Connection) => unknown,
+  keepsAlive: boolean,
+): Promise<void> {
   const running = new Set<Promise<unknown>>()
   let failure: Failure | undefined
   let isOver = false
@@ -55,6 +63,7 @@ export async function runHandler(database: Connection, handle: (lent: Connection
     return result
   }
 
+  const heartbeat = setInterval(() => keepsAlive && running.size === 0 && query(";"), HEARTBEAT)
   try {
     await handle(new Proxy(database, { get: (target, name) => (name === "query" ? query : Reflect.get(target, name)) }))
     // Statements that the handler has not awaited are part of the write, and so are those that they lead to.
@@ -65,6 +74,7 @@ export async function runHandler(database: Connection, handle: (lent: Connection
   } catch (error) {
     throw (error as Failure | undefined)?.code === IN_FAILED_TRANSACTION ? (failure ?? error) : error
   } finally {
+    clearInterval(heartbeat)
     isOver = true
   }
 }

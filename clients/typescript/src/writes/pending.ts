@@ -87,7 +87,12 @@ export class PendingWrites implements Writes, Overlay {
     private readonly options: WritesOptions<Record<string, Guess>>,
     send: SenderHost["send"],
   ) {
-    const { core, token, results, report } = parts
+    const {
+      core,
+      token,
+      host: { results },
+      report,
+    } = parts
     const { store } = parts.options
     this.#placing = new Placing(core.state, results)
     this.#records = store && ("load" in store ? store.records : store.device.records)
@@ -143,7 +148,7 @@ export class PendingWrites implements Writes, Overlay {
     const write: Early = { content, saved: promised(), confirmed: promised() }
     if (options.store && !this.#records)
       this.#reportOnce(options.store, new TypeError("this store has no `records`, so a reload loses pending writes"))
-    this.parts.change(() => {
+    this.parts.dispatch(() => {
       const { identity, isNobody, author } = this.#present
       if (identity !== undefined) write.shown = isNobody ? "nobody" : author
       write.isDuringRefresh = this.#isRefreshing
@@ -218,9 +223,9 @@ export class PendingWrites implements Writes, Overlay {
     if (error && !("status" in error && error.status === 401)) this.#reportOnce(error, error)
     if (snapshot !== this.#told) {
       this.#told = snapshot
-      if (this.#listeners.size > 0) this.parts.call(this.#listeners, this.snapshot)
+      if (this.#listeners.size > 0) this.parts.host.call(this.#listeners, this.snapshot)
     }
-    for (const refusal of this.#refusals.splice(0)) this.parts.call(this.#refusalListeners, refusal)
+    for (const refusal of this.#refusals.splice(0)) this.parts.host.call(this.#refusalListeners, refusal)
   }
 
   async close(erase: boolean) {
@@ -267,7 +272,7 @@ export class PendingWrites implements Writes, Overlay {
   }
 
   #change(action?: () => unknown) {
-    this.parts.change(() => {
+    this.parts.dispatch(() => {
       action?.()
       this.#update()
     })

@@ -4,7 +4,7 @@
 // be that of somebody who has signed in in another tab. So the store remembers whom each `user`'s last token named.
 
 import type { ClientParts } from "../device/attachment.js"
-import { rightsOf } from "../identity.js"
+import { hasSubject, rightsOf } from "../identity.js"
 import { type Author, authorOf, differences, isSameUser, names, type Verdicts } from "./author.js"
 import type { Outbox } from "./outbox.js"
 import { type Entry, ownerOfAuthor, type Saved } from "./saved.js"
@@ -79,7 +79,7 @@ export class Present {
   update() {
     const { token } = this.parts
     if (this.hasUser) this.#askForUser()
-    if (!this.hasUser) this.identity = !token.user || token.subject !== undefined ? token.user : rightsOf(token.text)
+    if (!this.hasUser) this.identity = !token.user || hasSubject(token.text) ? token.user : rightsOf(token.text)
     const text = token.answers > this.#formerAnswers ? token.text : undefined
     if (text !== this.#text) this.#takeToken(text)
   }

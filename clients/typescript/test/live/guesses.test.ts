@@ -2,13 +2,14 @@
 
 import assert from "node:assert/strict"
 import { after, test } from "node:test"
+import pg from "pg"
 import WebSocket from "ws"
 import { createClient, type Row, type TableQuery } from "../../src/index.js"
 import { applyWrite, type Connection, type Handler, Refusal, type SentWrite } from "../../src/server.js"
 import { createWrites } from "../../src/writes.js"
-import { knownIssue, seeded } from "../helpers.js"
+import { seeded } from "../helpers.js"
 import { sendTo, WRITERS } from "./api.js"
-import { setting, source, token } from "./support.js"
+import { setting, source, token, until } from "./support.js"
 
 await source.query(`${WRITERS};
   CREATE TYPE mood AS ENUM ('glad', 'cross');
@@ -333,9 +334,39 @@ test("a value that its type cannot parse refuses a write, and another service's 
   }
 })
 
-knownIssue("a write waits for as long as a frozen server has its transaction open", /lock timeout/, async () => {
+test("Postgres ends the transaction of a frozen server, and another applies the write", async (t) => {
+  t.mock.timers.enable({ apis: ["setInterval"] })
+  const database = await source.connect()
+  const hasten: Connection["query"] = (sql, values) =>
+    database.query(
+      sql,
+      values?.map((it) => (it === "30s" ? "1s" : it)),
+    )
+  const hasty = new Proxy(database, { get: (target, name) => (name === "query" ? hasten : Reflect.get(target, name)) })
   const write = { writer: "stalled", number: 1, after: 0, name: "it" }
-  await applyWrite(source, "dev", write, { it: () => applyWrite(source, "dev", write, { it() {} }) })
+  const repeat = () => applyWrite(source, "dev", write, { it() {} })
+  await assert.rejects(applyWrite({ connect: async () => hasty }, "dev", write, { it: repeat }), /^(?!.*lock timeout)/)
+  assert.equal((await source.query("SELECT number FROM writers WHERE writer = 'stalled'")).rows[0].number, "1")
+})
+
+test("a handler that waits keeps its transaction alive, unless the app has set a limit of its own", async (t) => {
+  t.mock.timers.enable({ apis: ["setInterval"] })
+  for (const [own, limit, last] of [
+    ["0", "30s", ";"],
+    ["1h", "1h", "SHOW idle_in_transaction_session_timeout"],
+  ]) {
+    const options = `-c idle_in_transaction_session_timeout=${own} -c application_name=waits${own}`
+    const pool = new pg.Pool({ connectionString: setting.databaseUrl, options })
+    t.after(() => pool.end())
+    async function it(database: Connection) {
+      const { rows } = await database.query("SHOW idle_in_transaction_session_timeout")
+      assert.equal(rows[0]!.idle_in_transaction_session_timeout, limit)
+      t.mock.timers.tick(10_000)
+      const activity = `SELECT query FROM pg_stat_activity WHERE application_name = 'waits${own}'`
+      await until("Postgres has heard", async () => (await source.query(activity)).rows[0].query === last)
+    }
+    await applyWrite(pool, "dev", { writer: `waits${own}`, number: 1, after: 0, name: "it" }, { it })
+  }
 })
 
 test("a repeat does not wait for ever behind a frozen request, and commits so that it waits for a standby", async () => {

@@ -178,3 +178,13 @@ test("a window whose collation has no exact sort keys is refused", async () => {
   )
   await assert.rejects(client.query({ table: "names", orderBy: "name", limit: 5 }).ready, /no exact sort keys.*COLLATE/)
 })
+
+test("a table whose schema is too long for Node's headers loads", async (t) => {
+  const columns = Array.from({ length: 300 }, (_, at) => `customer_billing_field_${at} varchar(255)`)
+  await source.query(`CREATE TABLE many_columns (id int PRIMARY KEY, ${columns}); INSERT INTO many_columns VALUES (7)`)
+  const client = createClient({ url: setting.serves[0]!.url, secret: setting.secret })
+  t.after(() => client.close())
+  const query = client.query({ table: "many_columns" })
+  await until("it has loaded", () => query.status === "live")
+  assert.deepEqual([query.rows[0]!.id, Object.keys(query.rows[0]!).length], [7, 301])
+})

@@ -91,7 +91,7 @@ impl Gate {
 
     pub fn issue_ticket(&self, user: &str, uri: &Uri) -> Result<String, Problem> {
         let query = uri.query().unwrap_or_default();
-        Ok(Ticket::issue(&self.access.cipher, user, query, self.ticket_lifetime()?))
+        Ticket::issue(&self.access.cipher, user, query, self.ticket_lifetime()?)
     }
 
     fn ticket_lifetime(&self) -> Result<Duration, Problem> {

@@ -77,6 +77,7 @@ pub struct Parameters<'a> {
     pub live_sse: Text<'a>,
     pub experimental_live_sse: Text<'a>,
     pub has_cache_buster: bool,
+    pub takes_schema_in_body: bool,
 }
 
 /// A repeated parameter is refused. If a proxy appends its `where` to the client's, neither may silently win.
@@ -128,6 +129,7 @@ impl<'a> Parameters<'a> {
                 }
                 name => {
                     this.has_cache_buster |= name == "cache-buster";
+                    this.takes_schema_in_body |= name == "schema_in_body" && value == "true";
                     if let Some(number) = name.strip_prefix("params[") {
                         this.add_param(number, value.into_owned())?;
                     } else if let Some(part) = name.strip_prefix("subset__") {

@@ -13,10 +13,11 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::access::cipher::{Cipher, Purpose};
+use crate::channel::frames::MAX_FRAME_BYTES;
 use crate::transport::problem::Problem;
 
 /// What a request has besides its shape. Anything else is kept, and is parsed again when the ticket is used.
-const NOT_OF_THE_SHAPE: [&str; 10] = [
+const NOT_OF_THE_SHAPE: [&str; 11] = [
     "secret",
     "api_secret",
     "shared_cache_secret",
@@ -27,7 +28,11 @@ const NOT_OF_THE_SHAPE: [&str; 10] = [
     "cursor",
     "spare_values",
     "cache-buster",
+    "schema_in_body",
 ];
+
+/// A ticket must fit a channel's frame, beside a cursor and two handles.
+const MAX_BYTES: usize = MAX_FRAME_BYTES - 2048;
 
 #[derive(Serialize, Deserialize)]
 pub struct Ticket {
@@ -38,13 +43,17 @@ pub struct Ticket {
 
 impl Ticket {
     /// The text begins with the lifetime in milliseconds and a dot, so that the client knows when to renew it.
-    pub fn issue(cipher: &Cipher, user: &str, query: &str, lifetime: Duration) -> String {
+    pub fn issue(cipher: &Cipher, user: &str, query: &str, lifetime: Duration) -> Result<String, Problem> {
         let pairs =
             form_urlencoded::parse(query.as_bytes()).filter(|(name, _)| !NOT_OF_THE_SHAPE.contains(&&**name));
         let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(pairs).finish();
         let ticket = Ticket { user: user.to_owned(), query, expiry: SystemTime::now() + lifetime };
         let encrypted = BASE64_URL_SAFE_NO_PAD.encode(cipher.encrypt(Purpose::Ticket, &ticket));
-        format!("{}.{encrypted}", lifetime.as_millis())
+        if encrypted.len() > MAX_BYTES {
+            let advice = "a ticket holds a query of at most 52 KiB: replace a long list with a subquery";
+            return Err(Problem::invalid("ticket_for", advice));
+        }
+        Ok(format!("{}.{encrypted}", lifetime.as_millis()))
     }
 
     /// Returns the ticket and the time at which it expires.

@@ -5,7 +5,7 @@
 //! `websocket` and `post`, only carry the session's frames, and `local` does so with no connection.
 
 mod first_page;
-mod frames;
+pub mod frames;
 pub mod local;
 mod member;
 pub mod opening;

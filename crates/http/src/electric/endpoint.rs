@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
-use hyper::header::HeaderValue;
+use hyper::header::{HeaderValue, RETRY_AFTER};
 use hyper::{Method, StatusCode, Uri};
 use sv_ports::Ingest;
 use sv_query::{Query, Shape};
@@ -22,6 +22,7 @@ use crate::access::gate::{Authorized, Gate};
 use crate::access::parameters::Parameters;
 use crate::access::rules::Grant;
 use crate::stream::handle;
+use crate::stream::offset::Offset;
 use crate::transport::body::Body;
 use crate::transport::drain::Drain;
 use crate::transport::problem::Problem;
@@ -71,6 +72,7 @@ impl ShapeRequest {
         };
         continuation.comparison = Comparison::read(&body, &shape, &continuation.offset)?;
         let body = if continuation.comparison.is_some() { Bytes::new() } else { body };
+        preferences.schema_in_body = parameters.takes_schema_in_body;
         let subset = parameters.into_subset(&body, queryable_columns)?;
         if subset.is_some() && shape.grouping.is_some() {
             return Err(Problem::invalid("subset", "an aggregate has no subsets: narrow it with `where`"));
@@ -103,6 +105,9 @@ impl ShapeRequest {
             request_log::refused(Subject::Shape(&self.shape), &problem);
             problem.into_response()
         });
+        if response.status() == StatusCode::BAD_REQUEST && Box::pin(self.cannot_be_planned(shapes)).await {
+            response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+        }
         if !self.is_live() {
             request_log::answered(&self.shape, began.elapsed());
         }
@@ -113,6 +118,11 @@ impl ShapeRequest {
             Some(grant) => response.map(|body| body.until(grant.expiry + EXPIRED_BODY_GRACE).holding(grant)),
             None => response,
         }
+    }
+
+    /// Whether a first sync is refused before any row is read. A deploy may end that, and asking again costs little.
+    async fn cannot_be_planned(&self, shapes: &Shapes) -> bool {
+        self.continuation.offset == Offset::Start && shapes.serve.subscribe(&self.shape).await.is_err()
     }
 
     async fn reply(&self, shapes: &Shapes) -> Result<Response, Problem> {

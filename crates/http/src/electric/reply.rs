@@ -30,6 +30,8 @@ pub const TICKET: HeaderName = HeaderName::from_static("sharedview-ticket");
 
 /// A longer `If-None-Match` is ignored, since it is copied before its sender has authenticated.
 const MAX_TAGS_BYTES: usize = 4096;
+/// With the other headers, this fits the 4 KiB that nginx allows by default.
+const MAX_SHORT_SCHEMA_BYTES: usize = 2048;
 
 /// The request headers that affect the form of the response. They are copied, since a borrowed header would
 /// keep the connection's read buffer alive for the whole of a long poll.
@@ -38,6 +40,8 @@ pub struct Preferences {
     if_none_match: Option<String>,
     /// Whether the URL alone decides the response, so that a shared cache may keep it.
     pub public: bool,
+    /// Whether a long schema may leave its header for the body. It comes from the URL.
+    pub schema_in_body: bool,
 }
 
 impl Preferences {
@@ -55,6 +59,7 @@ impl Preferences {
                 .filter(|tags| tags.len() <= MAX_TAGS_BYTES)
                 .map(str::to_owned),
             public: false,
+            schema_in_body: false,
         }
     }
 }
@@ -97,7 +102,12 @@ impl Reply {
         }
         if continuation.mode == Mode::CatchUp {
             let tag = self.tag(continuation);
-            headers.insert(SCHEMA, value(schema(&self.plan, continuation.offset == Offset::Start)));
+            let schema = schema(&self.plan, continuation.offset == Offset::Start);
+            if preferences.schema_in_body && schema.len() > MAX_SHORT_SCHEMA_BYTES {
+                self.body = self.body.between(format!(r#"{{"schema":{schema},"body":"#).into(), "}".into());
+            } else {
+                headers.insert(SCHEMA, value(schema));
+            }
             headers.insert(header::ETAG, value(format_args!("W/{tag}")));
             if preferences.if_none_match.as_ref().is_some_and(|tags| tags.contains(&tag)) {
                 (status, self.body) = (StatusCode::NOT_MODIFIED, Body::default());

@@ -36,6 +36,15 @@ impl Body {
         Ok(Body::Pieces(stream::iter([Ok(first)]).chain(pieces).boxed()))
     }
 
+    pub fn between(self, before: Bytes, after: Bytes) -> Body {
+        match self {
+            Body::Whole(text) => Body::Whole([before, text, after].concat().into()),
+            Body::Pieces(pieces) => Body::Pieces(
+                stream::iter([Ok(before)]).chain(pieces).chain(stream::iter([Ok(after)])).boxed(),
+            ),
+        }
+    }
+
     /// Compresses the body unless it is too small to gain from that. Returns whether it was compressed.
     pub fn gzip(&mut self) -> bool {
         let mut gzip = Gzip::default();

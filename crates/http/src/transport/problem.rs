@@ -46,12 +46,17 @@ impl Problem {
         };
         metrics::counter!("sharedview_refusals_total", "status" => status.as_str().to_owned()).increment(1);
         let mut response = response::json(status, &body);
-        let (name, value) = match status {
-            StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS => (RETRY_AFTER, "1"),
-            StatusCode::UNAUTHORIZED => (WWW_AUTHENTICATE, "Bearer"),
+        if status == StatusCode::UNAUTHORIZED {
+            response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        let seconds = match status {
+            StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS => "1",
+            // A secret may be in the middle of being changed, and a new token needs no wait. A proxy's own 401, for its
+            // user, has no such mark.
+            StatusCode::UNAUTHORIZED => "0",
             _ => return response,
         };
-        response.headers_mut().insert(name, HeaderValue::from_static(value));
+        response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static(seconds));
         response
     }
 }

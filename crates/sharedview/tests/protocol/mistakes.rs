@@ -133,3 +133,17 @@ async fn pgbouncer_is_refused_by_name() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_refusal_that_a_deploy_may_end_says_so_unless_it_took_a_read() {
+    let world = World::new(TASKS, &["--secret", "sixteen-bytes-long"]).await;
+    for (query, status, may_pass) in [
+        ("table=tasks&secret=the-former-secret", 401, true),
+        ("table=renamed&secret=sixteen-bytes-long", 400, true),
+        ("table=tasks&where=renamed=1&secret=sixteen-bytes-long", 400, true),
+        ("table=tasks&where=1/(id-1)=1&secret=sixteen-bytes-long", 400, false),
+    ] {
+        let page = world.shape(&format!("{query}&offset=-1")).await;
+        assert_eq!((page.status, page.headers.contains_key("retry-after")), (status, may_pass), "{page:?}");
+    }
+}

@@ -1,0 +1,25 @@
+# A write of `e2cbe868` went with any token that is no JWT
+
+## How it showed
+
+A model found it in a second reading of [the new outbox](../outbox.md#second-reading). It has no script.
+
+An app had no `user`, and a gateway that exchanged its tokens for JWTs. Ben's token carried a write that Ada had saved. The test of the fix also showed that Ben's tab copied the rows of Ada's.
+
+## Cause
+
+That build recorded nothing of such a token, and all such tokens have one group of tabs.
+
+## Fix
+
+The write goes only with a user whose live rows of `writers` have its writer. Otherwise it stays in the store, and `onError` is told. A tab with no `user` copies no leader that has another such token.
+
+## Cost and limits
+
+If no write of that page load ever reached the API, nothing shows whose the write is, and it stays for good. The engine takes only JWTs, so such an app has a proxy, and that release's manual asked it for a `user`. Writes that were saved with one are delivered.
+
+Without `user`, rows that were saved under another such token are still shown for up to 8 s, since it [may only have been renewed](renewed-token-erases-saved-rows-in-an-outage.md).
+
+## Tests
+
+They are in `clients/typescript/test`. `outbox.test.ts`: "a write of format 1 whose token was no JWT goes only with a user who has its writer". `tabs.test.ts`: "tabs with no `user` share no rows if their tokens differ and are no JWTs".
