@@ -14,10 +14,20 @@ The event triggers and the publication of `facts` belong to no schema, and the t
 
 The manual no longer advises the flag for backups. It gives two commands that restore such a dump without errors, which `the_documented_commands_restore_a_dump_without_the_engines_schema` in `crates/postgres/tests/source/restores.rs` runs. That is a remedy and not a fix.
 
-## What was considered
+## What was tried
 
-We judged these by reading, and built none.
+We made each of two layouts by hand on Postgres 18, in a database that the engine had synced, and dumped and restored it. Each breaks something that works today, so neither was built into the engine.
 
-- **Hiding the objects from `pg_dump`,** as internal triggers or as members of an extension, takes a superuser. `pg_restore --clean` of a whole dump would then fail to drop the functions that they call.
-- **Triggers that call only built-in functions** cannot write to the engine's tables with the installer's rights. A logical message would do, but any role can forge one.
-- **A second schema for `facts` and for the event triggers' entry points** would mend `--exclude-schema`, and **an entry point in each partition's own schema** would mend `--schema`. That can work. But it puts a superuser's functions where the application can drop them, and the checksum, the repair, the upgrade and `uninstall` all assume one schema.
+**A second schema for `facts` and the event triggers' functions, with the trigger's function in the partition's own schema.** Both dumps then restore for a superuser. But:
+
+- A backup role that excludes `sharedview` because it may not read it can no longer dump at all: `permission denied for schema`.
+- The application's `DROP SCHEMA` fails after it has dropped its tables, since our function is still there.
+- The application's role still cannot restore its own schema, since the function belongs to a superuser.
+- `--exclude-schema='sharedview*'` fails as before.
+
+**Hiding the objects from `pg_dump`,** as internal triggers and as members of an extension. That takes a superuser, and mends only `--schema`, since a publication cannot be a member. And:
+
+- The table's owner can no longer run `DISABLE TRIGGER ALL`.
+- `pg_restore --clean` of a whole dump fails to drop the event triggers' functions.
+
+Triggers that call only built-in functions were not tried. They cannot write to the engine's tables with the installer's rights.

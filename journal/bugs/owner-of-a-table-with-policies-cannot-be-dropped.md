@@ -1,6 +1,11 @@
-# Owner of a table with policies cannot be dropped (open)
+# The former owner of a table with policies could not be dropped
 
-Found by a model's test of the operator's tools at `e2cbe868`. Its script, [`maintenance/owner-of-a-table-with-policies-cannot-be-dropped`](../../tests/known-issues/maintenance/owner-of-a-table-with-policies-cannot-be-dropped.mjs), is expected to fail. The cause comes from reading the code, and no fix has been tried.
+A model's test of the operator's tools at `e2cbe868` found it, with `maintenance/owner-of-a-table-with-policies-cannot-be-dropped`.
 
-- Harm: `DROP ROLE` of a table's former owner fails. Takes: row-level security, and an engine with the owner's rights. Promise: P73.
-- Cause: `isolate_reads` gives the owner a temporary function, which a pooled session keeps. Fix: drop those, or close idle connections, when a table's owner changes or it leaves. Repeated: 2 of 2.
+- **How it showed.** `DROP ROLE` failed after the table had been given to another role.
+- **Cause.** Such a table is read through a temporary function that its owner owns, and a pooled session kept that.
+- **Fix.** The monitor [discards stale functions](dropped-tables-leave-roles-and-functions.md), which include a former owner's.
+- **Test.** `a_former_owner_can_be_dropped_and_a_recent_dump_still_finds_its_roles` in `crates/postgres/tests/source/leftovers.rs`.
+- **Cost.** None beyond that fix's.
+
+`DROP ROLE` still fails for about 5 s after the table has changed hands, and so within the same transaction, unless `REASSIGN OWNED` or `DROP OWNED` comes first.

@@ -70,3 +70,14 @@ EXCEPTION WHEN insufficient_privilege THEN
       THEN format('SELECT @name@.admit(NULL::%s)', root::regclass)
       ELSE array_to_string($s$SET lock_timeout = '500ms'$s$::text || @name@.preparations(root), '; ') END));
 END $$;
+
+-- The doctor offers a table to the engine only once, since an administrator who has left it out may have meant to. So a comment
+-- records the highest oid so far, for doctor.sql. It has its own table's oid too, which differs in a copy.
+CREATE OR REPLACE FUNCTION @name@.note_offered(has_offered bool DEFAULT true) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  EXECUTE format($s$COMMENT ON TABLE @name@.admitted IS 'Table %s was offered the tables up to %s'$s$, '@name@.admitted'::regclass::oid,
+    (SELECT coalesce(max(oid), 0) FROM pg_class WHERE has_offered));
+END $$;
+
+-- The publication is made after the first installation, and outlasts any later one.
+DO $$ BEGIN PERFORM @name@.note_offered(EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@')); END $$;

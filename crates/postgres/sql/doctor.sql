@@ -4,6 +4,10 @@ SELECT coalesce(json_agg(json_build_object('table', c.oid::regclass,
     'fix', format(fix, c.oid::regclass, current_user, relnamespace::regnamespace, partial, installer.rolname, array_to_string(schemas, ', '),
       current_database()),
     'needs_admission', step = 6,
+    'is_withheld', c.oid::int8 <= offered.last AND CASE step
+      -- A new role gets what another engine's role has. After a restore without privileges, only the publication tells.
+      WHEN 3 THEN @has_rights@ OR NOT coalesce((SELECT bool_or(has_table_privilege(engine, c.oid, 'SELECT')) FROM unnest(engines) engine), is_listed)
+      WHEN 4 THEN NOT is_listed ELSE step = 6 END,
     'owner', CASE WHEN NOT owns AND step <> 7 THEN json_build_object('name', relowner::regrole, 'is_provider', is_provider,
       'is_grantable', NOT owner.rolsuper AND NOT is_provider AND (pg_has_role(relowner, 'MEMBER WITH ADMIN OPTION')
         OR current_setting('server_version_num')::int < 160000 AND (SELECT rolcreaterole FROM pg_roles WHERE rolname = current_user))) END
@@ -23,6 +27,8 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_roles owner 
       ) published
       WHERE pubname <> '@name@' AND (pubupdate OR pubdelete) AND (prattrs IS NOT NULL OR EXISTS (SELECT FROM pg_attribute
         WHERE attrelid = c.oid AND attgenerated <> '' AND attgenerated::text <> to_jsonb(p) ->> 'pubgencols'))) AS partial,
+    EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid
+      WHERE pubname = '@name@' AND prrelid = c.oid AND NOT puballtables) AS is_listed,
     EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v') AS has_virtual,
     c.relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid) AS has_children) t,
   (SELECT * FROM pg_roles WHERE rolname = coalesce((SELECT pg_get_userbyid(nspowner) FROM pg_namespace WHERE nspname = '@name@'), current_user)) installer,
@@ -49,8 +55,13 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_roles owner 
       AND has_database_privilege(relowner, current_database(), 'TEMP') AND has_schema_privilege(relowner, n.oid, 'USAGE')
       AND (SELECT bool_and(pg_has_role(author, relowner, 'USAGE')) FROM unnest(authors || installer.oid) author) AS can_be_isolated,
     -- Another role's table matters only once an administrator has offered it.
-    owns OR @is_admitted@ OR EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid
-      WHERE pubname = '@name@' AND prrelid = c.oid) AS is_on_offer) reads,
+    owns OR @is_admitted@ OR is_listed AS is_on_offer) reads,
+  -- See `note_offered` in admission.sql. An installation without that note may have been offered any table.
+  (SELECT CASE WHEN count(*) = 0 THEN 0 ELSE coalesce((SELECT substring(obj_description(note.oid, 'pg_class')
+          FROM '^Table ' || note.oid || ' was offered the tables up to (\d{1,10})$')::int8
+        FROM pg_class note WHERE relnamespace = to_regnamespace('@name@') AND relname = 'admitted'), 4294967295) END AS last,
+      array_agg(grantee) FILTER (WHERE proname = 'repair' AND grantee NOT IN (0, proowner)) AS engines
+    FROM pg_proc LEFT JOIN aclexplode(proacl) ON true WHERE pronamespace = to_regnamespace('@name@')) offered,
   LATERAL (VALUES
     (1, NOT has_key, '%s has no primary key, so it cannot be synced', '-- ALTER TABLE %s ADD PRIMARY KEY (<columns>);'),
     (2, relpersistence = 'u', '%s is unlogged, so it cannot be synced', '-- ALTER TABLE %s SET LOGGED;'),

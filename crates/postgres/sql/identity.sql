@@ -53,6 +53,14 @@ CREATE OR REPLACE FUNCTION @name@.stopping_subscriptions() RETURNS oid[] LANGUAG
   SELECT array_agg(c.oid) FROM unnest(@name@.subscribed_by_index(NULL)) fed JOIN pg_class c ON c.oid = fed WHERE relreplident = 'f'
 $$;
 
+-- The relations whose updates fail for a generated column. A dump from before Postgres 18 leaves them so on a later server,
+-- and no engine connects to that while a subscription fills it.
+CREATE OR REPLACE FUNCTION @name@.stopped_by_generated_columns() RETURNS oid[] LANGUAGE sql STABLE AS $$
+  SELECT array_agg(c.oid) FROM pg_class c WHERE CASE
+    WHEN relreplident = 'f' AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '')
+    THEN @name@.partial_publications(coalesce(pg_partition_root(c.oid)::oid, c.oid)) <> '{}' END
+$$;
+
 -- Whether somebody else has a publication from before this transaction.
 CREATE OR REPLACE FUNCTION @name@.has_older_publication() RETURNS bool LANGUAGE sql AS $$
   SELECT EXISTS (SELECT FROM pg_publication WHERE NOT starts_with(pubname, 'sharedview') AND @name@.transaction_status(xmin) <> 'in progress')

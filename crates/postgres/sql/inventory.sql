@@ -5,6 +5,17 @@ SELECT json_build_object(
 @checksum@) sums),
   'has_tables', (SELECT count(*) = 7 FROM pg_class
     WHERE relnamespace = n.oid AND relname IN ('settings', 'judged', 'facts', 'vouched', 'vouched_run', 'cleared', 'given_up')),
+  'has_only_tables', (SELECT bool_and(classid = 'pg_class'::regclass) IS TRUE FROM (
+@contents@) contents WHERE is_ours),
+  -- What `with_grants` gives. A right that PUBLIC has does not count, since `repair` revokes it.
+  'has_rights', pg_has_role(nspowner, 'USAGE') OR has_schema_privilege(n.oid, 'USAGE') AND NOT EXISTS (SELECT FROM (
+@contents@) contents
+    LEFT JOIN pg_proc p ON classid = 'pg_proc'::regclass AND p.oid = objid
+    LEFT JOIN pg_class c ON classid = 'pg_class'::regclass AND c.oid = objid
+    WHERE is_ours AND NOT CASE
+      WHEN c.oid IS NULL THEN EXISTS (SELECT FROM aclexplode(proacl) WHERE CASE WHEN grantee <> 0 THEN pg_has_role(grantee, 'USAGE') END)
+      ELSE (SELECT bool_and(has_table_privilege(c.oid, needed)) FROM unnest(CASE WHEN relkind = 'S' THEN '{SELECT,UPDATE}'
+        WHEN relname IN ('withdrawn', 'admitted') THEN '{SELECT}' ELSE '{SELECT,INSERT,UPDATE,DELETE}' END::text[]) needed) END),
   'has_foreign_objects', EXISTS (SELECT FROM (
 @contents@) contents
     LEFT JOIN pg_proc p ON classid = 'pg_proc'::regclass AND p.oid = objid

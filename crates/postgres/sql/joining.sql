@@ -152,6 +152,8 @@ BEGIN
     END IF;
     -- The first read would do this too, but it may not wait for a lock.
     PERFORM @name@.isolate_reads(joining);
+    -- The engine keeps track only of the copies that reads make.
+    PERFORM @name@.drop_copy(joining);
   END IF;
   RETURN json_build_array(joining::int8, unprepared);
 END $$;

@@ -47,6 +47,19 @@ BEGIN
   PERFORM set_config(key, value, false) FROM json_each_text(settings);
 END $$;
 
+-- Runs DDL on this session's temporary objects. An event trigger that audits or forbids migrations must not stop a read, so the
+-- application's are kept out too, if the installer may do that and they are not ENABLE ALWAYS. The setting discards cached plans.
+CREATE OR REPLACE FUNCTION @name@.run_on_temporary(statements text[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  usual text := current_setting('session_replication_role');
+  hides bool := EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled = 'O' AND evtevent <> 'login')
+    AND has_parameter_privilege('session_replication_role', 'SET');
+BEGIN
+  IF hides THEN SET LOCAL session_replication_role = replica; END IF;
+  PERFORM @name@.run_without_triggers(statements);
+  IF hides THEN PERFORM set_config('session_replication_role', usual, true); END IF;
+END $$;
+
 -- Raises an error unless the engine's own role may still read the table.
 CREATE OR REPLACE FUNCTION @name@.check_readable(root oid) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -134,7 +147,7 @@ DECLARE
   is_partitioned bool := EXISTS (SELECT FROM pg_class WHERE oid = root AND relkind = 'p');
 BEGIN
   PERFORM @name@.entitled_caller(root);
-  PERFORM @name@.run_without_triggers(ARRAY[
+  PERFORM @name@.run_on_temporary(ARRAY[
     format('CREATE TEMP VIEW @name@_lent AS SELECT t.*::%1$s AS whole FROM %2$s %1$s t', root::regclass,
       CASE WHEN NOT is_partitioned THEN 'ONLY' END),
     'GRANT SELECT ON pg_temp.@name@_lent TO PUBLIC']);
@@ -157,7 +170,7 @@ CREATE OR REPLACE FUNCTION @name@.take_back_rows() RETURNS void LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   DELETE FROM @name@.harmless_writers WHERE id = (SELECT pg_current_xact_id());
-  PERFORM @name@.run_without_triggers(ARRAY['DROP VIEW pg_temp.@name@_lent']);
+  PERFORM @name@.run_on_temporary(ARRAY['DROP VIEW pg_temp.@name@_lent']);
 END $$;
 
 -- Whether the transaction has written anything but what `lend_rows` and this function did. Postgres numbers the commands
@@ -351,7 +364,7 @@ BEGIN
       format('ALTER FUNCTION pg_temp.@name@_once() OWNER TO %I', role),
       'SELECT pg_temp.@name@_once()'];
   END IF;
-  PERFORM @name@.run_without_triggers(statements);
+  PERFORM @name@.run_on_temporary(statements);
 END $$;
 
 -- Makes a copy of `read_part` that runs as the reader, and that only the caller may call. The copy is temporary, so it is
@@ -360,7 +373,7 @@ CREATE OR REPLACE FUNCTION @name@.copy_read_part(copy text, reader name, caller_
 BEGIN
   -- REASSIGN OWNED can give the copy to any role, and a table's owner can give its copy SECURITY INVOKER, a role or a
   -- search path. So it checks whom it runs as, and that only SECURITY DEFINER has made it so.
-  PERFORM @name@.run_without_triggers(ARRAY[
+  PERFORM @name@.run_on_temporary(ARRAY[
     format('CREATE FUNCTION %s(query text, settings json, partitioned oid DEFAULT NULL) RETURNS SETOF record LANGUAGE plpgsql SECURITY DEFINER AS %L',
       copy, format($s$BEGIN IF pg_catalog.format('%%I %%I %%I', current_user, session_user, pg_catalog.current_setting('role'))
           OPERATOR(pg_catalog.<>) %L THEN RAISE insufficient_privilege; END IF; %s; END$s$,
@@ -370,6 +383,15 @@ BEGIN
   PERFORM @name@.run_as(reader, ARRAY(SELECT DISTINCT format('REVOKE ALL ON FUNCTION %s FROM %s CASCADE', copy, grantee::regrole)
       FROM pg_proc, aclexplode(proacl) WHERE oid = to_regproc(copy) AND grantee NOT IN (0, proowner))
     || format('REVOKE ALL ON FUNCTION %s FROM PUBLIC', copy) || format('GRANT EXECUTE ON FUNCTION %s TO %I', copy, caller_name));
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.drop_copy(root oid) RETURNS void LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
+DECLARE
+  copy text := 'pg_temp.@name@_' || root;
+BEGIN
+  PERFORM @name@.run_as(pg_get_userbyid(proowner), ARRAY['DROP FUNCTION ' || copy]) FROM pg_proc
+    WHERE oid = to_regproc(copy) AND pg_has_role(proowner, 'MEMBER');
 END $$;
 
 -- Makes the table's copy of `read_part`, and returns its name. The result is NULL if whoever installed this may not prepare a
@@ -387,8 +409,7 @@ DECLARE
     AND pg_has_role(caller_name, relowner, 'USAGE') AND pg_has_role(relowner, 'USAGE') AND @name@.is_harmless_reader(root, relowner));
   reader name;
 BEGIN
-  PERFORM @name@.run_as(pg_get_userbyid(proowner), ARRAY['DROP FUNCTION ' || copy]) FROM pg_proc
-    WHERE oid = to_regproc(copy) AND pg_has_role(proowner, 'MEMBER');
+  PERFORM @name@.drop_copy(root);
   FOR attempt IN 1..2 LOOP
     BEGIN
       IF @name@.needs_narrow_bypass(root) THEN

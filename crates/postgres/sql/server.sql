@@ -44,7 +44,7 @@ SELECT json_build_object(
       'is_trusted', nspowner = me.oid OR owner.rolsuper
         OR NOT me.rolsuper AND pg_has_role(nspowner, db.datdba, 'USAGE') AND owner.rolcreaterole,
       'is_ours', pg_has_role(nspowner, 'USAGE'),
-      'is_usable', has_schema_privilege(n.oid, 'USAGE'))
+      'is_subscribed', EXISTS (SELECT FROM pg_subscription_rel JOIN pg_class c ON c.oid = srrelid WHERE relnamespace = n.oid))
     FROM pg_namespace n JOIN pg_roles owner ON owner.oid = nspowner WHERE nspname = '@name@'),
   'slot_name', wanted,
   'slot', (SELECT json_build_object(

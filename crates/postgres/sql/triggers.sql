@@ -276,7 +276,9 @@ BEGIN
           WHEN command_tag = 'CREATE TABLE' THEN EXISTS (SELECT FROM pg_inherits WHERE inhrelid = objid)
           ELSE true END;
       IF TG_TAG ~ 'FUNCTION|ROUTINE|EXTENSION' THEN types := nullif(types || @name@.reprinted_types(), '{}'); END IF;
-      IF TG_TAG LIKE '% SUBSCRIPTION' THEN relations := relations || @name@.stopping_subscriptions(); END IF;
+      IF TG_TAG LIKE '% SUBSCRIPTION' THEN
+        relations := relations || @name@.stopping_subscriptions() || @name@.stopped_by_generated_columns();
+      END IF;
       -- These commands report no table, yet can write a column's catalog row. That would look like an unannounced
       -- migration that was undone, so announce the tables in which they have.
       IF TG_TAG IN ('GRANT', 'REVOKE', 'DROP OWNED', 'CREATE SCHEMA') THEN

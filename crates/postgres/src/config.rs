@@ -40,6 +40,8 @@ pub struct Config {
     /// next one in doubt, so it must be rare.
     pub linger_after_doubt: Duration,
     pub slot: SlotPolicy,
+    /// How long a reader role outlives its table. A dump that has the table names that role, and needs it to be restored.
+    pub reader_retention: Duration,
 }
 
 /// What keeps the replication slot from filling the database's disk while no engine reads it.
@@ -69,6 +71,7 @@ impl Config {
             spool_bytes: 16 << 30,
             linger_after_doubt: Duration::from_secs(600),
             slot: SlotPolicy::Bounded,
+            reader_retention: Duration::from_secs(24 * 3600),
         }
     }
 
@@ -99,6 +102,7 @@ impl Config {
             hosts,
             name,
             slot: self.slot,
+            reader_retention: self.reader_retention,
             batch_interval: self.batch_interval,
             polls_catalog: self.polls_catalog,
             patience: Patience::new(self.read_patience),
@@ -112,6 +116,7 @@ pub struct Target {
     pub hosts: Hosts,
     pub name: String,
     pub slot: SlotPolicy,
+    pub reader_retention: Duration,
     pub batch_interval: Duration,
     pub polls_catalog: bool,
     pub patience: Patience,

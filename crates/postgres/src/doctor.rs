@@ -13,9 +13,11 @@ use tokio::time::sleep;
 use crate::client::{Connection, array, settings};
 use crate::config::{Config, SlotPolicy, Target};
 use crate::error::{Error, Result};
-use crate::installation::{Condition, SchemaState, administrator_script, publication_script, upgrade_script};
+use crate::installation::{
+    Condition, SchemaState, administrator_script, grants_script, publication_script, upgrade_script,
+};
 use crate::setup::Server;
-use crate::{neighbours, promotion, unfit_tables, wal_cost};
+use crate::{neighbours, others_triggers, promotion, unfit_tables, wal_cost};
 
 /// The fix for a role that works without the administrator's script, which is long and which it may have nobody to
 /// run.
@@ -63,6 +65,7 @@ pub async fn doctor(config: &Config) -> Result<Vec<Finding>, IngestError> {
     findings.extend(examine_skipping(&mut connection, &server).await?);
     findings.extend(examine_sessions(&mut connection, &target, config).await?);
     findings.extend(examine_walsender(&mut connection, &server).await?);
+    findings.extend(others_triggers::examine(&mut connection).await?);
     findings.extend(wal_cost::examine(&mut connection).await?);
     findings.extend(promotion::examine(&mut connection, &target).await?);
     // A running engine may have the last walsender that the server allows.
@@ -338,17 +341,26 @@ fn examine_slot(server: &Server, policy: SlotPolicy, findings: &mut Findings) {
 
 fn examine_installation(server: &Server, found: &Condition, target: &Target, findings: &mut Findings) {
     let (name, role) = (&target.name, &server.role);
-    let script = || administrator_script(server, target);
-    let may_install = server.may_install();
-    if server.schema.as_ref().is_some_and(|schema| !schema.is_trusted) {
-        findings
-            .error(format!("the schema {name} belongs to a role with fewer rights than {role}"), script());
-    } else if found.schema != SchemaState::Current && !may_install {
-        let (verb, fix) = match found.schema {
-            SchemaState::Outdated => ("upgrade", upgrade_script(server, target)),
-            _ => ("install", script()),
+    let mut replace = |problem: String| {
+        let fix = match server.slot.as_ref().is_some_and(|slot| slot.holder.is_some()) {
+            true => "-- an engine is using it: run the doctor as that engine's role, or stop the engine and run it again".into(),
+            false => administrator_script(server, target),
         };
-        findings.error(format!("the role {role} may not {verb} the schema {name}"), fix);
+        findings.error(
+            format!("{problem}. It must be dropped and installed again, so every client refetches"),
+            fix,
+        );
+    };
+    if server.schema.as_ref().is_some_and(|schema| !schema.is_trusted) {
+        replace(format!("the schema {name} belongs to a role with fewer rights than {role}"));
+    } else if found.schema != SchemaState::Current && !server.may_install() {
+        let may_not = |verb| format!("the role {role} may not {verb} the schema {name}");
+        match found.schema {
+            SchemaState::Broken => replace(may_not("install")),
+            SchemaState::Outdated => findings.error(may_not("upgrade"), upgrade_script(server, target)),
+            SchemaState::Ungranted => findings.error(may_not("use"), grants_script(server, target)),
+            _ => findings.error(may_not("install"), administrator_script(server, target)),
+        }
     } else if !found.has_event_triggers && !server.is_superuser {
         let (severity, cost) = match server.may_use_notices {
             true => (Severity::Note, "a migration sometimes makes all the clients of its table refetch"),

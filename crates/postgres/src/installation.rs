@@ -37,6 +37,7 @@ const SCRIPTS: &[&str] = &[
     include_str!("../sql/column_versions.sql"),
     include_str!("../sql/temporary.sql"),
     include_str!("../sql/reads.sql"),
+    include_str!("../sql/leftovers.sql"),
     include_str!("../sql/repair.sql"),
 ];
 const EVENT_TRIGGERS: &str = include_str!("../sql/event_triggers.sql");
@@ -54,6 +55,9 @@ DO $$ DECLARE ours name; BEGIN
     EXECUTE format('DROP EVENT TRIGGER %I', ours);
   END LOOP;
 END $$;\n";
+const DROP_PUBLICATIONS: &str = "DROP PUBLICATION IF EXISTS @name@, @name@_facts;\n";
+const TABLES_IN_A_TRANSACTION: usize = 200;
+const SAFE_SEARCH_PATH: &str = "SET LOCAL search_path = pg_catalog, pg_temp;\n";
 const REQUIRE_OWN_SCHEMA: &str = include_str!("../sql/require_own_schema.sql");
 
 pub const INSTALLATION: &str = "SELECT json_build_object('secret', secret, \
@@ -83,6 +87,9 @@ struct Inventory {
     /// Whether the schema has the checksum that was recorded with the version.
     is_as_installed: bool,
     has_tables: bool,
+    /// As on a subscriber, where the tables have our names but not our types.
+    has_only_tables: bool,
+    has_rights: bool,
     /// Whether a role with fewer rights has added a function, a table or a trigger, which we would run.
     has_foreign_objects: bool,
     publishes_events: bool,
@@ -90,18 +97,22 @@ struct Inventory {
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum SchemaState {
-    /// There is no schema, or it is empty, or this role cannot use it.
+    /// There is no schema, or it is empty, or this role cannot trust it.
     Missing,
     /// Parts are missing, or are not ours. It must be dropped and installed again.
     Broken,
     /// The scripts must be run over it.
     Outdated,
+    /// It is sound, but this role has yet to be given the rights to it.
+    Ungranted,
     Current,
 }
 
 /// What an inspection finds of the installation.
 pub struct Condition {
     pub schema: SchemaState,
+    /// Whether this role has the rights that an engine needs on what is in the schema.
+    pub has_rights: bool,
     pub has_event_triggers: bool,
     /// The rows of `sql/damage.sql`: each a problem, and the SQL that undoes it.
     pub damage: Vec<(String, String)>,
@@ -118,28 +129,29 @@ impl Condition {
         );
         let mut condition = Condition {
             schema: SchemaState::Missing,
+            has_rights: false,
             has_event_triggers: false,
             damage: Vec::new(),
             others_objects: connection.json(&render(target, &others), &[]).await?,
             publishes_events: false,
         };
-        if !server.schema.as_ref().is_some_and(|schema| schema.is_trusted && schema.is_usable) {
+        if !server.schema.as_ref().is_some_and(|schema| schema.is_trusted) {
             return Ok(condition);
         }
         let inventory = render(target, include_str!("../sql/inventory.sql"));
         let Some(found): Option<Inventory> = connection.json(&inventory, &[]).await? else {
             return Ok(condition);
         };
+        condition.has_rights = found.has_rights;
         condition.schema = match found.version {
-            _ if found.has_foreign_objects => SchemaState::Broken,
+            _ if found.has_foreign_objects || found.has_only_tables => SchemaState::Broken,
             Some(VERSION) if !found.is_as_installed => SchemaState::Broken,
             _ if !found.has_tables => SchemaState::Missing,
-            Some(VERSION..) if found.publishes_events => SchemaState::Current,
+            Some(VERSION..) if found.publishes_events && found.has_rights => SchemaState::Current,
+            Some(VERSION..) if found.publishes_events => SchemaState::Ungranted,
             _ => SchemaState::Outdated,
         };
-        let can_be_upgraded =
-            condition.schema == SchemaState::Outdated && condition.others_objects.is_empty();
-        if can_be_upgraded || condition.schema == SchemaState::Current {
+        if condition.can_be_called() {
             condition.publishes_events = found.publishes_events;
             let damage =
                 format!("SELECT coalesce(json_agg(ARRAY[problem, remedy]), '[]') FROM (\n{DAMAGE}) d");
@@ -150,6 +162,12 @@ impl Condition {
             condition.has_event_triggers = connection.json(&watched, &[]).await?;
         }
         Ok(condition)
+    }
+
+    /// Whether the schema is what this version or an earlier one installed, and this role may use it.
+    pub fn can_be_called(&self) -> bool {
+        self.schema == SchemaState::Current
+            || self.schema == SchemaState::Outdated && self.has_rights && self.others_objects.is_empty()
     }
 
     pub fn is_complete(&self, server: &Server) -> bool {
@@ -188,22 +206,36 @@ pub fn upgrade_script(server: &Server, target: &Target) -> String {
     with_grants(server, target, &[&[REQUIRE_OWN_SCHEMA], SCRIPTS].concat())
 }
 
+/// The script for a schema that is [`SchemaState::Ungranted`]. It does not disturb an engine that runs as another role.
+pub fn grants_script(server: &Server, target: &Target) -> String {
+    with_grants(server, target, &[REQUIRE_OWN_SCHEMA])
+}
+
 /// The script with which an administrator runs these calls of `admit`. It refuses a lesser role's schema, whose function
 /// that would be.
 pub fn admission_script(target: &Target, calls: &str) -> String {
-    as_one_statement(target, &["SET LOCAL search_path = pg_catalog, pg_temp;\n", REQUIRE_OWN_SCHEMA], calls)
+    let calls = format!("{calls}  PERFORM {}.note_offered();\n", target.name);
+    as_one_statement(target, &[SAFE_SEARCH_PATH, REQUIRE_OWN_SCHEMA], &calls)
 }
 
-/// The script that removes all that the engine has made, apart from the slot.
-pub fn uninstall_script(target: &Target) -> String {
-    let first = as_one_statement(target, &[LEAVE_OTHERS_ALONE, DROP_EVENT_TRIGGERS], "");
-    first
-        + "\n"
-        + &as_one_statement(
-            target,
-            &[LEAVE_OTHERS_ALONE, DROP_SCHEMA, include_str!("../sql/uninstall.sql")],
-            "",
-        )
+/// The scripts that remove all that the engine has made for this many tables, apart from the slot. `triggers` are those that
+/// take its triggers off the application's tables.
+pub fn uninstall_scripts(target: &Target, triggers: Vec<String>, tables: usize) -> Vec<String> {
+    let shares = tables / TABLES_IN_A_TRANSACTION + 1;
+    let share = |share: usize| {
+        include_str!("../sql/uninstall.sql")
+            .replace("@shares@", &shares.to_string())
+            .replace("@share@", &share.to_string())
+    };
+    let mut scripts = vec![as_one_statement(target, &[LEAVE_OTHERS_ALONE, DROP_EVENT_TRIGGERS], "")];
+    scripts.extend(triggers);
+    scripts.extend((1..shares).map(|it| as_one_statement(target, &[SAFE_SEARCH_PATH, &share(it)], "")));
+    scripts.push(as_one_statement(
+        target,
+        &[LEAVE_OTHERS_ALONE, DROP_SCHEMA, DROP_PUBLICATIONS, &share(0)],
+        "",
+    ));
+    scripts
 }
 
 /// psql can be set to go on after an error. A script is therefore one statement, so that nothing runs after a refusal.

@@ -17,6 +17,7 @@ use crate::client::{Connection, answered, array};
 use crate::doctor::counts_us_as_standby;
 use crate::error::{Error, Result};
 use crate::installation::{INSTALLATION, Installation, log_repairs, repair_publication};
+use crate::leftovers::Sweeper;
 use crate::money::{self, MoneyLocale};
 use crate::promotion::{self, REPLICATION, Replication};
 use crate::restart_points::RestartPoints;
@@ -82,6 +83,7 @@ pub fn spawn(connection: Connection, session: Arc<SessionState>) {
             settled: None,
             restart_points: RestartPoints::default(),
             zone: ZoneWatch::default(),
+            sweeper: Sweeper::default(),
         };
         let Err(error) = session.during(monitor.run()).await;
         session.end(error);
@@ -114,6 +116,7 @@ struct Monitor<'a> {
     settled: Option<Arc<Catalog>>,
     restart_points: RestartPoints,
     zone: ZoneWatch,
+    sweeper: Sweeper,
 }
 
 impl Monitor<'_> {
@@ -173,7 +176,7 @@ impl Monitor<'_> {
         }
         is_complete &= is_settled || self.put_back_identities().await?;
         self.settled = is_complete.then_some(catalog);
-        Ok(())
+        self.sweeper.sweep_if_due(&mut self.connection, self.session, !is_settled).await
     }
 
     /// Does what the event triggers have missed, or what they would do if there are none. Returns false if a table was locked.

@@ -23,6 +23,15 @@ pub fn examine(server: &Server, found: &Condition, target: &Target) -> Vec<Findi
             fix: "-- move or rename that, or give the engine another --name".into(),
         });
     }
+    if found.schema != SchemaState::Current
+        && server.schema.as_ref().is_some_and(|schema| schema.is_subscribed)
+    {
+        findings.push(Finding {
+            severity: Severity::Error,
+            problem: format!("a subscription feeds the tables in the schema {name}, so the engine cannot be installed there"),
+            fix: "-- drop the subscription first, or give the engine another --name".into(),
+        });
+    }
     if server.schema_captures_tables {
         findings.push(Finding {
             severity: error_if(server.schema.is_none()),

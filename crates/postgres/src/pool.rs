@@ -7,6 +7,7 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use sv_ports::{Health, Outage, Priority, Turn, Turns};
 use tokio::sync::Notify;
@@ -71,6 +72,16 @@ impl Pool {
     /// A connection for reading rows, which may take long.
     pub async fn lease_for_rows(&self, priority: Priority) -> Result<Lease> {
         self.lease_during(self.turns.take(priority).await).await
+    }
+
+    /// An idle connection that is `wanted`, if one can be had without waiting.
+    pub fn lease_idle(&self, wanted: impl Fn(&Connection) -> bool) -> Option<Lease> {
+        let turn = self.turns.take_or_borrow(Priority::Move).now_or_never()?;
+        let state = &mut *self.connections.state.lock();
+        state.drop_closed();
+        let connection = Some(state.idle.remove(state.idle.iter().position(wanted)?));
+        state.leased += 1;
+        Some(Lease { connection, connections: self.connections.clone(), _turn: turn })
     }
 
     async fn lease_during(&self, turn: Turn) -> Result<Lease> {

@@ -9,11 +9,21 @@ use sv_ports::{HeldStream, IngestError, Outage};
 use crate::client::Connection;
 use crate::config::{Config, Target};
 use crate::error::{Error, Result, code};
-use crate::installation::{FORMER_IDENTITIES, uninstall_script};
+use crate::installation::{FORMER_IDENTITIES, uninstall_scripts};
 use crate::promotion::FAILOVER_SLOTS_VERSION;
 
 const HAS_TRACES: &str = "SELECT to_json(EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@_facts') \
     OR EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = to_regnamespace('@name@')))";
+
+const COUNT_TABLES: &str = "SELECT to_json(greatest(count(*), (SELECT count(*) FROM pg_roles WHERE starts_with(rolname, 'sharedview_reader_')))) \
+    FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname = '@name@'";
+
+/// The statements that drop our triggers from the application's tables. The schema would take those with it, but one
+/// transaction cannot lock thousands of partitions.
+const DROP_TRIGGERS: &str = "SELECT to_json(ARRAY(SELECT format('DROP TRIGGER IF EXISTS %I ON %s', tgname, tgrelid::regclass) \
+    FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid JOIN pg_class c ON c.oid = tgrelid \
+    WHERE tgname IN ('@name@_truncated', '@name@_unchecked') AND pronamespace = to_regnamespace('@name@') AND tgparentid = 0 \
+    AND pg_has_role(proowner, relowner, 'USAGE') AND has_schema_privilege(proowner, relnamespace, 'USAGE') ORDER BY tgrelid))";
 
 /// The answer to `sql/server.sql`.
 #[derive(Deserialize)]
@@ -70,7 +80,8 @@ pub struct Provider {
 pub struct Schema {
     pub is_trusted: bool,
     pub is_ours: bool,
-    pub is_usable: bool,
+    /// Whether a subscription writes to its tables what another database's engine does.
+    pub is_subscribed: bool,
 }
 
 #[derive(Deserialize)]
@@ -162,7 +173,13 @@ pub async fn uninstall(config: &Config) -> Result<(), IngestError> {
     let identities = identity_scripts(&mut connection, &target).await?;
     // If the engine has never been here, a schema or a publication of its name is somebody else's.
     let has_traces = connection.json::<bool>(&target.sql(HAS_TRACES), &[]).await? || server.slot.is_some();
-    let scripts = Vec::from_iter(has_traces.then(|| uninstall_script(&target)).into_iter().chain(identities));
+    let mut scripts = Vec::new();
+    if has_traces {
+        let triggers = brief_transactions(&mut connection, &target.sql(DROP_TRIGGERS)).await?;
+        scripts =
+            uninstall_scripts(&target, triggers, connection.json(&target.sql(COUNT_TABLES), &[]).await?);
+    }
+    scripts.extend(identities);
     for (done, script) in scripts.iter().enumerate() {
         let problem = match run_between_locks(&mut connection, script).await {
             Ok(()) => continue,
@@ -180,8 +197,7 @@ pub async fn uninstall(config: &Config) -> Result<(), IngestError> {
     Ok(())
 }
 
-/// A transaction for each relation, so that the application waits for one lock at a time. One that another engine or
-/// publication needs to log whole rows is left as it is.
+/// A relation that another engine or publication needs to log whole rows is left as it is.
 async fn identity_scripts(connection: &mut Connection, target: &Target) -> Result<Vec<String>> {
     let marked = "ARRAY(SELECT tgrelid FROM pg_trigger WHERE tgname = 'sharedview_replica_identity')";
     let sql = format!(
@@ -189,7 +205,12 @@ async fn identity_scripts(connection: &mut Connection, target: &Target) -> Resul
         WHERE NOT is_needed_by_others ORDER BY relation))",
         FORMER_IDENTITIES.replace("$1", marked)
     );
-    let statements: Vec<String> = connection.json(&target.sql(&sql), &[]).await?;
+    brief_transactions(connection, &target.sql(&sql)).await
+}
+
+/// A transaction for each statement that the query lists, so that the application waits for one lock at a time.
+async fn brief_transactions(connection: &mut Connection, query: &str) -> Result<Vec<String>> {
+    let statements: Vec<String> = connection.json(query, &[]).await?;
     let script =
         |statements| format!("BEGIN; SET LOCAL lock_timeout = '500ms'; {}; COMMIT;", one_line(statements));
     Ok(statements.iter().map(|statements| script(statements)).collect())

@@ -222,7 +222,7 @@ impl PostgresSource {
         let findings = examine(server, found, &self.target);
         if let Err(refusal) = refuse_errors(&findings) {
             // A server that has just been upgraded often lacks a setting, and the application's writes must not wait for that.
-            if found.schema == SchemaState::Current && !server.is_standby {
+            if found.can_be_called() && !server.is_standby {
                 _ = repair_publication(control, &self.target).await;
             }
             return Err(refusal);

@@ -32,7 +32,9 @@ pub async fn examine(
     is_on_its_own: bool,
 ) -> Result<TableFindings> {
     let is_admitted = if installation.schema == SchemaState::Current { IS_ADMITTED } else { "false" };
-    let sql = include_str!("../sql/doctor.sql").replace("@is_admitted@", is_admitted);
+    let sql = include_str!("../sql/doctor.sql")
+        .replace("@is_admitted@", is_admitted)
+        .replace("@has_rights@", &installation.has_rights.to_string());
     let problems: Vec<TableProblem> = match connection.json(&target.sql(&sql), &[]).await {
         // The check of sessions says who has the lock.
         Err(error) if error.is_contention() => {
@@ -44,13 +46,20 @@ pub async fn examine(
     // An admitted table is prepared with the rights of the schema's owner, so that must be an administrator.
     let can_admit = !is_on_its_own && server.schema.as_ref().is_none_or(|schema| !schema.is_ours);
     let (mut fixable, mut by_owner, mut admissions) = (Vec::new(), BTreeMap::<_, Vec<_>>::new(), Vec::new());
-    for TableProblem { table, problem, fix, needs_admission, owner } in problems {
+    let mut has_withheld = false;
+    for TableProblem { table, problem, fix, needs_admission, is_withheld, owner } in problems {
+        let mut offer = |fix: &str| {
+            has_withheld |= is_withheld;
+            comment_if(is_withheld, fix)
+        };
         match owner.filter(|owner| is_on_its_own || owner.is_provider || needs_admission && !can_admit) {
-            Some(owner) => by_owner.entry(owner).or_default().push(table),
-            None if !needs_admission => fixable.push(Finding { severity: Severity::Warning, problem, fix }),
-            None if can_admit => admissions.push((table, fix + "\n")),
+            Some(owner) => by_owner.entry(owner).or_default().push((table, is_withheld)),
+            None if !needs_admission => {
+                fixable.push(Finding { severity: Severity::Warning, problem, fix: offer(&fix) })
+            }
+            None if can_admit => admissions.push((table, offer(&fix) + "\n")),
             None => {
-                let fix = format!("ALTER PUBLICATION {} OWNER TO {};", target.name, server.role);
+                let fix = offer(&format!("ALTER PUBLICATION {} OWNER TO {};", target.name, server.role));
                 fixable.push(Finding { severity: Severity::Warning, problem, fix });
             }
         }
@@ -60,8 +69,17 @@ pub async fn examine(
     if !admissions.is_empty() && harms.iter().all(|harm| harm.severity != Severity::Error) {
         fixable.push(admit(admissions, server, target));
     }
+    fixable.extend(has_withheld.then(|| Finding {
+        severity: Severity::Note,
+        problem: "some tables may have been withheld from the engine on purpose, so their lines above are comments".into(),
+        fix: "-- to sync one, remove the -- from each of its lines".into(),
+    }));
     let of_other_owners = by_owner.into_iter().map(|(owner, tables)| owner.summarise(tables, server, target));
     Ok(TableFindings { fixable, of_other_owners: of_other_owners.collect() })
+}
+
+fn comment_if(is_withheld: bool, statement: &str) -> String {
+    if is_withheld { format!("-- {statement}") } else { statement.into() }
 }
 
 /// One finding for the tables that an administrator has yet to admit, each of which comes with its line of SQL.
@@ -85,6 +103,8 @@ struct TableProblem {
     fix: String,
     /// If so, `fix` is a line for [`admission_script`].
     needs_admission: bool,
+    /// Whether `fix` would open a table that an administrator has had the chance to open, and has not.
+    is_withheld: bool,
     /// It is `None` if the engine's role has the owner's rights.
     owner: Option<OtherOwner>,
 }
@@ -101,12 +121,13 @@ struct OtherOwner {
 
 impl OtherOwner {
     /// One finding for all of this owner's tables that cannot be synced.
-    fn summarise(&self, mut tables: Vec<String>, server: &Server, target: &Target) -> Finding {
+    fn summarise(&self, tables: Vec<(String, bool)>, server: &Server, target: &Target) -> Finding {
         let (owner, role, publication) = (&self.name, &server.role, &target.name);
+        let (mut tables, withheld): (Vec<_>, Vec<_>) = tables.into_iter().unzip();
         tables.dedup();
         let (count, examples) = (tables.len(), tables[..tables.len().min(3)].join(", "));
         let fix = match self.is_grantable {
-            true => format!("GRANT {owner} TO {role};"),
+            true => comment_if(withheld.contains(&true), &format!("GRANT {owner} TO {role};")),
             false => format!(
                 "-- to sync one, have an administrator run: ALTER ROLE {role} CREATEROLE; \
                 GRANT SELECT ON <table> TO {role} WITH GRANT OPTION; SET lock_timeout = '500ms'; \

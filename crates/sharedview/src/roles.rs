@@ -66,6 +66,7 @@ pub fn start_ingest(
     let source = sv_postgres::Config {
         batch_interval: arguments.limits.batch_interval,
         spool_directory: spill_directory.clone(),
+        reader_retention: arguments.limits.retention,
         ..arguments.source.config()?
     };
     let config = sv_ingest::Config {

@@ -64,6 +64,6 @@ impl<'a> Reader<'a> {
     pub fn into_error(self) -> Error {
         let [code, message, context] =
             [b'C', b'M', b'W'].map(|tag| one_line(&String::from_utf8_lossy(self.field(tag))));
-        Error::Server { code, message, context }
+        crate::others_triggers::attribute(Error::Server { code, message, context })
     }
 }

@@ -72,12 +72,18 @@ pub fn url_as(postgres: &Postgres, role: &str) -> String {
 pub async fn admit(postgres: &Postgres) -> Result<String> {
     postgres.execute("CREATE ROLE engine LOGIN PASSWORD 'password'").await?;
     let url = url_as(postgres, "engine");
-    for finding in doctor(&Config::new(&url)).await? {
+    obey_doctor(postgres, &url).await?;
+    Ok(url)
+}
+
+/// Runs the doctor's SQL for the URL's role, as an administrator.
+pub async fn obey_doctor(postgres: &Postgres, url: &str) -> Result<()> {
+    for finding in doctor(&Config::new(url)).await? {
         if !finding.fix.starts_with("ALTER SYSTEM") {
             postgres.execute(&finding.fix).await?;
         }
     }
-    Ok(url)
+    Ok(())
 }
 
 /// What the engine connects as.

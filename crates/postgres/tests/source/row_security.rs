@@ -240,7 +240,8 @@ async fn what_an_event_trigger_writes_during_a_read_is_behind_its_watermark(
             PERFORM pg_logical_emit_message(false, 'noise', ''); RETURN NULL; END $$;
         CREATE CONSTRAINT TRIGGER noise AFTER INSERT ON own.notes INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION noise();
         CREATE FUNCTION audit() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO own.notes VALUES (2); END';
-        CREATE EVENT TRIGGER audit ON ddl_command_end WHEN TAG IN ('CREATE VIEW') EXECUTE FUNCTION audit()";
+        CREATE EVENT TRIGGER audit ON ddl_command_end WHEN TAG IN ('CREATE VIEW') EXECUTE FUNCTION audit();
+        ALTER EVENT TRIGGER audit ENABLE ALWAYS";
     postgres.execute(audit).await?;
     follower.news().await?;
     let filled = follower.read("own.notes", &[], &[""]).await?;

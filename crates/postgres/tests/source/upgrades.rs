@@ -72,6 +72,31 @@ async fn a_database_is_followed_after_pg_upgrade() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "cannot update table")]
+async fn known_issue_a_table_with_a_generated_column_can_be_updated_right_after_pg_upgrade() {
+    let old = Postgres::start_upgradable().await.unwrap();
+    sync_and_stop(&old, Role::Superuser).await.unwrap();
+    old.upgrade().await.unwrap().execute("UPDATE orders SET n = 1").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_of_the_schema_on_a_newer_version_can_be_fed_by_a_subscription() -> Result<()> {
+    let [old, new] =
+        [15, 19].map(|version| Postgres::start_with(PostgresOptions { version, ..Default::default() }));
+    let (old, new) = tokio::try_join!(old, new)?;
+    sync_and_stop(&old, Role::Superuser).await?;
+    let copy = format!("pg_dump --schema-only --no-privileges --no-owner | psql -p {}", new.port());
+    assert_eq!(old.shell(&copy).await?, [""; 0]);
+    old.execute("CREATE PUBLICATION moving FOR TABLES IN SCHEMA public").await?;
+    new.execute(&format!("CREATE SUBSCRIPTION moving CONNECTION '{}' PUBLICATION moving", old.url())).await?;
+    let updates = "UPDATE orders SET n = 1; UPDATE shared SET n = 1";
+    new.execute(&format!("BEGIN; {updates}; ROLLBACK")).await?;
+    until(&new, "SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel").await?;
+    old.execute(updates).await?;
+    until(&new, "SELECT orders.twice + shared.twice = 4 FROM orders, shared").await
+}
+
 async fn a_dump_is_followed_on_the_newest_version(options: PostgresOptions) -> Result<()> {
     for role in ROLES {
         let newest = PostgresOptions { version: 19, ..options.clone() };
@@ -104,6 +129,15 @@ async fn every_version_is_given_the_same_sql() -> Result<()> {
 /// An upgraded server has new configuration files.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_publication_is_repaired_even_if_the_engine_cannot_start() -> Result<()> {
+    assert_repaired_before_refusal("").await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_it_is_under_the_schema_of_an_earlier_release() -> Result<()> {
+    assert_repaired_before_refusal("COMMENT ON SCHEMA sharedview IS 'version 35, checksum 0'").await
+}
+
+async fn assert_repaired_before_refusal(change: &str) -> Result<()> {
     let mut postgres = Postgres::start_with(PostgresOptions { version: 19, ..Default::default() }).await?;
     let (url, _) = sync_and_stop(&postgres, Role::Admitted).await?;
     postgres
@@ -111,6 +145,7 @@ async fn the_publication_is_repaired_even_if_the_engine_cannot_start() -> Result
             "SET event_triggers = off; ALTER PUBLICATION sharedview SET (publish_generated_columns = none)",
         )
         .await?;
+    postgres.execute(&format!("SET event_triggers = off; {change}")).await?;
     assert!(postgres.execute("UPDATE orders SET n = 1").await.is_err());
     postgres.set("max_slot_wal_keep_size", -1);
     postgres.restart().await?;

@@ -1,0 +1,39 @@
+//! The application's own event triggers, which can make the engine's DDL fail.
+
+use anyhow::Result;
+use sv_model::Catalog;
+use sv_postgres::{Config, doctor};
+use sv_testbed::{Postgres, PostgresOptions};
+
+use crate::follower::{Follower, ROLES, name, refusal, set_up};
+
+on_each_version!(a_failing_event_trigger_stops_no_read_and_is_named_where_it_stops_a_join);
+
+const TABLES: &str = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1);
+    CREATE TABLE later (id int PRIMARY KEY); CREATE TABLE ddl_log (tag text)";
+
+async fn a_failing_event_trigger_stops_no_read_and_is_named_where_it_stops_a_join(
+    options: PostgresOptions,
+) -> Result<()> {
+    for role in ROLES {
+        let postgres = Postgres::start_with(options.clone()).await?;
+        let url = set_up(&postgres, role, TABLES).await?;
+        let mut follower = Follower::open(&url, Catalog::default()).await?;
+        follower.join("t").await?;
+        let audit = "CREATE FUNCTION on_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
+              AS 'BEGIN INSERT INTO ddl_log VALUES (tg_tag); END';
+            CREATE EVENT TRIGGER audit ON ddl_command_end EXECUTE FUNCTION on_ddl()";
+        postgres.execute(audit).await?;
+        assert_eq!(follower.scan("t").await?, ["1"]);
+        assert!(refusal(follower.opened.session.join(name("later")).await).contains("public.on_ddl()"));
+        assert!(format!("{:?}", doctor(&Config::new(&url)).await?).contains("public.on_ddl()"));
+
+        postgres.execute("ALTER FUNCTION on_ddl SET search_path = public; TRUNCATE ddl_log").await?;
+        assert!(!format!("{:?}", doctor(&Config::new(&url)).await?).contains("on_ddl"));
+        follower.join("later").await?;
+        let audited =
+            postgres.connect().await?.query("SELECT FROM ddl_log WHERE tag = 'ALTER TABLE'", &[]).await?;
+        assert_eq!(audited.len(), 1);
+    }
+    Ok(())
+}

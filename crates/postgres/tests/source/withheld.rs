@@ -1,0 +1,52 @@
+//! A table that the operator has left out of the doctor's SQL stays out, whatever the doctor is run for later.
+
+use anyhow::Result;
+use sv_model::Catalog;
+use sv_postgres::{Config, doctor, install_sql};
+use sv_testbed::{Postgres, PostgresOptions};
+
+use crate::follower::{Follower, name, obey_doctor, refusal, url_as};
+
+on_each_version!(a_withheld_table_is_not_offered_again_but_a_new_one_is);
+
+async fn a_withheld_table_is_not_offered_again_but_a_new_one_is(options: PostgresOptions) -> Result<()> {
+    // Either of a table's two lines withholds it.
+    for deleted in ["GRANT", "admit"] {
+        let postgres = Postgres::start_with(options.clone()).await?;
+        postgres.execute("CREATE ROLE engine LOGIN PASSWORD 'password'").await?;
+        let config = Config::new(url_as(&postgres, "engine"));
+        for round in 1..=2 {
+            let tables = format!(
+                "CREATE TABLE open{round} (id int PRIMARY KEY); CREATE TABLE salaries{round} (id int PRIMARY KEY)"
+            );
+            postgres.execute(&tables).await?;
+            for finding in doctor(&config).await? {
+                let kept = finding
+                    .fix
+                    .lines()
+                    .filter(|it| !(it.contains(&format!("salaries{round}")) && it.contains(deleted)));
+                postgres.execute(&Vec::from_iter(kept).join("\n")).await?;
+            }
+        }
+        let outdated = "COMMENT ON SCHEMA sharedview IS 'version 35, checksum 0'; COMMENT ON TABLE sharedview.admitted IS NULL";
+        for (change, role) in [
+            ("", "engine"),
+            (outdated, "engine"),
+            ("CREATE ROLE second LOGIN PASSWORD 'password'", "second"),
+            (&install_sql(&config).await?, "engine"),
+        ] {
+            postgres.execute(change).await?;
+            let url = url_as(&postgres, role);
+            obey_doctor(&postgres, &url).await?;
+            obey_doctor(&postgres, &url).await?;
+            let mut follower = Follower::open(&url, Catalog::default()).await?;
+            for round in 1..=2 {
+                follower.join(&format!("open{round}")).await?;
+                let withheld = follower.opened.session.join(name(&format!("salaries{round}"))).await;
+                assert!(refusal(withheld).contains("the engine may not"));
+            }
+            follower.stop(&postgres).await?;
+        }
+    }
+    Ok(())
+}
